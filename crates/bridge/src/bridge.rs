@@ -2,28 +2,31 @@
 //!
 //! It works in rounds, and the order within a round matters: it reads the node's clock, then the node's admissions to
 //! their end, and only then wraps what is not among them. So however long it has been down or paused, it does not wrap a
-//! payment that its node already holds. If it is paused in the middle of a round, the node refuses the stale stamps.
+//! payment that its node already holds. If it is held up in the middle of a round, it wraps nothing until the next.
 //!
 //! A node may fall behind or fill up at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
+//! So it is while nothing confirms the node's clock.
 //!
 //! After any failure it starts over, and both nodes tell it again what they hold. So it does when its node has
 //! [restarted, or had its clock set](crate::epoch), or has found damage on its disk.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
-use tidewire_client::{Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
+use tidewire_client::{
+    Admission, AdmissionsQuery, Answer, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, ClockCheck, ClockVerdict, Moment,
+};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
-use crate::envelope::{STEP_MS, lasts};
+use crate::envelope::{STEP_MS, lasts, nearest_step};
 use crate::epoch::{Epoch, Reading};
 use crate::index::Index;
 use crate::legacy_pool::{LegacyPool, Patience};
+use crate::status::{MENDING_TIME, Status, Times};
 use crate::{Payment, PaymentId, envelope, legacy};
 
 /// The rest after a round that left no backlog. It is also what a crossing adds to delivery, at the most.
@@ -41,8 +44,10 @@ const BATCH_TIME: Duration = Duration::from_secs(15);
 const BATCH_BYTES_MIN: usize = 15_000;
 /// A small batch may pass as a burst, and so says little about a much larger one.
 const BATCH_GROWTH_MAX: f64 = 4.0;
-/// A node that has caught up and is still partial after this is not about to be mended by its peers.
-const MENDING_TIME: Duration = Duration::from_secs(15);
+/// Nothing is wrapped by a reading of the clock, and of the pool, that is older than this.
+const ROUND_TIME_MAX: Duration = Duration::from_millis(STEP_MS / 2);
+/// What a node admits so long after its stamp is part of a backlog.
+const BACKLOG_AGE_MS: u64 = STEP_MS / 4;
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -71,12 +76,17 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, patience: &mut P
         lifetime,
         legacy,
         inbox,
-        legacy_pool: LegacyPool::new(Instant::now(), status.time_ms, *patience),
+        legacy_pool: LegacyPool::new(Instant::now(), status.common.time_ms, *patience),
         waiting: VecDeque::new(),
         batch_bytes: BATCH_BYTES_MIN,
         epoch: Epoch::default(),
         damage_found,
         partial_since: None,
+        clock_check: ClockCheck::default(),
+        is_clock_in_doubt: false,
+        reading: (status.common.time_ms, status.asked),
+        connected_at_ms: status.common.time_ms,
+        backlog_admitted_at_ms: 0,
         index: Index::default(),
         orphans: BTreeSet::new(),
         cursor: None,
@@ -91,48 +101,14 @@ async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<
     timeout(limit, request).await.with_context(|| format!("the node has not answered in {} s", limit.as_secs()))
 }
 
-/// What the bridge needs of its node's status.
-#[derive(Deserialize)]
-struct Status {
-    time_ms: u64,
-    uptime_ms: u64,
-    ttl_ms: u64,
-    max_clock_error_ms: u64,
-    damage_found: u64,
-    caught_up: bool,
-    partial: bool,
-    busy: Option<String>,
-    not_ready: Option<String>,
-    peers: Peers,
-}
-
-#[derive(Deserialize)]
-struct Peers {
-    inbound_max: u64,
-}
-
-impl Status {
-    fn lifetime(&self) -> Result<Lifetime> {
-        ensure!(self.max_clock_error_ms >= STEP_MS, "the network's max-clock-error must be at least {STEP_MS} ms");
-        Ok(Lifetime { ttl_ms: self.ttl_ms, max_clock_error_ms: self.max_clock_error_ms })
-    }
-
-    /// A network of one has nobody to catch up with. The first listener may yet be dialled by those who have more.
-    fn has_caught_up(&self) -> bool {
-        self.caught_up || self.peers.inbound_max == 0
-    }
-
-    /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a
-    /// parent that nobody has would stay so for longer than payments may wait.
-    fn allows_wrapping(&self, partial_since: Option<Instant>) -> bool {
-        let may_be_mended = partial_since.is_some_and(|since| since.elapsed() < MENDING_TIME);
-        self.not_ready.is_none() || self.busy.is_none() && self.has_caught_up() && !may_be_mended
-    }
-}
-
 async fn status_of(node: &Client) -> Result<Status> {
-    let status = within(ANSWER_TIMEOUT, node.status_json()).await??;
-    Status::deserialize(status).context("the node's status is malformed")
+    within(ANSWER_TIMEOUT, Status::of(node)).await?
+}
+
+/// The time by a reading of the node's clock that is so old, unless the node has to be asked again.
+fn count_on(time_ms: u64, age: Duration, lifetime: &Lifetime) -> Option<u64> {
+    let age_ms = age.as_millis() as u64;
+    (age <= ANSWER_TIMEOUT && age_ms <= lifetime.ttl_ms / 16).then(|| time_ms + age_ms)
 }
 
 /// The size at which a batch is full, after one of this size has taken so long.
@@ -156,6 +132,13 @@ struct Bridge<'a> {
     damage_found: u64,
     /// Since when the node has been partial although it has caught up.
     partial_since: Option<Instant>,
+    clock_check: ClockCheck,
+    is_clock_in_doubt: bool,
+    /// What the node's clock last read, and when it was asked.
+    reading: (u64, Moment),
+    /// These two are by the node's clock.
+    connected_at_ms: u64,
+    backlog_admitted_at_ms: u64,
     index: Index,
     /// The envelopes in the node's pool that descend from one that it has lost.
     orphans: BTreeSet<TransactionId>,
@@ -170,13 +153,15 @@ impl Bridge<'_> {
             let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
 
             let status = self.status().await?;
-            let now_ms = status.time_ms;
-            self.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            if !status.allows_wrapping(self.partial_since) || !self.read_all(now_ms).await? {
-                self.follow_for(RETRY_INTERVAL, now_ms).await?;
+            let times = status.times(&self.lifetime);
+            self.forget_before(self.lifetime.oldest_alive_ms(times.node_ms));
+            if !self.believes_clock(&status) || !status.allows_wrapping(self.partial_since) || !self.read_all().await? {
+                self.follow_for(RETRY_INTERVAL).await?;
+                continue;
+            } else if status.asked.age() > ROUND_TIME_MAX {
                 continue;
             }
-            let is_final = self.carry_to_tidewire(now_ms).await?;
+            let is_final = self.carry_to_tidewire(&times).await?;
             if !(is_final && has_backlog) {
                 // A backlog comes first, or on a disk that is often damaged the bridge would never get to its end.
                 if status.damage_found != self.damage_found
@@ -205,49 +190,76 @@ impl Bridge<'_> {
 
     async fn status(&mut self) -> Result<Status> {
         let asked_at = Instant::now();
-        let status @ Status { time_ms, uptime_ms, .. } = status_of(self.node).await?;
+        let status = status_of(self.node).await?;
+        let (time_ms, uptime_ms) = (status.common.time_ms, status.uptime_ms);
         let is_the_same = self.epoch.continues(Reading { time_ms, uptime_ms, asked_at, took: asked_at.elapsed() });
         ensure!(is_the_same, "the node has restarted, its clock has been set, or another answers in its place");
         let is_partial = status.partial && status.has_caught_up();
         self.partial_since = is_partial.then_some(self.partial_since.unwrap_or(asked_at));
+        self.reading = (time_ms, status.asked);
         Ok(status)
+    }
+
+    fn believes_clock(&mut self, status: &Status) -> bool {
+        let verdict = self.clock_check.judge(&status.common, status.asked);
+        let is_in_doubt = matches!(verdict, ClockVerdict::Unconfirmed | ClockVerdict::Disputed);
+        if !std::mem::replace(&mut self.is_clock_in_doubt, is_in_doubt) && is_in_doubt {
+            warn!("nothing crosses to Tidewire while the node's clock is disputed, or no other confirms it");
+        }
+        verdict == ClockVerdict::Confirmed
+    }
+
+    /// The node's time. A slow legacy node can hold a round up for any length of time.
+    async fn now_ms(&mut self) -> Result<u64> {
+        match count_on(self.reading.0, self.reading.1.age(), &self.lifetime) {
+            Some(now_ms) => Ok(now_ms),
+            None => Ok(self.status().await?.common.time_ms),
+        }
+    }
+
+    /// Whether the node is ready, but may be about to get the envelopes of late payments, as from a peer that is behind.
+    /// A peer can keep it so, and so that counts only for a part of the time that a payment may wait.
+    fn is_filling_up(&self, now_ms: u64) -> bool {
+        let is_fetching = now_ms < self.backlog_admitted_at_ms + MENDING_TIME.as_millis() as u64;
+        let time_max = if is_fetching { Duration::from_millis(self.lifetime.ttl_ms / 8) } else { MENDING_TIME };
+        self.partial_since.is_some_and(|since| since.elapsed() < time_max)
     }
 
     /// Carries over all that the node has admitted. Returns whether that is all that it can get.
     ///
     /// A node may vouch for no listing until expiry, if one peer shows what it never sends, or a parent is lost. By then
     /// every payment that waited would be too old to cross, which is worse than a second envelope.
-    async fn read_all(&mut self, now_ms: u64) -> Result<bool> {
-        if self.read_to_end(self.query(false), now_ms).await? {
+    async fn read_all(&mut self) -> Result<bool> {
+        if self.read_to_end(self.query(false)).await? {
             self.orphans.clear();
             return Ok(true);
         }
         Ok(self.status().await?.allows_wrapping(self.partial_since)
-            && self.read_to_end(AdmissionsQuery { partial: true, ..self.query(false) }, now_ms).await?)
+            && self.read_to_end(AdmissionsQuery { partial: true, ..self.query(false) }).await?)
     }
 
     /// Carries over what a listing has. Returns whether it came to its end.
-    async fn read_to_end(&mut self, query: AdmissionsQuery, now_ms: u64) -> Result<bool> {
+    async fn read_to_end(&mut self, query: AdmissionsQuery) -> Result<bool> {
         // A node that is no longer ready refuses the listing, or breaks it off. Any other trouble shows again next.
         let Ok(mut admissions) = within(ANSWER_TIMEOUT, self.node.admissions(&query)).await? else {
             return Ok(false);
         };
         loop {
             match within(ANSWER_TIMEOUT, admissions.next()).await? {
-                Ok(Some(admitted)) => self.carry_to_legacy(admitted, query.partial, now_ms).await?,
+                Ok(Some(admitted)) => self.carry_to_legacy(admitted, query.partial).await?,
                 end => return Ok(end.is_ok()),
             }
         }
     }
 
     /// Carries over what comes in this time. While a node is not ready, a partial listing may give a child without its parent.
-    async fn follow_for(&mut self, time: Duration, now_ms: u64) -> Result<()> {
+    async fn follow_for(&mut self, time: Duration) -> Result<()> {
         let mut admissions = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(true))).await??;
         let deadline = Instant::now() + time;
         while Instant::now() < deadline
             && let Ok(admitted) = timeout_at(deadline, admissions.next()).await
         {
-            self.carry_to_legacy(admitted?.context("the node's stream has ended")?, false, now_ms).await?;
+            self.carry_to_legacy(admitted?.context("the node's stream has ended")?, false).await?;
         }
         Ok(())
     }
@@ -257,18 +269,30 @@ impl Bridge<'_> {
     }
 
     /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
-    async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool, now_ms: u64) -> Result<()> {
+    async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool) -> Result<()> {
+        let (now_ms, ttl_ms, mut passed_over) = (self.now_ms().await?, self.lifetime.ttl_ms, 0);
         self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
         let mut payments = Vec::with_capacity(admitted.len());
-        for admission in admitted {
-            let transaction = Transaction::parse(admission.body.context("the node sent no body")?)?;
+        for Admission { body, admitted_at_ms, .. } in admitted {
+            let transaction = Transaction::parse(body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
             if is_partial && self.lacks_an_ancestor(&transaction, &payment, now_ms).await? {
                 self.orphans.insert(*transaction.id());
-            } else if lasts(&self.lifetime, transaction.id(), admission.admitted_at_ms, &payment) {
+            } else if lasts(&self.lifetime, transaction.id(), admitted_at_ms, &payment) {
                 self.index.insert(payment.id(), *transaction.id());
             }
-            payments.extend(payment.is_recent(now_ms, self.lifetime.ttl_ms).then_some(payment));
+            if admitted_at_ms > transaction.id().created_ms.saturating_add(BACKLOG_AGE_MS) {
+                self.backlog_admitted_at_ms = admitted_at_ms;
+            }
+            if payment.is_recent(now_ms, ttl_ms) {
+                payments.push(payment);
+            } else if admitted_at_ms >= self.connected_at_ms || !payment.is_recent(admitted_at_ms, ttl_ms) {
+                // The older half of any pool has had its time to cross, and is not worth a word.
+                passed_over += 1;
+            }
+        }
+        if passed_over > 0 {
+            warn!("passed over {passed_over} of Tidewire's payments, whose time is too far from now");
         }
         self.legacy.send(&payments).await
     }
@@ -289,15 +313,15 @@ impl Bridge<'_> {
     }
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
-    async fn carry_to_tidewire(&mut self, now_ms: u64) -> Result<bool> {
+    async fn carry_to_tidewire(&mut self, times: &Times) -> Result<bool> {
         let count = self.waiting.len();
-        self.waiting.retain(|payment| payment.is_recent(now_ms, self.lifetime.ttl_ms));
+        self.waiting.retain(|payment| payment.is_recent(times.node_ms, self.lifetime.ttl_ms));
         if self.waiting.len() < count {
             warn!("passed over {} payments whose time is too far from now", count - self.waiting.len());
         }
-        let (payments, transactions) = self.wrap_batch(now_ms);
+        let (payments, transactions) = self.wrap_batch(times);
         if transactions.is_empty() {
-            return Ok(true);
+            return Ok(self.waiting.is_empty());
         }
         let size: usize = transactions.iter().map(Transaction::size).sum();
         let upload_time = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * size as u32);
@@ -328,29 +352,47 @@ impl Bridge<'_> {
     ///
     /// An envelope that is stamped too far ahead for a client does not count. Only a peer can have brought it, and the
     /// node would refuse every child that named it. So its payment is wrapped anew, if it can still cross.
-    fn wrap_batch(&mut self, now_ms: u64) -> (Vec<Payment>, Vec<Transaction>) {
+    ///
+    /// Some have to wait, with their descendants: for a stamp that the node takes, for an envelope that it may be about to
+    /// get, or for the OK of a parent that their own has no room to name.
+    fn wrap_batch(&mut self, times: &Times) -> (Vec<Payment>, Vec<Transaction>) {
         let (mut payments, mut transactions, mut wrapped) = (Vec::new(), Vec::new(), HashMap::new());
-        let mut size = 0;
+        let (mut size, mut held, mut held_ids) = (0, Vec::new(), HashSet::new());
+        let (latest_ms, is_filling_up) =
+            (times.node_ms + self.lifetime.max_clock_error_ms, self.is_filling_up(times.node_ms));
         while size <= self.batch_bytes.min(BATCH_BYTES_MAX - 4 - Transaction::SIZE_MAX)
             && let Some(payment) = self.waiting.pop_front()
         {
-            let can_be_named =
-                |carrier: &TransactionId| carrier.created_ms <= now_ms + self.lifetime.max_clock_error_ms;
+            let can_be_named = |carrier: &TransactionId| carrier.created_ms <= latest_ms;
             let carrier = |id: &PaymentId| self.index.get(id).filter(can_be_named).or_else(|| wrapped.get(id).copied());
             if carrier(&payment.id()).is_some() {
                 continue;
             }
             let parents: Vec<_> = payment.parents().iter().filter_map(carrier).collect();
-            match envelope(&payment, &parents, now_ms, self.lifetime.ttl_ms) {
-                Ok(transaction) => {
-                    size += 4 + transaction.size();
-                    wrapped.insert(payment.id(), *transaction.id());
-                    payments.push(payment);
-                    transactions.push(transaction);
-                }
-                Err(rule) => warn!("{} cannot cross: {rule}", payment.id()),
+            let now_ms = times.for_wrapping(&payment);
+            let Ok(transaction) = envelope(&payment, &parents, now_ms, self.lifetime.ttl_ms)
+                .inspect_err(|rule| warn!("{} cannot cross: {rule}", payment.id()))
+            else {
+                continue;
+            };
+            let could_be_overtaken = |parent: &PaymentId| {
+                held_ids.contains(parent)
+                    || wrapped.get(parent).is_some_and(|id| transaction.parents().all(|it| it != *id))
+            };
+            if !times.allow(transaction.id().created_ms)
+                || is_filling_up && nearest_step(&payment, now_ms) != payment.time_ms()
+                || payment.parents().iter().any(could_be_overtaken)
+            {
+                held_ids.insert(payment.id());
+                held.push(payment);
+                continue;
             }
+            size += 4 + transaction.size();
+            wrapped.insert(payment.id(), *transaction.id());
+            payments.push(payment);
+            transactions.push(transaction);
         }
+        held.into_iter().rev().for_each(|payment| self.waiting.push_front(payment));
         (payments, transactions)
     }
 
@@ -362,6 +404,12 @@ impl Bridge<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reading_of_the_clock_is_counted_on_from_and_then_replaced() {
+        let after = |seconds| count_on(5, Duration::from_secs(seconds), &Lifetime::default());
+        assert_eq!([2, 31].map(after), [Some(2005), None]);
+    }
 
     #[test]
     fn batches_grow_to_what_a_line_carries_well_within_the_nodes_minute() {

@@ -8,6 +8,7 @@
 //! No rule that goes by arrival alone can do as well: its answer must change at some moment, and two bridges can always
 //! be on either side of that. `journal/bridge.md` has the measurements.
 
+use std::collections::BTreeSet;
 use tidewire::{Refusal, Validator};
 use tidewire_transaction::{Invalid, Lifetime, Transaction, TransactionId};
 
@@ -20,15 +21,20 @@ pub(crate) const STEP_MS: u64 = 120_000;
 ///
 /// A parent more than `ttl_ms` older than the stamp is left out, as Tidewire requires. Any other is still held for as long
 /// as a node would accept this stamp, so it makes no difference whether the caller remembers what has expired.
+///
+/// If there are more parents than fit, it names the latest. Submit it only once the others have been accepted.
 pub fn envelope(
     payment: &Payment,
     parents: &[TransactionId],
     now_ms: u64,
     ttl_ms: u64,
 ) -> Result<Transaction, Invalid> {
-    let created_ms = parents.iter().map(|parent| parent.created_ms).fold(nearest_step(payment, now_ms), u64::max);
+    let room = Transaction::SIZE_MAX.saturating_sub(Transaction::size_of(0, payment.bytes().len()));
+    let count_max = Transaction::PARENTS_MAX.min(room / (Transaction::size_of(1, 0) - Transaction::size_of(0, 0)));
+    let latest: BTreeSet<_> = BTreeSet::from_iter(parents).into_iter().rev().take(count_max).collect();
+    let created_ms = latest.iter().map(|parent| parent.created_ms).fold(nearest_step(payment, now_ms), u64::max);
     let mut named = Vec::with_capacity(parents.len());
-    for parent in parents {
+    for parent in parents.iter().filter(|parent| latest.contains(parent)) {
         if created_ms - parent.created_ms <= ttl_ms && !named.contains(parent) {
             named.push(*parent);
         }
@@ -36,7 +42,7 @@ pub fn envelope(
     Transaction::new(created_ms, &named, payment.bytes())
 }
 
-fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
+pub(crate) fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
     let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, payment.time_ms() % STEP_MS);
     latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS
 }
@@ -95,6 +101,22 @@ mod tests {
         assert_eq!((child.id().created_ms, child.parents().collect()), (NOON_MS + 5, vec![latest, oldest]));
         assert!(SignedStamps.check(&child).is_ok());
         assert!(SignedStamps.check(&Transaction::new(NOON_MS + 6, &[latest], payment.bytes()).unwrap()).is_err());
+    }
+
+    #[test]
+    fn of_more_parents_than_fit_the_latest_are_named() {
+        let parents: Vec<_> = (1..=65).rev().map(|late_ms| stamped(NOON_MS + late_ms)).collect();
+        for (terms, count) in [(0, 64), (65_437, 2), (65_517, 0)] {
+            let payment = Payment::new(NOON_MS, &[], &vec![0; terms]).unwrap();
+            let child = envelope(&payment, &parents, NOON_MS, TTL_MS).unwrap();
+            assert!(child.parents().eq(parents[..count].iter().copied()) && SignedStamps.check(&child).is_ok());
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "N49")]
+    fn nor_should_a_payment_be_too_large_for_any_envelope() {
+        envelope(&Payment::new(NOON_MS, &[], &vec![0; 70_000]).unwrap(), &[], NOON_MS, TTL_MS).expect("N49");
     }
 
     proptest! {

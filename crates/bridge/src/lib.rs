@@ -19,6 +19,7 @@ pub mod legacy;
 mod legacy_pool;
 mod payment;
 pub mod stand_in;
+mod status;
 
 pub use bridge::run;
 pub use envelope::{SignedStamps, envelope};

@@ -243,3 +243,33 @@ async fn a_refused_token_is_not_final_once_a_node_may_have_taken_the_payment() {
         assert!(!network.confirm_relay(&payment(0)).await.unwrap_err().is_final());
     }
 }
+
+/// Its node says that it is behind, and gives the first payment all the same.
+fn stream_of_a_node_that_is_behind() -> Vec<u8> {
+    let head = "HTTP/1.1 200 Scripted\r\n\r\n";
+    let lines = stream(&[payment(0)]).split_off(head.len());
+    [head.as_bytes(), b"{\"cursor\":\"c\",\"behind\":true,\"partial\":true,\"overdue\":true}\n", &lines].concat()
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_node_that_says_that_it_is_behind_though_its_address_is_ready() {
+    let count = AtomicUsize::new(0);
+    let balancer = node(move |request, _| match request.contains("/readyz") {
+        true => reply(200, ""),
+        false if count.fetch_add(1, SeqCst) < 2 => stream_of_a_node_that_is_behind(),
+        false => stream(&[payment(0), payment(1)]),
+    });
+    let mut follower = Network::new([balancer.await]).follow(FollowOptions::default());
+    assert_eq!(follower.next().await.unwrap().unwrap().len(), 1);
+    assert!(follower.may_have_missed());
+    // Silence alone would take twice 25 s.
+    let next = timeout(Duration::from_secs(40), follower.next()).await.unwrap().unwrap().unwrap();
+    assert_eq!(next[0].id, *payment(1).id());
+}
+
+#[tokio::test]
+async fn an_earlier_release_is_given_a_cursor_without_its_bookmarks() {
+    let old = node(|request, _| if request.contains("after=a~b ") { stream(&[payment(0)]) } else { reply(400, "") });
+    let options = FollowOptions { after: Some("a~b~c~d".parse().unwrap()), ..FollowOptions::default() };
+    assert!(Network::new([old.await]).follow(options).next().await.is_ok());
+}

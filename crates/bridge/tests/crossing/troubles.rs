@@ -388,3 +388,18 @@ async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: Option<fn(St
         crossing.assert_status_is_edited().await;
     }
 }
+
+#[tokio::test]
+async fn a_punctual_payment_keeps_its_time_though_the_nodes_clock_is_over_a_minute_ahead() {
+    let ((node, _folder), punctual) = (start_node(&Arc::new(Clock { ahead_ms: 65_000.into() })), payment(b"punctual"));
+    let crossing = Crossing::start(&node, |_, _| false, std::slice::from_ref(&punctual)).await;
+    assert_eq!(crossing.carrier_of(&punctual).await.id().created_ms, punctual.time_ms());
+}
+
+#[tokio::test]
+async fn nothing_is_wrapped_by_a_clock_that_no_other_confirms() {
+    let (node, _folder) = start_node(&Arc::new(Clock { ahead_ms: (HOUR_MS / 2).into() }));
+    let crossing = Crossing::start(&node, |_, _| false, &[payment(b"payment")]).await;
+    crossing.let_it_work().await;
+    assert_eq!(crossing.client().status().await.unwrap().transactions, 0);
+}

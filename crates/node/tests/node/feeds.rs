@@ -173,3 +173,66 @@ fn a_node_that_has_yet_to_fetch_the_pool_takes_over_another_nodes_follower_only_
     eventually("it has found no peer", || wiped.json("GET", &path, b"")["code"] != "not_ready");
     assert!(began.elapsed() >= Duration::from_secs(5));
 }
+
+fn page_after(node: &TestNode, cursor: &str, query: &str) -> Value {
+    node.json("GET", &format!("/v1/admissions/page?after={cursor}{query}"), b"")
+}
+
+fn cursor_with_a_checkpoint(node: &TestNode) -> String {
+    let mut cursor = String::new();
+    eventually("there is a checkpoint", || {
+        cursor = node.json("GET", "/v1/admissions/page", b"")["next"].as_str().unwrap().to_owned();
+        cursor.contains('~')
+    });
+    cursor
+}
+
+#[test]
+fn pages_get_on_though_each_is_from_another_node_and_skip_nothing() {
+    let (nodes, common) = ([(); 3].map(|()| TestNode::start(|_| {})), Vec::from_iter((0..50).map(|_| payment(100))));
+    let (portable, mut all) = (cursor_with_a_checkpoint(&nodes[0]), ids_of(&common));
+    for node in &nodes {
+        let own = payment(100);
+        all.push(own.id().to_string());
+        accept_all(node, &[&common[..], &[own]].concat());
+    }
+    for mut cursor in [portable.split('~').next().unwrap().to_owned(), portable] {
+        let mut given = Vec::new();
+        for node in nodes.iter().cycle().take(8 * nodes.len()) {
+            let page = page_after(node, &cursor, "&limit=10");
+            given.extend(ids(page["admissions"].as_array().unwrap()));
+            cursor = page["next"].as_str().unwrap().to_owned();
+        }
+        assert!(all.iter().all(|id| given.contains(id)) && cursor.len() < 500, "{cursor}");
+    }
+}
+
+#[test]
+fn a_single_move_gives_a_cursor_that_earlier_releases_take() {
+    let [first, second] = [(); 2].map(|()| TestNode::start(|_| {}));
+    let moved = page_after(&second, &cursor_with_a_checkpoint(&first), "");
+    assert_eq!(moved["next"].as_str().unwrap().matches('~').count(), 1);
+}
+
+#[test]
+fn a_node_that_is_behind_says_so_ahead_of_its_lines_and_in_its_pages() {
+    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
+    node.accept(&payment(100));
+    let lines = Lines::open(&node, "/v1/admissions?heartbeats=true").take(2);
+    assert!(lines[0]["behind"] == true && lines[0]["partial"] == true && lines[1]["id"].is_string(), "{lines:?}");
+    assert_eq!(Lines::open(&node, "/v1/admissions/events").paragraph()[2], r#"data: {"behind":true,"partial":true}"#);
+    assert_eq!(node.json("GET", "/v1/admissions/page", b"")["behind"], true);
+}
+
+#[test]
+fn a_follower_that_was_away_for_over_a_ttl_is_told() {
+    let node = TestNode::start(|_| {});
+    let cursor = cursor_with_a_checkpoint(&node);
+    assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
+    let later = TestNode::start_ahead(7_201_000, |_| {});
+    assert_eq!(page_after(&later, &cursor, "")["overdue"], true);
+    assert_eq!(
+        Lines::open(&later, &format!("/v1/admissions?heartbeats=true&after={cursor}")).take(1)[0]["overdue"],
+        true
+    );
+}

@@ -116,3 +116,11 @@ fn text_that_is_cut_or_padded_is_no_checkpoint() {
     assert!((0..text.len()).all(|length| text[..length].parse::<Checkpoint>().is_err()));
     assert!(format!("{text}AAAAAAAA").parse::<Checkpoint>().is_err());
 }
+
+#[test]
+fn a_checkpoint_that_comes_back_ahead_of_its_cursor_is_taken_over() {
+    let store = holding(&history()[..10]);
+    let (checkpoints, checkpoint) = (store.reader().checkpoints(), checkpoint(&store));
+    assert!(checkpoints.resume(admissions(&store, None)[3].cursor, &checkpoint).is_none());
+    assert!(checkpoints.resume(store.reader().end(), &checkpoint).is_some());
+}

@@ -124,3 +124,25 @@ fn rows_that_are_sealed_no_longer_count_against_the_room() {
     store.tidy().unwrap();
     assert_eq!((store.reader().stats().segments, store.room()), (2, Room::Plenty));
 }
+
+#[test]
+fn a_follower_resumes_anywhere_in_a_compacted_segment_without_reading_it_from_its_start() {
+    let disk = SimulatedDisk::default();
+    let mut store = open_roomy(&disk, START_MS);
+    fill(&mut store, START_MS, 32, LARGE);
+    let lasting = fill(&mut store, START_MS + 5_000, 64, LARGE);
+    drop(store);
+    let mut store = open_roomy(&disk, START_MS);
+    store.expire_before(floor_at(START_MS + SPAN_MS + 1_000));
+    store.tidy().unwrap();
+    assert!(disk.size() < 66 * LARGE);
+    drop(store);
+
+    let store = open_roomy(&disk, START_MS + SPAN_MS + 1_000);
+    store.tidy().unwrap();
+    for (line, next) in crate::support::admissions(&store, None).iter().zip(&lasting[1..]) {
+        let mut found = Vec::new();
+        store.reader().admissions(Some(line.cursor), NonZeroU64::MIN).read(&mut found);
+        assert_eq!(found.first().map(|it| it.transaction.id()), Some(next.id()));
+    }
+}
