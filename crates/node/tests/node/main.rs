@@ -7,6 +7,7 @@ mod confirming;
 mod connections;
 mod discovery;
 mod disk;
+mod expiry;
 mod extremes;
 mod feeds;
 mod harness;

@@ -168,6 +168,19 @@ fn a_reboot_does_not_forget_that_peers_refuted_the_clock() {
     }
 }
 
+#[test]
+fn a_restart_after_a_small_step_back_revives_nothing() {
+    let mut network = Network::line_with(2, short_lived);
+    let payment = network.load(&[BOB], 1, seconds(1)).remove(0);
+    network.run_for(seconds(275));
+    network.set_clock_error(BOB, -20_000);
+    for _ in 0..2 {
+        network.run_for(seconds(2));
+        assert!(!network.holds(BOB, &payment));
+        network.restart(BOB);
+    }
+}
+
 /// Alice holds both. By Bob's clock, which Carol's may share, the parent has expired and the child has not.
 #[test]
 fn a_node_that_has_accepted_by_a_clock_that_is_ahead_admits_no_child_before_its_parent() {
