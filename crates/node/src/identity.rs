@@ -8,6 +8,7 @@ use rustix::fs::Access;
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use std::io;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path};
 use tidewire_protocol::NodeKey;
 
@@ -41,6 +42,10 @@ pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
 
 /// Whether the file has a key, or could be made by a node that has made its data folder.
 pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> {
+    // A pipe gives its key once, and to open it is to wait for a writer.
+    if key_file.metadata().is_ok_and(|it| it.file_type().is_fifo()) {
+        return Ok(());
+    }
     let check = || {
         let (folder, data_dir) = (path::absolute(key_file)?.with_file_name(""), path::absolute(data_dir)?);
         match read(key_file)? {

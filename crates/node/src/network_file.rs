@@ -1,24 +1,31 @@
-//! Which network a pool belongs to: the settings that all nodes of a network share, recorded in the data folder.
+//! Which network a pool belongs to: the settings that all nodes of a network share.
 //!
 //! What a pool holds is never checked again. Under another name it would pour into that network, under a shorter `ttl`
 //! it would be deleted, and under another rule peers would hang up on the node that sent it.
+//!
+//! The settings are the pool's label, so they go wherever it is moved. Earlier releases know only the file `network`, beside
+//! the pool. That is kept too, and names the pool that it speaks of. One that names none is an earlier release's word on
+//! whichever pool was there at the time, so it counts as well as the label.
 
 use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 use tidewire_protocol::NetworkName;
-use tidewire_store::{Progress, Store};
+use tidewire_store::{Admission, Progress, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tracing::warn;
 
 use crate::error::{Change, Changes};
+use crate::time_file::TimeFile;
 use crate::{Config, StartError, second_copy, small_file};
 
-const NAME: &str = "network";
+pub(crate) const NAME: &str = "network";
 /// Earlier releases recorded only the rule, if there was one, in a file of this name.
 const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
+const UNKNOWN: &str = "not recorded";
+const POOL: &str = "pool";
 const TTL: &str = "ttl";
 const MAX_CLOCK_ERROR: &str = "max-clock-error";
 
@@ -42,33 +49,41 @@ pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> 
 
 /// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
 pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
-    let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
+    let read_changes = || changes(config, store).map_err(|error| StartError::Record(path(config), error));
+    let changes = read_changes()?;
     if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
     }
-    match record(config) {
-        // A folder from an earlier release must open even on a full disk.
-        Err(error) if changes.0.is_empty() => warn!("cannot record which network the pool belongs to: {error}"),
-        outcome => outcome.map_err(|error| StartError::Record(path(config), error))?,
+    if let Err(error) = record(config, store) {
+        // A full disk is no obstacle, provided that the next start would take these settings too.
+        if !read_changes()?.0.is_empty() {
+            return Err(StartError::Record(path(config), error));
+        }
+        warn!("cannot record which network the pool belongs to: {error}");
     }
     Ok(())
 }
 
 /// Records new settings, provided that peers that have them would take all that the pool then holds.
+///
+/// The clock may be ahead, so it leaves out only what has expired by the folder's own time too.
 pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<Adoption, StartError> {
-    let changes = changes(config).map_err(|error| StartError::Record(path(config), error))?;
-    let found = store.reader().stats().transactions;
-    let floor = Slice::containing(config.relay.lifetime.oldest_alive_ms(now_ms));
+    let changes = changes(config, store).map_err(|error| StartError::Record(path(config), error))?;
+    let (found, lifetime) = (store.reader().stats().transactions, config.relay.lifetime);
+    let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
+    let sure_ms = TimeFile::load(&config.data_dir, &lifetime, now_ms).time_ms.map(|time_ms| time_ms.min(now_ms));
     let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
-    store.hide_before(floor);
+    // Peers whose clocks are behind can still pull what has just expired.
+    store.hide_before(floor_at(sure_ms.unwrap_or(0).saturating_sub(lifetime.max_clock_error_ms)));
     let (mut log, mut step) = (store.reader().admissions(None, NonZeroU64::MIN).in_any_order(), Vec::new());
     let mut progress = Progress::More;
     while progress != Progress::CaughtUp {
         progress = log.read(&mut step);
-        for transaction in step.drain(..).map(|admission| admission.transaction) {
+        for Admission { transaction, admitted_at_ms, .. } in step.drain(..) {
             let unfit = |reason| StartError::Unfit(*transaction.id(), reason);
             check(config, &transaction).map_err(unfit)?;
-            if is_lifetime_new {
+            let floor = floor_at(sure_ms.unwrap_or(admitted_at_ms.min(now_ms)));
+            if is_lifetime_new && transaction.id().slice() >= floor {
                 check_parents(store, &transaction, floor).map_err(unfit)?;
             }
         }
@@ -76,9 +91,16 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     if store.has_unread_files() {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
-    record(config).map_err(|error| StartError::Record(path(config), error))?;
+    record(config, store).map_err(|error| StartError::Record(path(config), error))?;
+    store.hide_before(floor_at(now_ms));
     let kept = store.reader().stats().transactions;
-    Ok(Adoption { changes, kept, expired: found - kept })
+    Ok(Adoption { changes, kept, expired: found.saturating_sub(kept) })
+}
+
+/// Whether the file's text is not as any release writes it.
+pub(crate) fn is_damaged(text: &str) -> bool {
+    // 0.1.0 writes no checksum.
+    !second_copy::is_sealed(text) && !text.starts_with("network ")
 }
 
 fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
@@ -109,24 +131,47 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
     ]
 }
 
-/// What a folder has not recorded is taken to be unchanged.
-fn changes(config: &Config) -> io::Result<Changes> {
-    // 0.1.0 writes no checksum, and leaves the copy as it was.
-    let is_damaged = |text: &str, _: &str| !second_copy::is_sealed(text) && !text.starts_with("network ");
-    let text = match second_copy::read(&path(config), is_damaged)?.or_else(|| second_copy::of(&path(config))) {
-        Some(text) => text,
-        None => format!("rule {}", small_file::read(&config.data_dir.join(RULE_FILE))?.as_deref().unwrap_or(NO_RULE)),
-    };
-    let recorded = |setting| text.lines().filter_map(|line| line.split_once(' ')).find(|(key, _)| *key == setting);
+/// What has never been recorded is taken to be unchanged, unless the pool has come from elsewhere.
+fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
+    let text_of = |label: &String| label.replace(',', "\n").replace(['=', '_'], " ");
+    let mut records: Vec<_> = store.labels()?.iter().map(text_of).collect();
+    // 0.1.0 leaves the copy as it was.
+    let file = second_copy::read(&path(config), |text, _| is_damaged(text))?.or_else(|| second_copy::of(&path(config)));
+    match file.filter(|text| records.is_empty() || !is_damaged(text)) {
+        Some(text) => match value_of(POOL, &text) {
+            Some(_) if !records.is_empty() => {}
+            Some(tag) if tag != tag_of(store) => {
+                records.extend(settings(config).map(|(setting, _)| format!("{setting} {UNKNOWN}")));
+            }
+            _ => records.push(text),
+        },
+        None if records.is_empty() => {
+            let rule = small_file::read(&config.data_dir.join(RULE_FILE))?;
+            records.push(format!("rule {}", rule.as_deref().unwrap_or(NO_RULE)));
+        }
+        None => {}
+    }
     let changes = settings(config).into_iter().filter_map(|(setting, is)| {
-        let (_, was) = recorded(setting).filter(|(_, was)| *was != is)?;
+        let was = records.iter().filter_map(|text| value_of(setting, text)).find(|was| *was != is)?;
         Some(Change { setting, was: was.into(), is })
     });
     Ok(Changes(changes.collect()))
 }
 
-fn record(config: &Config) -> io::Result<()> {
-    let text: String = settings(config).iter().map(|(setting, value)| format!("{setting} {value}\n")).collect();
+fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {
+    text.lines().filter_map(|line| line.split_once(' ')).find(|(key, _)| *key == setting).map(|(_, value)| value)
+}
+
+fn tag_of(store: &Store) -> String {
+    format!("{:08x}", store.tag())
+}
+
+fn record(config: &Config, store: &Store) -> io::Result<()> {
+    let label = settings(config).map(|(setting, value)| format!("{setting}={}", value.replace(' ', "_"))).join(",");
+    // First, since the file that names a pool leaves the word to its label.
+    store.set_label(&label)?;
+    let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]);
+    let text: String = lines.map(|(setting, value)| format!("{setting} {value}\n")).collect();
     let (path, sealed) = (path(config), second_copy::sealed(&text));
     if !small_file::read(&path).is_ok_and(|recorded| recorded.as_ref() == Some(&sealed)) {
         small_file::replace(&path, &sealed)?;

@@ -12,10 +12,13 @@ use tracing::warn;
 
 use crate::{Config, StartError, second_copy, small_file};
 
+pub(crate) const BANS_FILE: &str = "bans.txt";
 /// Each is a link beyond the node's slots, and is looked at in every tick.
 const PINS_MAX: usize = 64;
 /// The whole file is written at each change: 80 kB at most.
 const BANS_MAX: usize = 1024;
+/// Damage to more bytes than this hardly ever leaves each of them a digit.
+const ROTTEN_BYTES_MAX: usize = 4;
 
 pub(crate) struct Peering {
     lists: Mutex<Lists>,
@@ -53,7 +56,7 @@ pub enum TooMany {
 impl Peering {
     /// A file of bans that cannot be read, and has no copy, keeps the node from starting, rather than let in whom it was to keep out.
     pub fn load(config: &Config) -> Result<Self, StartError> {
-        let path = config.data_dir.join("bans.txt");
+        let path = config.data_dir.join(BANS_FILE);
         let bans = load_bans(&path).map_err(|error| StartError::Bans(path.clone(), error))?;
         let peering = Self { lists: Mutex::new(Lists { bans, ..Lists::default() }), ban_file: Mutex::new(path) };
         peering.configure(config)?;
@@ -122,6 +125,10 @@ impl Peering {
     pub fn save_bans(&self) -> io::Result<()> {
         let path = self.ban_file.lock().expect("panics abort");
         let text = text_of(&self.lock().bans);
+        if second_copy::of(&path).is_some_and(|copy| are_bans_damaged(&text, &copy)) {
+            // Else a crash between the two would pass for damage.
+            second_copy::discard(&path);
+        }
         small_file::replace(&path, &text).inspect(|()| second_copy::keep(&path, &text))
     }
 
@@ -161,20 +168,33 @@ impl Lists {
 /// Nothing tells damage from a slip in an edit. So a bad file yields all that it still says, besides the copy's bans, and
 /// is left for the operator to see until the next change.
 fn load_bans(path: &Path) -> io::Result<BTreeMap<BanTarget, u64>> {
-    let mut legible = Vec::new();
-    let is_damaged = |text: &str, _: &str| {
-        let Err(error) = parse_bans(text) else { return false };
-        warn!(path = %path.display(), "{error}");
+    let (mut legible, earlier) = (Vec::new(), second_copy::of(path).unwrap_or_default());
+    let is_damaged = |text: &str, copy: &str| {
+        if let Err(error) = parse_bans(text) {
+            warn!(path = %path.display(), "{error}");
+        }
         legible.extend(text.lines().filter_map(parse_ban));
-        true
+        are_bans_damaged(text, copy)
     };
     let mut bans = parse_bans(&second_copy::read(path, is_damaged)?.unwrap_or_default())?;
+    for (target, _) in earlier.lines().filter_map(parse_ban).filter(|(target, _)| !bans.contains_key(target)) {
+        warn!(path = %path.display(), "the ban of {target} is no longer in the file, and so is lifted");
+    }
     // Before the legible ones are added, so that a copy that stands in is not written again, and perhaps lost.
     second_copy::keep(path, &text_of(&bans));
     for (target, until_ms) in legible {
         bans.entry(target).and_modify(|known_ms| *known_ms = until_ms.max(*known_ms)).or_insert(until_ms);
     }
     Ok(bans)
+}
+
+/// Whether it is malformed, or is what rot or a cut within a line would leave of its copy. An edit that looks the same
+/// adds its bans, and lifts none.
+pub(crate) fn are_bans_damaged(text: &str, copy: &str) -> bool {
+    let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| one != other).count();
+    let has_rotted = text.len() == copy.len() && (1..=ROTTEN_BYTES_MAX).contains(&differing);
+    let is_cut = text.len() < copy.len() && differing == 0 && !text.is_empty() && !text.ends_with('\n');
+    has_rotted || is_cut || parse_bans(text).is_err()
 }
 
 fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {

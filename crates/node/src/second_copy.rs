@@ -10,7 +10,7 @@ use tracing::{debug, error};
 use crate::small_file;
 
 /// No operator will have given a backup this name.
-const SUFFIX: &str = ".tidewire-copy";
+pub(crate) const SUFFIX: &str = ".tidewire-copy";
 
 /// Reads a file, or its copy if it cannot be read or `is_damaged`, which is shown the file's text and then the copy's.
 pub(crate) fn read(path: &Path, is_damaged: impl FnOnce(&str, &str) -> bool) -> io::Result<Option<String>> {

@@ -97,8 +97,16 @@ impl FromStr for BanTarget {
 
     fn from_str(text: &str) -> Result<Self, MalformedPeer> {
         let single = text.parse().map(|ip: IpAddr| IpNet::from(ip.to_canonical())).ok();
-        let subnet = single.or_else(|| Some(text.parse::<IpNet>().ok()?.trunc()));
+        let subnet = single.or_else(|| Some(canonical(text.parse::<IpNet>().ok()?.trunc())));
         subnet.map(Self::Subnet).or_else(|| text.parse().ok().map(Self::Key)).ok_or(MalformedPeer::BanTarget)
+    }
+}
+
+/// A subnet of IPv4 may be spelled as one within `::ffff:0:0/96`. Peers are judged by their plain addresses.
+fn canonical(subnet: IpNet) -> IpNet {
+    match (subnet.addr().to_canonical(), subnet.prefix_len().checked_sub(96)) {
+        (ip @ IpAddr::V4(_), Some(length)) => IpNet::new_assert(ip, length),
+        _ => subnet,
     }
 }
 
@@ -125,6 +133,9 @@ mod tests {
         }
         let ban = |text: &str| text.parse::<BanTarget>().map(|target| target.to_string());
         for (text, spelled) in [("::ffff:8.8.8.8", "8.8.8.8/32"), ("8.8.8.8/16", "8.8.0.0/16"), (&key, &key)] {
+            assert_eq!(ban(text).as_deref(), Ok(spelled));
+        }
+        for (text, spelled) in [("::ffff:8.8.8.8/120", "8.8.8.0/24"), ("::ffff:8.8.8.8/128", "8.8.8.8/32")] {
             assert_eq!(ban(text).as_deref(), Ok(spelled));
         }
         assert!(["", "a.org", "8.8.8.8:1", "8.8.8.8/33"].iter().all(|text| ban(text).is_err()));

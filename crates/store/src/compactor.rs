@@ -101,7 +101,8 @@ impl Compactor {
         let (mut stalled_on, mut files_checked_at) = (None::<(u64, Instant)>, Instant::now());
         let mut scrub = Scrub::new();
         while !self.shared.is_closing() {
-            if files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
+            let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
+            if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files(Pace::Usual);
                 files_checked_at = Instant::now();
             }
@@ -131,6 +132,8 @@ impl Compactor {
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
         }
+        // This is the last chance, since only this run still knows the secret.
+        let _ = self.folder.lock().expect(POISONED).restore_format();
     }
 
     /// Has the segments repaired whose files have been removed, cut short or replaced. One that was only removed is still open,
@@ -139,6 +142,12 @@ impl Compactor {
         let folder = self.folder.lock().expect(POISONED);
         if self.shared.tail().failure().is_some() {
             // A rewrite may have been left half done.
+            return;
+        }
+        if let Err(error) = folder.restore_format() {
+            self.shared.note_failure(error);
+        }
+        if folder.check_path().is_err() {
             return;
         }
         let catalog = self.shared.catalog();
@@ -154,9 +163,6 @@ impl Compactor {
             if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, is_another) {
                 self.shared.report_damage(&segment);
             }
-        }
-        if let Err(error) = folder.restore_format() {
-            self.shared.note_failure(error);
         }
         self.quarantine_returned_files(&folder);
         // If this or the listing fails, the next check will do it.
@@ -197,7 +203,7 @@ impl Compactor {
     /// Finds more for the owner to salvage. Returns whether there will be more to do once it has.
     pub fn salvage(&self) -> bool {
         let folder = self.folder.lock().expect(POISONED);
-        self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared)
+        folder.check_path().is_ok() && self.quarantine.lock().expect(POISONED).advance(&folder, &self.shared)
     }
 
     fn quarantine_returned_files(&self, folder: &Folder) {
@@ -227,7 +233,7 @@ impl Compactor {
         let kept_from = catalog.kept_from();
         let closed = catalog.ancestry.expire_before(kept_from);
         drop(catalog);
-        closed.into_iter().for_each(|segment| folder.forget_gap(segment));
+        closed.into_iter().filter(|_| folder.check_path().is_ok()).for_each(|segment| folder.forget_gap(segment));
         false
     }
 
@@ -236,6 +242,7 @@ impl Compactor {
         let folder = self.folder.lock().expect(POISONED);
         while !self.shared.is_closing() {
             self.shared.tail().failure().map_or(Ok(()), |error| Err(Stall { segment: 0, error }))?;
+            folder.check_path().map_err(|error| Stall { segment: 0, error })?;
             self.retry_failed_reads();
             let damage_found = self.shared.catalog().stats().damage_found;
             folder.record_later_tags(&self.shared.runs, damage_found);
@@ -283,17 +290,25 @@ impl Compactor {
         }
     }
 
-    /// If a loss of power brings the file back, everything in it has still expired.
     fn delete(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {
-        folder.change_roll(|roll| _ = roll.remove(&segment.number()))?;
-        folder.set_count(segment.number(), None).map_err(DiskError::stalled)?;
+        let number = segment.number();
+        let strike = || {
+            folder.change_roll(|roll| _ = roll.remove(&number))?;
+            folder.set_count(number, None).map_err(DiskError::stalled)
+        };
+        let is_its_own = || !may_be_copied_in(folder, segment) && !folder.owner_of(number).may_be_another();
+        // Without that entry, the next run takes a file that is left for one that has come back, and reads it.
+        let is_marked = is_its_own() && folder.begin_deletion(number).is_ok();
+        (!is_marked).then(strike).transpose()?;
         folder.sync().map_err(DiskError::failed)?;
-        if may_be_copied_in(folder, segment) || folder.owner_of(segment.number()).may_be_another() {
-            folder.quarantine(segment.number())?;
+        if !is_its_own() {
+            folder.quarantine(number)?;
             self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
         }
-        folder.remove_segment(segment.number()).map_err(DiskError::stalled)?;
-        self.shared.catalog().remove(segment.number());
+        folder.remove_segment(number).map_err(DiskError::stalled)?;
+        folder.sync().map_err(DiskError::failed)?;
+        is_marked.then(strike).transpose()?;
+        self.shared.catalog().remove(number);
         Ok(())
     }
 

@@ -5,9 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use crate::OpenError;
+use crate::error::POISONED;
 
 /// One flat folder. A change to its names may be undone by a loss of power until [`Disk::sync`] returns.
 pub trait Disk: Send + Sync {
@@ -30,6 +31,14 @@ pub trait Disk: Send + Sync {
     /// Whether anybody has the file open for writing, if the system tells. A disk that cannot tell readers apart counts them too.
     fn has_writer(&self, name: &str) -> Option<bool> {
         self.open(name).ok()?.is_open_elsewhere()
+    }
+    /// Whether its path now leads to another folder than the one that is locked, or to none. Files are found by that path.
+    fn has_moved(&self) -> bool {
+        false
+    }
+    /// Locks the folder that its path leads to now, in place of the last.
+    fn move_in(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -75,7 +84,8 @@ pub struct Metadata {
 /// A real folder, locked against other processes for as long as this exists.
 pub struct Directory {
     path: PathBuf,
-    handle: fs::File,
+    /// The mutex is not held while waiting for the disk.
+    handle: Mutex<Arc<fs::File>>,
 }
 
 impl Directory {
@@ -83,17 +93,25 @@ impl Directory {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
         let path = std::path::absolute(path)?;
         fs::create_dir_all(&path)?;
-        let handle = fs::File::open(&path)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => OpenError::Locked,
-            TryLockError::Error(error) => OpenError::Io(error),
-        })?;
-        // Any of the folders above may be new too. One that we cannot open or sync was not made for us just now.
-        for ancestor in path.ancestors().skip(1) {
-            let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
-        }
-        Ok(Self { path, handle })
+        Ok(Self { handle: Arc::new(lock_folder(&path)?).into(), path })
     }
+
+    fn handle(&self) -> Arc<fs::File> {
+        self.handle.lock().expect(POISONED).clone()
+    }
+}
+
+fn lock_folder(path: &Path) -> Result<fs::File, OpenError> {
+    let handle = fs::File::open(path)?;
+    handle.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => OpenError::Locked,
+        TryLockError::Error(error) => OpenError::Io(error),
+    })?;
+    // Any of the folders above may be new too. One that we cannot open or sync was not made for us just now.
+    for ancestor in path.ancestors().skip(1) {
+        let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
+    }
+    Ok(handle)
 }
 
 impl Disk for Directory {
@@ -122,7 +140,22 @@ impl Disk for Directory {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.handle().sync_all()
+    }
+
+    fn has_moved(&self) -> bool {
+        match (fs::metadata(&self.path), fs::File::metadata(&self.handle())) {
+            (Ok(named), Ok(locked)) => (named.dev(), named.ino()) != (locked.dev(), locked.ino()),
+            (Err(error), _) | (_, Err(error)) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
+    fn move_in(&self) -> io::Result<()> {
+        let handle = lock_folder(&self.path).map_err(io::Error::other)?;
+        // Whoever has copied it may not have.
+        handle.sync_all()?;
+        *self.handle.lock().expect(POISONED) = Arc::new(handle);
+        Ok(())
     }
 
     /// Linux grants a read lease only while nobody has the file open for writing.

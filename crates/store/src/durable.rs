@@ -40,6 +40,9 @@ impl Shared {
     /// The size of the file that has a segment's name, which need not be the one that is open.
     pub fn size_in_folder(&self, segment: &Segment) -> u64 {
         let Some(folder) = self.folder.upgrade() else { return 0 };
+        if folder.check_identity().is_err() {
+            return 0;
+        }
         match folder.open_segment(segment.number()).and_then(|file| file.size()) {
             Ok(size) => size,
             Err(error) => {

@@ -1,8 +1,8 @@
-//! What can be wrong with a segment, as recovery and `verify` both tell it.
+//! What can be wrong with a file, as recovery and `verify` both tell it.
 
 use std::fmt;
 
-/// Something wrong with a segment.
+/// Something wrong with a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Flaw {
     /// So many transactions that its index or the manifest lists are not there.
@@ -17,6 +17,8 @@ pub enum Flaw {
     Index,
     /// It is in quarantine, and may hold the only copy of a transaction.
     Quarantined,
+    /// It is one of the small files that a pool or its owner keeps, and fails its checksum or its form.
+    Record,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
@@ -37,6 +39,7 @@ impl fmt::Display for Flaw {
             Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),
+            Self::Record => write!(out, "it is damaged or cannot be read, but holds no transactions"),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }
     }

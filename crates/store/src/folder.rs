@@ -1,27 +1,29 @@
 //! The files of a pool: their names, and the small ones that are not segments.
 
+mod identity;
+mod label;
+
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
-use bytes::{Buf, BufMut};
-
+pub(crate) use self::identity::Identity;
+use self::identity::{FORMAT, read_format, write_format, write_whole};
 use crate::dropped::Dropped;
 use crate::error::POISONED;
 use crate::foreign::Owner;
-use crate::limits::{FORMAT_VERSION, SEGMENTS_UNWRITTEN_MAX};
+use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::manifest::{self, Manifest, Watermark};
 use crate::partial::{Fingerprint, PartialName};
 use crate::record::{Checksum, Position};
+use crate::roll::{self, ROLL};
 use crate::runs::{self, Runs};
 use crate::times::Times;
 use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
 
-const FORMAT: &str = "format";
-const FORMAT_HEADING: &str = "tidewire pool, format ";
-const WATERMARK: &str = "synced";
-const ROLL: &str = "roll";
+pub(crate) const WATERMARK: &str = "synced";
 /// Where a file is prepared before it is renamed into place.
 const DRAFT: &str = "draft";
 const SEGMENT_SUFFIX: &str = ".segment";
@@ -38,20 +40,13 @@ const FOREIGN_SUFFIX: &str = ".foreign";
 /// What a folder has from the start if it is a file system's root.
 const LOST_AND_FOUND: &str = "lost+found";
 
-/// Two random numbers that a pool keeps for life.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Identity {
-    /// Marks the cursors into runs that are no longer listed.
-    pub tag: u32,
-    /// Keys the checksums. It never leaves the disk.
-    pub secret: u32,
-}
-
 pub(crate) struct Folder {
     disk: Box<dyn Disk>,
     identity: Identity,
-    watermark: Arc<dyn File>,
-    roll_file: Arc<dyn File>,
+    /// Set while `format` is known or suspected not to be as the next run needs it.
+    is_format_lost: AtomicBool,
+    /// `None` until it is next needed.
+    watermark_file: Mutex<Option<Arc<dyn File>>>,
     /// Locked while the file is written, which the writer and the compactor each do once for a segment.
     roll: Mutex<BTreeSet<u64>>,
     /// Locked while a thread that does not hold the compactor's folder opens files, lest it be taken for their writer.
@@ -77,29 +72,15 @@ impl Folder {
         if !has(WATERMARK) && !has_segments {
             // From the start there is one that is intact, so that no crash can look like damage to it.
             disk.sync()?;
-            write_whole(&*disk, WATERMARK, &encode_watermark(identity, Watermark { segment: 0, offset: 0 }))?;
+            write_whole(&*disk, WATERMARK, &Watermark { segment: 0, offset: 0 }.encode(identity.checksum(0)))?;
         }
-        let open_or_create = |name| match disk.open(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name),
-            opened => opened,
-        };
-        let (watermark, roll_file) = (open_or_create(WATERMARK)?, open_or_create(ROLL)?);
         disk.sync()?;
-        Ok(Self { disk, identity, watermark, roll_file, roll: Mutex::default(), peeking: Mutex::default() })
+        let (is_format_lost, watermark_file, roll, peeking) = Default::default();
+        Ok(Self { disk, identity, is_format_lost, watermark_file, roll, peeking })
     }
 
     pub fn identity(&self) -> Identity {
         self.identity
-    }
-
-    /// Writes `format` again if it has been removed. Without its secret, the next run could read no record.
-    pub fn restore_format(&self) -> Result<(), DiskError> {
-        if self.disk.open(FORMAT).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
-            tracing::error!("the pool's `format` file has been removed; writing it again");
-            write_whole(&*self.disk, FORMAT, format_text(self.identity).as_bytes()).map_err(DiskError::stalled)?;
-            self.sync().map_err(DiskError::failed)?;
-        }
-        Ok(())
     }
 
     /// A file that is synced and not empty, and that even a full disk has.
@@ -108,14 +89,17 @@ impl Folder {
     }
 
     pub fn checksum(&self, segment: u64) -> Checksum {
-        Checksum::new(self.identity.secret, segment)
+        self.identity.checksum(segment)
     }
 
     /// Reads around bad sectors in the watermark, and gives its file for confirming them.
-    pub fn manifest(&self, unreadable: &mut Unreadable) -> io::Result<(Manifest, &dyn File)> {
-        let watermark = read_watermark(&*self.watermark, self.identity, unreadable);
-        let roll = manifest::read_roll(&*self.roll_file, self.checksum(0));
-        Ok((Manifest::read(&*self.disk, segments(&*self.disk)?, roll, watermark)?, &*self.watermark))
+    pub fn manifest(&self, unreadable: &mut Unreadable) -> io::Result<(Manifest, Option<Arc<dyn File>>)> {
+        read_manifest(&*self.disk, self.identity, unreadable)
+    }
+
+    /// See [`manifest::begin_deletion`].
+    pub fn begin_deletion(&self, segment: u64) -> io::Result<()> {
+        manifest::begin_deletion(&*self.disk, segment)
     }
 
     /// See [`manifest::set_count`].
@@ -160,11 +144,11 @@ impl Folder {
         self.roll.lock().expect(POISONED).clone()
     }
 
-    /// Changes the [roll](manifest), and syncs it.
+    /// Changes the [roll], and syncs it.
     pub fn change_roll(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> Result<(), DiskError> {
         let mut roll = self.roll.lock().expect(POISONED);
         change(&mut roll);
-        manifest::write_roll(&*self.roll_file, self.checksum(0), &roll)
+        roll::write(&*self.disk, self.checksum(0), &roll)
     }
 
     /// The segments that earlier runs found [gaps](crate::ancestry) in.
@@ -371,21 +355,50 @@ impl Folder {
     }
 
     pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
-        self.watermark.write(0, &encode_watermark(self.identity, watermark)).map_err(DiskError::stalled)?;
-        self.watermark.sync().map_err(DiskError::failed)
+        let mut kept = self.watermark_file.lock().expect(POISONED);
+        let file = kept.take().map_or_else(|| open_or_create(&*self.disk, WATERMARK), Ok)?;
+        let file = kept.insert(file);
+        file.write(0, &watermark.encode(self.checksum(0))).map_err(DiskError::stalled)?;
+        file.sync().map_err(DiskError::failed)
     }
+
+    /// Replaces a watermark that is damaged or missing. Call it once this segment has its file, and before anything is in it.
+    pub fn mend_watermark(&self, segment: u64) -> Result<(), DiskError> {
+        let read = |file: Arc<dyn File>| Watermark::read(&*file, self.checksum(0), &mut Unreadable::default());
+        match self.disk.open(WATERMARK).ok().and_then(read) {
+            Some(_) => Ok(()),
+            None => self.set_watermark(Watermark { segment, offset: 0 }),
+        }
+    }
+}
+
+/// A new file is durable, and empty.
+pub(crate) fn open_or_create(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>, DiskError> {
+    if let Some(file) = open_if_there(disk, name).map_err(DiskError::stalled)? {
+        return Ok(file);
+    }
+    let file = disk.create(name).map_err(DiskError::stalled)?;
+    disk.sync().map(|()| file).map_err(DiskError::failed)
+}
+
+pub(crate) fn open_if_there(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+    disk.open(name).map(Some).or_else(|error| unless_gone(Err(error)).map(|()| None))
 }
 
 /// What can be learnt of a pool without writing to it.
 pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError> {
-    if !disk.list()?.iter().any(|name| name == FORMAT) {
-        return Err(OpenError::DamagedFormat);
-    }
-    let identity = read_format(&*disk.open(FORMAT)?)?;
-    let watermark = disk.open(WATERMARK).ok();
-    let watermark = watermark.and_then(|file| read_watermark(&*file, identity, &mut Unreadable::default()));
-    let roll = disk.open(ROLL).ok().and_then(|file| manifest::read_roll(&*file, Checksum::new(identity.secret, 0)));
-    Ok((identity, Manifest::read(disk, segments(disk)?, roll, watermark)?))
+    let identity = read_format(&*open_if_there(disk, FORMAT)?.ok_or(OpenError::DamagedFormat)?)?;
+    Ok((identity, read_manifest(disk, identity, &mut Unreadable::default())?.0))
+}
+
+fn read_manifest(
+    disk: &dyn Disk,
+    identity: Identity,
+    unreadable: &mut Unreadable,
+) -> io::Result<(Manifest, Option<Arc<dyn File>>)> {
+    let (file, checksum) = (open_if_there(disk, WATERMARK)?, identity.checksum(0));
+    let watermark = file.as_ref().and_then(|file| Watermark::read(&**file, checksum, unreadable));
+    Ok((Manifest::read(disk, segments(disk)?, roll::read(disk, checksum)?, watermark)?, file))
 }
 
 /// See [`Folder::quarantined`].
@@ -437,22 +450,6 @@ fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(numbers)
 }
 
-fn encode_watermark(identity: Identity, watermark: Watermark) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    Checksum::new(identity.secret, 0).append(0, &mut bytes, |fields| {
-        fields.put_u64(watermark.segment);
-        fields.put_u32(watermark.offset);
-    });
-    bytes
-}
-
-fn read_watermark(file: &dyn File, identity: Identity, unreadable: &mut Unreadable) -> Option<Watermark> {
-    let mut bytes = [0; 16];
-    unreadable.read_around(file, 0, &mut bytes);
-    let mut fields = Checksum::new(identity.secret, 0).verify(0, &bytes)?;
-    Some(Watermark { segment: fields.get_u64(), offset: fields.get_u32() })
-}
-
 pub(crate) fn segment_name(number: u64) -> String {
     numbered(number, SEGMENT_SUFFIX)
 }
@@ -468,37 +465,4 @@ fn numbered(number: u64, suffix: &str) -> String {
 fn number_before(suffix: &str, name: &str) -> Option<u64> {
     let number = name.strip_suffix(suffix)?.parse().ok()?;
     (number < Position::SEGMENT_LIMIT && numbered(number, suffix) == name).then_some(number)
-}
-
-/// It carries a checksum because, with a wrong secret, every record would look damaged and be thrown away.
-fn format_text(Identity { tag, secret }: Identity) -> String {
-    let text = format!("{FORMAT_HEADING}{FORMAT_VERSION}\n{tag:08x} {secret:08x}");
-    format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
-}
-
-fn write_format(disk: &dyn Disk) -> io::Result<Identity> {
-    let identity = Identity { tag: rand::random(), secret: rand::random() };
-    write_whole(disk, FORMAT, format_text(identity).as_bytes())?;
-    Ok(identity)
-}
-
-/// A loss of power leaves all of it or no file.
-fn write_whole(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let draft = disk.create(DRAFT)?;
-    draft.write(0, bytes)?;
-    draft.sync()?;
-    disk.rename(DRAFT, name)
-}
-
-fn read_format(file: &dyn File) -> Result<Identity, OpenError> {
-    let mut bytes = vec![0; file.size()?.min(4096) as usize];
-    file.read(0, &mut bytes)?;
-    let text = String::from_utf8_lossy(&bytes);
-    let mut words = text.strip_prefix(FORMAT_HEADING).unwrap_or_default().split_whitespace();
-    let mut number = |radix| words.next().and_then(|word| u32::from_str_radix(word, radix).ok());
-    match (number(10), number(16), number(16)) {
-        (Some(version), ..) if version != FORMAT_VERSION => Err(OpenError::UnknownFormat(version)),
-        (_, Some(tag), Some(secret)) if format_text(Identity { tag, secret }) == text => Ok(Identity { tag, secret }),
-        _ => Err(OpenError::DamagedFormat),
-    }
 }

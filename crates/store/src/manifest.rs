@@ -4,25 +4,25 @@
 //! it holds. Unlike a list in one file, entries cannot be torn, and can be dropped on a full disk, which is when deleting
 //! matters most. The segment that is still being written is vouched for by the watermark instead.
 //!
-//! Whoever removes a segment may take its entry along, since their names begin alike. So one more file, the *roll*, lists
-//! the numbers of all finished segments. It is overwritten in place, and one that is torn counts as empty.
+//! Whoever removes a segment may take its entry along, since their names begin alike. So one more file, the
+//! [roll](crate::roll), lists the numbers of all finished segments.
 //!
-//! A segment is entered in either only once it is synced, and is durably gone from both before it is deleted. So no
-//! crash looks like a loss.
+//! A segment is entered in either only once it is synced. Before it is deleted, its entry durably says that it has expired.
+//! So no crash looks like a loss, nor like a lost file that has come back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
-use crate::{Disk, DiskError, File, Flaw};
+use crate::unreadable::Unreadable;
+use crate::{Disk, File, Flaw};
 
 pub(crate) const SUFFIX: &str = ".count";
-/// Far more than any pool's roll takes.
-const ROLL_SIZE_MAX: u64 = 1 << 20;
+const EXPIRED: &str = "expired";
 
 /// How much of the newest segment is known to be synced.
 ///
@@ -34,6 +34,24 @@ pub(crate) struct Watermark {
     pub offset: u32,
 }
 
+impl Watermark {
+    pub fn encode(self, checksum: Checksum) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        checksum.append(0, &mut bytes, |fields| {
+            fields.put_u64(self.segment);
+            fields.put_u32(self.offset);
+        });
+        bytes
+    }
+
+    pub fn read(file: &dyn File, checksum: Checksum, unreadable: &mut Unreadable) -> Option<Self> {
+        let mut bytes = [0; 16];
+        unreadable.read_around(file, 0, &mut bytes);
+        let mut fields = checksum.verify(0, &bytes)?;
+        Some(Self { segment: fields.get_u64(), offset: fields.get_u32() })
+    }
+}
+
 /// The segments that a folder has, against those that it should.
 pub(crate) struct Manifest {
     /// Those that have a file, oldest first.
@@ -41,6 +59,8 @@ pub(crate) struct Manifest {
     counts: BTreeMap<u64, u32>,
     /// The same but for a rewrite that a crash interrupted, which may not have replaced the file.
     counts_max: BTreeMap<u64, u32>,
+    /// Those that were being deleted.
+    pub expired: BTreeSet<u64>,
     /// This and the next are `None` if they are damaged.
     roll: Option<BTreeSet<u64>>,
     watermark: Option<Watermark>,
@@ -58,10 +78,15 @@ impl Manifest {
         let mut entries = list(disk)?;
         // A crash can leave the entries from both before and after a rewrite. The lower count, which is newer, wins.
         entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.count));
-        let counts = entries.iter().map(|entry| (entry.segment, entry.count)).collect();
-        let counts_max = entries.iter().rev().map(|entry| (entry.segment, entry.count)).collect();
+        let counted = entries.iter().filter_map(|entry| Some((entry.segment, entry.count?)));
+        let (counts, counts_max) = (counted.clone().collect(), counted.rev().collect());
+        let expired = entries.iter().filter(|entry| entry.count.is_none()).map(|entry| entry.segment).collect();
         let last_start = Runs::list(disk, 0)?.last_start();
-        Ok(Self { present, counts, counts_max, roll, watermark, last_start })
+        Ok(Self { present, counts, counts_max, expired, roll, watermark, last_start })
+    }
+
+    pub fn has_watermark(&self) -> bool {
+        self.watermark.is_some()
     }
 
     /// How many transactions a finished segment should hold.
@@ -90,7 +115,9 @@ impl Manifest {
             // The first releases kept no manifest.
             None => self.counts.is_empty() || self.counts.contains_key(&segment),
         };
-        !is_entered && self.present.last().copied().max(self.last_start) > Some(segment)
+        !is_entered
+            && !self.expired.contains(&segment)
+            && self.present.last().copied().max(self.last_start) > Some(segment)
     }
 
     /// Whether the pool may have been writing a segment with this number when the last run ended.
@@ -118,7 +145,7 @@ impl Manifest {
 
     /// The segments that should have a file and have none, each with what that has cost if that is known.
     pub fn missing(&self) -> BTreeMap<u64, Option<Flaw>> {
-        let is_absent = |segment: &u64| self.present.binary_search(segment).is_err();
+        let is_absent = |segment: &u64| self.present.binary_search(segment).is_err() && !self.expired.contains(segment);
         // A segment is deleted only once there is a newer one.
         let unfinished = self.watermark.filter(|it| it.offset > 0 && self.present.last() < Some(&it.segment));
         let unfinished = unfinished.map(|watermark| (watermark.segment, Flaw::LostBytes(watermark.offset.into())));
@@ -129,39 +156,35 @@ impl Manifest {
     }
 }
 
-/// The numbers on the roll, if it is intact.
-pub(crate) fn read_roll(file: &dyn File, checksum: Checksum) -> Option<BTreeSet<u64>> {
-    let mut bytes = vec![0; file.size().ok()?.min(ROLL_SIZE_MAX) as usize];
-    file.read(0, &mut bytes).ok()?;
-    let numbers = checksum.verify(0, &bytes)?.as_chunks().0;
-    Some(numbers.iter().copied().map(u64::from_be_bytes).filter(|&it| it < Position::SEGMENT_LIMIT).collect())
-}
-
-/// A full disk gets an empty roll, since it must not keep a segment from being deleted.
-pub(crate) fn write_roll(file: &dyn File, checksum: Checksum, roll: &BTreeSet<u64>) -> Result<(), DiskError> {
-    let mut bytes = Vec::new();
-    checksum.append(0, &mut bytes, |fields| roll.iter().for_each(|&segment| fields.put_u64(segment)));
-    let size = file.write(0, &bytes).map_or(0, |()| bytes.len());
-    file.truncate(size as u64).map_err(DiskError::stalled)?;
-    file.sync().map_err(DiskError::failed)
+/// Says that a segment has expired, so that it may or may not have a file. The folder is not synced.
+pub(crate) fn begin_deletion(disk: &dyn Disk, segment: u64) -> io::Result<()> {
+    let (entries, expired) = (list(disk)?, Entry { segment, count: None }.name());
+    let mut names = entries.iter().filter(|entry| entry.segment == segment).map(Entry::name);
+    // Renaming works even where no file can be made.
+    match names.next() {
+        Some(name) if name == expired => Ok(()),
+        Some(name) => disk.rename(&name, &expired),
+        None => disk.create(&expired).map(drop),
+    }
 }
 
 /// Says how many transactions a finished segment holds, or with `None` that it may go. The folder is not synced.
 pub(crate) fn set_count(disk: &dyn Disk, segment: u64, count: Option<u32>) -> io::Result<()> {
     count.map(|count| add_count(disk, segment, count)).transpose()?;
-    let mut outdated = list(disk)?.into_iter().filter(|entry| entry.segment == segment && Some(entry.count) != count);
+    let is_outdated = |entry: &Entry| entry.segment == segment && (count.is_none() || entry.count != count);
+    let mut outdated = list(disk)?.into_iter().filter(is_outdated);
     outdated.try_for_each(|entry| disk.remove(&entry.name()))
 }
 
 /// Enters the count that a segment is about to have, beside the one that it has.
 pub(crate) fn add_count(disk: &dyn Disk, segment: u64, count: u32) -> io::Result<()> {
-    let name = Entry { segment, count }.name();
+    let name = Entry { segment, count: Some(count) }.name();
     disk.open(&name).or_else(|_| disk.create(&name)).map(drop)
 }
 
 /// The file of a segment's entry, which [may say](crate::times) when it was written.
 pub(crate) fn open_entry(disk: &dyn Disk, segment: u64, count: u32) -> io::Result<Arc<dyn File>> {
-    disk.open(&Entry { segment, count }.name())
+    disk.open(&Entry { segment, count: Some(count) }.name())
 }
 
 fn list(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
@@ -170,17 +193,18 @@ fn list(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
 
 struct Entry {
     segment: u64,
-    count: u32,
+    /// `None` once it has expired.
+    count: Option<u32>,
 }
 
 impl Entry {
     fn name(&self) -> String {
-        format!("{:012}-{}{SUFFIX}", self.segment, self.count)
+        format!("{:012}-{}{SUFFIX}", self.segment, self.count.map_or(EXPIRED.into(), |count| count.to_string()))
     }
 
     fn from_name(name: &str) -> Option<Self> {
         let (segment, count) = name.strip_suffix(SUFFIX)?.split_once('-')?;
-        let entry = Self { segment: segment.parse().ok()?, count: count.parse().ok()? };
+        let entry = Self { segment: segment.parse().ok()?, count: count.parse().ok() };
         (entry.segment < Position::SEGMENT_LIMIT && entry.name() == name).then_some(entry)
     }
 }

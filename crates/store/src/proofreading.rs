@@ -37,7 +37,8 @@ impl NewestRecords {
     pub fn are_intact(&self) -> bool {
         let read_cold_at = || self.shared.read_cold_at.lock().expect(POISONED);
         let is_cold = read_cold_at().is_none_or(|at| at.elapsed() >= COLD_READING_INTERVAL);
-        let are_intact = self.segments.iter().all(|(it, end)| it.has_file() && self.is_intact(it, *end, is_cold));
+        let are_intact = self.shared.folder.upgrade().is_some_and(|folder| folder.has_its_format())
+            && self.segments.iter().all(|(it, end)| it.has_file() && self.is_intact(it, *end, is_cold));
         // One that ended early has not been to the device for the rest.
         if is_cold && are_intact {
             *read_cold_at() = Some(Instant::now());

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use tidewire_transaction::Slice;
 
-use crate::folder::{self, segment_name};
+use crate::folder::{self, WATERMARK, segment_name};
 use crate::index::Key;
 use crate::manifest::Manifest;
 use crate::record::{Checksum, Position, Scanner};
+use crate::roll::{self, ROLL};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::table::Table;
@@ -42,7 +43,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         found.note(number, [Flaw::Missing].into_iter().chain(loss));
     }
     for &number in &manifest.present {
-        let (file, checksum) = (disk.open(&segment_name(number))?, Checksum::new(identity.secret, number));
+        let (file, checksum) = (disk.open(&segment_name(number))?, identity.checksum(number));
         let size = file.size()?;
         let (segment, listings) = match Table::open(&*file, checksum, size) {
             Some((table, listings)) => {
@@ -63,6 +64,12 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         progress(found.bytes, total);
     }
     found.check_for_duplicates(&holders);
+    if !manifest.has_watermark() && !manifest.present.is_empty() {
+        found.flaws.push((WATERMARK.into(), Flaw::Record));
+    }
+    if roll::is_damaged(disk, identity.checksum(0), &manifest.present)? {
+        found.flaws.push((ROLL.into(), Flaw::Record));
+    }
     found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));
     for partial in folder::partial_files(disk)? {
         let has_changed = partial.fingerprint.fits(&*disk.open(&partial.name)?) != Some(true);

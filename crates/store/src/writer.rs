@@ -48,6 +48,11 @@ impl Writer {
         self.enter_last_segment()?;
         self.strike_missing_segments()?;
         let file = self.folder.record_run(&self.shared.runs, self.segment.number())?;
+        let has_past = self.shared.catalog().stats().segments > 1;
+        // If there is no room for that, the first sync does it.
+        if has_past && let Err(failure @ DiskError::Failed(_)) = self.folder.mend_watermark(self.segment.number()) {
+            return Err(failure);
+        }
         let mut catalog = self.shared.catalog();
         self.segment.set_file(file);
         catalog.set_writing(self.segment.number());
@@ -107,6 +112,7 @@ impl Writer {
             let tail = self.shared.tail();
             tail.failure().map_or(Ok((tail.last(), tail.active())), Err)?
         };
+        self.folder.check_identity()?;
         self.begin()?;
         // The next write would hide that the file has been cut short, by leaving a hole.
         if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
@@ -133,6 +139,7 @@ impl Writer {
     fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
+            self.folder.check_identity()?;
             self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
             self.check_name();
             self.synced = self.written;

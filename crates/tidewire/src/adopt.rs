@@ -14,6 +14,6 @@ pub fn run(config: &Config) -> Result<ExitCode> {
     let (kept, expired) = (HumanCount(kept), HumanCount(expired));
     print(format!(
         "Recorded in {folder}: {changes}.\n\
-         Transactions kept: {kept}. Expired, and to be deleted once the node runs with these settings: {expired}.\n"
+         Transactions kept: {kept}. Expired by this clock, and to be deleted once the node runs: {expired}.\n"
     ))
 }

@@ -167,13 +167,15 @@ pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result
     let mut stop = await_stop(unsaved.clone()).context("cannot listen for signals")?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
+        let mut reader = reload::Reader::start()?;
         let node = start(config)?;
         unsaved.get_or_init(|| node.unsaved());
         loop {
             tokio::select! {
                 _ = &mut stop => break,
                 () = node.failed() => break,
-                _ = hang_up.recv() => reload::reload(&node, &set_level, listing),
+                _ = hang_up.recv() => reader.ask(),
+                Some(reading) = reader.readings.recv() => reload::apply(reading, &node, &set_level, listing),
             }
         }
         node.stop()?;

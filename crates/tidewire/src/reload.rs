@@ -2,7 +2,10 @@
 
 use anyhow::Result;
 use clap::Parser;
-use tidewire_node::Node;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use tidewire_node::{Config, Node};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
 use crate::node::Flags;
@@ -17,11 +20,49 @@ enum CommandLine {
     Node(Flags),
 }
 
+/// Settings that have been read and checked.
+pub struct Settings {
+    config: Config,
+    level: LevelFilter,
+    listing: Listing,
+}
+
+/// Reads the settings whenever it is asked to, on a thread of its own. A file may never answer, and a stop must not wait.
+pub struct Reader {
+    requests: SyncSender<()>,
+    pub readings: UnboundedReceiver<Result<Settings>>,
+}
+
+impl Reader {
+    pub fn start() -> std::io::Result<Self> {
+        let ((requests, asked), (tell, readings)) = (sync_channel(1), unbounded_channel());
+        let serve = move || asked.iter().try_for_each(|()| tell.send(read()).ok());
+        std::thread::Builder::new().name("reload".into()).spawn(serve)?;
+        Ok(Self { requests, readings })
+    }
+
+    pub fn ask(&self) {
+        if self.requests.try_send(()).is_err() {
+            warn!("an earlier reload is still reading its files; if that lasts, one is a pipe or on a disk that hangs");
+        }
+    }
+}
+
+fn read() -> Result<Settings> {
+    let words = ["tidewire".into(), "node".into()].into_iter().chain(std::env::args_os().skip(2));
+    let (CommandLine::Node(flags), listing) = settings::parse_from(words.collect())?;
+    let level = flags.logs.level();
+    let config = flags.into_config()?;
+    config.check()?;
+    Ok(Settings { config, level, listing })
+}
+
 /// If any setting is bad, none changes. `started_with` is what the others are compared against, so each reload
 /// repeats what still waits for a restart.
-pub fn reload(node: &Node, set_level: &logs::Verbosity, started_with: &Listing) {
-    match apply(node, set_level) {
-        Ok(listing) => {
+pub fn apply(reading: Result<Settings>, node: &Node, set_level: &logs::Verbosity, started_with: &Listing) {
+    match reading.and_then(|settings| Ok(node.reload(&settings.config).map(|()| settings)?)) {
+        Ok(Settings { level, listing, .. }) => {
+            set_level(level);
             info!("reloaded {}", RELOADABLE.join(", "));
             let pending: Vec<_> = listing.differences(started_with).filter(|key| !RELOADABLE.contains(key)).collect();
             if !pending.is_empty() {
@@ -30,15 +71,4 @@ pub fn reload(node: &Node, set_level: &logs::Verbosity, started_with: &Listing) 
         }
         Err(error) => error!("cannot reload the settings, so the old ones stay in force: {error:#}"),
     }
-}
-
-fn apply(node: &Node, set_level: &logs::Verbosity) -> Result<Listing> {
-    let words = ["tidewire".into(), "node".into()].into_iter().chain(std::env::args_os().skip(2));
-    let (CommandLine::Node(flags), listing) = settings::parse_from(words.collect())?;
-    let level = flags.logs.level();
-    let config = flags.into_config()?;
-    config.check()?;
-    node.reload(&config)?;
-    set_level(level);
-    Ok(listing)
 }

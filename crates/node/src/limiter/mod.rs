@@ -31,8 +31,10 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Files that waiters must leave for other clients, links and the pool's segments.
 const OTHER_FILES_MAX: u64 = 4096;
-/// Files that clients must leave for links and the pool's segments, if there are enough.
+/// Files that clients must leave for links and the pool's segments, if there are enough, even while those need fewer.
 const NODES_FILES_MIN: u64 = 512;
+/// Files that clients get in any case.
+const CLIENTS_FILES_MIN: u64 = 32;
 /// How long a client may stall over a body before others can have its memory.
 const GRACE: Duration = Duration::from_secs(1);
 /// How long a reader may stall while over half of the memory for answers is lent, and others get small chunks for it.
@@ -75,6 +77,8 @@ struct Ledger {
     /// Seats, but for those of waiters.
     connections_max: usize,
     waiters_max: usize,
+    /// How many the process may have open.
+    files_max: u64,
 }
 
 struct Seat {
@@ -136,20 +140,34 @@ impl Default for Limiter {
 impl Limiter {
     /// For a process that may have so many files open.
     pub fn with_files_max(files_max: u64) -> Self {
-        let waiters_max = files_max.saturating_sub(OTHER_FILES_MAX).max(files_max / 8).min(WAITERS_MAX as u64);
-        let connections_max = (files_max - waiters_max).saturating_sub(NODES_FILES_MIN).max(files_max / 4);
-        Self(Arc::new(Mutex::new(Ledger {
-            connections_max: connections_max.min(CONNECTIONS_MAX as u64) as usize,
-            waiters_max: waiters_max as usize,
-            ..Ledger::default()
-        })))
+        let limiter = Self(Arc::new(Mutex::new(Ledger { files_max, ..Ledger::default() })));
+        limiter.leave_files(0);
+        limiter
+    }
+
+    /// From now on leaves so many files to the rest of the node, and hangs up on the quietest clients if it has to.
+    pub fn leave_files(&self, needed: u64) {
+        let ledger = &mut *self.lock();
+        let (files_max, needed) = (ledger.files_max, needed.max(NODES_FILES_MIN.min(ledger.files_max / 8 * 5)));
+        let for_clients = files_max.saturating_sub(needed).max(CLIENTS_FILES_MIN);
+        let for_waiters = files_max.saturating_sub(OTHER_FILES_MAX.max(needed + CONNECTIONS_MAX as u64));
+        let waiters_max = for_waiters.max((files_max / 8).min(for_clients / 2)).min(WAITERS_MAX as u64);
+        ledger.waiters_max = waiters_max as usize;
+        // Those who wait already keep their seats.
+        let waiters = waiters_max.max(ledger.reserved[Purpose::Waiting as usize] as u64);
+        let connections_max = for_clients.saturating_sub(waiters).clamp(CLIENTS_FILES_MIN / 2, CONNECTIONS_MAX as u64);
+        let fewer = ledger.connections_max.saturating_sub(connections_max as usize);
+        ledger.connections_max = connections_max as usize;
+        for _ in 0..fewer.min(ledger.connections().saturating_sub(ledger.connections_max)) {
+            ledger.next_to_lose_its_seat().into_iter().for_each(|seat| ledger.hang_up(seat));
+        }
     }
 
     /// Seats a new connection. The returned future runs `serve` until it ends or the connection is hung up on.
     pub(crate) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
-        if ledger.seats.len() - ledger.reserved[Purpose::Waiting as usize] >= ledger.connections_max {
+        if ledger.connections() >= ledger.connections_max {
             ledger.next_to_lose_its_seat().into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
@@ -195,6 +213,11 @@ impl Ledger {
     fn next_number(&mut self) -> u64 {
         self.sequence += 1;
         self.sequence
+    }
+
+    /// Seats that are taken, but for those of waiters.
+    fn connections(&self) -> usize {
+        self.seats.len() - self.reserved[Purpose::Waiting as usize]
     }
 
     /// An eighth of the seats is never reserved, so a newcomer finds one that it can take.

@@ -141,3 +141,14 @@ fn thirty_slow_readers_share_the_memory_and_only_one_that_stalls_for_long_is_hun
     drop(ledger);
     assert_eq!(hung_up_on(readers), [0]);
 }
+
+#[test]
+fn clients_give_way_to_a_pool_that_needs_more_files() {
+    let limiter = Limiter::with_files_max(1024);
+    let _connections: Vec<_> = (0..1024).map(|_| connect(&limiter)).collect();
+    assert_eq!(limiter.connections(), 384);
+    for (needed, connections) in [(700, 196), (900, 62), (5000, 16)] {
+        limiter.leave_files(needed);
+        assert_eq!(limiter.connections(), connections);
+    }
+}

@@ -49,15 +49,104 @@ fn a_damaged_record_of_the_network_is_mended_and_lets_no_other_settings_in() {
     }
 }
 
+/// That release may have written them for this pool, or for another that was in its place.
 #[test]
-fn settings_that_an_earlier_release_has_adopted_outrank_the_copy() {
+fn settings_that_an_earlier_release_has_adopted_have_to_be_adopted_again() {
     let folder = tempfile::tempdir().unwrap();
     let (config, other) = filled(folder.path());
     fs::write(folder.path().join("network"), "network kestrel\nttl 3h\nmax-clock-error 2m\nrule (none)\n").unwrap();
-    assert!(is_refused(&config));
+    assert!(is_refused(&config) && is_refused(&other));
+    tidewire_node::adopt(&other).unwrap();
     Node::start(other).unwrap();
     fs::write(folder.path().join("network"), "").unwrap();
     assert!(is_refused(&config));
+}
+
+fn remove_label(pool: &Path) {
+    let mut paths = fs::read_dir(pool).unwrap().map(|file| file.unwrap().path());
+    fs::remove_file(paths.find(|path| path.extension().is_some_and(|end| end == "label")).unwrap()).unwrap();
+}
+
+#[test]
+fn a_pool_that_is_moved_back_brings_its_settings_along() {
+    for has_label in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let ((config, other), [pool, aside]) =
+            (filled(folder.path()), ["pool", "aside"].map(|it| folder.path().join(it)));
+        fs::rename(&pool, &aside).unwrap();
+        fill(&other);
+        fs::remove_dir_all(&pool).and_then(|()| fs::rename(&aside, &pool)).unwrap();
+        if !has_label {
+            // As one that an earlier release has set aside.
+            remove_label(&pool);
+            assert!(is_refused(&other) && is_refused(&config));
+            tidewire_node::adopt(&config).unwrap();
+        }
+        assert!(is_refused(&other));
+        Node::start(config).unwrap();
+    }
+}
+
+#[test]
+fn the_label_and_the_file_each_stand_in_for_the_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, other) = filled(folder.path());
+    remove_label(&folder.path().join("pool"));
+    assert!(is_refused(&other));
+    Node::start(config.clone()).unwrap();
+    for name in ["network", "network.tidewire-copy"] {
+        fs::write(folder.path().join(name), "crc32 0\nttl 3h\n").unwrap();
+    }
+    assert!(is_refused(&other));
+    Node::start(config).unwrap();
+}
+
+#[test]
+fn verify_names_each_small_file_that_is_damaged() {
+    let node = TestNode::start(|_| {});
+    assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
+    let check = |config: &mut Config| {
+        let flawed = || -> Vec<_> {
+            let flaws = tidewire_node::verify(&config.data_dir, |_, _| ()).unwrap().flaws.into_iter();
+            flaws.filter(|(_, flaw)| flaw.is_damage()).map(|(name, _)| name).collect()
+        };
+        assert!(flawed().is_empty());
+        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy"];
+        for name in ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt"].iter().chain(&copies) {
+            let path = config.data_dir.join(name);
+            let sound = fs::read(&path).unwrap_or_default();
+            fs::write(&path, b"\xff\0noise").unwrap();
+            assert_eq!(flawed(), [*name]);
+            fs::write(&path, sound).unwrap();
+        }
+    };
+    node.restart(check);
+}
+
+/// Whether a ban is still in force after this change to `bans.txt`.
+fn ban_outlasts(injure: impl Fn(&mut Vec<u8>)) -> bool {
+    let node = TestNode::start(|_| {});
+    assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
+    let node = node.restart(|config| {
+        let mut bytes = fs::read(config.data_dir.join("bans.txt")).unwrap();
+        injure(&mut bytes);
+        fs::write(config.data_dir.join("bans.txt"), bytes).unwrap();
+    });
+    node.json("GET", "/v1/admin/bans", b"").to_string().contains("192.0.2.1/32")
+}
+
+#[test]
+fn a_ban_outlasts_damage_that_leaves_its_line_well_formed() {
+    assert!(ban_outlasts(|bytes| bytes["192.0.".len()] ^= 1));
+    assert!(ban_outlasts(|bytes| bytes["192.0.2.1/32 ".len()] ^= 1));
+    assert!(ban_outlasts(|bytes| bytes.truncate(bytes.len() - 3)));
+}
+
+/// A known issue: `journal/bug-H36-damaged-ban-is-lifted.md`.
+#[test]
+#[should_panic(expected = "the ban is lifted")]
+fn so_it_should_if_the_file_loses_whole_lines() {
+    assert!(ban_outlasts(Vec::clear), "the ban is lifted");
 }
 
 #[test]

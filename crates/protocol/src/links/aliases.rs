@@ -33,7 +33,8 @@ impl Aliases {
         let is_own_seed = is_own && book.is_seed(address);
         self.0.push_front(Alias { address: address.clone(), of, is_own_seed, since: context.now });
         for oldest in self.0.drain(self.0.len().min(ALIASES_MAX)..) {
-            book.give_back(context, &oldest.address, Finding::Foreign);
+            book.give_back(context, &oldest.address, Finding::Silent);
+            book.forget(&oldest.address);
         }
     }
 

@@ -59,6 +59,8 @@ struct Entry {
     trust: Trust,
     /// The operator named it. It is never forgotten, and may share its netgroup.
     is_seed: bool,
+    /// It was a seed, and goes when it is given back.
+    is_withdrawn: bool,
     /// It is neither dialled nor passed on. The answer is kept, since every draw asks it of every entry.
     is_banned: bool,
     /// The dialer has it, and will give it back.
@@ -84,7 +86,7 @@ pub(super) enum Finding {
     /// It is silent, but so is everyone: the fault may be this node's.
     Unreachable,
     Misbehaving,
-    /// It belongs to another network.
+    /// It has other settings. Either end's may be about to change, or be a mistake, so that is no reason to forget it.
     Foreign,
 }
 
@@ -121,17 +123,30 @@ impl Book {
             has_room.then(|| self.insert(at, address.netgroup(), Trust::Heard, address)).ok_or(())
         });
         if let Ok(at) = at {
-            self.entries[at].is_seed = true;
+            (self.entries[at].is_seed, self.entries[at].is_withdrawn) = (true, false);
         }
     }
 
-    /// A link to it is left alone, and keeps it in the book like any other listener.
-    pub fn remove_seed(&mut self, address: &Address) {
+    /// Forgets a seed, as soon as the dialer has given it back. One that is kept becomes a listener like any other.
+    pub fn remove_seed(&mut self, address: &Address, is_kept: bool) {
         match self.find(address) {
-            Ok(at) if self.entries[at].is_out => self.entries[at].is_seed = false,
+            Ok(at) if self.entries[at].is_out => {
+                (self.entries[at].is_seed, self.entries[at].is_withdrawn) = (false, !is_kept);
+            }
             Ok(at) => _ = self.entries.remove(at),
             Err(_) => {}
         }
+    }
+
+    /// The same for the addresses of a seed's name.
+    pub fn remove_from_seed(&mut self, name: &Address) {
+        let is_of_name = |entry: &Entry| entry.source == name.netgroup() && !entry.is_seed;
+        self.entries.iter_mut().filter(|entry| is_of_name(entry)).for_each(|entry| entry.is_withdrawn = true);
+        self.entries.retain(|entry| entry.is_out || !entry.is_withdrawn);
+    }
+
+    pub fn is_withdrawn(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|entry| entry.is_withdrawn)
     }
 
     /// Takes the addresses of a seed's name. They have its quota and no privilege, or whoever answers for the name
@@ -269,15 +284,16 @@ impl Book {
         let Ok(at) = self.find(address) else { return };
         let entry = &mut self.entries[at];
         let failures_max = if entry.trust == Trust::Reached { REACHED_FAILURES_MAX } else { UNTRIED_FAILURES_MAX };
-        let is_dead = matches!(finding, Finding::Silent | Finding::Missed) && entry.failures >= failures_max;
-        let is_spared = entry.is_seed || finding == Finding::Missed && entry.trust == Trust::Reached;
+        let is_useless = matches!(finding, Finding::Silent | Finding::Missed | Finding::Foreign);
+        let is_dead = is_useless && entry.failures >= failures_max;
+        let may_be_back = finding == Finding::Foreign || finding == Finding::Missed && entry.trust == Trust::Reached;
         let pause = match finding {
             Finding::Misbehaving => PAUSE_IN_DISGRACE,
             _ if is_dead && !entry.is_seed => PAUSE_WHEN_HOPELESS,
             _ => pause_after(entry.failures),
         };
         (entry.is_out, entry.not_before) = (false, context.after_about(pause));
-        if (finding == Finding::Foreign || is_dead) && !is_spared {
+        if entry.is_withdrawn || is_dead && !entry.is_seed && !may_be_back {
             self.entries.remove(at);
         }
     }
@@ -322,10 +338,19 @@ impl Book {
         if self.len() == self.entries.capacity() {
             self.entries.reserve_exact(ADDRESSES_MAX.max(self.len() / 8));
         }
-        let (netgroup, (is_seed, is_out, is_silent, failures, not_before)) = (address.netgroup(), Default::default());
-        let is_banned = self.is_banned(&address);
-        let entry =
-            Entry { address, netgroup, source, trust, is_seed, is_banned, is_out, is_silent, failures, not_before };
+        let entry = Entry {
+            netgroup: address.netgroup(),
+            is_banned: self.is_banned(&address),
+            address,
+            source,
+            trust,
+            is_seed: false,
+            is_withdrawn: false,
+            is_out: false,
+            is_silent: false,
+            failures: 0,
+            not_before: Instant::default(),
+        };
         self.entries.insert(at, entry);
         at
     }

@@ -11,8 +11,9 @@ impl Links {
     /// Returns the links that the new policy does not allow.
     pub fn set_policy(&mut self, context: &Context, policy: Policy) -> Vec<(LinkId, CloseReason)> {
         let seeds: BTreeSet<_> = policy.seeds.iter().map(|seed| &seed.address).collect();
+        let removed = self.policy.seeds.iter().filter(|it| !seeds.contains(&it.address));
+        removed.for_each(|it| self.dialer.remove_seed(context, &it.address));
         let book = &mut self.dialer.book;
-        self.policy.seeds.iter().filter(|it| !seeds.contains(&it.address)).for_each(|it| book.remove_seed(&it.address));
         policy.seeds.iter().for_each(|seed| book.add_seed(seed.address.clone()));
         // The book does not know which addresses led to a banned key, so all get another chance.
         let banned: BTreeSet<_> = policy.banned.iter().collect();
@@ -61,6 +62,13 @@ impl Links {
         } else {
             (link.is_for_pin && !self.pins.contains(dialled?)).then_some(CloseReason::Dropped)
         }
+    }
+
+    /// The same for one that has just come about. Its dial may have been for a seed that has been taken back since.
+    pub(super) fn objection_to_new(&self, link: &Link) -> Option<CloseReason> {
+        let is_withdrawn =
+            !link.is_for_pin && link.dialled.as_ref().is_some_and(|it| self.dialer.book.is_withdrawn(it));
+        self.objection(link).or(is_withdrawn.then_some(CloseReason::Dropped))
     }
 
     pub(super) fn dial_pins(&mut self, context: &mut Context) {

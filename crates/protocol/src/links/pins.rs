@@ -4,11 +4,15 @@
 //! a pin does not own a link: it is dialled whenever no outbound link leads to its peer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::book::pause_after;
 use super::{Link, aliases};
 use crate::context::Context;
 use crate::{Address, Instant, NodeKey, Output, PeerAddress};
+
+/// How long a pin is left alone whose last key is banned.
+const BANNED_KEY_PAUSE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Pins {
@@ -25,7 +29,7 @@ struct Pin {
     /// Dials since it last had a link.
     dials: u8,
     not_before: Instant,
-    /// When it is dialled again, although the key that answered was the node's own.
+    /// When it is dialled again, although the key that answered was the node's own, or is banned.
     retry_at: Option<Instant>,
 }
 
@@ -93,7 +97,10 @@ impl Pins {
             let key = pin.key.filter(|_| pin.retry_at.is_none_or(|at| context.now < at));
             if let Some((_, has_greeted)) = outbound.clone().find(|(link, _)| pin.leads_to(address, link)) {
                 pin.dials = if has_greeted { 0 } else { pin.dials };
-            } else if pin.not_before <= context.now && may_dial(address, key) && self.dialling.insert(address.clone()) {
+            } else if !may_dial(address, key) {
+                // Another key may answer there by then.
+                pin.retry_at = pin.retry_at.or((!pin.is_key_given).then_some(context.now + BANNED_KEY_PAUSE));
+            } else if pin.not_before <= context.now && self.dialling.insert(address.clone()) {
                 context.output(Output::Dial(address.clone()));
             }
         }

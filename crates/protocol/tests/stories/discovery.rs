@@ -1,5 +1,5 @@
 use std::collections::BTreeSet;
-use tidewire_protocol::{Address, CloseReason, Config, Event, Message, Mismatch, PeerStatus, Traffic};
+use tidewire_protocol::{Address, CloseReason, Config, Event, Input, Message, Mismatch, PeerStatus, Traffic};
 
 use crate::network::{Network, address_of};
 use crate::*;
@@ -93,6 +93,34 @@ fn a_restart_needs_no_seed_and_keeps_the_oldest_links() {
         let linked: BTreeSet<_> = network.peers(BOB, is_outbound).into_iter().map(address_of).collect();
         assert!(before.len() == 2 && linked.len() == 8 && linked.is_superset(&before));
     }
+}
+
+/// As the runbook has it done. The seed does not follow.
+#[test]
+fn nodes_that_change_their_settings_one_by_one_find_each_other_again() {
+    for pause in [3, 600] {
+        let mut network = from_one_seed(4, |_, _| {});
+        network.run_for(seconds(20));
+        for node in 1..4 {
+            let book = network.remembered(node);
+            network.restart_with(node, |config| config.lifetime.ttl_ms *= 2);
+            book.into_iter().for_each(|entry| network.tell(node, Input::Recalled(entry)));
+            network.run_for(seconds(pause));
+        }
+        network.run_for(seconds(5));
+        assert!((1..4).all(|node| network.peers(node, |_| true).len() == 2));
+    }
+}
+
+#[test]
+fn a_run_under_other_settings_forgets_no_address_not_even_one_that_was_only_heard_of() {
+    let mut network = from_one_seed(12, |_, config| config.outbound = 2);
+    network.run_for(seconds(20));
+    let (book, before) = (network.remembered(BOB), known(&network, BOB));
+    network.restart_with(BOB, |config| config.lifetime.ttl_ms *= 2);
+    book.into_iter().for_each(|entry| network.tell(BOB, Input::Recalled(entry)));
+    network.run_for(seconds(600));
+    assert!(before.len() > 2 && known(&network, BOB) == before);
 }
 
 #[test]

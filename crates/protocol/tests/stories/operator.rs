@@ -166,3 +166,33 @@ fn the_addresses_of_a_seeds_name_give_one_link_for_each_range() {
         assert_eq!((network.status(ALICE).peers.len(), network.close_reasons(ALICE)), (links, &[][..]));
     }
 }
+
+#[test]
+fn without_discovery_it_is_not_dialled_again_once_its_link_or_its_dial_has_ended() {
+    for is_down in [false, true] {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        decree(&mut network, ALICE, Policy { seeds: vec![with_key(BOB)], ..Policy::default() });
+        if is_down {
+            network.cut_off([BOB]);
+            network.run_for(seconds(20));
+        }
+        network.tell(ALICE, Input::Policy(Box::default()));
+        network.heal();
+        network.restart_with_new_key(BOB);
+        network.run_for(seconds(30));
+        assert_eq!((network.status(ALICE).peers.len(), network.status(ALICE).known_addresses), (0, 0));
+    }
+}
+
+#[test]
+fn a_pin_whose_last_key_is_banned_is_dialled_until_another_answers() {
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    let pinned = vec![address_of(BOB).into()];
+    decree(&mut network, ALICE, pin(pinned.clone()));
+    decree(&mut network, ALICE, Policy { pinned, ..ban(key_of(BOB)) });
+    network.run_for(seconds(60));
+    assert!(network.status(ALICE).peers.is_empty() && network.dials(ALICE) < 8);
+    network.restart_with_new_key(BOB);
+    network.run_for(seconds(20));
+    assert_eq!(network.status(ALICE).peers.len(), 1);
+}

@@ -125,7 +125,7 @@ fn a_damaged_watermark_does_not_make_other_damage_pass_for_a_torn_write() {
     let (disk, name, transactions) = closed_pool(false);
     disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
     disk.tamper("synced", |bytes| bytes.fill(0));
-    assert_eq!(crate::verify::findings(&disk), (99, vec![Flaw::LostBytes(RECORD_SIZE as u64)]));
+    assert_eq!(crate::verify::findings(&disk), (99, vec![Flaw::LostBytes(RECORD_SIZE as u64), Flaw::Record]));
 
     let store = open(&disk, START_MS);
     assert_holds(&store, &without(&transactions, 10..11));

@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod foreign;
 mod forgery;
+mod identity;
 mod memory;
 mod model;
 mod partial;

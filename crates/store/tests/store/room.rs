@@ -341,3 +341,48 @@ fn a_deletion_that_is_cut_short_does_not_pass_for_a_loss_after_a_start_on_a_full
         }
     }
 }
+
+#[test]
+fn a_store_opens_and_deletes_on_a_full_disk_that_cannot_even_cut_a_file() {
+    let disk = SimulatedDisk::default();
+    let old = fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+    let new = fill(&mut open(&disk, START_MS), START_MS + 2 * SPAN_MS, 10, 400);
+    let [oldest, newest] = disk.segments().try_into().unwrap();
+    disk.tamper(&newest, |bytes| bytes.extend([7; 50]));
+    disk.set_faults(Faults { has_no_inodes: true, takes_no_writes: true, cuts_no_file: true, ..Faults::default() });
+    assert_holds(&open(&disk, START_MS), &[old, new.clone()].concat());
+
+    let mut store = open(&disk, START_MS);
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    eventually("it has deleted what has expired", || !disk.segments().contains(&oldest));
+    disk.set_faults(Faults::default());
+    eventually("it takes writes again", || store.tidy().is_ok());
+    drop(store);
+    assert_eq!(crate::verify::findings(&disk), (10, vec![]));
+    assert_holds(&open(&disk, START_MS), &new);
+}
+
+#[test]
+fn no_crash_during_a_deletion_passes_for_damage_or_for_a_file_that_has_come_back() {
+    let (disk, later_ms) = (SimulatedDisk::default(), START_MS + 2 * SPAN_MS);
+    fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+    let mut store = open(&disk, START_MS);
+    let held = fill(&mut store, later_ms, 10, 400);
+    store.tidy().unwrap();
+    let (disk, mut random) = (disk.recording(), seeded(1));
+    store.expire_before(floor_at(later_ms));
+    store.tidy().unwrap();
+    for (moment, image) in disk.history().into_iter().enumerate() {
+        let after_power_loss = [0.0, 0.5, 0.5, 0.5].map(|survival| image.after_power_loss(survival, &mut random));
+        for disk in after_power_loss.into_iter().chain([image]).map(SimulatedDisk::holding) {
+            assert!(crate::verify::findings(&disk).1.iter().all(|flaw| !flaw.is_damage()), "moment {moment}");
+            // A node opens its pool before it knows the time.
+            let mut store = open(&disk, 0);
+            store.expire_before(floor_at(later_ms));
+            store.tidy().unwrap();
+            assert_holds(&store, &held);
+            let is_left_over = |name: &&String| name.contains("gap") || name.contains("expired");
+            assert_eq!(disk.list().unwrap().iter().find(is_left_over), None, "moment {moment}");
+        }
+    }
+}

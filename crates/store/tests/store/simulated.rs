@@ -83,6 +83,8 @@ pub struct Faults {
     pub hides_writers: bool,
     /// It is full and copies on write, so not even overwriting works. Uncaching then shows what a failed sync has lost.
     pub takes_no_writes: bool,
+    /// Nor does cutting a file, even to the size that it has.
+    pub cuts_no_file: bool,
     /// This many syncs succeed, and then one fails as on Linux: it forgets what was dirty, and the next succeeds.
     pub syncs_until_failure: Option<usize>,
     /// Offsets that cannot be read in one file, until another takes its name.
@@ -383,7 +385,10 @@ impl File for SimulatedFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.disk.change(|image, _| {
+        self.disk.change(|image, faults| {
+            if faults.cuts_no_file {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             Arc::make_mut(&mut image.inodes[self.inode]).cached.resize(size as usize, 0);
             Ok(())
         })

@@ -92,3 +92,17 @@ fn an_index_that_a_full_disk_stopped_at_any_byte_is_no_damage() {
         assert_eq!(findings(&disk), (100, vec![Flaw::TornEnd((cut - 100 * RECORD_SIZE) as u64)]));
     }
 }
+
+#[test]
+fn a_flipped_bit_in_the_watermark_or_the_roll_is_found_and_a_start_mends_it() {
+    let (pristine, ..) = closed_pool(true);
+    for name in ["synced", "roll"] {
+        for at in 0..pristine.bytes(name).len() {
+            let disk = SimulatedDisk::holding(pristine.image());
+            disk.tamper(name, |bytes| bytes[at] ^= 1 << (at % 8));
+            assert_eq!(findings(&disk), (100, vec![Flaw::Record]), "byte {at} of {name}");
+            drop(open(&disk, START_MS));
+            assert_eq!(findings(&disk), (100, vec![]), "byte {at} of {name}");
+        }
+    }
+}

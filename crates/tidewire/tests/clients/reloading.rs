@@ -44,3 +44,30 @@ fn a_node_runs_with_the_most_that_its_settings_and_files_can_say() {
         }
     }
 }
+
+#[test]
+fn a_file_that_never_answers_a_reload_does_not_hold_up_the_stop() {
+    let folder = tempfile::tempdir().unwrap();
+    let (seeds, log) = (folder.path().join("seeds"), folder.path().join("log"));
+    fs::write(&seeds, "").unwrap();
+    let mut node = Node::absent(&format!("--seeds-file {}", seeds.display()));
+    node.restart_logging_to(fs::File::create(&log).unwrap());
+    succeed(&node, &format!("rm {0}; mkfifo {0}", seeds.display()));
+    node.reload();
+    // Opening a pipe waits for the reader, which then waits for its end.
+    let _writer = fs::File::options().write(true).open(&seeds).unwrap();
+    assert_eq!(node.stop(), Some(0));
+    assert!(fs::read_to_string(log).unwrap().contains("may be removed"));
+}
+
+#[test]
+fn a_key_in_a_pipe_is_read_only_at_the_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let (key, log) = (folder.path().join("key"), folder.path().join("log"));
+    let mut node = Node::absent(&format!("--key-file {}", key.display()));
+    succeed(&node, &format!("mkfifo {}", key.display()));
+    std::thread::spawn(move || fs::write(key, "5a".repeat(32)));
+    node.restart_logging_to(fs::File::create(&log).unwrap());
+    node.reload();
+    succeed(&node, &format!("timeout 20 sh -c 'until grep --quiet reloaded {}; do sleep 0.05; done'", log.display()));
+}

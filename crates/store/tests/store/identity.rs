@@ -1,0 +1,86 @@
+//! A running store whose `format` is damaged, or whose folder is moved or replaced.
+
+use std::fs;
+
+use tidewire_store::{Disk, DiskError, Store};
+
+use crate::damage::closed_pool;
+use crate::simulated::{Faults, SimulatedDisk};
+use crate::support::*;
+
+#[test]
+fn a_damaged_format_is_written_again_while_the_store_runs_or_as_it_closes() {
+    let injuries: [fn(&mut Vec<u8>); 4] =
+        [Vec::clear, |bytes| bytes[22] ^= 2, |bytes| bytes[35] ^= 1, |bytes| bytes.push(b'!')];
+    for (injure, closes) in injuries.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, _, held) = closed_pool(true);
+        let store = open(&disk, START_MS);
+        disk.tamper("format", injure);
+        if closes { store.close() } else { store.tidy() }.unwrap();
+        assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+    }
+}
+
+#[test]
+fn nothing_counts_as_synced_until_there_is_room_for_that() {
+    let (disk, _, held) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    disk.set_faults(Faults { has_no_inodes: true, ..Faults::default() });
+    disk.remove("format").unwrap();
+    let _ = store.tidy();
+    fill(&mut store, START_MS + 500, 1, 200);
+    assert!(matches!(sync(&store), Err(DiskError::Stalled(_))));
+    assert_eq!(store.reader().read_back(&[*held[0].id()]), [false]);
+    disk.set_faults(Faults::default());
+    eventually("it syncs again", || sync(&store).is_ok());
+    assert_eq!(admitted(&open(&SimulatedDisk::holding(disk.image()), START_MS), None).len(), held.len() + 1);
+}
+
+#[test]
+fn another_pools_format_is_kept_under_another_name() {
+    let ((disk, _, held), theirs) = (closed_pool(true), closed_pool(true).0.bytes("format"));
+    let store = open(&disk, START_MS);
+    disk.tamper("format", |bytes| bytes.clone_from(&theirs));
+    store.tidy().unwrap();
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+    assert!(store.has_foreign_files() && disk.list().unwrap().iter().any(|name| disk.bytes(name) == theirs));
+}
+
+#[test]
+fn a_store_neither_syncs_nor_touches_anything_while_another_pool_is_in_its_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, aside, other] = ["pool", "aside", "other"].map(|name| folder.path().join(name));
+    let files = |path| {
+        let paths = fs::read_dir(path).unwrap().map(|file| file.unwrap().path());
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect::<std::collections::BTreeSet<_>>()
+    };
+    fill(&mut Store::open(&other, CONFIG, START_MS).unwrap(), START_MS, 10, 200);
+    let theirs = files(&other);
+    let mut store = Store::open(&path, CONFIG, START_MS).unwrap();
+    fs::rename(&path, &aside).and_then(|()| fs::rename(&other, &path)).unwrap();
+    let held = fill(&mut store, START_MS, 100, 400);
+    assert!(matches!(sync(&store), Err(DiskError::Stalled(_))) && store.may_have_more());
+
+    fs::rename(&path, &other).and_then(|()| fs::rename(&aside, &path)).unwrap();
+    eventually("it syncs again", || sync(&store).is_ok());
+    drop(store);
+    assert_holds(&Store::open(&path, CONFIG, START_MS).unwrap(), &held);
+    assert!(files(&other) == theirs);
+}
+
+#[test]
+fn it_locks_and_fills_an_empty_folder_that_has_taken_its_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("pool");
+    let mut store = Store::open(&path, CONFIG, START_MS).unwrap();
+    let held = fill(&mut store, START_MS, 100, 400);
+    store.tidy().unwrap();
+    fs::rename(&path, folder.path().join("aside")).and_then(|()| fs::create_dir(&path)).unwrap();
+    eventually("all is on the disk again", || {
+        store.expire_before(floor_at(START_MS));
+        store.tidy().is_ok() && store.reader().read_back(&[*held[99].id()]) == [true]
+    });
+    assert!(Store::open(&path, CONFIG, START_MS).is_err());
+    drop(store);
+    assert_holds(&Store::open(&path, CONFIG, START_MS).unwrap(), &held);
+}
