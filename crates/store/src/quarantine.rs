@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tidewire_transaction::{Slice, TransactionId};
 
 use crate::File;
-use crate::appended::split_records;
+use crate::appended::Seams;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
 use crate::partial::{Fingerprint, Term, count_room, size_of};
@@ -49,6 +49,8 @@ struct Pass {
     is_over: bool,
     /// From before it began.
     fingerprint: Option<Fingerprint>,
+    /// See [`Seams`].
+    shifts: Vec<u32>,
     /// How many records it has found in their places.
     count: u32,
     /// What the last step gave to the owner.
@@ -152,7 +154,8 @@ impl Quarantined {
         let mut records = Vec::new();
         if pass.offset == 0 {
             pass.fingerprint = Fingerprint::of(&*self.file, self.size);
-            records = split_records(folder, &self.name, &*self.file, self.checksum);
+            let seams = Seams::of(folder, &self.name, &*self.file, self.checksum).unwrap_or_default();
+            (records, pass.shifts) = (seams.split_records, seams.shifts);
         }
         if pass.offset >= self.size {
             return self.end_pass();
@@ -161,7 +164,7 @@ impl Quarantined {
         let scanner = Scanner::new(&*self.file, self.checksum, pass.offset..self.size);
         let mut scanner = scanner.reading_around(&mut pass.unreadable);
         while scanner.offset() < step_end
-            && let Some((record, is_in_place)) = scanner.next_anywhere()
+            && let Some((record, is_in_place)) = scanner.next_anywhere(&pass.shifts)
         {
             pass.count += u32::from(is_in_place);
             records.push(record);

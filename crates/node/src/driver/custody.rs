@@ -9,6 +9,8 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 
 /// The threads that it may block.
 pub(crate) const CUSTODY_READERS: usize = 1;
+/// How long it reads, if there is more than it must read. The peer waits 4 s, and has to compare first.
+const READING_TIME: Duration = Duration::from_millis(750);
 /// What a reading has found stands for so many times as long as it took.
 const REST_FACTOR: u32 = 9;
 /// But no longer, or one that a pause or a hanging disk has drawn out would answer for the next several minutes.
@@ -40,7 +42,7 @@ fn begin(store: &Store, last: Option<Reading>) -> oneshot::Receiver<Reading> {
     let (records, runtime) = (store.newest_records(), tokio::runtime::Handle::current());
     let (done, outcome) = oneshot::channel();
     let read = move || {
-        let (began_at, is_intact) = (Instant::now(), records.are_intact());
+        let (began_at, is_intact) = (Instant::now(), records.are_intact_as_far_as(READING_TIME));
         Reading { is_intact, stands_until: Instant::now() + rest_after(began_at.elapsed()) }
     };
     store.when_synced(move |synced| {

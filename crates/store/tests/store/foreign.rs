@@ -136,9 +136,7 @@ fn it_goes_past_the_systems_cache_but_not_as_often_as_anyone_asks() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the damage has not been found")]
-fn so_does_reading_those_of_a_large_pool() {
+fn large_with_old_damage() -> Store {
     let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
     let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
     for at_ms in 0..80 {
@@ -146,7 +144,19 @@ fn so_does_reading_those_of_a_large_pool() {
         sync(&store).unwrap();
     }
     disk.tamper(&disk.segments()[0], |bytes| bytes[5_000] ^= 1);
-    assert!(!store.newest_records().are_intact(), "the damage has not been found");
+    store
+}
+
+#[test]
+fn so_does_reading_a_larger_pool_if_there_is_time() {
+    assert!(!large_with_old_damage().newest_records().are_intact_as_far_as(std::time::Duration::MAX));
+}
+
+/// A known issue: `journal/bug-L24-promise-of-unread-damage.md`.
+#[test]
+#[should_panic(expected = "the damage has not been found")]
+fn so_does_reading_those_of_a_large_pool() {
+    assert!(!large_with_old_damage().newest_records().are_intact(), "the damage has not been found");
 }
 
 /// Has a store do all that it would, and expects the bytes to outlast that and to stand in the way of the all-clear.

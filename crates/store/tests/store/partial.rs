@@ -254,9 +254,7 @@ fn also_if_it_does_so_twice_or_while_the_store_is_closed_wherever_it_has_paused(
 }
 
 /// Its records no longer lie at their origins, so nothing in one says which offset its checksum is for.
-#[test]
-#[should_panic(expected = "only 50 are left")]
-fn and_so_it_should_if_the_segment_had_been_rewritten_before() {
+fn rewritten_and_cut_short() -> Copying {
     let mut copy = Copying::begin(true, false);
     copy.write(0..usize::MAX);
     let first = admitted(&open(&copy.disk, START_MS), None).remove(0);
@@ -265,10 +263,20 @@ fn and_so_it_should_if_the_segment_had_been_rewritten_before() {
     copy.held.retain(|transaction| *transaction != first);
     copy.whole = copy.disk.bytes(&copy.name);
     copy.disk.tamper(&copy.name, |bytes| bytes.truncate(HALF));
-    let mut store = open(&copy.disk, START_MS);
-    copy.pause(&mut store);
-    copy.append(HALF..usize::MAX);
-    copy.assert_arrives(&mut store);
+    copy
+}
+
+#[test]
+fn and_so_it_should_if_the_segment_had_been_rewritten_before() {
+    for ends in [&[HALF, usize::MAX][..], &[HALF, HALF + 3_000, HALF + 7_000, usize::MAX]] {
+        let copy = rewritten_and_cut_short();
+        let mut store = open(&copy.disk, START_MS);
+        for part in ends.windows(2) {
+            copy.pause(&mut store);
+            copy.append(part[0]..part[1]);
+        }
+        copy.assert_arrives(&mut store);
+    }
 }
 
 /// A store that has been filled until it refuses clients, while a copy pauses.
