@@ -104,6 +104,18 @@ pub(crate) fn blames_the_clock(reason: &str) -> bool {
 }
 
 impl Status {
+    /// The time to stamp by, once the clock is confirmed. Two nodes that are out in opposite directions refuse each other's
+    /// time, so it moves towards the peers': as far as the node takes if that is busy, and otherwise if this machine agrees.
+    pub(crate) fn stamp_ms(&self, own_ms: u64) -> u64 {
+        let (ahead_ms, error_max_ms) = (self.clock_ahead_ms.unwrap_or(0), self.error_max_ms().min(1 << 60) as i64);
+        let lead_ms = self.time_ms.wrapping_sub(own_ms) as i64;
+        let (ahead_ms, limit_ms) = match self.busy {
+            Some(_) => (ahead_ms, error_max_ms / 12 * 11),
+            None => (ahead_ms.clamp(lead_ms.min(0), lead_ms.max(0)), error_max_ms / 2),
+        };
+        self.time_ms.saturating_sub_signed(ahead_ms.clamp(-limit_ms, limit_ms))
+    }
+
     pub(crate) fn error_max_ms(&self) -> u64 {
         self.max_clock_error_ms.unwrap_or(Lifetime::default().max_clock_error_ms)
     }
@@ -118,6 +130,11 @@ mod tests {
     const NOON_MS: u64 = 1_800_000_000_000;
     const HOUR_MS: i64 = 3_600_000;
 
+    fn status(time_ms: u64, clock_ahead_ms: Option<i64>, busy: Option<&str>, caught_up: bool) -> Status {
+        let (busy, peers) = (busy.map(String::from), Peers { outbound: 1, inbound: 0 });
+        Status { time_ms, clock_ahead_ms, max_clock_error_ms: None, busy, caught_up, transactions: 0, peers }
+    }
+
     /// Each status is the second at which it is given, the node's lead over this machine and over its peers, and `busy`.
     fn verdicts<const N: usize>(
         caught_up: bool,
@@ -126,15 +143,7 @@ mod tests {
         let (mut check, start) = (ClockCheck::default(), Instant::now());
         statuses.map(|(second, lead_ms, clock_ahead_ms, busy)| {
             let now = Moment { steady: start + Duration::from_secs(second), unix_ms: NOON_MS + 1000 * second };
-            let status = Status {
-                time_ms: now.unix_ms.saturating_add_signed(lead_ms),
-                clock_ahead_ms,
-                max_clock_error_ms: None,
-                busy: busy.map(String::from),
-                caught_up,
-                transactions: 0,
-                peers: Peers { outbound: 1, inbound: 0 },
-            };
+            let status = status(now.unix_ms.saturating_add_signed(lead_ms), clock_ahead_ms, busy, caught_up);
             check.judge_between(&status, now, now)
         })
     }
@@ -150,6 +159,23 @@ mod tests {
             (None, Some("this node's clock shows an earlier time"), Disputed),
         ] {
             assert_eq!(verdicts(true, [(0, 0, ahead_ms, busy)]), [expected], "{ahead_ms:?}, {busy:?}");
+        }
+    }
+
+    #[test]
+    fn a_stamp_leans_towards_the_peers_time_so_that_another_node_takes_it() {
+        for (lead_ms, ahead_ms, busy, expected_ms) in [
+            (0, -70_000, Some("full"), 70_000),
+            (0, 120_000, Some("full"), -110_000),
+            (0, -70_000, None, 0),
+            (-70_000, -70_000, None, 60_000),
+            (HOUR_MS, 0, None, 0),
+        ] {
+            let status = status(NOON_MS, Some(ahead_ms), busy, true);
+            assert_eq!(
+                status.stamp_ms(NOON_MS.saturating_sub_signed(lead_ms)),
+                NOON_MS.saturating_add_signed(expected_ms)
+            );
         }
     }
 

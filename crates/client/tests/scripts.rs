@@ -273,3 +273,13 @@ async fn an_earlier_release_is_given_a_cursor_without_its_bookmarks() {
     let options = FollowOptions { after: Some("a~b~c~d".parse().unwrap()), ..FollowOptions::default() };
     assert!(Network::new([old.await]).follow(options).next().await.is_ok());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_payment_has_longer_than_a_small_one_to_get_through() {
+    let slow = node(|_, body| {
+        tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(5500)));
+        accept(body)
+    });
+    let (network, large) = (Network::new([slow.await]), Transaction::new(1, &[], &[0; 65_000]).unwrap());
+    network.with_patience(Duration::ZERO).submit_transaction(&large).await.unwrap();
+}
