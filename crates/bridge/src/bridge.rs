@@ -88,6 +88,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, patience: &mut P
         connected_at_ms: status.common.time_ms,
         backlog_admitted_at_ms: 0,
         index: Index::default(),
+        misdated: Index::default(),
         orphans: BTreeSet::new(),
         cursor: None,
     };
@@ -140,6 +141,8 @@ struct Bridge<'a> {
     connected_at_ms: u64,
     backlog_admitted_at_ms: u64,
     index: Index,
+    /// The payments in it that the legacy node has not been sent, since their own time is far from their stamp.
+    misdated: Index,
     /// The envelopes in the node's pool that descend from one that it has lost.
     orphans: BTreeSet<TransactionId>,
     /// How far the node's admissions have been read.
@@ -185,6 +188,7 @@ impl Bridge<'_> {
 
     fn forget_before(&mut self, oldest_ms: u64) {
         self.index.forget_before(oldest_ms);
+        self.misdated.forget_before(oldest_ms);
         self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }
 
@@ -281,13 +285,20 @@ impl Bridge<'_> {
             } else if lasts(&self.lifetime, transaction.id(), admitted_at_ms, &payment) {
                 self.index.insert(payment.id(), *transaction.id());
             }
-            if admitted_at_ms > transaction.id().created_ms.saturating_add(BACKLOG_AGE_MS) {
+            let created_ms = transaction.id().created_ms;
+            if admitted_at_ms > created_ms.saturating_add(BACKLOG_AGE_MS) {
                 self.backlog_admitted_at_ms = admitted_at_ms;
             }
             if payment.is_recent(now_ms, ttl_ms) {
-                payments.push(payment);
-            } else if admitted_at_ms >= self.connected_at_ms || !payment.is_recent(admitted_at_ms, ttl_ms) {
-                // The older half of any pool has had its time to cross, and is not worth a word.
+                self.add_with_ancestors(payment, &mut payments).await?;
+                continue;
+            }
+            // The older half of the pool has had its time to cross, and is not worth a word.
+            let is_misdated = !payment.is_recent(created_ms, ttl_ms) || created_ms.abs_diff(now_ms) < ttl_ms / 2;
+            if is_misdated {
+                self.misdated.insert(payment.id(), *transaction.id());
+            }
+            if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
                 passed_over += 1;
             }
         }
@@ -295,6 +306,22 @@ impl Bridge<'_> {
             warn!("passed over {passed_over} of Tidewire's payments, whose time is too far from now");
         }
         self.legacy.send(&payments).await
+    }
+
+    /// Adds a payment to those to be sent, behind any misdated ancestors. A legacy node takes no child without them.
+    /// That makes no loop, since they are not recent on their way back either.
+    async fn add_with_ancestors(&mut self, payment: Payment, payments: &mut Vec<Payment>) -> Result<()> {
+        let mut line = vec![payment];
+        while let Some(child) = line.last() {
+            match child.parents().iter().find_map(|parent| self.misdated.remove(parent)) {
+                Some(carrier) => {
+                    let parent = within(ANSWER_TIMEOUT, self.node.transaction(&carrier)).await??;
+                    line.extend(parent.as_ref().and_then(Payment::carried_by));
+                }
+                None => payments.extend(line.pop()),
+            }
+        }
+        Ok(())
     }
 
     /// Such an envelope reaches nobody, and the node confirms no child of it. So its payment has to be wrapped anew.

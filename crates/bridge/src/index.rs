@@ -26,6 +26,10 @@ impl Index {
         self.by_stamp.insert((kept.created_ms, payment));
     }
 
+    pub fn remove(&mut self, payment: &PaymentId) -> Option<TransactionId> {
+        self.carriers.remove(payment).inspect(|carrier| _ = self.by_stamp.remove(&(carrier.created_ms, *payment)))
+    }
+
     pub fn forget_before(&mut self, oldest_ms: u64) {
         while let Some(&(_, payment)) = self.by_stamp.first().filter(|&&(created_ms, _)| created_ms < oldest_ms) {
             self.by_stamp.pop_first();

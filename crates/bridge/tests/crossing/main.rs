@@ -147,6 +147,17 @@ async fn an_old_payment_crosses_in_neither_direction() {
 }
 
 #[tokio::test]
+async fn but_it_goes_ahead_of_a_recent_descendant_that_the_legacy_network_would_drop() {
+    let (mut networks, mut chain) = (Networks::start(APART).await, Vec::<Payment>::new());
+    for age_ms in [70 * MINUTE_MS, 70 * MINUTE_MS, 0] {
+        chain.push(Payment::new(now_ms() - age_ms, &Vec::from_iter(chain.last().map(Payment::id)), b"").unwrap());
+    }
+    networks.pay_on_tidewire(0, &chain).await;
+    networks.bridges[0].start();
+    assert_eq!(networks.legacy_pool_with(0, &chain).await, chain);
+}
+
+#[tokio::test]
 async fn a_wallet_that_stamps_by_its_clock_is_told_what_to_do() {
     let networks = Networks::start(APART).await;
     let payment = Payment::new(now_ms(), &[], b"").unwrap();
