@@ -63,9 +63,7 @@ fn assert_few_sketches_in_a_long_heal(seed: u64) {
     assert!(report.counters["sketches"] < 30_000, "too many sketches\n{report}");
 }
 
-/// T37. It passed until W56 was fixed.
 #[test]
-#[should_panic(expected = "too many sketches")]
 fn nor_do_they_begin_to_in_the_middle_of_a_long_heal() {
     assert_few_sketches_in_a_long_heal(1);
 }

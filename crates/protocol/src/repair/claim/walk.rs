@@ -1,0 +1,55 @@
+//! Going through a slice in the order in which a peer admitted it, so that each body can be admitted as it comes.
+//!
+//! Only an admission is progress. Bodies, orphans and counts are not, and a refusal shows nothing either way. So a walk
+//! begins with a guess that saves bytes, and starts over from the peer's first as soon as an answer does not bear that out.
+
+/// What the node has in the slice.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Has {
+    pub admitted: u64,
+    pub orphans: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Walk {
+    /// The node takes what it has admitted for the peer's first. It `had` so much when it last asked, and so many have come.
+    Rest { had: Has, received: u64 },
+    /// The peer had no more after those. That shows nothing if each has some that the other lacks, so the pages go on, until
+    /// there are more orphans than these.
+    Paused { orphans: u64 },
+    /// The node was wrong about the first, so the peer sends them all, once. So many have come. This cannot fail.
+    Whole(u64),
+}
+
+impl Walk {
+    pub fn begin(has: Has) -> Self {
+        Self::Rest { had: has, received: 0 }
+    }
+
+    /// How it goes on, now that the node has so much.
+    pub fn step(self, has: Has) -> Self {
+        match self {
+            // A client that keeps adding to the slice must not make vain answers pass for progress.
+            Self::Rest { had, received } if 2 * has.admitted.saturating_sub(had.admitted) < received => Self::Whole(0),
+            Self::Rest { had, received: 1.. } if has.orphans > had.orphans => Self::Whole(0),
+            Self::Rest { .. } => Self::begin(has),
+            Self::Paused { orphans } if has.orphans > orphans => Self::Whole(0),
+            other => other,
+        }
+    }
+
+    /// How many of the peer's first to pass over, unless it is paused.
+    pub fn place(self) -> Option<u64> {
+        match self {
+            Self::Rest { had, .. } => Some(had.admitted),
+            Self::Whole(received) => Some(received),
+            Self::Paused { .. } => None,
+        }
+    }
+
+    pub fn received(&mut self, count: usize) {
+        if let Self::Rest { received, .. } | Self::Whole(received) = self {
+            *received += count as u64;
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Very many payments under one stamp, as all descendants of one that was stamped ahead are. All must cross a heal in time.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewire_protocol::wire::Outcome;
+use tidewire_protocol::{Message, Pool};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
+
+use crate::network::Network;
+use crate::*;
+
+/// So many payments, each a child of so many before it.
+fn family(stamp: u64, name: u8, count: usize, parents: usize) -> Vec<Transaction> {
+    let mut ids: Vec<TransactionId> = Vec::new();
+    let make = |number: usize| {
+        let mut parents = ids[number.saturating_sub(parents)..].to_vec();
+        parents.sort_unstable();
+        let payment = Transaction::new(stamp, &parents, &[&number.to_le_bytes()[..], &[name]].concat()).unwrap();
+        ids.push(*payment.id());
+        payment
+    };
+    (0..count).map(make).collect()
+}
+
+/// In how many seconds these nodes come to hold so many in a slice, if that is in 30.
+fn time_to_hold(network: &mut Network, nodes: &[usize], stamp: u64, count: usize) -> Result<u64, Vec<u64>> {
+    let held = |network: &mut Network| {
+        Vec::from_iter(nodes.iter().map(|&node| network.pool(node).count(Slice::containing(stamp))))
+    };
+    let is_done = |_: &u64| {
+        network.run_for(seconds(1));
+        held(network).iter().all(|&held| held == count as u64)
+    };
+    (1..=30).find(is_done).ok_or_else(|| held(network))
+}
+
+/// What Alice and Bob, who dials her, accept during a cut.
+#[derive(Debug, Clone, Copy)]
+struct Cut {
+    counts: [usize; 2],
+    parents: usize,
+    /// How many they both held before.
+    shared: usize,
+    /// How far the stamp is from the clocks.
+    offset_ms: i64,
+    round_trip_ms: u64,
+}
+
+impl Cut {
+    fn of(counts: [usize; 2], parents: usize) -> Self {
+        Self { counts, parents, shared: 0, offset_ms: -30_000, round_trip_ms: 100 }
+    }
+
+    fn drawn(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let parents = *[0, 1, 1, 3, 16, 64].choose(random).unwrap();
+        let most = if parents > 3 { 60_000 } else { 200_000 };
+        let mut counts = [random.random_range(10_000..=most), *[0, 1, 3000, most].choose(random).unwrap()];
+        counts[1] = random.random_range(counts[1] / 10..=counts[1]);
+        counts.rotate_left(random.random_range(0..2));
+        let shared = *[0, 0, 100, 40_000].choose(random).unwrap();
+        let offset_ms = *[-119_000, -30_000, 0, 12_000, 119_000].choose(random).unwrap();
+        Self { counts, parents, shared, offset_ms, round_trip_ms: random.random_range(100..=400) }
+    }
+
+    /// `meddle` is called just before the heal.
+    fn heals_in(self, meddle: impl FnOnce(&mut Network)) -> Result<u64, Vec<u64>> {
+        let mut network = Network::line(2);
+        network.starve(BOB, milliseconds(self.round_trip_ms - 100));
+        network.cut_off([BOB]);
+        let stamp = network.now_ms().saturating_add_signed(self.offset_ms);
+        for node in [ALICE, BOB] {
+            let own = family(stamp, node as u8, self.counts[node], self.parents);
+            family(stamp, 9, self.shared, 1).iter().chain(&own).for_each(|payment| network.accept(node, payment));
+        }
+        network.run_for(seconds(15));
+        meddle(&mut network);
+        network.heal();
+        time_to_hold(&mut network, &[ALICE, BOB], stamp, self.shared + self.counts[ALICE] + self.counts[BOB])
+    }
+}
+
+/// `HEAVY_SEEDS=0..200` runs others.
+#[test]
+fn random_heals_end_in_time() {
+    let seeds = std::env::var("HEAVY_SEEDS").unwrap_or("0..2".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let is_late = |&seed: &u64| {
+        let (cut, took) = (Cut::drawn(seed), Cut::drawn(seed).heals_in(|_| {}));
+        println!("seed {seed}: {took:?} for {cut:?}");
+        took.is_err()
+    };
+    assert_eq!(Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(is_late)), [0; 0]);
+}
+
+/// Bob takes his own for Alice's first. She refuses his first pull, and then two of every six.
+#[test]
+fn a_walk_starts_over_when_it_brings_only_orphans_and_keeps_its_place_through_refusals() {
+    let refuse_some = |network: &mut Network| {
+        let (mut ends, mut was_refused) = (0, false);
+        network.intercept(ALICE, move |_, message| match message {
+            Message::Bodies { .. } if !was_refused || ends % 12 >= 10 => None,
+            Message::PullEnd(outcomes) => {
+                let is_refused = !std::mem::replace(&mut was_refused, true) || ends % 12 >= 10;
+                ends += 1;
+                Some(Message::PullEnd(if is_refused { vec![Outcome::Refused; outcomes.len()] } else { outcomes }))
+            }
+            other => Some(other),
+        });
+    };
+    Cut::of([120_000, 9000], 1).heals_in(refuse_some).unwrap();
+}
+
+#[test]
+fn a_holders_own_pulls_do_not_use_up_what_it_has_for_answering() {
+    Cut::of([1, 200_000], 0).heals_in(|_| {}).unwrap();
+}
+
+/// Each has 30 of its own. Alice gains many more just after she has said so.
+#[test]
+fn what_a_peer_has_gained_since_it_spoke_does_not_come_at_the_pace_of_its_old_count() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, config| config.listens = node != CAROL);
+    network.starve(BOB, milliseconds(100));
+    network.cut_off([BOB]);
+    let stamp = network.now_ms() - 30_000;
+    for node in [ALICE, BOB] {
+        family(stamp, node as u8, 30, 0).iter().for_each(|payment| network.accept(node, payment));
+    }
+    network.run_for(seconds(15));
+    network.heal();
+    while network.pool(BOB).count(Slice::containing(stamp)) == 30 {
+        network.run_for(milliseconds(5));
+    }
+    family(stamp, 9, 20_000, 0).iter().for_each(|payment| network.salvage(CAROL, payment));
+    time_to_hold(&mut network, &[BOB], stamp, 20_060).unwrap();
+}
