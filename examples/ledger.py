@@ -105,11 +105,12 @@ while True:
             break
         is_fruitless = page["partial"] and not page["admissions"]
         # A node that lacks something is still better than none, unless the end is wanted.
-        is_served, misses = not (is_fruitless and flags.no_follow), misses + 1 if is_fruitless else 0
-        if lack(page) < 2:
+        is_served = not (flags.no_follow and (is_fruitless or not page["more"]))
+        misses = misses + 1 if is_fruitless else 0
+        if not page["partial"]:
             sound_at = time.monotonic()
         elif time.monotonic() - sound_at >= 30:
-            warn(f"WARNING: {NODES[0]} is behind. What it lacks may expire unread")
+            warn(f"WARNING: {NODES[0]} has not caught up. What it lacks may expire unread")
         if lack(page) and time.monotonic() >= look_at:
             began = time.monotonic()
             prefer_a_better_node(page)

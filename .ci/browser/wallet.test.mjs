@@ -54,6 +54,13 @@ describe("a wallet in a browser", { concurrency: true }, () => {
     await shows(page, "#sent li", "accepted, but no peer is known to have it");
   });
 
+  it("leaves a node that is cut off", async (test) => {
+    const origin = await serveWallet(test);
+    const [cutOff, sound] = [await startNode(test, "--api-allow-origin=*", "--seed=127.0.0.1:1"), await startNode(test, "--api-allow-origin=*")];
+    const { page } = await openWallet(test, origin, cutOff, sound);
+    await shows(page, "#following", `Following ${new URL(sound.url).origin}`);
+  });
+
   it("stamps nothing by a clock that no other confirms", async (test) => {
     const [origin, node] = [await serveWallet(test), await startNode(test, "--api-allow-origin=*")];
     const { page } = await openWallet(test, origin, node);

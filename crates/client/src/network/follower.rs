@@ -306,6 +306,8 @@ impl Reader {
             let address = followed.client.address();
             tracing::error!("{address} is behind, and no other node is better. What it lacks may expire unread");
             self.behind_since = Some(Instant::now());
+        } else if self.lacking_since.is_some_and(|since| since.elapsed() >= BEHIND_MAX) {
+            followed.warn(&Setback::NotReady("it may lack some transactions, and no other node is better".into()));
         }
         None
     }
