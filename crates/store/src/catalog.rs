@@ -36,6 +36,7 @@ pub(crate) struct Catalog {
     partial_bytes: u64,
     /// The first slice that is not hidden.
     floor: Slice,
+    pub floor_falls: u64,
     /// The first slice that is not dead. Never above the floor.
     kept_from: Slice,
     /// The segment that the writer is in. Those before it are complete and synced, and the compactor's to change.
@@ -105,6 +106,7 @@ impl Catalog {
             quarantined_bytes: 0,
             partial_bytes: 0,
             floor,
+            floor_falls: 0,
             kept_from: Slice(0),
             writing: 0,
             repairs: Repairs::default(),
@@ -190,6 +192,7 @@ impl Catalog {
         for (_, share) in passed.flat_map(|(_, contents)| &contents.shares) {
             if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
         }
+        self.floor_falls += u64::from(floor < self.floor);
         self.floor = floor;
         self.ancestry.note_floor(floor);
         self.keep_from(self.kept_from.min(floor));

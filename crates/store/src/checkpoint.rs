@@ -62,12 +62,31 @@ impl Checkpoint {
             ranges(&span).map(|range| fingerprint(shared, salt, range)).collect::<Result<Vec<_>, _>>()?;
         // Only now, so that whatever was admitted meanwhile is before it.
         let last = shared.tail().last();
-        let end = Cursor::at(shared, last);
+        Ok(Self::new(Cursor::at(shared, last), span, salt, fingerprints))
+    }
 
+    fn new(end: Cursor, span: Range<Slice>, salt: u64, fingerprints: Vec<Fingerprint>) -> Self {
         let mut bytes = end.run.to_be_bytes().to_vec();
         [end.position.0, span.start.0, span.end.0, salt].into_iter().for_each(|number| bytes.put_u64(number));
         bytes.extend(fingerprints.iter().flatten());
-        Ok(Self { end, span, salt, fingerprints, text: BASE64URL_NOPAD.encode(&bytes) })
+        Self { end, span, salt, fingerprints, text: BASE64URL_NOPAD.encode(&bytes) }
+    }
+
+    /// The same, but matching no pool in the ranges that reach below the floor. What has been hidden since it was taken
+    /// may not have been given to a follower, and is still alive elsewhere if this node's clock is wrong.
+    pub(crate) fn above(self: Arc<Self>, floor: Slice) -> Arc<Self> {
+        let hidden = ranges(&self.span).take_while(|range| range.start < floor).count();
+        if hidden == 0 {
+            return self;
+        }
+        let mut fingerprints = self.fingerprints.clone();
+        fingerprints[..hidden].fill(Fingerprint::default());
+        Self::new(self.end, self.span.clone(), self.salt, fingerprints).into()
+    }
+
+    /// Whether both were taken at once.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        (self.salt, self.end.position) == (other.salt, other.end.position)
     }
 
     /// Whether it was taken before this time, by its own node's clock.

@@ -23,8 +23,8 @@ pub struct Checkpoints {
 #[derive(Default)]
 struct Own {
     oldest_first: VecDeque<Arc<Checkpoint>>,
-    /// When they were taken. One from before some damage may cover what a later follower was never given.
-    damage_found: u64,
+    /// When they were taken. One from before an upset may cover what a later follower was never given.
+    upsets: u64,
 }
 
 /// The best checkpoint that one follower has read past.
@@ -59,11 +59,11 @@ impl Checkpoints {
 
     /// Takes another, unless the pool is being repaired. It goes through every slice, and may wait for the disk.
     pub fn take(&self, now_ms: u64) -> Result<(), ReadError> {
-        let Some(damage_found) = self.settled_damage() else { return Ok(()) };
+        let Some(upsets) = self.upsets() else { return Ok(()) };
         let checkpoint = Checkpoint::take(&self.shared, now_ms)?;
         let mut own = self.own();
-        if own.damage_found != damage_found {
-            *own = Own { damage_found, ..Own::default() };
+        if own.upsets != upsets {
+            *own = Own { upsets, ..Own::default() };
         }
         own.oldest_first.pop_back_if(|last| last.end.position >= checkpoint.end.position);
         if own.oldest_first.len() == CHECKPOINTS_MAX {
@@ -108,25 +108,25 @@ impl Checkpoints {
     pub fn pass<'a>(&self, passed: &'a mut Passed, cursor: Cursor) -> Option<&'a Checkpoint> {
         let own = self.own();
         let count = own.oldest_first.partition_point(|checkpoint| checkpoint.end.position <= cursor.position);
-        let is_news = |it: &&Arc<Checkpoint>| passed.checkpoint.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
+        let is_news = |it: &&Arc<Checkpoint>| passed.checkpoint.as_ref().is_none_or(|old| !old.is_like(it));
         let latest = own.oldest_first.range(..count).next_back().filter(is_news);
         let better = latest.filter(|it| it.end.position() >= passed.good_from && cursor.is_straight()).cloned();
-        let damage_found = own.damage_found;
+        let upsets = own.upsets;
         drop(own);
-        if let Some(better) = better
-            && self.settled_damage() == Some(damage_found)
-            && !cursor.is_outdated(&self.shared)
-        {
-            let renewals = passed.renewals + usize::from(passed.checkpoint.as_ref() != Some(&better));
+        let Some(better) = better else { return passed.checkpoint.as_deref() };
+        // Before the upsets, which tell if it has fallen since.
+        let floor = self.shared.catalog().floor();
+        if self.upsets() == Some(upsets) && !cursor.is_outdated(&self.shared) {
+            let (better, renewals) = (better.above(floor), passed.renewals + 1);
             *passed = Passed { good_from: better.end.position(), checkpoint: Some(better), renewals };
         }
         passed.checkpoint.as_deref()
     }
 
-    /// How much damage has been found, unless the index still lists what some of it has taken.
-    fn settled_damage(&self) -> Option<u64> {
+    /// How often damage has been found or the floor has fallen, unless the index still lists what damage has taken.
+    fn upsets(&self) -> Option<u64> {
         let catalog = self.shared.catalog();
-        (!catalog.has_damaged_segment()).then(|| catalog.stats().damage_found)
+        (!catalog.has_damaged_segment()).then(|| catalog.stats().damage_found + catalog.floor_falls)
     }
 
     fn own(&self) -> MutexGuard<'_, Own> {

@@ -11,8 +11,8 @@ use crate::TTL_MS;
 pub const RIGHT_WITHIN_MS: i64 = 1000;
 /// A node need not notice that its clock is ahead by this: `max-clock-error` and 10 s.
 pub const AHEAD_MAX_MS: i64 = 12_000;
-/// It may count its votes once a second.
-const TAKES_MS: i64 = 1200;
+/// It may count its votes once a second, and what it does is looked at twice a second.
+const TAKES_MS: i64 = 1700;
 
 #[derive(Default)]
 pub struct Knowledge {
@@ -25,6 +25,7 @@ pub struct Knowledge {
     own: Option<Moment>,
     /// That has been followed by a reboot, so it shows only how early it cannot be.
     is_own_a_floor: bool,
+    /// It may have begun to reckon, from an OK or from what peers bore out.
     has_past: bool,
     /// Its clock's error when it last ran.
     error_ms: i64,
@@ -120,7 +121,7 @@ impl Knowledge {
             self.told.insert(if are_outbound { votes.len() } else { 0 }, last);
         }
 
-        self.has_past |= wrong > 0;
+        self.has_past |= wrong > 0 || !votes.is_empty() && error_ms.abs() > RIGHT_WITHIN_MS;
         self.own = self.own.filter(|own| own.counts_at(now) && !are_most_wrong);
         if error_ms.abs() <= RIGHT_WITHIN_MS {
             self.own = self.own.map(|own| Moment { true_ms, ..own });

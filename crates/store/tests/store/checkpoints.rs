@@ -93,6 +93,27 @@ fn what_a_wrong_clock_hid_from_the_comparison_is_given_when_it_comes_back() {
 }
 
 #[test]
+fn what_a_wrong_clock_hid_from_a_follower_is_given_at_another_pool() {
+    let history = history();
+    for is_put_right in [false, true] {
+        let mut first = holding(&history);
+        let (checkpoints, mut passed) = (first.reader().checkpoints(), Passed::default());
+        checkpoints.take(NOW_MS).unwrap();
+        first.expire_before(history[3600].id().slice());
+        if is_put_right {
+            first.hide_before(Slice(0));
+        }
+        let cursor = admissions(&first, None).last().unwrap().cursor;
+        let Some(checkpoint) = checkpoints.pass(&mut passed, cursor) else {
+            assert!(is_put_right);
+            continue;
+        };
+        let (given, _) = take_over(&mut holding(&history), Arc::new(checkpoint.to_string().parse().unwrap()), |_| {});
+        assert!(history[..3600].iter().all(|it| given.contains(it.id())) && given.len() <= 3600 + 260);
+    }
+}
+
+#[test]
 fn a_follower_is_given_no_checkpoint_that_covers_what_it_has_yet_to_read() {
     let history = history();
     let mut store = holding(&history[..10]);
