@@ -16,7 +16,15 @@ fn followed(awaited_bucket: Option<u64>) -> Vec<u64> {
     let query = Query { range: SliceRange { start, end: Slice(start.0 + 5 * BUCKET) }, method: Method::Count };
     let mut comparison = Comparison::new(context.now, Depth::Counts, vec![query], None);
     let progress = &Progress::default();
-    let reach = Reach { claimed: None, slices: 0, progress, is_catching_up: true, is_for_readiness: false, open: &[] };
+    let reach = Reach {
+        claimed: None,
+        slices: 0,
+        progress,
+        is_catching_up: true,
+        is_for_readiness: false,
+        open: &[],
+        unconfirmed: &[],
+    };
     let counts = vec![Parts::Counts(vec![1, 1, 0, 100, 100])];
     comparison.advance(&mut context, (&mut holdings, &Zones::default()), &NAMING.salt, counts, reach).unwrap();
     comparison.queries.iter().map(|it| (it.range.start.0 - start.0) / BUCKET).collect()
