@@ -1,8 +1,8 @@
 //! Reading the whole pool slowly, to find the damage in records that nobody asks for.
 //!
 //! Such a record counts as held, so no peer is asked for it. The scrub reads a share of the pool that is in proportion to
-//! the time gone by, which makes its cost a fixed multiple of the rate of writing. It only checks checksums, and leaves
-//! the indexes alone, since damage to one loses nothing.
+//! the time gone by, which makes its cost a fixed multiple of the rate of writing. It only checks checksums. Those of
+//! a segment's index come after its last record.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -59,6 +59,7 @@ impl Scrub {
             (self.number, self.bookmark) = (segment.number(), (Arc::downgrade(segment), scanner.offset()));
         } else {
             self.number = segment.number() + 1;
+            shared.ask(segment, Segment::check_index).ok()?;
         }
         Some(scanner.offset() - start)
     }

@@ -345,7 +345,7 @@ impl Shared {
     }
 
     /// Puts a question to a segment, and passes on to the compactor what that shows about its file.
-    fn ask<T>(
+    pub fn ask<T>(
         &self,
         segment: &Segment,
         question: impl FnOnce(&Segment) -> Result<T, ReadError>,

@@ -159,15 +159,24 @@ struct TuningFlags {
 
 /// Has `start` make a node from these settings, and runs it until it fails or is told to stop. SIGHUP reloads them.
 pub fn run(flags: Flags, listing: &Listing, start: impl FnOnce(Config) -> Result<Node>) -> Result<ExitCode> {
+    run_with_rule(flags, listing, |_: Option<&Path>| Ok(None), start)
+}
+
+pub(crate) fn run_with_rule(
+    flags: Flags,
+    listing: &Listing,
+    rule: impl reload::Rule,
+    start: impl FnOnce(Config) -> Result<Node>,
+) -> Result<ExitCode> {
     tune_heap();
     let set_level = flags.logs.start()?;
-    let config = flags.into_config()?;
+    let config = Config { validator: rule(flags.rule_file())?, ..flags.into_config()? };
     // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
     let unsaved = Arc::new(OnceLock::new());
     let mut stop = await_stop(unsaved.clone()).context("cannot listen for signals")?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
-        let mut reader = reload::Reader::start()?;
+        let mut reader = reload::Reader::start(rule, &config)?;
         let node = start(config)?;
         unsaved.get_or_init(|| node.unsaved());
         loop {

@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 use clap::Parser;
+use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use tidewire_node::{Config, Node};
+use tidewire_node::{Config, Node, Validator};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
@@ -20,6 +22,11 @@ enum CommandLine {
     Node(Flags),
 }
 
+/// Makes a build's validity rule, if it has one, from the `rule-file`, if there is one.
+pub trait Rule: Fn(Option<&Path>) -> Result<Option<Arc<dyn Validator>>> + Send + 'static {}
+
+impl<F: Fn(Option<&Path>) -> Result<Option<Arc<dyn Validator>>> + Send + 'static> Rule for F {}
+
 /// Settings that have been read and checked.
 pub struct Settings {
     config: Config,
@@ -34,9 +41,10 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn start() -> std::io::Result<Self> {
+    pub fn start(rule: impl Rule, started_with: &Config) -> std::io::Result<Self> {
         let ((requests, asked), (tell, readings)) = (sync_channel(1), unbounded_channel());
-        let serve = move || asked.iter().try_for_each(|()| tell.send(read()).ok());
+        let in_force = started_with.validator.clone();
+        let serve = move || asked.iter().try_for_each(|()| tell.send(read(&rule, in_force.as_deref())).ok());
         std::thread::Builder::new().name("reload".into()).spawn(serve)?;
         Ok(Self { requests, readings })
     }
@@ -48,12 +56,15 @@ impl Reader {
     }
 }
 
-fn read() -> Result<Settings> {
+fn read(rule: &impl Rule, in_force: Option<&dyn Validator>) -> Result<Settings> {
     let words = ["tidewire".into(), "node".into()].into_iter().chain(std::env::args_os().skip(2));
     let (CommandLine::Node(flags), listing) = settings::parse_from(words.collect())?;
     let level = flags.logs.level();
-    let config = flags.into_config()?;
+    let config = Config { validator: rule(flags.rule_file())?, ..flags.into_config()? };
     config.check()?;
+    if config.validator.as_deref().map(Validator::name) != in_force.map(Validator::name) {
+        warn!("the validity rule has changed, which takes `tidewire adopt` and a restart");
+    }
     Ok(Settings { config, level, listing })
 }
 

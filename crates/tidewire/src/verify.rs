@@ -11,7 +11,7 @@ use crate::{node, print, settings};
 const DAMAGED: u8 = 3;
 const ADVICE: &str = "\
 Nothing has been changed. A node never serves what is damaged, and fetches it from its peers once it has met it.
-To mend it all at once, start the node and have it read its pool:
+It mends an index within half a `ttl`. To mend all records at once, start the node and have it read its pool:
     curl --silent '127.0.0.1:7401/v1/admissions?follow=false&partial=true' > /dev/null
 If a file that holds no transactions keeps the node from starting, the error says what to do.
 ";

@@ -106,3 +106,17 @@ fn a_flipped_bit_in_the_watermark_or_the_roll_is_found_and_a_start_mends_it() {
         }
     }
 }
+
+#[test]
+fn the_scrub_mends_an_index_in_which_nobody_looks_anything_up() {
+    for after_records in [20, BLOCKS_SIZE + 10] {
+        let (disk, name, _) = closed_pool(true);
+        let store = open(&disk, START_MS);
+        store.tidy().unwrap();
+        disk.tamper(&name, |bytes| bytes[100 * RECORD_SIZE + after_records] ^= 1);
+        store.start_scrubbing(std::time::Duration::from_millis(100));
+        eventually("it has found the damage", || store.reader().stats().damage_found > 0);
+        store.tidy().unwrap();
+        assert_eq!(findings(&disk), (100, vec![]));
+    }
+}

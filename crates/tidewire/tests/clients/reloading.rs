@@ -71,3 +71,16 @@ fn a_key_in_a_pipe_is_read_only_at_the_start() {
     node.reload();
     succeed(&node, &format!("timeout 20 sh -c 'until grep --quiet reloaded {}; do sleep 0.05; done'", log.display()));
 }
+
+#[test]
+fn a_reload_refuses_a_rule_file_that_a_start_would() {
+    let folder = tempfile::tempdir().unwrap();
+    let (settings, log) = (folder.path().join("node.toml"), folder.path().join("log"));
+    fs::write(&settings, "").unwrap();
+    let mut node = Node::absent(&format!("--config {}", settings.display()));
+    node.restart_logging_to(fs::File::create(&log).unwrap());
+    fs::write(&settings, "rule-file = 'missing'").unwrap();
+    node.reload();
+    let line = format!("timeout 20 sh -c 'until grep reload {}; do sleep 0.05; done'", log.display());
+    assert!(succeed(&node, &line).contains("the old ones stay in force"));
+}
