@@ -105,6 +105,8 @@ impl Spreading {
         (is_congested, flooded, pulled): (bool, f64, f64),
         is_queueing: impl Fn(LinkId, &Peer) -> bool,
     ) {
+        // A peer that sends nothing at all is paused or cut off, which says nothing of this node's uplink.
+        let is_queueing = |link, peer: &Peer| is_queueing(link, peer) && !peer.is_silent(Instant::default(), now);
         let memory = if self.is_drained(now) { SPREADING_TIME_DRAINED } else { SPREADING_TIME };
         self.sent.retain(|_, (at, _)| now - *at < memory);
         self.takers.retain(|&link, taker| now - taker.pulled_at < memory && links.get(link).is_some());

@@ -114,3 +114,34 @@ fn a_node_that_lacks_links_does_not_give_up_on_a_peer_after_a_day() {
     network.run_for(seconds(26 * 3600));
     assert!(network.remembered(BOB).iter().any(|entry| entry.address == address_of(CAROL)));
 }
+
+/// A node that only dials is all that links five listeners. Two of those are paused for 18 s, the second so many tenths
+/// of a second later. Returns the longest that a payment took among the others.
+fn slowest_beside_paused_peers([first, second]: [usize; 2], later: u32) -> Duration {
+    let (mut network, listeners) = (Network::new(&[&[][..]; 5], |_, _| {}), [0, 1, 2, 3, 4]);
+    let hub = network.join(Config::default(), &listeners);
+    let running = Vec::from_iter((0..=hub).filter(|&node| node != first && node != second));
+    network.run_for(seconds(2));
+    network.load(&[0, 1, 2, 3, 4, hub], 60, seconds(5));
+    let (mut waiting, mut slowest) = (Vec::new(), Duration::ZERO);
+    for tenth in 0..400 {
+        for (node, from) in [(first, 0), (second, later)] {
+            if tenth == from {
+                network.pause(node);
+            } else if tenth == from + 180 {
+                network.resume(node);
+            }
+        }
+        waiting.extend(network.load(&running, 40, milliseconds(100)).into_iter().map(|it| (tenth, it)));
+        waiting.retain(|(_, payment)| !running.iter().all(|&node| network.holds(node, payment)));
+        slowest = slowest.max(waiting.first().map_or(Duration::ZERO, |(since, _)| milliseconds(100) * (tenth - since)));
+    }
+    slowest
+}
+
+#[test]
+fn paused_peers_do_not_delay_what_a_node_passes_on_between_the_others() {
+    let pauses = [[0, 1], [1, 0], [2, 3], [4, 1]].into_iter().flat_map(|pair| [0, 3, 10].map(|later| (pair, later)));
+    let slowest: Vec<_> = pauses.map(|(pair, later)| slowest_beside_paused_peers(pair, later)).collect();
+    assert!(slowest.iter().all(|&it| it < seconds(10)), "{slowest:?}");
+}
