@@ -4,6 +4,6 @@
 - **Found by:** testing of hostile clients and peers.
 - **How it showed:** A client sent 8,000 children of the same 64 parents, and then the 32 that were missing, the last first. Another client had no OK for 10 to 13 s, and the node's peer gave the link up.
 - **Cause:** A child was filed under its last missing parent, and all 64 were looked up again when that came. Only peers' orphans had a budget for it. Nor had the look-ups at the end of a wait.
-- **Fix:** A client's child is filed under a missing parent chosen at random, as an orphan is. Releasing children and ending their waits each have a budget for one tick, apart from that of the orphans. A child whose turn was put off is accepted at the end of its wait if its parents are there.
+- **Fix:** A client's child is filed under a missing parent chosen at random, as an orphan is. Children are released in steps of 32,768 look-ups, with other work in between, and their waits are ended within a budget for each tick. The first form of this fix caused [W112](bug-W112-missing-parent-in-the-same-batch.md) and [H58](bug-H58-child-of-an-expired-parent.md).
 - **Test:** `protocol: parents_that_many_early_children_share_cannot_stop_the_node` and the two stories after it, and the case `waiting_children_hang_the_relay`.
-- **Cost:** While a client uses that budget up, other early children are accepted later than their parents, at worst when their 8 s are over.
+- **Cost:** Behind such a crowd, another client's early child is accepted a second or so after its parent.

@@ -81,7 +81,8 @@ impl Outbox {
         let outlet = self.links.entry(link).or_default();
         let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
         // A receipt is for a whole batch, so that goes one way or the other.
-        if credit >= if receipt.is_some() { indices.len() } else { 1 } {
+        let is_whole = || credit >= indices.len() && indices.iter().all(|&at| batch[usize::from(at)].may_push);
+        if credit > 0 && (receipt.is_none() || is_whole()) {
             let pushed = indices.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit);
             let entries: Vec<_> = pushed.map(|at| batch[usize::from(at)].entry).collect();
             outlet.pushed += entries.len() as u64;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 use tidewire_protocol::wire::Features;
-use tidewire_protocol::{Busy, Room, Ticket, Traffic, Verdict};
+use tidewire_protocol::{Busy, Input, Room, Ticket, Traffic, Verdict};
 use tidewire_transaction::{Invalid, Transaction};
 
 use crate::network::Network;
@@ -134,14 +134,14 @@ fn crowd_the_waiting_room(network: &mut Network) -> (Vec<Transaction>, Vec<Ticke
     (parents, children.iter().map(|child| network.submit(ALICE, child)).collect())
 }
 
-/// The most parents that Alice looks up in any twentieth of a second.
+/// The most parents that Alice looks up in any millisecond.
 fn most_lookups(network: &mut Network, duration: Duration) -> u64 {
     let step = |_| {
         let before = network.pool(ALICE).lookups;
-        network.run_for(milliseconds(50));
+        network.run_for(milliseconds(1));
         network.pool(ALICE).lookups - before
     };
-    (0..duration.as_millis() / 50).map(step).max().unwrap()
+    (0..duration.as_millis()).map(step).max().unwrap()
 }
 
 #[test]
@@ -163,6 +163,48 @@ fn children_whose_parents_come_at_the_last_moment_are_accepted_though_their_turn
     parents.iter().for_each(|parent| network.accept(ALICE, parent));
     network.run_for(seconds(2));
     assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
+}
+
+#[test]
+fn a_chain_that_comes_last_first_is_accepted_promptly_behind_a_crowd_of_early_children() {
+    let mut network = Network::line(1);
+    let mut chain = vec![network.stamped(network.now_ms() - 30_000, &[])];
+    (0..500).for_each(|at| chain.push(network.stamped(chain[at].id().created_ms, &[&chain[at]])));
+    let tickets: Vec<_> = chain[1..].iter().rev().map(|child| network.submit(ALICE, child)).collect();
+    let (parents, _) = crowd_the_waiting_room(&mut network);
+    parents.iter().chain(&chain[..1]).for_each(|parent| network.accept(ALICE, parent));
+    network.run_for(milliseconds(200));
+    assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
+}
+
+#[test]
+fn a_parent_that_expires_frees_its_orphans_and_costs_an_early_child_nothing() {
+    let mut network = Network::line_with(2, |_, config| config.lifetime.ttl_ms = 200_000);
+    let absent = network.stamped(network.now_ms() - 200_000, &[]);
+    let orphan = network.child_of(&[&absent]);
+    network.run_for(seconds(115));
+    network.salvage(BOB, &orphan);
+    network.run_for(seconds(4));
+    assert!(network.status(ALICE).orphan_bytes > 0);
+    let child = network.stamped(orphan.id().created_ms, &[&absent]);
+    let (ticket, before) = (network.submit(ALICE, &child), network.pool(ALICE).lookups);
+    network.run_for(seconds(8));
+    assert!(network.holds(ALICE, &orphan) && network.pool(ALICE).lookups - before < 100);
+    assert_eq!(network.verdict(ticket), Some(Verdict::MissingParents(vec![*absent.id()])));
+}
+
+#[test]
+fn a_child_that_one_client_withdraws_waits_on_for_another() {
+    let mut network = Network::line(1);
+    let parent = network.transaction();
+    let child = network.child_of(&[&parent]);
+    let [first, second] = [(); 2].map(|()| network.submit(ALICE, &child));
+    (0..2).for_each(|_| network.tell(ALICE, Input::Withdrawn { ticket: first, id: *child.id() }));
+    network.accept(ALICE, &parent);
+    assert_eq!(
+        [first, second].map(|it| network.verdict(it)),
+        [Verdict::Busy(Busy::TooManyWaiting), Verdict::Held].map(Some)
+    );
 }
 
 #[test]

@@ -35,6 +35,14 @@ fn a_batch_with_a_receipt_is_never_divided() {
 }
 
 #[test]
+fn nor_is_it_if_a_member_may_not_be_pushed() {
+    let (mut outbox, mut items) = (Outbox::default(), items(10));
+    outbox.grant(ALICE, 14);
+    items[3].may_push = false;
+    assert_eq!(counts(send(&mut outbox, &items.into(), Some(Receipt(1)))), (0, 10));
+}
+
+#[test]
 fn a_selection_follows_the_order_of_the_short_ids_and_brings_nothing_twice() {
     let (mut outbox, batch) = (Outbox::default(), items(10).into());
     let Announcement { short_ids, checksum, .. } = send(&mut outbox, &batch, None).1.unwrap();
