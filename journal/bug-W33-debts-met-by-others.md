@@ -15,7 +15,7 @@
 - **Cost:** `not_ready` in place of 404, and `busy` in place of `clock`, for some stamps, for up to a lifetime. `/readyz` and the node's doubt are as they were.
   - That is needless if a peer that was behind, or had late stamps in flight, or whose clock differs by seconds, leaves during the node's catch-up and is never in reach again. [T33](bug-T33-unproven-for-a-lifetime.md) has measurements. A peer that held the same as the others costs nothing once the node has been filled,
     but for the oldest range if that has begun to expire. A range is up to 262 s wide at the usual `ttl`, and all stamps between two that are unproven count too.
-  - After damage to `debts.txt` it is all stamps up to twice `max-clock-error` after the return. The same holds if a full disk had no room for the whole list.
+  - After damage to `debts.txt` it is all stamps up to twice `max-clock-error` after the return.
   - `debts.txt` is about twice as large during a catch-up.
 - **Not covered:** The removal of both `debts.txt` and `debts.mark`, which is how an operator forgives debts. A backlog that no count or sample shows is [W40](bug-W40-backlog-among-shared-payments.md).
 - **Failed attempt:** Reading the samples of every peer that delivers. Overloaded nodes paid for that, and `overload-cpu.toml` fell to a throughput of 1.37 on seed 1. They are now read only if nothing else shows that the node is behind.

@@ -82,6 +82,12 @@ impl Debt {
         Self { debtor: witness.identity.clone(), ..Self::forgotten() }
     }
 
+    /// In a few bytes, and no weaker for denials: no stamp that it may have held is proven until its debtor is covered.
+    pub fn abridged(&self) -> Self {
+        let stamps = SliceRange { start: Slice(0), end: self.end };
+        Self { debtor: self.debtor.clone(), ..Self::of_unknown(NOBODY, stamps) }
+    }
+
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
         let unproven = vec![Unproven::all_of(range)];
