@@ -12,3 +12,4 @@
   A `time` that 0.1.0 wrote has no checksum, and is believed until it has been replaced, which takes room on the disk.
 - **Attacked:** In 48 runs of a real node, these files were cut short, zeroed, flipped or removed, or the disk was full, mostly with the clock three hours wrong. In twelve, 0.1.0 ran on the folder too. Nothing was lost, and each release read the other's `time`.
   With the clock ahead, and before the fix for [W58](bug-W58-step-after-the-first-payment.md), the node answered 404, as after a reboot, if `time` or `expiry` was removed, if both `time` and `uptime` were damaged, or if a full disk had left no room to add those files to a folder of 0.1.0.
+- **Since [L42](bug-L42-downtime-passes-for-a-correction.md)** all such evidence is in `expiry` and its copy. The tests are now `node: no_damage_to_one_copy_loses_anything` and `a_refutation_outlasts_a_run_of_an_earlier_build_unless_it_is_damaged_too`, beside those of `time` and `uptime`.

@@ -19,6 +19,6 @@
   - Whoever a cut leaves it with, however many had confirmed its clock before. It hears the same if its machine has been paused.
   - Half of its inbound peers, by saying that it is later, if it has no outbound one.
 
-  It stays so after outbound ones have left, until over half as many votes as it had then confirm its clock, or for a lifetime. If half say only that it is somewhat earlier, it is unready, but accepts.
+  It stays so after they have left, and if its clock is put forward across a reboot, until over half as many votes as it had then confirm its clock, or for a lifetime. If half say only that it is somewhat earlier, it is unready, but accepts.
   These tests are therefore expected to fail too, and each has a sibling that passes: `it_takes_most_outbound_peers_to_refute_a_clock_and_all_inbound_ones_count_as_one`,
   `a_confirmed_clock_is_refuted_only_by_a_majority_of_those_who_confirmed_it`, `the_links_into_one_netgroup_share_one_vote`, and five of the stories in `clocks.rs`.

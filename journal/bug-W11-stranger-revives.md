@@ -18,4 +18,4 @@
 - **The uptime, attacked:** A container can have an uptime of its own under the same boot ID. A folder that was moved into one, with a clock that was ahead as well, lost an unexpired payment (real nodes, `unshare --time`).
   The offset of a time namespace is now taken off, and an uptime that is not the kernel's own file is not used. Two tests in `downtime.rs` show both, on a stand-in for `/proc`. Clones of a running virtual machine still look like one boot. See also [L16](bug-L16-clock-set-back-during-a-downtime.md).
   The proof above holds.
-- **Since [N47](bug-N47-dialler-in-1970.md)** one honest inbound peer ends it, however many lie. What is left is just the two histories above. No rule can tell them apart, since the node reads the same in both and they demand opposite answers for the same request.
+- **Since [N47](bug-N47-dialler-in-1970.md)** one honest inbound peer ends it, unless most lie, and tell a time that the folder allows ([W115](bug-W115-one-dialler-discredits-five.md)). What is left is just the two histories above. No rule can tell them apart, since the node reads the same in both and they demand opposite answers for the same request.

@@ -9,3 +9,4 @@
 - **Attacked:** 48 lone real nodes with a `ttl` of 10 s had two steps, and were stopped or killed. `clock-steps`, which 35 had by then, was flipped, cut, zeroed, emptied, kept from having a draft, or left alone.
   None denied a payment from between the steps in two restarts. 16 did before W54's fix. A disk that is really full was not tried.
   With the usual `ttl`, and `expiry` removed by hand seconds after the steps, 11 of 20 answered 404, just those whose `clock-steps` was missing or sound. So a lost `expiry` is not made up for, as [L35](bug-L35-damaged-time-is-believed.md) says.
+- **Since [L42](bug-L42-downtime-passes-for-a-correction.md)** all such evidence is in `expiry` and its copy. The tests are now `node: no_damage_to_one_copy_loses_anything` and `it_is_saved_even_if_no_file_can_be_made`.

@@ -11,3 +11,4 @@
 - **Rerun:** The five trials of crashes, clocks and expiry, with the seed that had shown it, broke no promise in one run, nor in one more with the fix of W62. Their timing is not the same from run to run.
 - **Attacked:** In 62 runs of a lone real node, with and without an imitated reboot, and with the clock set ahead while it ran, while it was down, or not at all. Either file or both were emptied, torn or some seconds stale, or `uptime`, `time` or `clock-steps` was torn.
   53 gave the right answers, the case above among them. One showed [W62](bug-W62-damaged-steps-revive-after-a-reboot.md), and eight [W63](bug-W63-both-records-of-hiding-damaged.md).
+- **Since [L42](bug-L42-downtime-passes-for-a-correction.md)** all such evidence is in `expiry` and its copy. The tests are now `node: no_damage_to_one_copy_loses_anything`.

@@ -7,3 +7,4 @@
 - **Test:** `node: damage_to_the_record_of_the_steps_brings_back_nothing_that_was_hidden_before_them` fails without it.
 - **Cost:** None. W57's remains: with the steps lost, hiding goes back to the setting from before the first of them.
 - **Attacked:** Only by its author. In the 62 runs of W61, this case now gives 404, and the others are as they were.
+- **Since [L42](bug-L42-downtime-passes-for-a-correction.md)** all such evidence is in `expiry` and its copy. The tests are now `node: no_damage_to_one_copy_loses_anything`.

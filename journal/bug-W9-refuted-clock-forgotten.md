@@ -8,3 +8,4 @@
 - **Cost:** A small file is written each second while the clock is refuted. A node that wrong peers have refuted stays `busy` through a restart, until it has others or the file is removed. A kill in the moment before the first write still forgets.
 - **Attacked:** A stranger that is a node's only peer can refute a right clock, and the node is then `busy` through a restart. That ends with the first other peer, inbound or outbound, and stays ended (`its_refutation_outlasts_a_restart_only_until_any_other_peer_comes`).
   A full disk did not save it: [W23](bug-W23-full-node-forgets.md).
+- **Since [L42](bug-L42-downtime-passes-for-a-correction.md)** all such evidence is in `expiry` and its copy. The tests are now `protocol: a_reboot_does_not_forget_that_peers_refuted_the_clock`; `node: a_word_is_saved_within_a_second_and_leaves_the_folder_when_it_ends`.

@@ -3,6 +3,7 @@
 use tidewire_transaction::Lifetime;
 
 use super::{JITTER_MS, Offset};
+use crate::Instant;
 
 /// How old a reading may be when it is heard. That makes a peer's clock look behind, and never ahead.
 const LAG_MAX_MS: i64 = 10_000;
@@ -35,5 +36,32 @@ impl Tolerance {
     /// Whether two peers have said the same.
     pub fn is_same(self, one: Offset, other: Offset) -> bool {
         (one - other).abs() <= self.error_ms.max(JITTER_MS)
+    }
+}
+
+/// The node's own clocks, to hold its peers' against.
+#[derive(Clone, Copy)]
+pub(super) struct Own {
+    pub tolerance: Tolerance,
+    pub wall: Offset,
+    /// What is heard from then on was said after the wall clock's last step.
+    pub unchanged_from: Instant,
+    /// Unless it has only peers' word for that.
+    pub reckoned: Option<Offset>,
+}
+
+impl Own {
+    pub fn agrees(self, said: Offset) -> bool {
+        self.tolerance.agrees(self.wall, said)
+    }
+
+    pub fn is_ahead_of(self, said: Offset) -> bool {
+        self.tolerance.is_ahead(self.wall, said)
+    }
+
+    /// Whether this time is earlier than the wall clock's, and the reckoning shows that it may be right.
+    pub fn bears_out(self, said: Offset) -> bool {
+        let allows = |reckoned| self.is_ahead_of(reckoned) && !self.tolerance.is_ahead(reckoned, said);
+        self.is_ahead_of(said) && self.reckoned.is_some_and(allows)
     }
 }

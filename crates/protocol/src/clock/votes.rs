@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Offset, Tolerance};
+use super::Offset;
+use super::tolerance::Own;
 use crate::address::Netgroup;
 use crate::{Instant, LinkId};
 
@@ -71,10 +72,24 @@ impl Votes {
     }
 
     /// The inbound peers' clocks. An earlier time is not credible once one of them confirms the wall clock, since it would
-    /// bring back what has expired. A later one still is, since a peer that shares the node's error confirms it too.
-    pub fn credible_inbound(&self, wall: Offset, tolerance: Tolerance) -> Vec<Offset> {
-        let confirming = self.inbound().filter(|&clock| tolerance.agrees(wall, clock)).min();
-        self.inbound().map(|clock| clock.max(confirming.unwrap_or(Offset::MIN))).collect()
+    /// bring back what has expired, unless most of them and the node's own reckoning stand for it. A later one still is, since
+    /// a peer that shares the node's error confirms it too.
+    pub fn credible_inbound(&self, own: Own) -> Vec<Offset> {
+        let clocks: Vec<_> = self.inbound().collect();
+        let is_borne_out = 2 * clocks.iter().filter(|&&clock| own.bears_out(clock)).count() > clocks.len();
+        let confirming = self.inbound().filter(|&clock| own.agrees(clock) && !is_borne_out).min();
+        clocks.into_iter().map(|clock| clock.max(confirming.unwrap_or(Offset::MIN))).collect()
+    }
+
+    /// The time that no inbound peer has passed, if there are outbound ones too.
+    pub fn latest_beside_outbound(&self) -> Option<Offset> {
+        self.outbound().next().and(self.inbound().max())
+    }
+
+    /// Whether a peer of that kind has said another time than the wall clock's, since that was last stepped.
+    pub fn has_objection(&self, is_outbound: bool, own: Own) -> bool {
+        let mut readings = self.readings.values().filter(|it| (it.voter != Voter::Inbound) == is_outbound);
+        readings.any(|it| it.heard_at >= own.unchanged_from && !own.agrees(it.clock))
     }
 
     /// What it takes to confirm a clock: most outbound votes, with the inbound one and without. That says only what every

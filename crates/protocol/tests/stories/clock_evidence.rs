@@ -116,6 +116,7 @@ fn a_minority_of_liars_expires_nothing_and_stops_a_node_only_while_no_others_are
         network.cut_off([ALICE, 1, 2]);
         network.run_for(seconds(30));
         assert_eq!(submit_by_its_clock(&mut network, ALICE, 0), ASTRAY);
+        assert!(network.holds_all(ALICE, &transactions));
         network.heal();
         network.run_for(seconds(30));
         assert_eq!(submit_by_its_clock(&mut network, ALICE, 0), Some(Verdict::Held));
@@ -141,6 +142,28 @@ fn one_clock_of_four_that_is_set_back_revives_nothing() {
         network.set_clock_error(ALICE, 0);
         network.tenths_until_whole(&[ALICE, BOB, CAROL, 3]);
         network.assert_everywhere(&[alive, missed].concat());
+    }
+}
+
+/// A known issue: `journal/bug-T13-one-netgroup-is-outvoted.md`. These restarts are reboots.
+#[test]
+#[should_panic(expected = "busy.is_none()")]
+fn a_restart_does_not_forget_that_peers_refuted_the_clock() {
+    for error_ms in [5 * HOUR_MS, -HOUR_MS] {
+        let mut network = Network::mesh(3, |_, _| {});
+        let accepted = network.load(&[ALICE], 10, seconds(1));
+        network.set_clock_error(ALICE, error_ms);
+        network.run_for(seconds(5));
+        network.cut_off([ALICE]);
+        for _ in 0..2 {
+            network.restart(ALICE);
+            assert!(network.holds_all(ALICE, &accepted));
+            network.run_for(seconds(20));
+            assert!(network.holds_all(ALICE, &accepted) && network.status(ALICE).busy == Some(Busy::ClockAstray));
+        }
+        network.set_clock_error(ALICE, 0);
+        network.restart(ALICE);
+        assert!(network.holds_all(ALICE, &accepted) && network.status(ALICE).busy.is_none());
     }
 }
 

@@ -21,14 +21,17 @@ pub struct Knowledge {
     are_right_since_ms: Option<i64>,
     /// When that was last so, for each number of outbound votes. With none, it was the inbound peers.
     told: BTreeMap<usize, Moment>,
+    /// The same of outbound votes that were then for its clock, which has jumped ahead with those of most that are left.
+    left: BTreeMap<usize, Moment>,
     /// When its own clock was last right, if it has accepted by that and nobody has misled it since.
     own: Option<Moment>,
     /// That has been followed by a reboot, so it shows only how early it cannot be.
     is_own_a_floor: bool,
     /// It may have begun to reckon, from an OK or from what peers bore out.
     has_past: bool,
-    /// Its clock's error when it last ran.
+    /// Its clock's error when it last ran, and when that last jumped.
     error_ms: i64,
+    jumped_ms: i64,
 }
 
 struct Reading {
@@ -42,6 +45,8 @@ struct Reading {
 struct Moment {
     true_ms: i64,
     skew_ms: i64,
+    /// The node's clock had been too far ahead for a while.
+    was_against: bool,
 }
 
 impl Moment {
@@ -64,11 +69,11 @@ impl Knowledge {
 
     /// Whether it has reason to doubt a later time, at least.
     pub fn may_doubt_a_later_time(&self) -> bool {
-        self.was_told() || self.own.is_some()
+        self.was_told() || self.own.is_some() || !self.left.is_empty()
     }
 
     pub fn heard(&mut self, link: LinkId, is_outbound: bool, error_ms: i64, skew_ms: i64, true_ms: i64) {
-        self.readings.insert(link, Reading { is_outbound, error_ms, moment: Moment { true_ms, skew_ms } });
+        self.readings.insert(link, Reading { is_outbound, error_ms, moment: self.moment(true_ms, skew_ms) });
         // One that is wrong for a moment may have ended something.
         self.review(true_ms, self.error_ms, skew_ms);
     }
@@ -79,7 +84,7 @@ impl Knowledge {
 
     pub fn accepted(&mut self, true_ms: i64, error_ms: i64, skew_ms: i64) {
         if !std::mem::replace(&mut self.has_past, true) && error_ms.abs() <= RIGHT_WITHIN_MS {
-            self.own = Some(Moment { true_ms, skew_ms });
+            self.own = Some(self.moment(true_ms, skew_ms));
         }
     }
 
@@ -94,11 +99,20 @@ impl Knowledge {
         self.is_own_a_floor = true;
         if error_ms != self.error_ms || error_ms.abs() <= AHEAD_MAX_MS + 2 * RIGHT_WITHIN_MS {
             self.told.clear();
+            self.left.clear();
         }
     }
 
+    fn moment(&self, true_ms: i64, skew_ms: i64) -> Moment {
+        let was_against = self.error_ms > AHEAD_MAX_MS + 2 * RIGHT_WITHIN_MS && true_ms > self.jumped_ms + 2 * TAKES_MS;
+        Moment { true_ms, skew_ms, was_against }
+    }
+
     pub fn review(&mut self, true_ms: i64, error_ms: i64, skew_ms: i64) {
-        let now = Moment { true_ms, skew_ms };
+        if (error_ms - self.error_ms).abs() > RIGHT_WITHIN_MS {
+            self.jumped_ms = true_ms;
+        }
+        let now = self.moment(true_ms, skew_ms);
         self.error_ms = error_ms;
         let are_outbound = self.readings.values().any(|it| it.is_outbound);
         let votes: Vec<_> = self.readings.values().filter(|it| it.is_outbound == are_outbound).collect();
@@ -114,9 +128,14 @@ impl Knowledge {
             _ => !(are_outbound && are_most_wrong && 2 * wrong > then),
         };
         self.told.retain(|&then, moment| moment.counts_at(now) && stands(then));
+        self.left.retain(|&then, moment| moment.counts_at(now) && stands(then));
+        if error_ms > RIGHT_WITHIN_MS && (are_most_wrong || !are_outbound && are_inbound_overruled) {
+            self.left.extend(self.told.extract_if(.., |_, moment| !moment.was_against));
+        }
         let are_right = !votes.is_empty() && if are_outbound { !are_most_wrong } else { !are_inbound_overruled };
         self.are_right_since_ms = are_right.then_some(self.are_right_since_ms.unwrap_or(true_ms));
-        let last = votes.iter().map(|it| it.moment).max_by_key(|it| it.true_ms);
+        let right = votes.iter().zip(errors_ms()).filter(|(_, error_ms)| error_ms.abs() <= RIGHT_WITHIN_MS);
+        let last = right.map(|(it, _)| it.moment).max_by_key(|it| it.true_ms);
         if let Some((last, _)) = last.zip(self.are_right_since_ms).filter(|(last, it)| last.true_ms >= it + TAKES_MS) {
             self.told.insert(if are_outbound { votes.len() } else { 0 }, last);
         }

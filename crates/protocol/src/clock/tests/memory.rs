@@ -1,0 +1,134 @@
+//! What a node goes on knowing when its peers have left, or its run has ended.
+
+use super::*;
+
+impl Bench {
+    /// It is down for so long, and has no peer afterwards. Its machine's uptime shows that, unless it is rebooted.
+    fn restart(&mut self, downtime_ms: u64, is_reboot: bool) {
+        let age_ms = (!is_reboot).then_some(downtime_ms);
+        let recorded_ms = self.clock.reckoned_ms().map(|time_ms| time_ms + age_ms.unwrap_or(0));
+        self.elapsed_ms += downtime_ms;
+        let instant = Instant::from_start(Duration::from_millis(self.elapsed_ms));
+        let now = Now { instant, unix_ms: self.time_ms(self.error_ms) };
+        self.clock = Clock::new(now, LIFETIME, recorded_ms, Evidence { age_ms, ..self.clock.evidence() }, false);
+        self.peers.clear();
+    }
+}
+
+#[test]
+fn after_two_steps_and_a_restart_hiding_goes_by_the_earliest_setting_that_still_counts() {
+    let mut bench = Bench::start(0, Some(0));
+    for error_ms in [HOUR_MS, 2 * HOUR_MS] {
+        bench.error_ms = error_ms;
+        bench.run(LONGEST_LIFE_S / 2 - 5);
+    }
+    for hiding_ms in [0, HOUR_MS, HOUR_MS] {
+        bench.restart(5000, false);
+        assert_eq!(bench.errors().0, hiding_ms);
+        bench.run(10);
+    }
+}
+
+#[test]
+fn the_uptime_tells_a_correction_from_a_downtime() {
+    for (error_ms, is_refuted) in [(0, false), (-50_000, true)] {
+        let mut bench = Bench::start(-50_000, None);
+        bench.set_peers(&[0], &[]);
+        bench.run(2);
+        bench.error_ms = error_ms;
+        bench.restart(50_000, false);
+        assert_eq!(bench.clock.refusal().is_some(), is_refuted);
+    }
+}
+
+#[test]
+fn expiry_catches_up_once_liars_are_outvoted_or_have_been_gone_for_a_lifetime() {
+    for (honest, seconds) in [(&[0, 0][..], 2), (&[], LONGEST_LIFE_S + 2)] {
+        let mut bench = Bench::start(0, Some(0));
+        bench.set_peers(&[-HOUR_MS; 3], &[]);
+        bench.run(60);
+        assert!(bench.errors().0 < -50_000);
+        bench.set_peers(honest, &[]);
+        bench.run(seconds);
+        assert_eq!(bench.errors(), (0, 0));
+    }
+}
+
+#[test]
+fn a_listener_that_is_left_with_a_dialler_that_is_as_far_behind_accepts_nothing() {
+    let mut bench = Bench::start(-HOUR_MS, None);
+    for inbound in [&[-HOUR_MS, 0, 0, 0][..], &[-HOUR_MS]] {
+        bench.set_peers(&[], inbound);
+        bench.run(15);
+        assert_eq!(bench.clock.refusal(), Some(Busy::ClockAstray));
+    }
+}
+
+#[test]
+fn a_node_that_is_left_with_a_peer_that_jumps_ahead_with_it_deletes_nothing() {
+    for is_outbound in [false, true] {
+        let mut bench = Bench::start(0, Some(0));
+        for (error_ms, clocks) in [(0, &[0; 4][..]), (0, &[0]), (HOUR_MS, &[HOUR_MS])] {
+            bench.error_ms = error_ms;
+            if is_outbound {
+                bench.set_peers(clocks, &[])
+            } else {
+                bench.set_peers(&[], clocks)
+            }
+            bench.run(15);
+            assert!(bench.errors().1 <= 0);
+        }
+    }
+}
+
+/// It reads just the same as above, but for what had waited on a link that has died.
+#[test]
+fn a_node_that_has_slept_works_with_whichever_peers_it_finds_again() {
+    let mut bench = Bench::start(-HOUR_MS, Some(-HOUR_MS));
+    bench.set_peers(&[-HOUR_MS; 2], &[]);
+    bench.run(15);
+    bench.error_ms = 0;
+    bench.step(100);
+    bench.step(800);
+    bench.set_peers(&[0], &[]);
+    bench.run(15);
+    assert_eq!((bench.clock.refutation(), bench.errors().0, bench.clock.ahead_ms()), (None, 0, Some(0)));
+}
+
+#[test]
+fn one_dialler_does_not_discredit_most_others_if_the_reckoning_bears_them_out() {
+    // That of a folder from before a reboot, or none.
+    for (recorded_error_ms, others_ms, hiding_ms) in
+        [(Some(-60_000), 0, 0), (Some(-60_000), -HOUR_MS, HOUR_MS), (None, -HOUR_MS, HOUR_MS)]
+    {
+        let mut bench = Bench::start(HOUR_MS, recorded_error_ms);
+        for inbound in [&[others_ms; 3][..], &[others_ms, others_ms, others_ms, HOUR_MS]] {
+            bench.set_peers(&[], inbound);
+            bench.run(15);
+        }
+        assert_eq!((bench.errors().0, bench.clock.refutation().is_some()), (hiding_ms, hiding_ms == 0));
+    }
+}
+
+#[test]
+fn after_a_reboot_half_of_the_outbound_peers_and_all_inbound_ones_keep_the_pool_in_view() {
+    let mut bench = Bench::start(HOUR_MS, Some(-60_000));
+    bench.set_peers(&[HOUR_MS, 0], &[0, 0]);
+    bench.run(2);
+    assert_eq!(bench.errors().0, 0);
+}
+
+#[test]
+fn a_step_back_from_a_time_by_which_it_has_accepted_since_a_reboot_refutes_the_clock_until_peers_confirm_it() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    bench.clock.accepted();
+    bench.error_ms = -60_000;
+    bench.run(1);
+    for is_reboot in [false, true] {
+        bench.restart(1000, is_reboot);
+        assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
+    }
+    bench.set_peers(&[-60_000], &[]);
+    bench.run(12);
+    assert_eq!(bench.clock.refusal(), None);
+}

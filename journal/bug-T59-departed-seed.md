@@ -1,0 +1,10 @@
+# T59: a few seconds of a wrong clock at its one seed stop a right listener for a lifetime
+
+- **State:** open. It is a cost of the fix of [L40](bug-L40-cut-leaves-a-wrong-peer.md), and a form of [T13](bug-T13-one-netgroup-is-outvoted.md).
+- **Found by:** an attack on that fix.
+- **How it showed:** A listener had one seed and three right diallers. The seed's clock jumped three hours, and it was stopped. The listener stayed `busy`.
+- **Cause:** Inbound peers cannot outvote outbound ones.
+- **Tried:** Nothing was built. The listener hears the same if it shares a wrong clock with its diallers, and the seed was put right before it stopped. What it accepted would then be lost, which is worse.
+  It ends with any outbound peer that confirms the clock, or [by hand](../docs/runbook.md#a-wrong-clock).
+- **Test:** The case `departed_seed_stops_a_listener` is expected to fail.
+- **Cost:** None.
