@@ -7,7 +7,8 @@
 //! keeps nothing of what it carries, and vouches for none of it.
 //!
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
-//! a peer with room begins such a crossing, so they cost nothing where all are full.
+//! a peer with room begins such a crossing, so they cost nothing where all are full. One that leads nowhere, or has
+//! submissions that no peer has taken, gives from its own pool in place of a passage.
 //!
 //! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys. Nothing
 //! crosses back to it, so a taker that such peers kept busy could give nothing. Hence they take turns apart, one at a time,
@@ -19,6 +20,7 @@ mod crossing;
 mod load;
 mod passage;
 mod passages;
+mod route;
 mod share;
 
 use rand::Rng;
@@ -34,10 +36,11 @@ use crate::wire::{Features, Outcome, Parts, Pull, Query};
 use crate::{Instant, LinkId, Message};
 use crossing::{Crossing, Step};
 use passage::Passage;
+use route::Route;
 use share::Share;
 
 /// The most transactions in one load.
-pub(super) const LOAD_MAX: usize = 1024;
+pub(super) const LOAD_MAX: usize = 4096;
 const CROSSINGS_MAX: usize = 8;
 /// Through how many more full nodes a crossing may go.
 const HOPS_MAX: u8 = 16;
@@ -50,6 +53,10 @@ const BEGINS_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Ferry {
     crossings: Vec<Crossing>,
+    /// For each giver and taker.
+    routes: BTreeMap<[LinkId; 2], Route>,
+    /// The peers that have asked for a passage, and are answered from the node's own pool instead.
+    given_own: BTreeSet<LinkId>,
     /// For each peer that has asked for one, until it says that its crossing is over.
     passages: BTreeMap<LinkId, Passage>,
     /// When each peer's last passage was last open.
@@ -94,6 +101,7 @@ impl Ferry {
             let step = self.crossings[at].tick(context);
             self.take_step(context, at, step);
         }
+        self.routes.retain(|_, route| !route.is_stale(now));
         if !is_full {
             self.due_at = now + BEGINS_AFTER;
             self.passages.values_mut().for_each(Passage::close);
@@ -188,7 +196,8 @@ impl Ferry {
                 let is_refused = parts.iter().all(|it| *it == Parts::Refused);
                 _ = if is_refused { self.refusing.insert(link) } else { self.refusing.remove(&link) };
             }
-            let step = self.crossings[at].surveyed(context, link, parts)?;
+            let (crossing, route) = self.with_route(context.now, at);
+            let step = crossing.surveyed(context, route, link, parts)?;
             self.take_step(context, at, step);
         }
         Ok(())
@@ -198,6 +207,7 @@ impl Ferry {
     pub fn ordered(
         &mut self,
         context: &mut Context,
+        links: &Links,
         link: LinkId,
         order: Pull,
         is_pulled_from: impl Fn(LinkId) -> bool,
@@ -206,8 +216,13 @@ impl Ferry {
         if let Some(passage) = self.passage_to(link) {
             passage.ordered(context, order);
         } else if let Some(at) = self.find(link) {
-            let crossing = &mut self.crossings[at];
-            let step = if is_pulled_from(crossing.giver()) { Step::End } else { crossing.ordered(context, order) };
+            let giver = self.crossings[at].giver();
+            // A passage takes only filters. The full node at its other end has crossings of its own.
+            let can_walk =
+                !self.is_extended(giver) && links.get(giver).is_some_and(|it| it.features.has(Features::CHAINS));
+            let (crossing, route) = self.with_route(context.now, at);
+            let step =
+                if is_pulled_from(giver) { Step::End } else { crossing.ordered(context, route, order, can_walk) };
             self.take_step(context, at, step);
         }
         Ok(())
@@ -237,7 +252,8 @@ impl Ferry {
         if let Some(passage) = self.passage_to(link) {
             passage.loaded(context, outcomes);
         } else if let Some(at) = self.find(link) {
-            let step = self.crossings[at].loaded(context, outcomes);
+            let (crossing, route) = self.with_route(context.now, at);
+            let step = crossing.loaded(context, route, outcomes);
             self.take_step(context, at, step);
         }
     }
@@ -249,6 +265,14 @@ impl Ferry {
         self.passed_at.remove(&link);
         self.extended.remove(&link);
         self.refusing.remove(&link);
+        self.given_own.remove(&link);
+        self.routes.retain(|ends, _| !ends.contains(&link));
+    }
+
+    fn with_route(&mut self, now: Instant, at: usize) -> (&mut Crossing, &mut Route) {
+        let crossing = &mut self.crossings[at];
+        let route = self.routes.entry([crossing.giver(), crossing.taker()]).or_insert_with(|| Route::new(now));
+        (crossing, route)
     }
 
     /// Ends the crossing or the passage in which a peer is asked.

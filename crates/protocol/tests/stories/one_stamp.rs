@@ -11,7 +11,7 @@ use crate::network::Network;
 use crate::*;
 
 /// So many payments, each a child of so many before it.
-fn family(stamp: u64, name: u8, count: usize, parents: usize) -> Vec<Transaction> {
+pub fn family(stamp: u64, name: u8, count: usize, parents: usize) -> Vec<Transaction> {
     let mut ids: Vec<TransactionId> = Vec::new();
     let make = |number: usize| {
         let mut parents = ids[number.saturating_sub(parents)..].to_vec();
@@ -24,7 +24,7 @@ fn family(stamp: u64, name: u8, count: usize, parents: usize) -> Vec<Transaction
 }
 
 /// In how many seconds these nodes come to hold so many in a slice, if that is in 30.
-fn time_to_hold(network: &mut Network, nodes: &[usize], stamp: u64, count: usize) -> Result<u64, Vec<u64>> {
+pub fn time_to_hold(network: &mut Network, nodes: &[usize], stamp: u64, count: usize) -> Result<u64, Vec<u64>> {
     let held = |network: &mut Network| {
         Vec::from_iter(nodes.iter().map(|&node| network.pool(node).count(Slice::containing(stamp))))
     };

@@ -5,13 +5,13 @@
 
 /// What the node has in the slice.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Has {
+pub(in crate::repair) struct Has {
     pub admitted: u64,
     pub orphans: u64,
 }
 
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Walk {
+pub(in crate::repair) enum Walk {
     /// The node takes what it has admitted for the peer's first. It `had` so much when it last asked, and so many have come.
     Rest { had: Has, received: u64 },
     /// The peer had no more after those. That shows nothing if each has some that the other lacks, so the pages go on, until

@@ -4,16 +4,19 @@
 //! 2. The taker is invited to order those. If an order brings nothing, the giver may only be behind, so the slices in which
 //!    it has fewer are dropped. Whatever is new in them is the giver's surplus once it has had the crossing back.
 //! 3. The order is a pull, which goes to the giver. Its answer, the *load*, goes to the taker. That is repeated.
+//!
+//! What takes more than one crossing is kept in the [route](super::route).
 
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
-use super::load::Load;
+use super::load::{self, Load};
+use super::route::Route;
 use crate::context::{Context, Violation};
 use crate::uploads::Class;
-use crate::wire::{Outcome, Parts, Pull, Query, Reason, SliceFingerprint};
+use crate::wire::{Description, Outcome, Parts, Pull, Query, Reason};
 use crate::{Instant, LinkId, Salt};
 
 /// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
@@ -51,8 +54,10 @@ pub(super) struct Crossing {
     round_trip: Option<Duration>,
     queries: Vec<Query>,
     answers: [Option<Vec<Parts>>; 2],
-    /// Those that are still to be ordered, each with whether the giver has fewer there.
-    slices: BTreeMap<Slice, bool>,
+    /// Those that are still to be ordered, each with how many the giver and the taker had there.
+    slices: BTreeMap<Slice, [u64; 2]>,
+    /// The load is the next part of this one, in the giver's own order.
+    walking: Option<Slice>,
     loads_until: Instant,
     /// The next invitation waits for the cap on uploads.
     is_held_back: bool,
@@ -73,6 +78,7 @@ impl Crossing {
             queries,
             answers,
             slices,
+            walking: None,
             loads_until,
             is_held_back,
             load,
@@ -85,7 +91,13 @@ impl Crossing {
         (self.is_one_way, self.zones_back) = (true, Vec::new());
     }
 
-    pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<Step, Violation> {
+    pub fn surveyed(
+        &mut self,
+        context: &mut Context,
+        route: &mut Route,
+        link: LinkId,
+        parts: Vec<Parts>,
+    ) -> Result<Step, Violation> {
         check_fit(&self.queries, &parts)?;
         self.answers[usize::from(link == self.taker())] = Some(parts);
         let [Some(givers), Some(takers)] = &self.answers else { return Ok(Step::Wait) };
@@ -105,9 +117,10 @@ impl Crossing {
                 }
                 (Parts::Slices(givers), Parts::Slices(takers)) => {
                     let each = query.range.slices().zip(givers.iter().zip(takers));
-                    let differing = each.filter(|(_, (giver, taker))| is_worth_ordering(giver, taker));
+                    let differing =
+                        each.filter(|&(slice, (giver, taker))| route.compare(context.now, slice, giver, taker));
                     self.slices.extend(
-                        differing.map(|(slice, (giver, taker))| (slice, giver.whole.count < taker.whole.count)),
+                        differing.map(|(slice, (giver, taker))| (slice, [giver.whole.count, taker.whole.count])),
                     );
                 }
                 _ => {}
@@ -118,30 +131,46 @@ impl Crossing {
         parts.sort_unstable_by_key(|query| query.range);
         self.round_trip = self.round_trip.map(|_| ROUND_TRIP_MAX.min(context.now - self.asked_at));
         self.loads_until = context.now + LOADING_TIME + 4 * self.round_trip.unwrap_or_default();
-        Ok(if parts.is_empty() { self.invite(context) } else { self.survey(context.now, parts) })
+        if !parts.is_empty() {
+            return Ok(self.survey(context.now, parts));
+        }
+        route.surveyed(context.now);
+        Ok(self.invite(context))
     }
 
-    pub fn ordered(&mut self, context: &mut Context, order: Pull) -> Step {
-        let was_invited = order.slices.iter().all(|held| self.slices.contains_key(&held.slice));
-        match was_invited.then(|| self.load.begin(context, order)).flatten() {
-            Some(pull) => Step::Fetch(pull),
-            None => self.turn_back(context),
+    /// `can_walk` says whether the giver can send a slice in its own order.
+    pub fn ordered(&mut self, context: &mut Context, route: &mut Route, mut order: Pull, can_walk: bool) -> Step {
+        if !order.slices.iter().all(|held| self.slices.contains_key(&held.slice)) {
+            return self.turn_back(context);
         }
+        let paged = load::first_if_paged(&order).filter(|_| can_walk);
+        let place = paged.and_then(|slice| route.place(context.now, slice, self.slices[&slice]));
+        (self.walking, self.load.limit) = (paged.filter(|_| place.is_some()), route.limit);
+        order.slices.truncate(if place.is_some() { 1 } else { usize::MAX });
+        let Some(mut pull) = self.load.begin(context, order) else { return self.turn_back(context) };
+        if let Some(place) = place {
+            pull.slices[0].description = Description::First(place);
+        }
+        Step::Fetch(pull)
     }
 
     pub fn load(&mut self, context: &mut Context, bodies: Vec<Transaction>) {
         self.load.carry(context, (self.taker(), Reason::Ferried), bodies);
     }
 
-    pub fn loaded(&mut self, context: &mut Context, outcomes: &[Outcome]) -> Step {
+    pub fn loaded(&mut self, context: &mut Context, route: &mut Route, outcomes: &[Outcome]) -> Step {
         let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + self.round_trip.unwrap_or_default());
         let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
+        route.limit = self.load.limit;
+        if let Some(slice) = self.walking.take() {
+            route.walked(context.now, slice, self.load.passed, outcomes == [Outcome::Done] && !has_overflowed);
+        }
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
         let has_more = |at| !is_empty && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
         let ordered = order.into_iter().flat_map(|order| order.slices).enumerate();
         ordered.filter(|&(at, _)| !has_more(at)).for_each(|(_, held)| _ = self.slices.remove(&held.slice));
         if is_empty {
-            self.slices.retain(|_, has_fewer| !*has_fewer);
+            self.slices.retain(|_, [giver, taker]| giver >= taker);
         }
         self.invite(context)
     }
@@ -188,12 +217,6 @@ impl Crossing {
         *self = Self { zones_back: Vec::new(), ..back };
         step
     }
-}
-
-/// What is in flight at either end is the flood's. Racing that would have a sound peer take itself for one that is behind.
-fn is_worth_ordering(giver: &SliceFingerprint, taker: &SliceFingerprint) -> bool {
-    let is_taker_ahead = taker.is_in_flight && taker.whole.count > giver.whole.count;
-    giver.whole.count > 0 && giver.whole != taker.whole && !giver.is_in_flight && !is_taker_ahead
 }
 
 pub(super) fn check_fit(queries: &[Query], parts: &[Parts]) -> Result<(), Violation> {

@@ -1,31 +1,35 @@
 //! The answer to one order, on its way through a full node.
 
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Slice, Transaction};
 
 use super::LOAD_MAX;
 use crate::context::Context;
-use crate::wire::{Description, Held, Pull, Reason};
+use crate::wire::{Description, Held, Page, Pull, Reason};
 use crate::{Key, LinkId, Message};
 
-/// A load waits in memory, on the taker's link. It is closed once it has so many bytes, or half a second of the cap on uploads.
-const SIZE_MAX: usize = 256 * 1024;
+/// A load waits in memory, on the taker's link. It is closed once it has so many bytes for each that was asked for, within
+/// these bounds, or half a second of the cap on uploads. A link may have a megabyte waiting.
+const SIZE_PER_TRANSACTION: usize = 512;
+const SIZES: [usize; 2] = [256 << 10, 768 << 10];
 /// Loads begin with so many, and grow while they come promptly.
-const LOAD_MIN: usize = 64;
+pub(super) const LOAD_MIN: usize = 64;
 const GROWTH_MAX: usize = 4;
 
 pub(super) struct Load {
     /// What the taker holds, and what is aboard.
     order: Option<Pull>,
-    limit: usize,
+    pub limit: usize,
     /// Of all that has come as ordered, whether or not it was taken aboard.
     size: usize,
     size_max: usize,
     pub has_overflowed: bool,
+    /// How many of the order's slices came before that, whether or not they were lacking.
+    pub passed: usize,
 }
 
 impl Load {
     pub fn new() -> Self {
-        Self { order: None, limit: LOAD_MIN, size: 0, size_max: 0, has_overflowed: false }
+        Self { order: None, limit: LOAD_MIN, size: 0, size_max: 0, has_overflowed: false, passed: 0 }
     }
 
     /// Returns the order as it is to be passed on, unless it is for nothing. The giver charges this node for the work, so
@@ -36,8 +40,14 @@ impl Load {
         if order.slices.is_empty() || !order.slices.iter().all(is_plain) || elements > Description::ELEMENTS_MAX {
             return None;
         }
-        let size_max = context.config.max_upload.map_or(SIZE_MAX, |cap| SIZE_MAX.min((cap.get() as usize).div_ceil(2)));
-        *self = Self { order: Some(order.clone()), size_max, limit: self.limit, ..Self::new() };
+        let size_max = (self.limit * SIZE_PER_TRANSACTION).clamp(SIZES[0], SIZES[1]);
+        let size_max = context.config.max_upload.map_or(size_max, |cap| size_max.min((cap.get() as usize).div_ceil(2)));
+        // A page may be walked. That has to bring again what the taker has only as orphans, in order.
+        let mut held = order.clone();
+        if first_if_paged(&order).is_some() {
+            held.slices[0].description = Description::Filter(Page::default(), Vec::new());
+        }
+        *self = Self { order: Some(held), size_max, limit: self.limit, ..Self::new() };
         Some(Pull { limit: order.limit.min(self.limit as u64), insists: false, ..order })
     }
 
@@ -51,12 +61,15 @@ impl Load {
 
     /// Whether this was ordered, and the load has room for it. Once it has none, it has none for a child either.
     fn takes_aboard(&mut self, body: &Transaction) -> bool {
-        if self.order.as_mut().is_none_or(|order| !enter_if_lacking(order, body)) {
+        let Some(is_lacking) = self.order.as_mut().and_then(|order| enter_if_lacking(order, body)) else {
             return false;
+        };
+        if is_lacking {
+            self.has_overflowed = self.size >= self.size_max;
+            self.size += body.size();
         }
-        self.has_overflowed = self.size >= self.size_max;
-        self.size += body.size();
-        !self.has_overflowed
+        self.passed += usize::from(!self.has_overflowed);
+        is_lacking && !self.has_overflowed
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,16 +82,28 @@ impl Load {
         self.limit = match self.size {
             0 => self.limit,
             _ if self.has_overflowed || !was_prompt => self.limit.div_ceil(2),
+            // One that was far from full shows nothing of a larger one.
+            _ if self.passed < self.limit / GROWTH_MAX => self.limit,
+            size if size <= self.passed * SIZE_PER_TRANSACTION => {
+                (self.limit * GROWTH_MAX).min(SIZES[1] * self.passed / size).min(LOAD_MAX).max(self.limit)
+            }
             size => (self.limit * (self.size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX),
         };
         Some(order)
     }
 }
 
-/// Whether an order asks for this, and has not had it. Copies are free, so a liar could otherwise fill the taker's line.
-fn enter_if_lacking(order: &mut Pull, body: &Transaction) -> bool {
+/// The first slice of an order, if that is too large for one filter.
+pub(super) fn first_if_paged(order: &Pull) -> Option<Slice> {
+    let first = order.slices.first()?;
+    matches!(first.description, Description::Filter(page, _) if page.bits > 0).then_some(first.slice)
+}
+
+/// If this is in a slice of the order, whether that has not had it. Copies are free, so a liar could otherwise fill the
+/// taker's line. It may be on any page, since the slice may be walked.
+fn enter_if_lacking(order: &mut Pull, body: &Transaction) -> Option<bool> {
     let element = order.salt.element(Key::of(&body.id().hash));
     let held = order.slices.iter_mut().find(|held| held.slice == body.id().slice());
-    let Some(Held { description: Description::Filter(page, elements), .. }) = held else { return false };
-    page.contains(element) && elements.binary_search(&element).map_err(|at| elements.insert(at, element)).is_err()
+    let Some(Held { description: Description::Filter(_, elements), .. }) = held else { return None };
+    Some(elements.binary_search(&element).map_err(|at| elements.insert(at, element)).is_err())
 }

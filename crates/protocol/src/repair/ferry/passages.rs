@@ -1,5 +1,7 @@
 //! Asking full peers for [passages](super::passage), and finding far ends for theirs.
 
+use rand::Rng;
+
 use super::passage::Passage;
 use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
 use crate::context::{Context, Violation};
@@ -11,7 +13,16 @@ const OPEN_MAX: usize = 4;
 
 impl Ferry {
     /// A peer wants its next questions answered by a peer of this node, or with no `hops`, by this node again.
-    pub fn extension_asked(&mut self, context: &mut Context, links: &Links, asker: LinkId, hops: u8) {
+    /// `has_unbroadcast` says whether the node has submissions that no peer is known to hold.
+    pub fn extension_asked(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        asker: LinkId,
+        hops: u8,
+        has_unbroadcast: bool,
+    ) {
+        self.given_own.remove(&asker);
         if let Some(mut last) = self.passages.remove(&asker) {
             last.close();
             last.advance(context);
@@ -24,11 +35,21 @@ impl Ferry {
             self.unpair(asker);
         }
         self.release(context);
-        if hops > 0 {
+        if hops == 0 {
+            return;
+        }
+        if self.far_ends(links, asker, hops).is_empty() || has_unbroadcast && context.random.random() {
+            self.given_own.insert(asker);
+        } else {
             let passage = Passage::new(context, asker, hops.min(HOPS_MAX));
             self.passages.insert(asker, passage);
             self.open_if_able(context, links, asker);
         }
+    }
+
+    /// Whether a peer's surveys are to be answered though the node is full.
+    pub fn gives_own_to(&self, link: LinkId) -> bool {
+        self.given_own.contains(&link)
     }
 
     /// Whether a peer's message is for the far end of a passage.
@@ -105,10 +126,14 @@ impl Ferry {
         }
     }
 
+    fn far_ends(&self, links: &Links, asker: LinkId, hops: u8) -> Vec<LinkId> {
+        let leads_on = |&link: &LinkId| !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link);
+        others(links, asker).filter(leads_on).collect()
+    }
+
     fn open_if_able(&mut self, context: &mut Context, links: &Links, asker: LinkId) {
         let Some(hops) = self.passages.get(&asker).filter(|it| it.is_waiting()).map(|it| it.hops) else { return };
-        let leads_on = |&link: &LinkId| !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link);
-        let mut far_ends = Vec::from_iter(others(links, asker).filter(leads_on));
+        let mut far_ends = self.far_ends(links, asker, hops);
         if far_ends.is_empty() || self.share.is_used_up(context.now) {
             self.passages.entry(asker).and_modify(Passage::close);
             return;

@@ -1,0 +1,71 @@
+//! What takes a full node more than one crossing to carry.
+
+use tidewire_protocol::Room;
+
+use crate::bypass::around_a_full_node;
+use crate::network::Network;
+use crate::one_stamp::{family, time_to_hold};
+use crate::overload::payment;
+use crate::*;
+
+/// Alice is full, and all that links Bob and Carol.
+const ENDS: &[&[usize]] = &[&[], &[ALICE], &[ALICE]];
+
+/// If Carol trickles more than Bob, the counts never show that she lacks any.
+#[test]
+fn a_slice_that_keeps_gaining_crosses_meanwhile() {
+    for hers in [0, 3] {
+        let mut network = around_a_full_node(ENDS, |_, _| {});
+        let (stamp, mut his) = (network.now_ms() + 90_000, Vec::new());
+        for second in 0..30 {
+            for node in [vec![BOB], vec![CAROL; hers]].concat() {
+                let payment = network.stamped(stamp, &[]);
+                network.accept(node, &payment);
+                his.extend((node == BOB).then_some(payment));
+            }
+            network.run_for(seconds(1));
+            assert!(second < 10 || network.holds(CAROL, &his[second - 10]), "after {second} s, beside {hers}");
+        }
+    }
+}
+
+#[test]
+fn long_chains_under_one_stamp_cross_from_either_side_or_both() {
+    for counts in [[50_000, 0], [20_000, 6000], [12_000, 12_000]] {
+        let mut network = around_a_full_node(ENDS, |_, _| {});
+        let stamp = network.now_ms() - 50_000;
+        for (node, count) in [BOB, CAROL].into_iter().zip(counts) {
+            family(stamp, node as u8, count, 1).iter().for_each(|payment| network.accept(node, payment));
+        }
+        let took = time_to_hold(&mut network, &[BOB, CAROL], stamp, counts[0] + counts[1]);
+        println!("{counts:?}: {took:?}");
+        assert!(took.is_ok(), "{counts:?}: {took:?}");
+    }
+}
+
+/// Both lines have a round trip of 200 ms. Bob has a fourth node to send him receipts.
+#[test]
+fn it_keeps_up_with_two_thousand_a_second_over_long_lines() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
+    network.starve(ALICE, milliseconds(100));
+    network.run_for(seconds(15));
+    let accepted = network.load_with(&[BOB], 2000, seconds(40), payment);
+    network.run_for(seconds(12));
+    assert!(network.holds_all(CAROL, &accepted));
+}
+
+/// Bob dials Alice, who dials Carol. He may also have a full peer of his own, which leads nowhere.
+#[test]
+fn what_a_full_node_has_accepted_gets_past_a_full_neighbour() {
+    for seeds in [&[&[CAROL][..], &[ALICE], &[]][..], &[&[CAROL], &[ALICE], &[], &[BOB]]] {
+        let mut network: Network = around_a_full_node(seeds, |_, _| {});
+        (3..seeds.len()).for_each(|node| network.pool(node).room = Room::Full);
+        network.cut_off([BOB]);
+        let his = network.load(&[BOB], 100, seconds(20));
+        network.pool(BOB).room = Room::Full;
+        network.load(&[CAROL], 100, seconds(10));
+        network.heal();
+        network.run_for(seconds(30));
+        assert!(network.holds_all(CAROL, &his), "among {} nodes", seeds.len());
+    }
+}
