@@ -38,27 +38,37 @@ fn long_chains_under_one_stamp_cross_from_either_side_or_both() {
             family(stamp, node as u8, count, 1).iter().for_each(|payment| network.accept(node, payment));
         }
         let took = time_to_hold(&mut network, &[BOB, CAROL], stamp, counts[0] + counts[1]);
-        println!("{counts:?}: {took:?}");
         assert!(took.is_ok(), "{counts:?}: {took:?}");
     }
 }
 
 /// Both lines have a round trip of 200 ms. Bob has a fourth node to send him receipts.
-#[test]
-fn it_keeps_up_with_two_thousand_a_second_over_long_lines() {
+fn keeps_up_with(rate: u32) -> bool {
     let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
     network.starve(ALICE, milliseconds(100));
     network.run_for(seconds(15));
-    let accepted = network.load_with(&[BOB], 2000, seconds(40), payment);
+    let accepted = network.load_with(&[BOB], rate, seconds(40), payment);
     network.run_for(seconds(12));
-    assert!(network.holds_all(CAROL, &accepted));
+    network.holds_all(CAROL, &accepted)
+}
+
+#[test]
+fn it_keeps_up_with_two_thousand_a_second_over_long_lines() {
+    assert!(keeps_up_with(2000));
+}
+
+/// A known issue: `journal/bug-N45-ferry-falls-behind.md`.
+#[test]
+#[should_panic(expected = "it falls behind")]
+fn and_with_the_peak() {
+    assert!(keeps_up_with(7000), "it falls behind");
 }
 
 /// Bob dials Alice, who dials Carol. He may also have a full peer of his own, which leads nowhere.
 #[test]
 fn what_a_full_node_has_accepted_gets_past_a_full_neighbour() {
     for seeds in [&[&[CAROL][..], &[ALICE], &[]][..], &[&[CAROL], &[ALICE], &[], &[BOB]]] {
-        let mut network: Network = around_a_full_node(seeds, |_, _| {});
+        let mut network = around_a_full_node(seeds, |_, _| {});
         (3..seeds.len()).for_each(|node| network.pool(node).room = Room::Full);
         network.cut_off([BOB]);
         let his = network.load(&[BOB], 100, seconds(20));
@@ -68,4 +78,18 @@ fn what_a_full_node_has_accepted_gets_past_a_full_neighbour() {
         network.run_for(seconds(30));
         assert!(network.holds_all(CAROL, &his), "among {} nodes", seeds.len());
     }
+}
+
+/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
+#[test]
+#[should_panic(expected = "it has not crossed")]
+fn and_what_it_was_only_handed() {
+    let mut network = Network::line(5);
+    network.run_for(seconds(15));
+    (1..4).for_each(|node| network.pool(node).room = Room::Full);
+    network.run_for(seconds(10));
+    let payment = network.transaction();
+    network.salvage(2, &payment);
+    network.run_for(seconds(30));
+    assert!(network.holds(0, &payment), "it has not crossed");
 }

@@ -335,3 +335,31 @@ fn and_in_ten_seconds_while_they_go_on() {
     let (.., waited_ms) = thin_between_two_peers();
     assert!(waited_ms < 10_000, "one has been waiting for {waited_ms} ms");
 }
+
+/// Four listeners are all linked. One has a cap, and is offered three times that, each a child of some of the last accepted.
+/// Returns the longest that one of the last 15 s waits, and how many were accepted.
+fn children_under_a_cap(begins_ms: u64) -> (u64, usize) {
+    let mut network = Network::mesh(4, |node, config| config.max_upload = [200_000, 0, 0, 0][node].try_into().ok());
+    network.run_for(milliseconds(5000 + begins_ms));
+    let (mut accepted, mut arrived, mut slowest) = (Vec::<Transaction>::new(), 0, 0);
+    for step in 0..45 * 20 {
+        let recent = Vec::from_iter(accepted.iter().rev().take(200).map(|it| *it.id()));
+        for number in 0..80_usize {
+            let parents = Vec::from_iter(recent.get((number * 37 + step) % 200).copied());
+            let payment = Transaction::new(network.now_ms(), &parents, &number.to_le_bytes().repeat(44)).unwrap();
+            let ticket = network.submit(ALICE, &payment);
+            accepted.extend((network.verdict(ticket) == Some(Verdict::Held)).then_some(payment));
+        }
+        network.run_for(milliseconds(50));
+        arrived += accepted[arrived..].iter().take_while(|it| (1..4).all(|node| network.holds(node, it))).count();
+        let waited = accepted.get(arrived).map_or(0, |oldest| network.now_ms() - oldest.id().created_ms);
+        slowest = if step < 30 * 20 { 0 } else { slowest.max(waited) };
+    }
+    (slowest, accepted.len())
+}
+
+#[test]
+fn what_a_capped_node_accepts_arrives_though_it_has_parents() {
+    let runs = [0, 130, 1210].map(children_under_a_cap);
+    assert!(runs.iter().all(|&(slowest, accepted)| slowest <= 10_000 && accepted > 45 * 250), "{runs:?}");
+}
