@@ -23,12 +23,12 @@
   That case now loses none. Nor did real nodes with three pauses: stopped or killed at each, with a full pool, a chain, payments of 20 kB, or a file that stayed open.
 - **A segment that had been rewritten:** Its records do not lie at their origins, so what was appended of it was lost. But it followed the pieces that are set aside, whose lengths give its offsets. `and_so_it_should_if_the_segment_had_been_rewritten_before` now passes, also with three pauses.
   To work the offset out of the checksum would be simpler, but a payload could then pose as a record once in about a hundred tries.
-- **One safe way:** The runbook now gives one, as commands that a test runs: copy under another name, sync, and rename. The node never touches a file of that name, and gives no all-clear while it is there.
+- **One safe way:** The runbook now gives one, as commands that a test runs: copy under another name, sync, and rename it into quarantine. The node never touches a file of that first name, and gives no all-clear while it is there.
   It cannot refuse the other ways, since whoever may write to its folder, as root does, is not asked. It could only treat all that is not renamed into place as damage, which loses what the cases above now keep. So none of the guessing could be deleted.
 - **Why the hidden writer has no fix:** Take a full pool on a file system without holes, and a file that ends early and that Linux calls closed. In one run it was cut short, and in the other a writer on another machine has paused. The store sees the same in both.
   If it removes the file, the second run loses the rest. If it keeps it, the first has no room to fetch what was cut off, which [then never arrives](bug-N33-repair-on-a-full-disk.md). It chooses for the first, which takes no mistake by an operator.
 - **Still open:** A lease does not show a writer on another machine that holds nothing open here, as with a pool that is exported by NFS 3. Such a copy is judged by its bytes, as before: `nor_if_it_has_no_holes_and_hides_the_writer` is expected to fail.
-  And where there are no leases, an older form of a segment that is written over a mended one can lose what it writes just as the records there are punched out. Both were only reasoned or simulated. Renaming a file into place is always safe.
+  And where there are no leases, an older form of a segment that is written over a mended one can lose what it writes just as the records there are punched out. Both were only reasoned or simulated.
   By reading, an appended record is lost if it lies in three pieces, or its first piece cannot be read or was removed for its room. In a segment that had been rewritten, so is all that follows such a piece. And a copy that resumes from the length of the mended file skips whatever lies before that.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.

@@ -6,7 +6,9 @@ use tidewire_protocol::{Debt, Remembered, Stray};
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use crate::list_file::{DEBTS_FILE, STRAYS_FILE};
-use crate::{POOL_FOLDER, address_file, list_file, network_file, peering, second_copy, small_file};
+use crate::{
+    POOL_FOLDER, address_file, evidence_file, list_file, network_file, peering, second_copy, small_file, time_file,
+};
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
 pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
@@ -33,7 +35,14 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
         (address_file::NAME.into(), passes(address_file::NAME, &is_book)),
         (DEBTS_FILE.into(), list_file::is_whole::<Debt>(&data_dir.join(DEBTS_FILE))),
         (STRAYS_FILE.into(), list_file::is_whole::<Stray>(&data_dir.join(STRAYS_FILE))),
+        (time_file::NAME.into(), time_file::is_sound(data_dir)),
     ];
+    // Earlier releases wrote those with no sync, so a crash may have left zeros.
+    let has_intact_lines = |text: &str| {
+        let lines = text.trim_end_matches([' ', '\0']);
+        small_file::intact_lines(lines).count() == lines.split_inclusive('\n').count()
+    };
+    verdicts.extend(evidence_file::NAMES.map(|name| (name.into(), passes(name, &has_intact_lines))));
     for name in [network_file::NAME, peering::BANS_FILE].map(|name| format!("{name}{}", second_copy::SUFFIX)) {
         // A crash can leave a copy empty.
         let is_sound = passes(&name, &|text| text.is_empty() || second_copy::is_sealed(text));

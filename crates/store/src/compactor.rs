@@ -331,7 +331,13 @@ impl Compactor {
 /// Whether the file that has a segment's name is not as the store left it.
 fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
     let size = folder.open_segment(segment.number()).and_then(|file| file.size());
-    segment.was_found_lacking() || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
+    segment.was_found_lacking()
+        || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
+        || is_replaced(folder, segment)
+}
+
+fn is_replaced(folder: &Folder, segment: &Segment) -> bool {
+    folder.open_segment(segment.number()).is_ok_and(|named| segment.is_replaced_by(&*named))
 }
 
 /// Whether the file that has a segment's name is known not to be the one that is open.
@@ -340,10 +346,10 @@ fn has_lost_its_name(folder: &Folder, segment: &Segment) -> bool {
     named.is_some_and(|named| segment.has_file() && segment.file().metadata().is_some_and(|it| it.inode != named.inode))
 }
 
-/// Whether another pool's file may have taken a segment's name. There are too many sealed ones to read each for that.
+/// Whether another file, or another pool's, may have taken a segment's name. There are too many sealed ones to read each for that.
 fn is_displaced(folder: &Folder, segment: &Segment) -> bool {
     match has_lost_its_name(folder, segment) {
-        true => folder.owner_of(segment.number()) != Owner::ThisPool,
+        true => is_replaced(folder, segment) || folder.owner_of(segment.number()) != Owner::ThisPool,
         false => !segment.is_sealed() && folder.owner_of(segment.number()).may_be_another(),
     }
 }

@@ -4,9 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use tidewire_transaction::TransactionId;
 
+use crate::File;
 use crate::segment::Segment;
 use crate::shared::Shared;
 
@@ -37,16 +39,25 @@ impl Shared {
         ids.iter().map(is_durable).collect()
     }
 
-    /// The size of the file that has a segment's name, which need not be the one that is open.
+    /// Whether all of it has expired, so that its file may have been deleted.
+    pub fn is_spent(&self, segment: &Segment) -> bool {
+        let (catalog, number) = (self.catalog(), segment.number());
+        catalog.segment(number).is_none()
+            || catalog.first_finished_from(number).is_some_and(|it| it.number() == number)
+                && catalog.usage(number).alive == 0
+    }
+
+    /// The size of the file that has a segment's name, or 0 unless that is the one that is open, or a copy of it.
     pub fn size_in_folder(&self, segment: &Segment) -> u64 {
         let Some(folder) = self.folder.upgrade() else { return 0 };
         if folder.check_identity().is_err() {
             return 0;
         }
-        match folder.open_segment(segment.number()).and_then(|file| file.size()) {
+        let size = |named: Arc<dyn File>| if segment.is_replaced_by(&*named) { Ok(0) } else { named.size() };
+        match folder.open_segment(segment.number()).and_then(size) {
             Ok(size) => size,
             Err(error) => {
-                if error.kind() == ErrorKind::NotFound {
+                if error.kind() == ErrorKind::NotFound && !self.is_spent(segment) {
                     self.report_damage(segment);
                 }
                 0

@@ -184,7 +184,7 @@ impl Folder {
     /// Makes the files that a run needs before it can write, and returns that of its first segment.
     pub fn record_run(&self, runs: &Runs, first_segment: u64) -> Result<Arc<dyn File>, DiskError> {
         runs.record(&*self.disk).map_err(DiskError::stalled)?;
-        let file = self.create_segment(first_segment).map_err(DiskError::stalled)?;
+        let file = self.create_segment(first_segment)?;
         self.sync().map_err(DiskError::failed)?;
         Ok(file)
     }
@@ -203,8 +203,12 @@ impl Folder {
         segments(&*self.disk)
     }
 
-    pub fn create_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
-        self.disk.create(&segment_name(number))
+    /// A file that has been put there goes into quarantine.
+    pub fn create_segment(&self, number: u64) -> Result<Arc<dyn File>, DiskError> {
+        if self.open_segment(number).and_then(|file| file.size()).is_ok_and(|size| size > 0) {
+            self.quarantine(number)?;
+        }
+        self.disk.create(&segment_name(number)).map_err(DiskError::stalled)
     }
 
     pub fn remove_segment(&self, number: u64) -> io::Result<()> {

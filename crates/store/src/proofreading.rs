@@ -70,7 +70,6 @@ impl NewestRecords {
             self.shared.report_damage(segment);
             return false;
         }
-        // One that has been deleted meanwhile had expired.
-        self.shared.catalog().segment(segment.number()).is_none() || self.shared.size_in_folder(segment) >= end.into()
+        self.shared.size_in_folder(segment) >= end.into() || self.shared.is_spent(segment)
     }
 }

@@ -6,7 +6,6 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::DiskError;
 use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Folder;
@@ -14,6 +13,7 @@ use crate::manifest::Watermark;
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::tail::Tail;
+use crate::{DiskError, File};
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
 const TICK: Duration = Duration::from_millis(250);
@@ -150,8 +150,10 @@ impl Writer {
 
     /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
     fn check_name(&self) {
-        let size = self.folder.open_segment(self.segment.number()).and_then(|file| file.size());
-        if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, |size| size < self.written.into()) {
+        let lacks =
+            |named: Arc<dyn File>| Ok(named.size()? < self.written.into() || self.segment.is_replaced_by(&*named));
+        let is_lacking = self.folder.open_segment(self.segment.number()).and_then(lacks);
+        if is_lacking.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound) {
             self.shared.report_damage(&self.segment);
         }
     }
@@ -162,7 +164,7 @@ impl Writer {
         let count = self.segment.rows().count();
         self.folder.set_count(self.segment.number(), Some(count)).map_err(DiskError::stalled)?;
         self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;
-        let file = self.folder.create_segment(number).map_err(DiskError::stalled)?;
+        let file = self.folder.create_segment(number)?;
         self.folder.sync().map_err(DiskError::failed)?;
 
         let mut catalog = self.shared.catalog();

@@ -111,13 +111,16 @@ fn verify_names_each_small_file_that_is_damaged() {
             flaws.filter(|(_, flaw)| flaw.is_damage()).map(|(name, _)| name).collect()
         };
         assert!(flawed().is_empty());
-        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy"];
-        for name in ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt"].iter().chain(&copies) {
+        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy", "expiry.tidewire-copy"];
+        for name in ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt", "time", "expiry"]
+            .iter()
+            .chain(&copies)
+        {
             let path = config.data_dir.join(name);
-            let sound = fs::read(&path).unwrap_or_default();
+            let sound = fs::read(&path);
             fs::write(&path, b"\xff\0noise").unwrap();
             assert_eq!(flawed(), [*name]);
-            fs::write(&path, sound).unwrap();
+            sound.map_or_else(|_| fs::remove_file(&path), |sound| fs::write(&path, sound)).unwrap();
         }
     };
     node.restart(check);

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidewire_store::{Disk, DiskError, Store};
+use tidewire_transaction::Transaction;
 
 use crate::damage::closed_pool;
 use crate::simulated::{Faults, SimulatedDisk};
@@ -83,4 +84,55 @@ fn it_locks_and_fills_an_empty_folder_that_has_taken_its_place() {
     assert!(Store::open(&path, CONFIG, START_MS).is_err());
     drop(store);
     assert_holds(&Store::open(&path, CONFIG, START_MS).unwrap(), &held);
+}
+
+/// Two histories of one pool, which have used the same number for so many other transactions of one size.
+fn forked(counts: [usize; 2], is_sealed: bool) -> [(SimulatedDisk, Store, Vec<Transaction>); 2] {
+    let backup = SimulatedDisk::default();
+    drop(open(&backup, START_MS));
+    [0, 1].map(|side| {
+        let disk = SimulatedDisk::holding(backup.image());
+        let mut store = open(&disk, START_MS);
+        let held = fill(&mut store, START_MS + 640 * side as u64, counts[side], 200);
+        if is_sealed {
+            drop(store);
+            store = open(&disk, START_MS);
+        }
+        store.tidy().unwrap();
+        (disk, store, held)
+    })
+}
+
+#[test]
+fn a_file_from_another_history_of_the_pool_does_not_pass_for_the_one_that_is_open() {
+    for (counts, is_sealed) in [([10, 100], false), ([10, 10], true)] {
+        let [(disk, mut store, mut held), (other, _, theirs)] = forked(counts, is_sealed);
+        let name = other.segments().remove(0);
+        disk.create("incoming").and_then(|file| file.write(0, &other.bytes(&name))).unwrap();
+        disk.rename("incoming", &name).unwrap();
+        held.extend(fill(&mut store, START_MS + 2_000, 5, 200));
+        sync(&store).unwrap();
+        held.extend(theirs);
+        eventually("it has both", || {
+            store.expire_before(floor_at(START_MS));
+            store.tidy().is_ok() && !store.may_have_more() && admitted(&store, None).len() == held.len()
+        });
+        drop(store);
+        let restarted = open(&disk, START_MS);
+        assert!(held.iter().all(|it| restarted.contains(it.id()) == Ok(true)));
+    }
+}
+
+#[test]
+fn a_segment_that_is_being_deleted_does_not_pass_for_one_that_is_missing() {
+    let (disk, name, _) = closed_pool(true);
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    // As the compactor leaves it between its steps.
+    disk.try_move(&name, "elsewhere").unwrap();
+    disk.change_faults(|faults| faults.frozen = true);
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    let are_intact = store.newest_records().are_intact();
+    disk.set_faults(Faults::default());
+    assert!(are_intact && store.reader().stats().damage_found == 0);
 }

@@ -97,3 +97,12 @@ fn the_look_for_damage_gets_past_the_token() {
     let script = [PAY, "stopped_by=KILL", &procedure(RUNBOOK, "tidewire verify"), "echo $?"].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "0");
 }
+
+#[test]
+fn a_file_that_is_put_back_takes_the_place_of_nothing() {
+    let take_away = "file=$(basename data/pool/*.segment); cp data/pool/$file .";
+    let pay_again = "printf later | tidewire submit >> id; end_node KILL";
+    let put_back = procedure(RUNBOOK, "incoming");
+    let script = [PAY, take_away, pay_again, &put_back, "start_node; tidewire get -f lines < id | xargs"].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "payment later");
+}
