@@ -88,7 +88,8 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
             }
         }
     }
-    if store.has_unread_files() {
+    // The compactor may only just have set a file aside, and not yet have read it.
+    if store.has_unread_files() && (store.tidy().is_err() || store.has_unread_files()) {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
     record(config, store).map_err(|error| StartError::Record(path(config), error))?;
