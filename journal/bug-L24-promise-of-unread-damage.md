@@ -13,6 +13,6 @@
 - **Attacked:** A peer with over 100 MB, on a busy machine, answered every batch within 5 ms while it read, and the stops took 0.3 to 2.4 s. A reading that a pause or a hanging disk drew out would have stood for minutes, so that is now at most 5 s (`a_reading_that_has_hung_does_not_stand_for_minutes`).
 - **Beneath the cache:** The reading saw only the system's cache, which may be sound where the device is not. It now drops that first (`it_goes_past_the_systems_cache_but_not_as_often_as_anyone_asks`). That costs up to 128 MiB from the device, so once it has ended well it is not done again for a minute.
 - **The attempt that was left:** The reading stopped at 64 MiB, however fast the disk. It now goes on to older segments for 750 ms, so a pool of some hundred MB is read whole (`so_does_reading_a_larger_pool_if_there_is_time`).
-  A stop beside larger pools takes up to that much longer, and strangers who keep asking get an eighth of a thread.
+  A stop beside larger pools takes up to that much longer, and strangers who keep asking get an eighth of a thread more.
 - **Why a large pool is still promised:** To refuse would end every all-clear at the peak, and have each restart wait 4 s and warn. It would not end the loss. The scrub has read each finished segment within half a `ttl`,
   and a payment has up to a whole `ttl` to live after the all-clear, in which the same rot of every other copy takes it just the same. An operator who wants no such risk [sets the pool aside](../docs/runbook.md#without-that-proof).

@@ -92,7 +92,7 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     if store.has_unread_files() && (store.tidy().is_err() || store.has_unread_files()) {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
-    record(config, store).map_err(|error| StartError::Record(path(config), error))?;
+    record_or_undo(config, store).map_err(|error| StartError::Record(path(config), error))?;
     store.hide_before(floor_at(now_ms));
     let kept = store.reader().stats().transactions;
     Ok(Adoption { changes, kept, expired: found.saturating_sub(kept) })
@@ -167,10 +167,16 @@ fn tag_of(store: &Store) -> String {
     format!("{:08x}", store.tag())
 }
 
+/// A label can be changed on a disk that has no room for the file.
+fn record_or_undo(config: &Config, store: &Store) -> io::Result<()> {
+    let labels = store.labels()?;
+    record(config, store).inspect_err(|_| drop(store.set_labels(&labels)))
+}
+
 fn record(config: &Config, store: &Store) -> io::Result<()> {
     let label = settings(config).map(|(setting, value)| format!("{setting}={}", value.replace(' ', "_"))).join(",");
     // First, since the file that names a pool leaves the word to its label.
-    store.set_label(&label)?;
+    store.set_labels(&[label])?;
     let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]);
     let text: String = lines.map(|(setting, value)| format!("{setting} {value}\n")).collect();
     let (path, sealed) = (path(config), second_copy::sealed(&text));

@@ -176,12 +176,12 @@ fn load_bans(path: &Path) -> io::Result<BTreeMap<BanTarget, u64>> {
         legible.extend(text.lines().filter_map(parse_ban));
         are_bans_damaged(text, copy)
     };
-    let mut bans = parse_bans(&second_copy::read(path, is_damaged)?.unwrap_or_default())?;
+    let text = second_copy::read(path, is_damaged)?.unwrap_or_default();
+    let mut bans = parse_bans(&text)?;
     for (target, _) in earlier.lines().filter_map(parse_ban).filter(|(target, _)| !bans.contains_key(target)) {
         warn!(path = %path.display(), "the ban of {target} is no longer in the file, and so is lifted");
     }
-    // Before the legible ones are added, so that a copy that stands in is not written again, and perhaps lost.
-    second_copy::keep(path, &text_of(&bans));
+    second_copy::keep(path, &text);
     for (target, until_ms) in legible {
         bans.entry(target).and_modify(|known_ms| *known_ms = until_ms.max(*known_ms)).or_insert(until_ms);
     }
@@ -194,7 +194,8 @@ pub(crate) fn are_bans_damaged(text: &str, copy: &str) -> bool {
     let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| one != other).count();
     let has_rotted = text.len() == copy.len() && (1..=ROTTEN_BYTES_MAX).contains(&differing);
     let is_cut = text.len() < copy.len() && differing == 0 && !text.is_empty() && !text.ends_with('\n');
-    has_rotted || is_cut || parse_bans(text).is_err()
+    // Earlier releases kept the copy in their own spelling.
+    parse_bans(text).ok().is_none_or(|bans| (has_rotted || is_cut) && parse_bans(copy).ok() != Some(bans))
 }
 
 fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {

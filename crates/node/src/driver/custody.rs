@@ -4,12 +4,12 @@
 //! reading gets only a share of the time.
 
 use std::time::{Duration, Instant};
-use tidewire_store::Store;
+use tidewire_store::{NewestRecords, RecordsEnd, Store};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 /// The threads that it may block.
 pub(crate) const CUSTODY_READERS: usize = 1;
-/// How long it reads, if there is more than it must read. The peer waits 4 s, and has to compare first.
+/// How long it reads on, beyond what it must read. The peer waits 4 s, and has to compare first.
 const READING_TIME: Duration = Duration::from_millis(750);
 /// What a reading has found stands for so many times as long as it took.
 const REST_FACTOR: u32 = 9;
@@ -23,8 +23,15 @@ pub(super) struct Custody {
     last: Option<Reading>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Reading {
+    newest: Finding,
+    older: Finding,
+    end: RecordsEnd,
+}
+
+#[derive(Clone, Copy)]
+struct Finding {
     is_intact: bool,
     stands_until: Instant,
 }
@@ -32,27 +39,46 @@ struct Reading {
 impl Custody {
     /// Begins a check unless one is under way. Returns whether it has just ended well.
     pub fn poll(&mut self, store: &Store) -> bool {
-        let outcome = self.under_way.get_or_insert_with(|| begin(store, self.last)).try_recv();
+        let outcome = self.under_way.get_or_insert_with(|| begin(store, self.last.clone())).try_recv();
         self.under_way.take_if(|_| !matches!(outcome, Err(TryRecvError::Empty)));
-        outcome.is_ok_and(|reading| self.last.insert(reading).is_intact)
+        outcome.is_ok_and(|reading| {
+            let Reading { newest, older, .. } = self.last.insert(reading);
+            newest.is_intact && older.is_intact
+        })
     }
 }
 
 fn begin(store: &Store, last: Option<Reading>) -> oneshot::Receiver<Reading> {
     let (records, runtime) = (store.newest_records(), tokio::runtime::Handle::current());
     let (done, outcome) = oneshot::channel();
-    let read = move || {
-        let (began_at, is_intact) = (Instant::now(), records.are_intact_as_far_as(READING_TIME));
-        Reading { is_intact, stands_until: Instant::now() + rest_after(began_at.elapsed()) }
-    };
     store.when_synced(move |synced| {
         if synced.is_ok() {
-            // Only now, since the sync may have been slow.
-            let standing = last.filter(|last| Instant::now() < last.stands_until);
-            runtime.spawn_blocking(move || _ = done.send(standing.unwrap_or_else(read)));
+            runtime.spawn_blocking(move || _ = done.send(read(&records, last)));
         }
     });
     outcome
+}
+
+/// What the last reading found stands for a while, but never for a record that has come since.
+fn read(records: &NewestRecords, last: Option<Reading>) -> Reading {
+    let stands = |finding: &Finding| Instant::now() < finding.stands_until;
+    let older = last.as_ref().map(|last| last.older).filter(stands);
+    // The newest go last, so that the least can happen to them before the promise.
+    let older = older.unwrap_or_else(|| Finding::of(|| records.are_older_intact(READING_TIME)));
+    let newest = match last.filter(|last| stands(&last.newest)) {
+        Some(Reading { newest, end, .. }) => {
+            Finding { is_intact: newest.is_intact && records.are_intact_since(&end), ..newest }
+        }
+        None => Finding::of(|| records.are_intact()),
+    };
+    Reading { newest, older, end: records.end() }
+}
+
+impl Finding {
+    fn of(read: impl FnOnce() -> bool) -> Self {
+        let (began_at, is_intact) = (Instant::now(), read());
+        Self { is_intact, stands_until: Instant::now() + rest_after(began_at.elapsed()) }
+    }
 }
 
 fn rest_after(reading: Duration) -> Duration {
@@ -67,5 +93,21 @@ mod tests {
     fn a_reading_that_has_hung_does_not_stand_for_minutes() {
         assert_eq!(rest_after(Duration::from_millis(50)), Duration::from_millis(450));
         assert_eq!(rest_after(Duration::from_secs(60)), Duration::from_secs(5));
+    }
+
+    #[test]
+    fn nor_does_any_stand_for_a_record_that_has_come_since() {
+        let folder = tempfile::tempdir().unwrap();
+        let limits = tidewire_store::Config { max_size: 1 << 30, lifetime: Default::default() };
+        let mut store = Store::open(folder.path(), limits, 0).unwrap();
+        let standing = Finding { is_intact: true, stands_until: Instant::now() + Duration::from_secs(3600) };
+        let last = Reading { newest: standing, older: standing, end: store.newest_records().end() };
+        store.insert(&tidewire_transaction::Transaction::new(1, &[], b"payment").unwrap(), 1);
+        store.tidy().unwrap();
+        assert!(read(&store.newest_records(), Some(last.clone())).newest.is_intact);
+
+        let mut paths = std::fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+        std::fs::write(paths.find(|it| it.extension().is_some_and(|end| end == "segment")).unwrap(), [0; 35]).unwrap();
+        assert!(!read(&store.newest_records(), Some(last)).newest.is_intact);
     }
 }

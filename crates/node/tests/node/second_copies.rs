@@ -88,6 +88,25 @@ fn a_pool_that_is_moved_back_brings_its_settings_along() {
 }
 
 #[test]
+fn an_adoption_that_fails_has_changed_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, other) = filled(folder.path());
+    fs::create_dir(folder.path().join("network.new")).unwrap();
+    assert!(tidewire_node::adopt(&other).is_err() && is_refused(&other));
+    Node::start(config).unwrap();
+}
+
+#[test]
+fn bans_in_an_operators_own_spelling_are_no_damage() {
+    for text in ["192.0.2.0/24 4000000000000", "192.0.2.7/24 4000000000000\n"] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("bans.txt"), text).unwrap();
+        Node::start(Config::local(folder.path())).unwrap();
+        assert_eq!(tidewire_node::verify(folder.path(), |_, _| ()).unwrap().flaws, []);
+    }
+}
+
+#[test]
 fn the_label_and_the_file_each_stand_in_for_the_other() {
     let folder = tempfile::tempdir().unwrap();
     let (config, other) = filled(folder.path());

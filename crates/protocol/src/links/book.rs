@@ -9,6 +9,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::bans::Bans;
@@ -50,6 +51,8 @@ pub(super) struct Book {
     /// In order of netgroup, and then of address.
     entries: Vec<Entry>,
     bans: Bans,
+    /// The entries that each seed's name has stood for.
+    named: BTreeMap<Address, BTreeSet<Address>>,
 }
 
 struct Entry {
@@ -138,11 +141,13 @@ impl Book {
         }
     }
 
-    /// The same for the addresses of a seed's name.
-    pub fn remove_from_seed(&mut self, name: &Address) {
-        let is_of_name = |entry: &Entry| entry.source == name.netgroup() && !entry.is_seed;
-        self.entries.iter_mut().filter(|entry| is_of_name(entry)).for_each(|entry| entry.is_withdrawn = true);
-        self.entries.retain(|entry| entry.is_out || !entry.is_withdrawn);
+    /// The same for the addresses of a seed's name, but for those that another seed has too.
+    pub fn remove_from_seed(&mut self, name: &Address, are_kept: bool) {
+        for address in self.named.remove(name).into_iter().flatten().filter(|_| !are_kept) {
+            if !self.is_seed(&address) && self.named.values().all(|others| !others.contains(&address)) {
+                self.remove_seed(&address, false);
+            }
+        }
     }
 
     pub fn is_withdrawn(&self, address: &Address) -> bool {
@@ -152,7 +157,11 @@ impl Book {
     /// Takes the addresses of a seed's name. They have its quota and no privilege, or whoever answers for the name
     /// could fill every slot from one netgroup.
     pub fn add_from_seed(&mut self, random: &mut impl Rng, name: &Address, addresses: impl Iterator<Item = Address>) {
-        self.add(random, name.netgroup(), Trust::Heard, addresses);
+        let (mut named, addresses) = (self.named.remove(name).unwrap_or_default(), Vec::from_iter(addresses));
+        self.add(random, name.netgroup(), Trust::Heard, addresses.iter().cloned());
+        named.extend(addresses);
+        named.retain(|address| self.find(address).map(|at| self.entries[at].is_withdrawn = false).is_ok());
+        self.named.insert(name.clone(), named);
     }
 
     pub fn is_banned(&self, address: &Address) -> bool {

@@ -13,17 +13,17 @@ impl Folder {
         Ok(self.disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)).map(Into::into).collect())
     }
 
-    pub fn set_label(&self, label: &str) -> io::Result<()> {
+    pub fn set_labels(&self, new: &[String]) -> io::Result<()> {
         let (old, name) = (self.labels()?, |label: &str| format!("{label}{SUFFIX}"));
-        match &old[..] {
-            [only] if only == label => return Ok(()),
-            // That works even where no file can be made.
-            [only] => self.disk.rename(&name(only), &name(label))?,
-            _ => {
-                self.disk.create(&name(label))?;
-                old.iter().filter(|other| *other != label).try_for_each(|other| self.disk.remove(&name(other)))?;
+        let mut outdated = old.iter().filter(|label| !new.contains(label));
+        for label in new.iter().filter(|label| !old.contains(label)) {
+            match outdated.next() {
+                // That works even where no file can be made.
+                Some(other) => self.disk.rename(&name(other), &name(label))?,
+                None => drop(self.disk.create(&name(label))?),
             }
         }
-        self.sync()
+        outdated.try_for_each(|label| self.disk.remove(&name(label)))?;
+        if old == new { Ok(()) } else { self.sync() }
     }
 }

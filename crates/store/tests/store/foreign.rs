@@ -136,6 +136,24 @@ fn it_goes_past_the_systems_cache_but_not_as_often_as_anyone_asks() {
     }
 }
 
+#[test]
+fn so_does_reading_only_what_has_come_since() {
+    for count in [1, 1_000] {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        fill(&mut store, START_MS, 10, 400);
+        sync(&store).unwrap();
+        let (end, name) = (store.newest_records().end(), disk.segments().remove(0));
+        let read_before = disk.bytes(&name).len();
+        fill(&mut store, START_MS + 200, count, 400);
+        store.tidy().unwrap();
+        disk.tamper(&name, |bytes| bytes[50] ^= 1);
+        assert!(store.newest_records().are_intact_since(&end));
+        disk.tamper(&name, |bytes| bytes[read_before + 50] ^= 1);
+        assert!(!store.newest_records().are_intact_since(&end));
+    }
+}
+
 fn large_with_old_damage() -> Store {
     let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
     let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
@@ -149,7 +167,7 @@ fn large_with_old_damage() -> Store {
 
 #[test]
 fn so_does_reading_a_larger_pool_if_there_is_time() {
-    assert!(!large_with_old_damage().newest_records().are_intact_as_far_as(std::time::Duration::MAX));
+    assert!(!large_with_old_damage().newest_records().are_older_intact(std::time::Duration::MAX));
 }
 
 /// A known issue: `journal/bug-L24-promise-of-unread-damage.md`.

@@ -88,3 +88,13 @@ fn introductions_are_dialled_last() {
     assert_eq!(drawn, (0..8).map(|netgroup| address(netgroup, 1)).collect());
     assert_eq!(book.draw(&mut context, 8, &[], false).len(), 8);
 }
+
+#[test]
+fn a_name_that_is_taken_back_takes_along_only_its_own_addresses() {
+    let (mut book, mut context) = setting();
+    let [kept, removed]: [Address; 2] = ["a.example.org:1", "b.example.org:1"].map(|it| it.parse().unwrap());
+    book.add_from_seed(&mut context.random, &kept, (0..2).map(|host| address(0, host)));
+    book.add_from_seed(&mut context.random, &removed, (1..3).map(|host| address(0, host)));
+    book.remove_from_seed(&removed, false);
+    assert_eq!([0, 1, 2].map(|host| book.get(&address(0, host)).is_some()), [true, true, false]);
+}
