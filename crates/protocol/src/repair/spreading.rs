@@ -122,8 +122,10 @@ impl Spreading {
                 self.drained_until = now + DRAINED_FOR;
             }
         }
-        // Others are sent elsewhere only to spare the uplink, which is not short if every outbound peer is heard promptly.
-        let has_room = || links.outbound_count() > 0 && !links.outbound().any(|(link, peer)| is_queueing(link, peer));
+        // Others are sent elsewhere only to spare the uplink, which is not short if every outbound peer is heard promptly,
+        // or every peer if there is none.
+        let mut witnesses = links.iter().filter(|(_, peer)| peer.is_outbound() || links.outbound_count() == 0);
+        let mut has_room = || !witnesses.any(|(link, peer)| is_queueing(link, peer));
         if is_congested && !has_room() || self.is_drained(now) {
             self.congested_until = now + SPREADING_TIME;
         }
