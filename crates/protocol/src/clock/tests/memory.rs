@@ -132,3 +132,18 @@ fn a_step_back_from_a_time_by_which_it_has_accepted_since_a_reboot_refutes_the_c
     bench.run(12);
     assert_eq!(bench.clock.refusal(), None);
 }
+
+#[test]
+fn what_a_clock_hid_after_a_reboot_comes_back_if_that_was_further_ahead_than_is_allowed() {
+    for restarts in [false, true] {
+        let mut bench = Bench::start(19_000, Some(-1000));
+        bench.run(1);
+        bench.error_ms = 0;
+        if restarts {
+            bench.restart(500, false)
+        } else {
+            bench.step(500)
+        }
+        assert_eq!(bench.errors().0, 0);
+    }
+}
