@@ -226,12 +226,15 @@ fn a_node_that_has_accepted_by_a_clock_that_is_ahead_admits_no_child_before_its_
 
 #[test]
 fn a_dialler_in_1970_keeps_a_new_listener_from_nothing_once_another_peer_confirms_its_clock() {
-    let mut network = Network::new(&[&[] as &[usize]; 3], short_lived);
+    let mut network = Network::new(&[&[] as &[usize]; 3], |node, config| {
+        short_lived(node, config);
+        config.lifetime.max_clock_error_ms = 10_000;
+    });
     let parent = network.load(&[CAROL], 1, seconds(1)).remove(0);
     network.run_for(seconds(140));
     let child = network.child_of(&[&parent]);
     network.accept(CAROL, &child);
-    network.run_for(seconds(140));
+    network.run_for(seconds(60));
     start_afresh(&mut network, ALICE, 0);
     let error_ms = 5000 - network.now_ms() as i64;
     start_afresh(&mut network, BOB, error_ms);
