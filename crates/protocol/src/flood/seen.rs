@@ -106,12 +106,15 @@ impl Seen {
         SeenIndex(number)
     }
 
-    /// No short ID leads to this record any more.
-    pub fn disown(&mut self, SeenIndex(number): SeenIndex) {
-        let Some(record) = self.records.get(self.index_of(number)) else { return };
-        let hash = self.hasher.hash_one(self.naming.tag(record.long_id));
-        let row =
-            self.tables.get_mut(&record.slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
+    /// From now on its short ID does not lead to its record, if it has one.
+    pub fn disown(&mut self, id: &TransactionId) {
+        let (slice, long_id) = (id.slice(), self.naming.long_id(id));
+        let tag = self.naming.tag(long_id);
+        let Some(at) = self.collisions(ShortId { slice, tag }).find(|&at| self.records[at].long_id == long_id) else {
+            return;
+        };
+        let (hash, number) = (self.hasher.hash_one(tag), self.first.wrapping_add(at as u32));
+        let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
         row.into_iter().for_each(|row| _ = row.remove());
     }
 

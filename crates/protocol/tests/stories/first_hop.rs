@@ -1,7 +1,7 @@
 //! Getting submissions off the node that accepted them.
 
 use tidewire_protocol::wire::Features;
-use tidewire_protocol::{Config, Event, Room, Traffic};
+use tidewire_protocol::{Config, Event, Room, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
@@ -225,4 +225,24 @@ fn a_peer_that_cannot_read_its_disk_gives_no_receipt_for_what_it_drops() {
         network.run_for(seconds(1));
         assert!(!network.holds(ALICE, &payment) && network.status(BOB).unbroadcast == 1, "{features:?}");
     }
+}
+
+/// Alice cannot pull their parent from Bob, and has room for only some of its large children.
+#[test]
+fn an_orphan_that_is_dropped_gets_no_receipt() {
+    let mut network = Network::line(2);
+    network.intercept(ALICE, never_pull);
+    let parent = network.stamped(network.now_ms() - 600_000, &[]);
+    network.salvage(BOB, &parent);
+    network.run_for(seconds(5));
+    let (mut accepted, size) = (0, 60_000);
+    for serial in 0..40 {
+        let child = Transaction::new(network.now_ms(), &[*parent.id()], &vec![serial; size]).unwrap();
+        let ticket = network.submit(BOB, &child);
+        accepted += usize::from(network.verdict(ticket) == Some(Verdict::Held));
+        network.run_for(milliseconds(50));
+    }
+    network.run_for(seconds(1));
+    let (kept, confirmed) = (network.status(ALICE).orphan_bytes / size, accepted - network.status(BOB).unbroadcast);
+    assert!(kept < accepted && confirmed <= kept, "{confirmed} of {accepted} were confirmed, and {kept} kept");
 }
