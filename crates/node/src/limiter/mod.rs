@@ -186,6 +186,10 @@ impl Limiter {
         }
     }
 
+    pub fn files_max(&self) -> u64 {
+        self.lock().files_max
+    }
+
     pub fn is_submitter_waiting(&self) -> bool {
         self.lock().reserved[Purpose::Submitting as usize] > 0
     }

@@ -7,7 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use tidewire_transaction::{Slice, TransactionId};
 
-/// A stop takes 4 s, in which the peak brings 28,000. These take 16 MB.
+use super::{Holdings, is_subset_within};
+use crate::wire::Fingerprint;
+use crate::{Instant, Key, LinkId, Pool, Salt, Unreadable};
+
+/// A stop takes 4 s, in which the peak brings 28,000. These take 16 MB, and those by link as much again.
 const COUNT_MAX: usize = 1 << 17;
 
 #[derive(Default)]
@@ -15,20 +19,69 @@ pub(crate) struct Latecomers {
     /// In the order in which they came.
     slices: BTreeMap<Slice, Vec<TransactionId>>,
     all: BTreeSet<TransactionId>,
+    /// Who has sent which. Peers that have no other way to each other never have the same.
+    by_link: BTreeSet<(LinkId, Slice, TransactionId)>,
+}
+
+impl<P: Pool> Holdings<P> {
+    /// For a node that is stopping: whether a peer's slice is provably all that it has admitted there, and perhaps some
+    /// of what it has not.
+    pub fn is_within(
+        &mut self,
+        slice: Slice,
+        (link, salt): (LinkId, &Salt),
+        theirs: Fingerprint,
+    ) -> Result<bool, Unreadable> {
+        let admitted = self.pool.count(slice);
+        if self.latecomers.is_none() || theirs.count < admitted || self.is_stuffed(slice) {
+            return Ok(false);
+        }
+        // No more may be exchanged than it has beyond what is admitted, so that all of that is in each sum.
+        let fits = |hashes: &[u64]| is_subset_within(theirs, hashes, (theirs.count - admitted).min(3) as usize, 12);
+        let mut hashes = self.hashes(slice, salt)?;
+        if fits(&hashes) {
+            return Ok(true);
+        }
+        hashes.truncate(admitted as usize);
+        let its_own = self.latecomers.iter().flat_map(|latecomers| latecomers.ids_from(link, slice));
+        hashes.extend(its_own.map(|id| salt.hash(Key::of(&id.hash))));
+        Ok(fits(&hashes))
+    }
+
+    /// For the same: a sample of a slice that is another from one moment to the next. A peer that has more there, and
+    /// has the usual sample too, would be slow to find that it lacks anything.
+    pub fn varying_sample(&mut self, slice: Slice, salt: &Salt) -> Option<u16> {
+        let admitted = self.pool.count(slice) as usize;
+        (self.latecomers.is_some() && !self.is_stuffed(slice)).then_some(())?;
+        let draw = ((self.now - Instant::default()).as_millis() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        // A peer is likeliest to lack the last.
+        let among = if draw.is_multiple_of(2) { admitted } else { admitted.min(4) };
+        let at = admitted.checked_sub(1 + (draw as usize / 2).checked_rem(among)?)?;
+        self.hashes(slice, salt).ok()?.get(at).map(|&hash| hash as u16)
+    }
 }
 
 impl Latecomers {
     /// Returns whether it is news, and there was room for it.
-    pub fn note(&mut self, id: TransactionId) -> bool {
+    pub fn note(&mut self, link: LinkId, id: TransactionId) -> bool {
         let is_noted = self.all.len() < COUNT_MAX && self.all.insert(id);
         if is_noted {
             self.slices.entry(id.slice()).or_default().push(id);
+        }
+        if self.by_link.len() < COUNT_MAX {
+            self.by_link.insert((link, id.slice(), id));
         }
         is_noted
     }
 
     pub fn ids_in(&self, slice: Slice) -> impl Iterator<Item = &TransactionId> {
         self.slices.get(&slice).into_iter().flatten()
+    }
+
+    pub fn ids_from(&self, link: LinkId, slice: Slice) -> impl Iterator<Item = &TransactionId> {
+        let from = self.by_link.range((link, slice, TransactionId { created_ms: 0, hash: [0; 32] })..);
+        let sent = from.take_while(move |it| (it.0, it.1) == (link, slice));
+        sent.map(|(_, _, id)| id).filter(|id| self.all.contains(id))
     }
 
     /// A client has submitted it too.

@@ -17,6 +17,7 @@ fn followed(awaited_bucket: Option<u64>) -> Vec<u64> {
     let mut comparison = Comparison::new(context.now, Depth::Counts, vec![query], None);
     let progress = &Progress::default();
     let reach = Reach {
+        link: crate::LinkId(0),
         claimed: None,
         slices: 0,
         progress,
