@@ -87,6 +87,21 @@ fn a_pool_that_is_moved_back_brings_its_settings_along() {
     }
 }
 
+/// As at the first start after an upgrade.
+#[test]
+fn without_a_label_the_copy_stands_in_for_a_damaged_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((config, other), path) = (filled(folder.path()), folder.path().join("network"));
+    let sound = fs::read_to_string(&path).unwrap();
+    for damaged in [sound.replace("ttl 2h", "ttl 3h"), sound.replace("ttl", "ttm"), "\0".repeat(80), String::new()] {
+        remove_label(&folder.path().join("pool"));
+        fs::write(&path, damaged).unwrap();
+        assert!(is_refused(&other));
+        Node::start(config.clone()).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), sound);
+    }
+}
+
 #[test]
 fn an_adoption_that_fails_has_changed_nothing() {
     let folder = tempfile::tempdir().unwrap();
