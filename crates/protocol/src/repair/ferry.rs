@@ -8,7 +8,7 @@
 //!
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
 //! a peer with room begins such a crossing, so they cost nothing where all are full. One that leads nowhere, or has
-//! submissions that no peer has taken, gives from its own pool in place of a passage.
+//! submissions that no peer has taken, [gives from its own pool](own) in place of a passage.
 //!
 //! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys. Nothing
 //! crosses back to it, so a taker that such peers kept busy could give nothing. Hence they take turns apart, one at a time,
@@ -18,6 +18,7 @@
 
 mod crossing;
 mod load;
+mod own;
 mod passage;
 mod passages;
 mod route;
@@ -35,6 +36,7 @@ use crate::uploads::Class;
 use crate::wire::{Features, Outcome, Parts, Pull, Query};
 use crate::{Instant, LinkId, Message};
 use crossing::{Crossing, Step};
+use own::OwnTurns;
 use passage::Passage;
 use route::Route;
 use share::Share;
@@ -55,8 +57,7 @@ pub(super) struct Ferry {
     crossings: Vec<Crossing>,
     /// For each giver and taker.
     routes: BTreeMap<[LinkId; 2], Route>,
-    /// The peers that have asked for a passage, and are answered from the node's own pool instead.
-    given_own: BTreeSet<LinkId>,
+    pub own_turns: OwnTurns,
     /// For each peer that has asked for one, until it says that its crossing is over.
     passages: BTreeMap<LinkId, Passage>,
     /// When each peer's last passage was last open.
@@ -265,7 +266,7 @@ impl Ferry {
         self.passed_at.remove(&link);
         self.extended.remove(&link);
         self.refusing.remove(&link);
-        self.given_own.remove(&link);
+        self.own_turns.link_down(link);
         self.routes.retain(|ends, _| !ends.contains(&link));
     }
 

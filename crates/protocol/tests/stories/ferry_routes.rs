@@ -93,3 +93,35 @@ fn and_what_it_was_only_handed() {
     network.run_for(seconds(30));
     assert!(network.holds(0, &payment), "it has not crossed");
 }
+
+#[test]
+fn loads_do_not_shrink_for_the_length_of_the_lines() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    network.starve(ALICE, milliseconds(500));
+    network.run_for(seconds(15));
+    let accepted = network.load(&[BOB], 5, seconds(50));
+    network.run_for(seconds(20));
+    assert!(network.holds_all(CAROL, &accepted));
+}
+
+#[test]
+fn full_nodes_that_each_have_a_submission_of_their_own_do_not_cut_a_row() {
+    let mut network = Network::line(10);
+    network.run_for(seconds(15));
+    (1..9).for_each(|node| network.pool(node).room = Room::Full);
+    let mut accepted = Vec::new();
+    for node in 1..9 {
+        network.cut_off([node]);
+        network.pool(node).room = Room::Plenty;
+        accepted.extend(network.load(&[node], 1, seconds(1)));
+        network.run_for(seconds(10));
+        network.pool(node).room = Room::Full;
+        network.heal();
+    }
+    network.run_for(seconds(10));
+    for _ in 0..4 {
+        accepted.extend(network.load(&[0], 1, seconds(1)));
+        network.run_for(seconds(29));
+        assert!(network.holds_all(9, &accepted));
+    }
+}

@@ -24,12 +24,12 @@ use crate::{Instant, LinkId, Salt};
 const FOLLOWED: usize = 16;
 pub(super) const QUERIES_MAX: usize = 2 * FOLLOWED;
 pub(super) const INVITED_MAX: usize = 64;
-/// Loads grow while they come this promptly.
+/// Loads grow while they come this promptly, beyond a round trip to each end.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 /// Neither peer can keep the other waiting for longer than the first, and no load is begun after the second.
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(5);
 const LOADING_TIME: Duration = Duration::from_secs(4);
-/// Through other full nodes, loads are given more time by the length of the way, up to this.
+/// Loads are given more time by the length of the way, up to this.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 
 /// What the ferry is to do next.
@@ -50,8 +50,10 @@ pub(super) struct Crossing {
     pub is_one_way: bool,
     salt: Salt,
     asked_at: Instant,
-    /// What the last survey took, if it goes through other full nodes.
-    round_trip: Option<Duration>,
+    /// It goes through other full nodes.
+    is_extended: bool,
+    /// What the last survey took, which is the longer of the round trips to the two ends.
+    round_trip: Duration,
     queries: Vec<Query>,
     answers: [Option<Vec<Parts>>; 2],
     /// Those that are still to be ordered, each with how many the giver and the taker had there.
@@ -74,7 +76,8 @@ impl Crossing {
             is_one_way: false,
             salt,
             asked_at,
-            round_trip: is_extended.then_some(Duration::ZERO),
+            is_extended,
+            round_trip: Duration::ZERO,
             queries,
             answers,
             slices,
@@ -129,8 +132,9 @@ impl Crossing {
         let rest = parts.split_off(parts.len().min(FOLLOWED));
         parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
         parts.sort_unstable_by_key(|query| query.range);
-        self.round_trip = self.round_trip.map(|_| ROUND_TRIP_MAX.min(context.now - self.asked_at));
-        self.loads_until = context.now + LOADING_TIME + 4 * self.round_trip.unwrap_or_default();
+        self.round_trip = ROUND_TRIP_MAX.min(context.now - self.asked_at);
+        self.loads_until =
+            context.now + LOADING_TIME + if self.is_extended { 4 * self.round_trip } else { Duration::ZERO };
         if !parts.is_empty() {
             return Ok(self.survey(context.now, parts));
         }
@@ -159,7 +163,7 @@ impl Crossing {
     }
 
     pub fn loaded(&mut self, context: &mut Context, route: &mut Route, outcomes: &[Outcome]) -> Step {
-        let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + self.round_trip.unwrap_or_default());
+        let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + 2 * self.round_trip);
         let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
         route.limit = self.load.limit;
         if let Some(slice) = self.walking.take() {
@@ -213,7 +217,7 @@ impl Crossing {
 
     fn turn_back(&mut self, context: &mut Context) -> Step {
         let (ends, zones) = ([self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
-        let (back, step) = Self::begin(context, ends, zones, self.round_trip.is_some());
+        let (back, step) = Self::begin(context, ends, zones, self.is_extended);
         *self = Self { zones_back: Vec::new(), ..back };
         step
     }

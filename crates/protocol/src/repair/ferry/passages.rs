@@ -1,7 +1,5 @@
 //! Asking full peers for [passages](super::passage), and finding far ends for theirs.
 
-use rand::Rng;
-
 use super::passage::Passage;
 use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
 use crate::context::{Context, Violation};
@@ -22,7 +20,7 @@ impl Ferry {
         hops: u8,
         has_unbroadcast: bool,
     ) {
-        self.given_own.remove(&asker);
+        self.own_turns.end(asker);
         if let Some(mut last) = self.passages.remove(&asker) {
             last.close();
             last.advance(context);
@@ -38,18 +36,14 @@ impl Ferry {
         if hops == 0 {
             return;
         }
-        if self.far_ends(links, asker, hops).is_empty() || has_unbroadcast && context.random.random() {
-            self.given_own.insert(asker);
+        if self.far_ends(links, asker, hops).is_empty() || has_unbroadcast && self.own_turns.is_due(context.now, asker)
+        {
+            self.own_turns.begin(context.now, asker);
         } else {
             let passage = Passage::new(context, asker, hops.min(HOPS_MAX));
             self.passages.insert(asker, passage);
             self.open_if_able(context, links, asker);
         }
-    }
-
-    /// Whether a peer's surveys are to be answered though the node is full.
-    pub fn gives_own_to(&self, link: LinkId) -> bool {
-        self.given_own.contains(&link)
     }
 
     /// Whether a peer's message is for the far end of a passage.

@@ -2,7 +2,7 @@
 //!
 //! A crossing lasts seconds, and whatever takes longer would otherwise begin anew in each:
 //!
-//! 1. **Loads** keep the size that they have grown to.
+//! 1. **Loads** keep the size that they have grown to. One that has shrunk begins anew.
 //! 2. **A slice that is in flight** is left to the flood, but not for ever. One that keeps gaining would never cross.
 //! 3. **A slice that is too large for one filter is [walked](Walk).** The taker orders it by pages, which part children from
 //!    their parents, and it does not know who gives. So it is the full node that asks for the giver's own order instead.
@@ -54,7 +54,7 @@ impl Route {
 
     /// A crossing has compared all that it is going to.
     pub fn surveyed(&mut self, now: Instant) {
-        self.used_at = now;
+        (self.used_at, self.limit) = (now, self.limit.max(LOAD_MIN));
         self.in_flight[0] = std::mem::take(&mut self.in_flight[1]);
         self.walks.retain(|_, (_, at)| now - *at < REMEMBERED_FOR);
     }
