@@ -246,3 +246,16 @@ fn an_orphan_that_is_dropped_gets_no_receipt() {
     let (kept, confirmed) = (network.status(ALICE).orphan_bytes / size, accepted - network.status(BOB).unbroadcast);
     assert!(kept < accepted && confirmed <= kept, "{confirmed} of {accepted} were confirmed, and {kept} kept");
 }
+
+#[test]
+fn a_node_that_is_stopping_gives_no_receipt_for_what_it_no_longer_admits() {
+    for features in [Features::ALL, NO_PUSH] {
+        let mut network = Network::line_with(2, |node, config| config.features = [Features::ALL, features][node]);
+        network.run_for(seconds(5));
+        network.hand_over(ALICE);
+        let payment = network.transaction();
+        network.accept(BOB, &payment);
+        network.run_for(seconds(1));
+        assert!(!network.holds(ALICE, &payment) && network.status(BOB).unbroadcast == 1, "{features:?}");
+    }
+}
