@@ -1,6 +1,6 @@
 # W56: a node denies a backlog that trickles in at one of its peers
 
-- **State:** fixed for the time from when that peer knows of the backlog. Open before that.
+- **State:** fixed. The first two causes were mended as below, and the third by [one rule](one-record-for-each-peer.md): a peer that is heard, and leaves a probe unanswered, counts as having shown anything.
 - **How it showed:** In stories. A node accepts 20 to 1,000 payments while it is cut off, and then hands them to its one peer over a line of 0.5 to 2 kB/s. That peer denied the rest for up to 13 s from the first.
   Its own peers went on denying for 3 to 12 s after it had stopped, once until 33 s after the heal. And when the last had reached it, they denied those for up to 0.8 s more: 36 to 67 s after the heal, and also if they had restarted since.
   All clocks were right. A heal is allowed 30 s. [W40](bug-W40-backlog-among-shared-payments.md) and [W48](bug-W48-backlog-that-comes-by-other-peers.md) are about a holder that is the node's own peer.
@@ -19,7 +19,7 @@
   With the first form of the fix, two of four other seeds took more and two fewer. The fix is kept, since a wrong answer is worse.
 - **Attacked:** That first form waited 3 s during a catch-up too, which brought [T44](bug-T44-ready-a-moment-before-it-denies.md) back, and broke the audit's `wiped`. That has passed twice since.
   In 35 stories and 9 with liars, nobody stayed unfed in rings, in joint starts or beside full peers, and no healthy node flapped. Strangers, and one liar of two outbound peers, had no effect.
-- **Still open:** The third cause. The holder's peer, and so all behind it, denied until 7 to 35 s after the heal, and beyond 30 s only with 1,000 payments at 0.5 kB/s.
-  `nor_by_that_peer_while_the_flood_crowds_out_the_holders_answers` is expected to fail. And the 3 s are a wait and no proof: a node whose own line is thin may need longer for the last payments.
+- **Left open at first:** The third cause. The holder's peer, and so all behind it, denied until 7 to 35 s after the heal, and beyond 30 s only with 1,000 payments at 0.5 kB/s.
+  `nor_by_that_peer_while_the_flood_crowds_out_the_holders_answers` failed until that rule. And the 3 s are a wait and no proof: a node whose own line is thin may need longer for the last payments.
 - **Failed attempt:** Denying nothing while a believed peer that does not say that it is whole sends old stamps, without waiting for its answers. The denials stopped by 11 s after the heal.
   But with 500 and 1,000 payments at 0.5 kB/s they began again at 17 s, and lasted until 28 and 33 s. To outlast a lost link that sign would have to leave a debt, and any peer that restarts among late stamps gives it.

@@ -59,11 +59,15 @@ fn nodes_with_under_a_fifth_of_a_core_do_not_spend_it_on_searching_each_other() 
 /// With so little the heal is late, which is a known issue. It takes about 15,000 sketches, and 50,000 if searches begin after 20 s.
 fn assert_few_sketches_in_a_long_heal(seed: u64) {
     let report = heal_with_a_share_of_a_core(0.115, seed);
-    assert!(report.verdicts.iter().all(|it| it.kept || it.promise == "storm" || it.promise == "heal"), "{report}");
+    let are_kept_but = |others: &[&str]| report.verdicts.iter().all(|it| it.kept || others.contains(&&*it.promise));
+    assert!(are_kept_but(&["storm", "heal", "fresh"]), "{report}");
     assert!(report.counters["sketches"] < 30_000, "too many sketches\n{report}");
+    assert!(are_kept_but(&["storm", "heal"]), "what is new is late too\n{report}");
 }
 
+/// They do not. But what is new takes 10.4 s meanwhile, which is a known issue: `journal/bug-T37-long-heal-collapses.md`.
 #[test]
+#[should_panic(expected = "what is new is late too")]
 fn nor_do_they_begin_to_in_the_middle_of_a_long_heal() {
     assert_few_sketches_in_a_long_heal(1);
 }

@@ -16,6 +16,8 @@ pub(super) struct Evidence {
     pub covered: Vec<SliceRange>,
     /// The slices in which the peer has something that the node lacks, though it has no more.
     pub lacking: Shown,
+    /// Those in which it has more, with its fingerprints.
+    pub awaited: Vec<(Slice, SliceFingerprint)>,
 }
 
 /// Whether a range overlaps any of some that are in order.
@@ -62,7 +64,7 @@ impl Evidence {
     fn weigh(&mut self, holdings: &mut Holdings<impl Pool>, salt: &Salt, slice: Slice, theirs: SliceFingerprint) {
         let (range, ours) = (SliceRange::of_slice(slice), holdings.pool.count(slice));
         if ours < theirs.whole.count {
-            return;
+            return self.awaited.push((slice, theirs));
         }
         if holdings.is_stuffed(slice) {
             let is_same = holdings.slice_fingerprint(slice, salt, false).is_ok_and(|ours| ours.whole == theirs.whole);

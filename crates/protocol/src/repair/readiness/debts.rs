@@ -301,8 +301,8 @@ pub struct MalformedDebt;
 
 impl fmt::Display for Debt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Identity { key, dialled, pseudonym, listener, .. } = &self.debtor;
-        let pseudonym = pseudonym.map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
+        let Identity { key, dialled, listener, .. } = &self.debtor;
+        let pseudonym = self.debtor.own_pseudonym().map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
         let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
@@ -343,7 +343,8 @@ impl FromStr for Debt {
             let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
             let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
-            let debtor = Identity { listener, ..Identity::new(key, dialled, pseudonym) };
+            let mut debtor = Identity::new(key, dialled, pseudonym);
+            debtor.listener = listener;
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
         };
         read().ok_or(MalformedDebt)

@@ -2,7 +2,7 @@
 //!
 //! A listener has its address. For a node that only dials there is the *pseudonym*: it keeps one secret with its pool, and
 //! gives each address that it dials another hash of it. So no listener can pass for it at another, nor can two tell by that
-//! that they have the same dialler.
+//! that they have the same dialler. Copies of one folder share that secret, so two that are seen at once are known by their keys alone.
 //!
 //! A load balancer gives several listeners one address. So a listener also says when it started, and the name and age of its
 //! folder:
@@ -32,6 +32,8 @@ pub(super) struct Identity {
     pub dialled: Option<Address>,
     /// What it calls itself when it dials this node.
     pub pseudonym: Option<Pseudonym>,
+    /// Another has been seen to do so at the same time.
+    is_cloned: bool,
     /// Unless the node has restarted since.
     pub run: Option<Run>,
     pub listener: Listener,
@@ -134,13 +136,34 @@ impl fmt::Display for Listener {
 
 impl Identity {
     pub fn new(key: NodeKey, dialled: Option<Address>, pseudonym: Option<Pseudonym>) -> Self {
-        Self { key, dialled, pseudonym, run: None, listener: Listener::default() }
+        Self { key, dialled, pseudonym, is_cloned: false, run: None, listener: Listener::default() }
     }
 
     pub fn is(&self, other: &Self) -> bool {
         self.key == other.key
             || self.has_address_of(other) && !self.is_other_listener_than(other)
-            || self.pseudonym.is_some() && self.pseudonym == other.pseudonym
+            || self.own_pseudonym().is_some_and(|it| Some(it) == other.own_pseudonym())
+    }
+
+    /// Its pseudonym, unless that is another's too.
+    pub fn own_pseudonym(&self) -> Option<Pseudonym> {
+        self.pseudonym.filter(|_| !self.is_cloned)
+    }
+
+    /// Whether it was still running after another with its pseudonym had linked. A restart cannot look like that.
+    pub fn is_clone_of(&self, later: &Self) -> bool {
+        let was_beside = |(own, other): (Run, Run)| {
+            (own.linked.instant..self.listener.alive.instant).contains(&other.linked.instant)
+        };
+        self.pseudonym.is_some()
+            && self.pseudonym == later.pseudonym
+            && self.key != later.key
+            && self.run.zip(later.run).is_some_and(was_beside)
+    }
+
+    /// It is from now on known by its key alone.
+    pub fn note_clone(&mut self) {
+        self.is_cloned = true;
     }
 
     fn has_address_of(&self, other: &Self) -> bool {

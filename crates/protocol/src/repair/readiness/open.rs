@@ -2,6 +2,7 @@
 
 use tidewire_transaction::Slice;
 
+use crate::repair::cover::touches;
 use crate::repair::handover::intersection;
 use crate::{Instant, SliceRange};
 
@@ -23,6 +24,10 @@ impl Open {
 
     pub fn is_empty(&self) -> bool {
         self.ranges.is_empty()
+    }
+
+    pub fn contains(&self, slice: Slice) -> bool {
+        touches(&self.ranges, SliceRange::of_slice(slice))
     }
 
     /// Whether a question that is sent now could close anything.

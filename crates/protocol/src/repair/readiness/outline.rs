@@ -21,6 +21,8 @@ pub(super) struct Outline {
     parts: Vec<Outlined>,
     /// The end of the latest slice of which the peer has given a sample, or that it is known to share with the node.
     sampled_until: Slice,
+    /// The range in which it has listed that slice, and how many it had there. A wider one with no more tells nothing new.
+    listed: Option<(SliceRange, u64)>,
 }
 
 /// What a peer held in one range.
@@ -42,7 +44,11 @@ impl Outline {
             Parts::Counts(counts) => counts.iter().map(|&count| (count, None)).collect(),
             Parts::Slices(slices) => {
                 let settled = query.range.slices().zip(slices).filter(|(_, it)| it.whole.count > 0 && !it.is_in_flight);
-                settled.last().into_iter().for_each(|(slice, _)| self.sampled(slice));
+                if let Some((slice, _)) = settled.last().filter(|(slice, _)| slice.next() >= self.sampled_until) {
+                    let count = slices.iter().filter(|it| !it.is_in_flight).map(|it| it.whole.count);
+                    self.listed = Some((query.range, count.fold(0, u64::saturating_add)));
+                    self.sampled(slice);
+                }
                 Vec::new()
             }
             Parts::Same if query.method != Method::Count => {
@@ -57,7 +63,9 @@ impl Outline {
         self.parts.retain(|part| part.range.within(query.range).width() == 0 || is_kept(part));
         let kept: Vec<_> = self.parts.iter().map(|part| part.range).collect();
         let parts = query.parts().zip(theirs).map(|(range, (count, hash))| Outlined::new(range, count, hash));
-        self.parts.extend(parts.filter(|part| part.count > 0 && !touches(&kept, part.range)));
+        let is_listed =
+            |part: &Outlined| self.listed.is_some_and(|(it, count)| it.within(part.range) == it && count == part.count);
+        self.parts.extend(parts.filter(|part| part.count > 0 && !touches(&kept, part.range) && !is_listed(part)));
         self.parts.retain(|part| part.range.end > self.sampled_until);
         self.parts.sort_unstable_by_key(|part| part.range);
         self.parts.drain(..self.parts.len().saturating_sub(SHOWN_MAX));

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::Readiness;
-use super::identity::Moment;
+use super::identity::{Identity, Moment};
 use crate::wire::{Folder, Pseudonym};
 use crate::{Instant, LinkId};
 
@@ -35,10 +35,19 @@ impl Readiness {
         newcomer.note_if_shared(linked.chain(owing));
     }
 
-    /// A peer has answered a question that was sent then.
+    /// A peer has answered a question that was sent then. That may show that another with its pseudonym is a clone.
     pub fn was_alive(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
         let moment = self.moment(now).back_to(asked_at);
-        self.witnesses.entry(link).and_modify(|witness| witness.identity.note_alive(moment));
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        witness.identity.note_alive(moment);
+        let peer = &self.witnesses[&link].identity;
+        if let Some(shared) =
+            peer.pseudonym.filter(|_| self.witnesses.values().any(|it| peer.is_clone_of(&it.identity)))
+        {
+            let linked = self.witnesses.values_mut().map(|witness| &mut witness.identity);
+            let owing = self.debts.iter_mut().chain(&mut self.recalled).map(|debt| &mut debt.debtor);
+            linked.chain(owing).filter(|it| it.pseudonym == Some(shared)).for_each(Identity::note_clone);
+        }
     }
 
     pub(super) fn moment(&self, now: Instant) -> Moment {

@@ -1,0 +1,186 @@
+//! The peers whose links have ended, and that may be about to come back.
+//!
+//! A proof has to cover the peers that the node had when it lapsed, and not just those that happen to be linked. So each
+//! is waited for until it is back, or has had the time that a dial takes. Inbound ones are not while an outbound peer vouches.
+//!
+//! Peers that dial in later and leave again are not waited for, or strangers could keep that up for ever.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::absence::TIMEOUT;
+use super::identity::Identity;
+use super::witness::Witness;
+use crate::Instant;
+use crate::links::{SILENCE_MAX, time_to_redial};
+use crate::wire::Pseudonym;
+
+const GONE_MAX: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Missed {
+    /// Oldest first.
+    gone: Vec<Gone>,
+    /// For inbound ones that did not fit, or of which the last run has kept nothing.
+    unknown: Option<Wait>,
+    /// For how long the node last stood still, and until when the links may end that its peers gave up meanwhile.
+    pause: (Duration, Instant),
+}
+
+struct Gone {
+    peer: Identity,
+    is_outbound: bool,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+struct Wait {
+    /// For how long it had been gone at this time.
+    gone_for: (Duration, Instant),
+    until: Instant,
+}
+
+impl Wait {
+    fn gone_for(&self, now: Instant) -> Duration {
+        self.gone_for.0.saturating_add(now - self.gone_for.1)
+    }
+
+    fn begin(&mut self, now: Instant) {
+        self.until = now + time_to_redial(self.gone_for(now));
+    }
+}
+
+impl Missed {
+    /// The node listens, and has been down for so long. It may not know who had dialled it.
+    pub fn expect_diallers(&mut self, now: Instant, downtime: Duration, diallers: Option<Diallers>) {
+        let before =
+            if diallers.as_ref().is_some_and(|it| it.is_any_long_gone) { Duration::MAX } else { Duration::ZERO };
+        let wait = Wait { gone_for: (downtime.saturating_add(before), now), until: now };
+        match diallers {
+            Some(it) => self.gone.extend(it.all.into_iter().map(|peer| Gone { peer, is_outbound: false, wait })),
+            None => self.unknown = Some(wait),
+        }
+        self.returned(now);
+    }
+
+    /// Those that the node's next run is to wait for, if it knows them all.
+    pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Option<Diallers> {
+        let gone = self.gone.iter().filter(|it| !it.is_outbound);
+        let is_any_long_gone = gone.clone().any(|it| it.wait.gone_for(now) > 2 * TIMEOUT);
+        let gone = gone.map(|it| &it.peer);
+        let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone);
+        let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.own_pseudonym())));
+        all.sort_unstable_by_key(|it| it.key);
+        (self.unknown.is_none() && all.len() <= GONE_MAX).then_some(Diallers { all, is_any_long_gone })
+    }
+
+    /// A link has ended, and its dialler will try again. The peer `is_awaited` if a lapse has yet to be made up with it.
+    pub fn add(&mut self, now: Instant, witness: &Witness, is_awaited: bool) {
+        let gone_for = if now < self.pause.1 { self.pause.0 } else { Duration::ZERO };
+        let mut wait = Wait { gone_for: (gone_for, now), until: now };
+        if is_awaited {
+            wait.begin(now);
+        }
+        self.gone.push(Gone { peer: witness.identity.clone(), is_outbound: witness.is_outbound(), wait });
+        if self.gone.len() > GONE_MAX {
+            let least = self.gone.iter().enumerate().min_by_key(|(_, it)| (it.is_outbound, now < it.wait.until));
+            let Gone { wait, .. } = self.gone.remove(least.map_or(0, |(at, _)| at));
+            self.unknown = self.unknown.filter(|it| it.until > wait.until).or(Some(wait));
+        }
+    }
+
+    /// The node has stood still for so long, and its steady clock with it.
+    pub fn paused(&mut self, now: Instant, duration: Duration) {
+        if duration > SILENCE_MAX {
+            self.pause = (duration, now + 2 * SILENCE_MAX);
+            self.waits().for_each(|wait| wait.gone_for.0 = wait.gone_for.0.saturating_add(duration));
+        }
+    }
+
+    /// The node has been out of reach until now.
+    pub fn returned(&mut self, now: Instant) {
+        self.waits().for_each(|wait| wait.begin(now));
+    }
+
+    fn waits(&mut self) -> impl Iterator<Item = &mut Wait> {
+        self.gone.iter_mut().map(|it| &mut it.wait).chain(&mut self.unknown)
+    }
+
+    /// Forgets those that are back, and returns whether this peer is one.
+    pub fn is_back(&mut self, witness: &Witness) -> bool {
+        let is_it = |it: &mut Gone| witness.identity.is(&it.peer) && (witness.is_outbound() || !it.is_outbound);
+        self.gone.extract_if(.., is_it).count() > 0
+    }
+
+    /// The node has its proof. Whoever stays away from such a node for long is beyond a partition.
+    pub fn forget_old(&mut self, now: Instant) {
+        self.unknown.take_if(|wait| wait.gone_for(now) >= TIMEOUT);
+        self.gone.retain(|it| it.wait.gone_for(now) < TIMEOUT);
+    }
+
+    /// How many are waited for.
+    pub fn awaited(&self, now: Instant, are_inbound_counted: bool) -> usize {
+        let gone = self.gone.iter().filter(|it| it.is_outbound || are_inbound_counted).map(|it| &it.wait);
+        gone.chain(self.unknown.iter().filter(|_| are_inbound_counted)).filter(|wait| now < wait.until).count()
+    }
+}
+
+/// All the peers that have dialled a node lately. They are kept from one run to the next.
+///
+/// As text it is one line: each one's key, with `~pseudonym` if it has given that. The last word is `lately`, or `earlier` if
+/// some have been gone for long.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Diallers {
+    all: Vec<Identity>,
+    is_any_long_gone: bool,
+}
+
+/// A line that is no [`Diallers`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("diallers are written like KEY KEY~PSEUDONYM lately")]
+pub struct MalformedDiallers;
+
+impl fmt::Display for Diallers {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for Identity { key, pseudonym, .. } in &self.all {
+            write!(out, "{key}{} ", pseudonym.map_or(String::new(), |it| format!("~{}", const_hex::encode(it.0))))?;
+        }
+        out.write_str(if self.is_any_long_gone { "earlier" } else { "lately" })
+    }
+}
+
+impl FromStr for Diallers {
+    type Err = MalformedDiallers;
+
+    fn from_str(line: &str) -> Result<Self, MalformedDiallers> {
+        let dialler = |word: &str| match word.split_once('~') {
+            Some((key, hex)) => Some((key.parse().ok()?, Some(Pseudonym(const_hex::decode_to_array(hex).ok()?)))),
+            None => Some((word.parse().ok()?, None)),
+        };
+        let mut words = line.split_whitespace();
+        let is_any_long_gone = match words.next_back() {
+            Some("lately") => false,
+            Some("earlier") => true,
+            _ => return Err(MalformedDiallers),
+        };
+        let all = words.map(|word| dialler(word).map(|(key, pseudonym)| Identity::new(key, None, pseudonym)));
+        let all = all.collect::<Option<Vec<_>>>().filter(|all| all.len() <= GONE_MAX).ok_or(MalformedDiallers)?;
+        Ok(Self { all, is_any_long_gone })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeKey;
+
+    #[test]
+    fn diallers_are_read_as_they_were_written_and_no_part_passes_for_all() {
+        let line = format!("{} {}~{} earlier", NodeKey([1; 32]), NodeKey([2; 32]), "07".repeat(16));
+        for line in [line.as_str(), "lately"] {
+            assert_eq!(line.parse::<Diallers>().unwrap().to_string(), line);
+            assert!((0..line.len()).all(|length| line[..length].parse::<Diallers>().is_err()));
+        }
+    }
+}

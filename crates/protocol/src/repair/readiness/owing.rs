@@ -1,0 +1,95 @@
+//! What a peer that is still linked would leave as a [debt](super::debts), and what it leaves [unproven](super::unproven) already.
+
+use tidewire_transaction::Slice;
+
+use super::absence::Absence;
+use super::unproven::{self, Unproven};
+use super::witness::Witness;
+use super::{Debt, Readiness};
+use crate::{Address, LinkId, NodeKey, SliceRange};
+
+impl Readiness {
+    /// What would be owed if all peers left now.
+    pub fn debts(&self) -> Vec<Debt> {
+        let mut debts = self.debts.clone();
+        debts.restore(&self.recalled);
+        self.witnesses.values().flat_map(|witness| self.debts_of(witness, usize::MAX)).for_each(|debt| debts.add(debt));
+        debts.into_list()
+    }
+
+    /// The debtors that are worth a visit. During a catch-up, other peers may still settle their debts.
+    pub fn debtors_to_visit(&self) -> Vec<&Address> {
+        self.debts.addresses().filter(|_| self.absence.as_ref().is_none_or(Absence::has_timed_out)).collect()
+    }
+
+    /// Whether a peer may be one that has left a debt.
+    pub fn is_debtor(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| self.debts.is_debtor(it))
+    }
+
+    /// Whether a peer owes nothing, and would not if it left now.
+    pub fn is_settled(&self, link: LinkId) -> bool {
+        let is_settled = |it: &Witness| it.is_covered() && !self.debts.is_debtor(it) && !self.would_owe(it);
+        self.witnesses.get(&link).is_some_and(is_settled)
+    }
+
+    /// Whether a peer would owe something if it left now. It is true only once for each link and absence.
+    pub fn is_new_debtor(&mut self, link: LinkId) -> bool {
+        let is_new = self.witnesses.get(&link).is_some_and(|it| !it.is_recorded && self.would_owe(it));
+        self.witnesses.entry(link).and_modify(|witness| witness.is_recorded |= is_new);
+        is_new
+    }
+
+    /// The stamps that linked peers, but one, leave unproven. A link that has died is no different before it has been closed.
+    pub(super) fn unproven_by_linked(&self, except: Option<NodeKey>) -> Option<SliceRange> {
+        let linked =
+            self.witnesses.values().filter(|it| it.turned_away.is_recent() || it.is_flooding || it.is_on_trial());
+        let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
+        let of = |it: &Witness| match it.is_flooding && it.record.is_mute() {
+            true => vec![Unproven::all_of(stamps)],
+            false => self.unproven_of(it, stamps.end, 0).0,
+        };
+        let linked = linked.filter(|it| Some(it.identity.key) != except && self.is_believed(it));
+        unproven::hull(linked.flat_map(of).map(|it| it.range.within(stamps)))
+    }
+
+    /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
+    pub(super) fn debts_of(&self, witness: &Witness, parts_max: usize) -> Vec<Debt> {
+        let in_open = self.absence.as_ref().and_then(|_| witness.debt_in_open(self.end, self.fetched_at.is_some()));
+        // What it was turned away with may lie in stamps that had been covered before.
+        let was_turned_away = !witness.turned_away.is_empty() && self.is_believed(witness);
+        let has_more = in_open.is_none() && !self.is_excused(witness) || was_turned_away;
+        let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
+        let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
+        let (unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
+        match debts.iter_mut().find(|debt| debt.end == end) {
+            Some(debt) => debt.unproven = unproven,
+            None if unproven.is_empty() => {}
+            None => debts.push(Debt { unproven, ..witness.debt(Vec::new(), end) }),
+        }
+        debts.extend(witness.was_out_of_sight.then(|| Debt::of_anything(witness)));
+        debts
+    }
+
+    fn would_owe(&self, witness: &Witness) -> bool {
+        !self.debts_of(witness, 0).is_empty()
+    }
+
+    /// What would be unproven then, of the parts that begin `before` a slice, and where the stamps end that count.
+    ///
+    /// A `parts_max` of 0 copies none, for those who need only the two ends. What is kept must have all, or nothing proves it.
+    fn unproven_of(&self, witness: &Witness, before: Slice, parts_max: usize) -> (Vec<Unproven>, Slice) {
+        let is_open = self.absence.is_some() && !witness.is_covered();
+        let was_turned_away = witness.turned_away.is_recent() && self.is_believed(witness);
+        let is_binding = !is_open && (witness.is_binding || witness.is_flooding) && self.is_believed(witness);
+        let undelivered = is_binding.then(|| witness.undelivered(self.present)).flatten();
+        let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
+        let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();
+        let is_described = is_open || was_turned_away || witness.is_on_trial() || is_binding || is_recorded;
+        let described = is_described.then(|| witness.unproven(before, parts_max)).into_iter().flatten();
+        (
+            undelivered.into_iter().chain(recorded).chain(described).collect(),
+            if is_open { self.end } else { self.latest_stamp() },
+        )
+    }
+}

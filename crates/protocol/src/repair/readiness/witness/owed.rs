@@ -1,0 +1,53 @@
+//! What a peer has shown, in the forms that outlast its link.
+
+use tidewire_transaction::Slice;
+
+use super::{SHOWN_MAX, Witness};
+use crate::SliceRange;
+use crate::repair::cover::touches;
+use crate::repair::readiness::sample::{SAMPLES_MAX, Sample};
+use crate::repair::readiness::unproven::{Unproven, hull};
+use crate::repair::readiness::{Debt, Shown};
+
+impl Witness {
+    /// What it has shown of the stamps that are open, which end at `end`.
+    pub(in crate::repair::readiness) fn debt_in_open(&self, end: Slice, is_borne_out: bool) -> Option<Debt> {
+        let mut shown: Shown =
+            self.shown.iter().copied().filter(|&(range, _)| touches(&self.open.ranges, range)).collect();
+        if self.has_delivered && self.is_unheard() {
+            shown.truncate(SHOWN_MAX - 1);
+            shown.push((SliceRange { start: Slice(0), end }, u64::MAX));
+        }
+        let is_open = |sample: &Sample| self.open.contains(sample.slice);
+        let samples = self.samples.iter().copied().filter(is_open).collect();
+        let (outline, debt) = (self.outline.within(&self.open.ranges), self.debt(shown, end));
+        Some(Debt { samples, outline, is_borne_out: is_borne_out || self.has_delivered, ..debt })
+            .filter(|debt| !debt.is_empty())
+    }
+
+    pub(in crate::repair::readiness) fn debt_overdue(&self, end: Slice) -> Option<Debt> {
+        let samples = self.turned_away.samples().chain(self.record.samples(self.salt));
+        let samples = samples.take(SAMPLES_MAX).collect();
+        Some(Debt { samples, ..self.debt(self.record.counts(), end) }).filter(|debt| !debt.is_empty())
+    }
+
+    /// What it has described of the stamps that are open, or to a node without room, [in brief](Description::in_brief).
+    pub(in crate::repair::readiness) fn unproven(&self, end: Slice, parts_max: usize) -> Vec<Unproven> {
+        let wanted =
+            |range| self.turned_away.is_recent() || touches(&self.open.ranges, range) || self.record.has_range(range);
+        self.description.in_brief(end, parts_max, wanted)
+    }
+
+    /// A backlog comes oldest first, and is described only a little ahead. So the rest may lie anywhere up to the `present`.
+    pub(in crate::repair::readiness) fn undelivered(&self, present: Slice) -> Option<Unproven> {
+        let shown = self.record.counts().into_iter().map(|(range, _)| range);
+        let claimed = self.record.samples(self.salt).filter(|_| self.record.lacks_claim());
+        let rest = hull(shown.chain(claimed.map(|it| SliceRange::of_slice(it.slice))))?;
+        Some(Unproven::all_of(SliceRange { end: rest.end.max(present), ..rest }))
+    }
+
+    pub(in crate::repair::readiness) fn debt(&self, shown: Shown, end: Slice) -> Debt {
+        let (debtor, (samples, outline, unproven)) = (self.identity.clone(), Default::default());
+        Debt { debtor, is_borne_out: self.is_borne_out, end, shown, samples, outline, unproven }
+    }
+}

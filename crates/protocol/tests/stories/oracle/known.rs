@@ -1,0 +1,47 @@
+//! Worlds that once broke a promise, as the search has shrunk them.
+
+use std::ops::Range;
+
+use super::judge::Failures;
+use super::world::Ingredient::{Dials, MaxUpload, RoundTrip};
+use super::world::{FOR_GOOD, Fault, Ingredient, Load, Parents, Stamps, World};
+
+#[track_caller]
+fn assert_kept(size: usize, ingredients: &[Ingredient]) {
+    assert_eq!(super::run(&World { seed: 1, size, ingredients: ingredients.to_vec() }, None, false), Failures::new());
+}
+
+fn load(time: Range<u64>, node: usize, (count, size): (u64, usize), stamps: Stamps) -> Ingredient {
+    Ingredient::Load(time, Load { node, count, stamps, parents: Parents::Chain, size })
+}
+
+fn fault(time: Range<u64>, fault: Fault) -> Ingredient {
+    Ingredient::Fault(time, fault)
+}
+
+#[test]
+fn a_backlog_that_the_flood_delivers_keeps_a_node_unready() {
+    let capped = MaxUpload { node: 0, bytes_per_s: 100_000 };
+    assert_kept(3, &[Dials(1, 0), Dials(2, 0), capped, load(8000..8000, 0, (49, 60_000), Stamps::Now)]);
+}
+
+#[test]
+fn the_end_of_a_catch_up_forgets_no_later_stamps() {
+    let (short, capped) =
+        (Ingredient::Lifetime { ttl: 120_000, clock_error: 2000 }, MaxUpload { node: 1, bytes_per_s: 100_000 });
+    let (late, backlog) = (fault(0..8000, Fault::Kill(2)), load(4000..24_000, 0, (750, 4000), Stamps::Now));
+    assert_kept(4, &[Dials(0, 1), Dials(2, 1), Dials(3, 1), short, capped, late, backlog]);
+}
+
+#[test]
+fn a_slice_that_never_stops_gaining_is_covered_all_the_same() {
+    let endless = load(0..FOR_GOOD, 0, (20_000, 16), Stamps::Same);
+    assert_kept(3, &[Dials(1, 0), Dials(2, 1), RoundTrip(400), endless]);
+}
+
+#[test]
+fn a_full_dialler_is_no_way_round_a_full_seed() {
+    let [first, second] = [fault(12_482..22_717, Fault::ReadsFail(2)), fault(14_547..26_129, Fault::ReadsFail(1))];
+    let backlog = load(14_365..14_365, 1, (3780, 16), Stamps::Same);
+    assert_kept(3, &[Dials(0, 2), Dials(1, 0), Dials(2, 1), first, second, backlog]);
+}

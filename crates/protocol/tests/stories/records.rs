@@ -1,0 +1,275 @@
+//! Only an answer is evidence, nothing that a peer has shown is forgotten, and no peer drops out unasked.
+
+use tidewire_protocol::wire::{Parts, Reason};
+use tidewire_protocol::{Config, Message, Room, SliceRange};
+use tidewire_transaction::{Lifetime, Transaction};
+
+use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
+use crate::network::{Network, ONE_WAY};
+use crate::unproven::answers_404;
+use crate::*;
+
+#[track_caller]
+fn run_undenied(network: &mut Network, nodes: &[usize], accepted: &[Transaction], duration: u64) {
+    for step in 0..50 * duration {
+        network.run_for(milliseconds(20));
+        let denier = nodes.iter().find(|&&node| answers_404(network, node, accepted));
+        assert_eq!(denier, None, "it denies after {} ms", 20 * step);
+    }
+}
+
+#[track_caller]
+fn assert_all_is_well(network: &Network, nodes: &[usize], accepted: &[Transaction]) {
+    network.assert_everywhere(accepted);
+    assert!(nodes.iter().all(|&node| network.is_whole(node) && network.status(node).unproven_ms.is_empty()));
+}
+
+/// As a node does whose uplink is too thin.
+fn refuse(to: usize, mut message: Message) -> Option<Message> {
+    match &mut message {
+        Message::Echo(echo) => echo.zones.fill(Parts::Refused),
+        Message::Parts(parts) => parts.fill(Parts::Refused),
+        Message::Offer(_) => return None,
+        _ => {}
+    }
+    never_announce(to, message)
+}
+
+fn only_show(to: usize, message: Message) -> Option<Message> {
+    never_announce(to, message).filter(|it| !is_delivery(it))
+}
+
+#[test]
+fn a_peer_that_refuses_to_say_what_it_holds_renews_no_proof_and_nor_does_another_for_it() {
+    let layouts = [[&[][..], &[ALICE], &[BOB]], [&[], &[ALICE, CAROL], &[]], [&[BOB], &[], &[BOB]]];
+    for seeds in layouts {
+        let mut network = Network::new(&seeds, |_, _| {});
+        network.intercept(ALICE, refuse);
+        let hers = network.load(&[ALICE], 10, seconds(5));
+        run_undenied(&mut network, &[BOB, CAROL], &hers, 60);
+        network.intercept(ALICE, behave);
+        network.run_for(seconds(20));
+        assert_all_is_well(&network, &[ALICE, BOB, CAROL], &hers);
+    }
+}
+
+#[test]
+fn a_listener_without_outbound_peers_asks_its_inbound_ones() {
+    let mut network = Network::line(2);
+    network.intercept(BOB, |to, it| never_announce(to, it).filter(|it| !matches!(it, Message::Offer(_))));
+    let his = network.load(&[BOB], 1, seconds(1));
+    network.run_for(seconds(4));
+    network.assert_everywhere(&his);
+}
+
+#[test]
+fn a_listener_is_not_ready_while_most_of_its_peers_deliver_a_backlog() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
+    network.cut_off([BOB, CAROL]);
+    let theirs = network.load(&[BOB, CAROL], 500, seconds(12));
+    [BOB, CAROL].into_iter().for_each(|node| network.limit_uplink(node, 10_000));
+    network.heal();
+    network.run_for(seconds(10));
+    for _ in 0..100 {
+        network.run_for(milliseconds(100));
+        assert!(!network.holds_all(ALICE, &theirs) && !network.status(ALICE).caught_up);
+    }
+}
+
+#[test]
+fn nothing_is_denied_behind_a_peer_that_is_being_flooded_a_backlog() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        config.max_upload = [0, 100_000, 0][node].try_into().ok()
+    });
+    let his = Vec::from_iter((0..60).map(|it| Transaction::new(network.now_ms(), &[], &[it; 64_000]).unwrap()));
+    his.iter().for_each(|it| network.accept(BOB, it));
+    network.run_for(seconds(10));
+    run_undenied(&mut network, &[ALICE, CAROL], &his, 20);
+    assert!(!network.holds_all(ALICE, &his), "it came too soon to tell");
+}
+
+#[test]
+fn a_node_that_was_paused_waits_for_the_seed_that_it_is_about_to_dial_again() {
+    let mut network = Network::line(3);
+    network.pause(BOB);
+    network.run_for(seconds(11));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(5));
+    network.starve(ALICE, milliseconds(400));
+    network.resume(BOB);
+    run_undenied(&mut network, &[BOB, CAROL], &hers, 20);
+    assert_all_is_well(&network, &[BOB, CAROL], &hers);
+}
+
+#[test]
+fn and_for_one_whose_link_has_died_without_a_word() {
+    let mut network = Network::new(&[&[], &[ALICE, CAROL], &[]], |_, _| {});
+    network.pause(BOB);
+    network.cut_off([ALICE]);
+    let hers = network.load(&[ALICE], 1, seconds(15));
+    network.heal();
+    network.resume(BOB);
+    run_undenied(&mut network, &[BOB], &hers, 30);
+    assert_all_is_well(&network, &[BOB], &hers);
+}
+
+#[test]
+fn a_listener_waits_for_those_that_had_dialled_it_though_they_have_backed_off() {
+    for (downtime, is_restarted) in [(15, false), (15, true), (400, false), (400, true)] {
+        let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
+        network.pause(ALICE);
+        network.cut_off([ALICE]);
+        let theirs = Vec::from_iter((1..4).flat_map(|node| network.load(&[node], 1, seconds(1))));
+        network.run_for(seconds(downtime));
+        network.resume(ALICE);
+        network.run_for(seconds(11));
+        if is_restarted {
+            network.restart_with_new_key(ALICE);
+        }
+        network.heal();
+        run_undenied(&mut network, &[0, 1, 2, 3], &theirs, 30);
+        assert_all_is_well(&network, &[0, 1, 2, 3], &theirs);
+    }
+}
+
+#[test]
+fn but_only_until_they_are_back() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |_, _| {});
+    network.restart_with_new_key(ALICE);
+    network.run_for(seconds(2));
+    assert_all_is_well(&network, &[ALICE, BOB, CAROL], &[]);
+}
+
+#[test]
+fn what_the_only_outbound_peer_has_just_shown_is_owed_whether_or_not_the_node_had_paused() {
+    for pause_ms in [0, 1500] {
+        let mut network = Network::line(3);
+        network.intercept(ALICE, only_show);
+        let hers = network.load(&[ALICE], 30, seconds(1));
+        network.pause(BOB);
+        network.run_for(milliseconds(pause_ms));
+        network.resume(BOB);
+        network.run_for(milliseconds(2700 - pause_ms));
+        network.restart(ALICE);
+        network.cut_off([ALICE]);
+        network.run_for(seconds(1));
+        run_undenied(&mut network, &[BOB, CAROL], &hers, 90);
+        network.intercept(ALICE, behave);
+        network.heal();
+        run_undenied(&mut network, &[BOB, CAROL], &hers, 20);
+        assert_all_is_well(&network, &[BOB, CAROL], &hers);
+    }
+}
+
+#[test]
+fn no_time_ends_what_a_peer_has_shown_while_it_stays() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
+    network.intercept(BOB, never_announce);
+    network.cut_off([BOB]);
+    let his = network.load(&[BOB], 100, seconds(12));
+    network.limit_uplink(BOB, 10_000);
+    network.heal();
+    network.run_for(seconds(8));
+    network.intercept(BOB, only_show);
+    assert!(network.holds(ALICE, &his[0]) && !network.holds_all(ALICE, &his));
+    run_undenied(&mut network, &[ALICE, CAROL], &his, 90);
+}
+
+#[test]
+fn a_slice_that_keeps_gaining_counts_as_shown() {
+    let mut network = Network::line(2);
+    network.intercept(ALICE, only_show);
+    let stamp = network.now_ms() - 5000;
+    let first = network.load_with(&[ALICE], 2, seconds(6), |network| network.stamped(stamp, &[]));
+    for _ in 0..20 {
+        network.load_with(&[ALICE], 2, seconds(1), |network| network.stamped(stamp, &[]));
+        assert!(!answers_404(&network, BOB, &first));
+    }
+}
+
+#[test]
+fn a_pull_that_brings_no_bodies_proves_nothing() {
+    let mut network = Network::line(2);
+    network.cut_off([ALICE]);
+    let stamp = network.now_ms();
+    let hers = network.load_with(&[ALICE], 5, seconds(1), |network| network.stamped(stamp, &[]));
+    network.load_with(&[BOB], 10, seconds(12), |network| network.stamped(stamp, &[]));
+    network.intercept(ALICE, |to, it| match never_announce(to, never_pull(to, it)?)? {
+        Message::Bodies { reason: reason @ Reason::Pulled, .. } => {
+            Some(Message::Bodies { reason, transactions: Vec::new() })
+        }
+        other => Some(other),
+    });
+    network.intercept(BOB, never_announce);
+    network.heal();
+    run_undenied(&mut network, &[BOB], &hers, 60);
+}
+
+#[test]
+fn a_node_does_not_vouch_for_what_its_pool_cannot_read() {
+    let mut network = Network::line(2);
+    let unread = [network.transaction()];
+    network.pool(ALICE).in_doubt = Some(SliceRange::of_slice(unread[0].id().slice()));
+    network.run_for(seconds(1));
+    network.restart(BOB);
+    run_undenied(&mut network, &[BOB], &unread, 40);
+    network.pool(ALICE).in_doubt = None;
+    network.run_for(seconds(1));
+    assert_all_is_well(&network, &[BOB], &[]);
+}
+
+#[test]
+fn nor_while_its_clock_is_refuted() {
+    // Alice goes by the time of most of her peers.
+    let mut network = Network::new(&[&[], &[ALICE], &[BOB], &[ALICE], &[ALICE]], |_, _| {});
+    network.set_clock_error(BOB, -3 * 3_600_000);
+    let hers = network.load(&[ALICE], 1, seconds(5));
+    run_undenied(&mut network, &[BOB, CAROL], &hers, 60);
+}
+
+#[test]
+fn nor_when_it_has_room_again_and_has_yet_to_get_what_it_turned_away() {
+    let mut network = Network::line(3);
+    network.intercept(ALICE, only_show);
+    network.pool(BOB).room = Room::Full;
+    let hers = network.load(&[ALICE], 10, seconds(10));
+    network.pool(BOB).room = Room::Plenty;
+    run_undenied(&mut network, &[BOB, CAROL], &hers, 60);
+}
+
+#[test]
+fn a_peers_wrong_clock_closes_no_stamps_unasked() {
+    let lifetime = Lifetime { ttl_ms: 120_000, max_clock_error_ms: 5000 };
+    let mut network = Network::new(&[&[], &[]], |_, config| config.lifetime = lifetime);
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(68));
+    network.set_clock_error(ALICE, 600_000);
+    let carol = network.join(Config { lifetime, discovers: false, ..Config::default() }, &[ALICE, BOB]);
+    run_undenied(&mut network, &[carol], &hers, 20);
+}
+
+#[test]
+fn stamps_are_waited_for_however_far_ahead_they_are() {
+    let mut network = Network::new(&[&[]], |_, _| {});
+    let hers = [network.stamped(network.now_ms() + 600_000, &[])];
+    network.salvage(ALICE, &hers[0]);
+    network.intercept(ALICE, only_show);
+    let bob = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    run_undenied(&mut network, &[bob], &hers, 60);
+}
+
+#[test]
+fn a_slow_handshake_does_not_lengthen_the_lease() {
+    let mut network = Network::watched(1);
+    network.path(ALICE, BOB).one_way = seconds(2);
+    network.join(Config { listens: true, discovers: false, ..Config::default() }, &[]);
+    network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    network.run_for(seconds(1));
+    network.path(ALICE, BOB).one_way = ONE_WAY / 50;
+    while !network.status(BOB).caught_up {
+        network.run_for(milliseconds(10));
+    }
+    network.cut_off([ALICE]);
+    network.run_for(seconds(3));
+    assert!(!network.status(BOB).caught_up);
+}
