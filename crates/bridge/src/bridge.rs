@@ -11,7 +11,7 @@
 //! [restarted, or had its clock set](crate::epoch), or has found damage on its disk.
 
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 use tidewire_client::{
@@ -24,14 +24,16 @@ use tracing::{info, warn};
 
 use crate::envelope::{STEP_MS, lasts, nearest_step};
 use crate::epoch::{Epoch, Reading};
+use crate::held::Held;
 use crate::index::Index;
 use crate::legacy_pool::{LegacyPool, Patience};
-use crate::status::{MENDING_TIME, Status, Times};
+use crate::status::{Backlog, Status, Times};
 use crate::{Payment, PaymentId, envelope, legacy};
 
 /// The rest after a round that left no backlog. It is also what a crossing adds to delivery, at the most.
 const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that has frozen keeps its connections open, so only its silence shows that it is time to connect again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A batch has so much longer than [`ANSWER_TIMEOUT`], which is enough at 8 kbit/s.
@@ -46,8 +48,6 @@ const BATCH_BYTES_MIN: usize = 15_000;
 const BATCH_GROWTH_MAX: f64 = 4.0;
 /// Nothing is wrapped by a reading of the clock, and of the pool, that is older than this.
 const ROUND_TIME_MAX: Duration = Duration::from_millis(STEP_MS / 2);
-/// What a node admits so long after its stamp is part of a backlog.
-const BACKLOG_AGE_MS: u64 = STEP_MS / 4;
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
@@ -78,6 +78,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, patience: &mut P
         inbox,
         legacy_pool: LegacyPool::new(Instant::now(), status.common.time_ms, *patience),
         waiting: VecDeque::new(),
+        held: Held::default(),
         batch_bytes: BATCH_BYTES_MIN,
         epoch: Epoch::default(),
         damage_found,
@@ -86,9 +87,11 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, patience: &mut P
         is_clock_in_doubt: false,
         reading: (status.common.time_ms, status.asked),
         connected_at_ms: status.common.time_ms,
-        backlog_admitted_at_ms: 0,
+        backlog: Backlog::default(),
         index: Index::default(),
         misdated: Index::default(),
+        passed_over: 0,
+        report_at: Instant::now(),
         orphans: BTreeSet::new(),
         cursor: None,
     };
@@ -124,8 +127,9 @@ struct Bridge<'a> {
     legacy: legacy::Writer,
     inbox: mpsc::Receiver<Payment>,
     legacy_pool: LegacyPool,
-    /// Up to a batch of payments from the legacy node that Tidewire may lack, parents first.
+    /// Payments from the legacy node that Tidewire may lack, parents first: up to a batch, and those that were held.
     waiting: VecDeque<Payment>,
+    held: Held,
     /// The next batch is full at this size.
     batch_bytes: usize,
     epoch: Epoch,
@@ -137,12 +141,15 @@ struct Bridge<'a> {
     is_clock_in_doubt: bool,
     /// What the node's clock last read, and when it was asked.
     reading: (u64, Moment),
-    /// These two are by the node's clock.
+    /// By the node's clock.
     connected_at_ms: u64,
-    backlog_admitted_at_ms: u64,
+    backlog: Backlog,
     index: Index,
     /// The payments in it that the legacy node has not been sent, since their own time is far from their stamp.
     misdated: Index,
+    /// How many it has not been sent and have yet to be reported, and when they may be.
+    passed_over: usize,
+    report_at: Instant,
     /// The envelopes in the node's pool that descend from one that it has lost.
     orphans: BTreeSet<TransactionId>,
     /// How far the node's admissions have been read.
@@ -152,8 +159,9 @@ struct Bridge<'a> {
 impl Bridge<'_> {
     async fn carry(mut self, patience: &mut Patience) -> Result<Infallible> {
         loop {
+            self.report_passed_over();
             self.take_from_legacy();
-            let has_backlog = self.waiting.len() == BATCH_LENGTH_MAX;
+            let has_backlog = self.waiting.len() >= BATCH_LENGTH_MAX;
 
             let status = self.status().await?;
             let times = status.times(&self.lifetime);
@@ -178,9 +186,16 @@ impl Bridge<'_> {
         }
     }
 
+    fn report_passed_over(&mut self) {
+        if self.passed_over > 0 && Instant::now() >= self.report_at {
+            warn!("passed over {} of Tidewire's payments, whose time is too far from now", self.passed_over);
+            (self.passed_over, self.report_at) = (0, Instant::now() + REPORT_INTERVAL);
+        }
+    }
+
     fn take_from_legacy(&mut self) {
         let count = self.waiting.len();
-        if count < BATCH_LENGTH_MAX {
+        if count < BATCH_LENGTH_MAX && self.held.has_room() {
             self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(BATCH_LENGTH_MAX - count));
             self.legacy_pool.note(Instant::now(), self.waiting.range(count..));
         }
@@ -219,14 +234,6 @@ impl Bridge<'_> {
             Some(now_ms) => Ok(now_ms),
             None => Ok(self.status().await?.common.time_ms),
         }
-    }
-
-    /// Whether the node is ready, but may be about to get the envelopes of late payments, as from a peer that is behind.
-    /// A peer can keep it so, and so that counts only for a part of the time that a payment may wait.
-    fn is_filling_up(&self, now_ms: u64) -> bool {
-        let is_fetching = now_ms < self.backlog_admitted_at_ms + MENDING_TIME.as_millis() as u64;
-        let time_max = if is_fetching { Duration::from_millis(self.lifetime.ttl_ms / 8) } else { MENDING_TIME };
-        self.partial_since.is_some_and(|since| since.elapsed() < time_max)
     }
 
     /// Carries over all that the node has admitted. Returns whether that is all that it can get.
@@ -274,7 +281,7 @@ impl Bridge<'_> {
 
     /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
     async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool) -> Result<()> {
-        let (now_ms, ttl_ms, mut passed_over) = (self.now_ms().await?, self.lifetime.ttl_ms, 0);
+        let (now_ms, ttl_ms) = (self.now_ms().await?, self.lifetime.ttl_ms);
         self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
         let mut payments = Vec::with_capacity(admitted.len());
         for Admission { body, admitted_at_ms, .. } in admitted {
@@ -286,9 +293,7 @@ impl Bridge<'_> {
                 self.index.insert(payment.id(), *transaction.id());
             }
             let created_ms = transaction.id().created_ms;
-            if admitted_at_ms > created_ms.saturating_add(BACKLOG_AGE_MS) {
-                self.backlog_admitted_at_ms = admitted_at_ms;
-            }
+            self.backlog.note(created_ms, admitted_at_ms, &self.lifetime);
             if payment.is_recent(now_ms, ttl_ms) {
                 self.add_with_ancestors(payment, &mut payments).await?;
                 continue;
@@ -299,11 +304,8 @@ impl Bridge<'_> {
                 self.misdated.insert(payment.id(), *transaction.id());
             }
             if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
-                passed_over += 1;
+                self.passed_over += 1;
             }
-        }
-        if passed_over > 0 {
-            warn!("passed over {passed_over} of Tidewire's payments, whose time is too far from now");
         }
         self.legacy.send(&payments).await
     }
@@ -341,6 +343,7 @@ impl Bridge<'_> {
 
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
     async fn carry_to_tidewire(&mut self, times: &Times) -> Result<bool> {
+        self.held.release_if_due(&mut self.waiting);
         let count = self.waiting.len();
         self.waiting.retain(|payment| payment.is_recent(times.node_ms, self.lifetime.ttl_ms));
         if self.waiting.len() < count {
@@ -348,7 +351,7 @@ impl Bridge<'_> {
         }
         let (payments, transactions) = self.wrap_batch(times);
         if transactions.is_empty() {
-            return Ok(self.waiting.is_empty());
+            return Ok(true);
         }
         let size: usize = transactions.iter().map(Transaction::size).sum();
         let upload_time = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * size as u32);
@@ -364,6 +367,8 @@ impl Bridge<'_> {
                     bail!("the node has lost a transaction that it had")
                 }
                 Answer::Busy { .. } | Answer::Clock { .. } | Answer::MissingParents { .. } => {
+                    // Its descendants may be held, and have to stay behind it.
+                    self.held.release(&mut self.waiting);
                     self.waiting.push_front(payment);
                     is_final = false;
                 }
@@ -384,10 +389,13 @@ impl Bridge<'_> {
     /// get, or for the OK of a parent that their own has no room to name.
     fn wrap_batch(&mut self, times: &Times) -> (Vec<Payment>, Vec<Transaction>) {
         let (mut payments, mut transactions, mut wrapped) = (Vec::new(), Vec::new(), HashMap::new());
-        let (mut size, mut held, mut held_ids) = (0, Vec::new(), HashSet::new());
-        let (latest_ms, is_filling_up) =
-            (times.node_ms + self.lifetime.max_clock_error_ms, self.is_filling_up(times.node_ms));
+        let mut size = 0;
+        let (latest_ms, is_filling_up) = (
+            times.node_ms + self.lifetime.max_clock_error_ms,
+            self.backlog.is_coming(self.partial_since.map(|since| since.elapsed()), times.node_ms, &self.lifetime),
+        );
         while size <= self.batch_bytes.min(BATCH_BYTES_MAX - 4 - Transaction::SIZE_MAX)
+            && transactions.len() < BATCH_LENGTH_MAX
             && let Some(payment) = self.waiting.pop_front()
         {
             let can_be_named = |carrier: &TransactionId| carrier.created_ms <= latest_ms;
@@ -403,15 +411,14 @@ impl Bridge<'_> {
                 continue;
             };
             let could_be_overtaken = |parent: &PaymentId| {
-                held_ids.contains(parent)
+                self.held.contains(parent)
                     || wrapped.get(parent).is_some_and(|id| transaction.parents().all(|it| it != *id))
             };
             if !times.allow(transaction.id().created_ms)
                 || is_filling_up && nearest_step(&payment, now_ms) != payment.time_ms()
                 || payment.parents().iter().any(could_be_overtaken)
             {
-                held_ids.insert(payment.id());
-                held.push(payment);
+                self.held.add(payment);
                 continue;
             }
             size += 4 + transaction.size();
@@ -419,7 +426,6 @@ impl Bridge<'_> {
             payments.push(payment);
             transactions.push(transaction);
         }
-        held.into_iter().rev().for_each(|payment| self.waiting.push_front(payment));
         (payments, transactions)
     }
 

@@ -14,6 +14,7 @@
 mod bridge;
 mod envelope;
 mod epoch;
+mod held;
 mod index;
 pub mod legacy;
 mod legacy_pool;

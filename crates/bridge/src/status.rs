@@ -15,7 +15,7 @@ use crate::Payment;
 use crate::envelope::{STEP_MS, nearest_step};
 
 /// A node that has caught up and is still partial after this is not about to be mended by its peers.
-pub(crate) const MENDING_TIME: Duration = Duration::from_secs(15);
+const MENDING_TIME: Duration = Duration::from_secs(15);
 /// A stamp that is this near to what a node refuses may be refused by the time that it arrives.
 const MARGIN_MS: u64 = 10_000;
 
@@ -41,6 +41,10 @@ pub(crate) struct Times {
     credible_ms: RangeInclusive<u64>,
     error_max_ms: u64,
 }
+
+/// When the node last admitted, by its clock, what no client can just have submitted.
+#[derive(Default)]
+pub(crate) struct Backlog(Option<u64>);
 
 impl Status {
     pub async fn of(node: &Client) -> Result<Self> {
@@ -68,19 +72,16 @@ impl Status {
     }
 
     pub fn times(&self, lifetime: &Lifetime) -> Times {
-        let tidewire_client::Status { time_ms, clock_ahead_ms, peers, .. } = self.common;
-        // Only outbound peers are asked, so a node that has none may be as far out as the others allow.
-        let doubt_ms = if clock_ahead_ms.is_none() && peers.outbound + peers.inbound > 0 { STEP_MS } else { 0 };
-        Times::new(time_ms, clock_ahead_ms, self.asked.unix_ms(), doubt_ms, lifetime.max_clock_error_ms)
+        Times::new(self.common.time_ms, self.common.clock_ahead_ms, self.asked.unix_ms(), lifetime.max_clock_error_ms)
     }
 }
 
 impl Times {
-    fn new(node_ms: u64, ahead_ms: Option<i64>, own_ms: u64, doubt_ms: u64, error_max_ms: u64) -> Self {
+    fn new(node_ms: u64, ahead_ms: Option<i64>, own_ms: u64, error_max_ms: u64) -> Self {
         let likeliest_ms = node_ms.saturating_sub_signed(ahead_ms.unwrap_or(0));
         let own_ms = if own_ms.abs_diff(node_ms) <= error_max_ms + MARGIN_MS { own_ms } else { node_ms };
-        let earliest_ms = node_ms.saturating_sub(doubt_ms).min(likeliest_ms).min(own_ms);
-        let latest_ms = node_ms.saturating_add(doubt_ms).max(likeliest_ms).max(own_ms);
+        let earliest_ms = node_ms.min(likeliest_ms).min(own_ms);
+        let latest_ms = node_ms.max(likeliest_ms).max(own_ms);
         Self { node_ms, likeliest_ms, credible_ms: earliest_ms..=latest_ms, error_max_ms }
     }
 
@@ -103,6 +104,21 @@ impl Times {
     }
 }
 
+impl Backlog {
+    pub fn note(&mut self, created_ms: u64, admitted_at_ms: u64, lifetime: &Lifetime) {
+        if admitted_at_ms.saturating_sub(created_ms) > 2 * lifetime.max_clock_error_ms + MARGIN_MS {
+            self.0 = Some(admitted_at_ms);
+        }
+    }
+
+    /// Whether a node that is ready, but has been partial for so long, is still getting old envelopes, as from a peer that
+    /// is behind. A peer can keep it so, and so that counts only for a part of the time that a payment may wait.
+    pub fn is_coming(&self, partial_for: Option<Duration>, now_ms: u64, lifetime: &Lifetime) -> bool {
+        partial_for.is_some_and(|time| time < Duration::from_millis(lifetime.ttl_ms / 8))
+            && self.0.is_some_and(|at_ms| now_ms.abs_diff(at_ms) < MENDING_TIME.as_millis() as u64)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,13 +126,14 @@ mod tests {
 
     const NOON_MS: u64 = 1_800_000_000_000;
 
-    /// The stamp of a payment of this age, if the node's clock is so far ahead, and that is known in one of three ways.
+    /// The stamp of a payment of this age, if the node's clock is so far ahead, and that is known in one of three ways, or not at all.
     fn stamp(age_ms: i64, ahead_ms: i64, witness: u8) -> (Payment, u64, bool) {
         let node_ms = NOON_MS.saturating_add_signed(ahead_ms);
         let times = match witness {
-            0 => Times::new(node_ms, Some(ahead_ms), node_ms, 0, STEP_MS),
-            1 => Times::new(node_ms, Some(0), NOON_MS, 0, STEP_MS),
-            _ => Times::new(node_ms, None, node_ms, STEP_MS, STEP_MS),
+            0 => Times::new(node_ms, Some(ahead_ms), node_ms, STEP_MS),
+            1 => Times::new(node_ms, Some(0), NOON_MS, STEP_MS),
+            2 => Times::new(node_ms, None, NOON_MS, STEP_MS),
+            _ => Times::new(node_ms, None, node_ms, STEP_MS),
         };
         let payment = Payment::new(NOON_MS.saturating_add_signed(-age_ms), &[], b"").unwrap();
         let created_ms = nearest_step(&payment, times.for_wrapping(&payment));
@@ -134,6 +151,35 @@ mod tests {
         };
         assert!(!status("the node is catching up").allows_wrapping(None));
         assert!(status("this node's disk may have lost a parent, which it has yet to get back").allows_wrapping(None));
+    }
+
+    #[test]
+    fn late_payments_wait_for_a_backlog_but_not_for_wallets_with_wrong_clocks_nor_for_ever() {
+        let is_coming = |age_ms: u64, since_ms: u64, partial_s: Option<u64>| {
+            let (mut backlog, lifetime) = (Backlog::default(), Lifetime::default());
+            backlog.note(NOON_MS - age_ms, NOON_MS, &lifetime);
+            backlog.is_coming(partial_s.map(Duration::from_secs), NOON_MS + since_ms, &lifetime)
+        };
+        assert!(is_coming(600_000, 1000, Some(60)));
+        assert!(!is_coming(240_000, 1000, Some(60)) && !is_coming(600_000, 20_000, Some(60)));
+        let ahead = Backlog(Some(NOON_MS + 3_600_000));
+        assert!(!ahead.is_coming(Some(Duration::ZERO), NOON_MS, &Lifetime::default()), "its clock was wrong");
+        assert!(!is_coming(600_000, 1000, Some(1000)) && !is_coming(600_000, 1000, None));
+    }
+
+    #[test]
+    fn a_late_payment_is_stepped_by_right_clocks_whatever_peers_the_node_has() {
+        for witness in 0..4 {
+            let (payment, created_ms, is_allowed) = stamp(90_000, 0, witness);
+            assert!(is_allowed && created_ms == payment.time_ms() + STEP_MS);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "W92")]
+    fn a_punctual_one_should_not_be_if_the_node_has_no_outbound_peer_and_the_bridge_shares_its_wrong_clock() {
+        let (payment, created_ms, _) = stamp(0, 70_000, 3);
+        assert!(created_ms == payment.time_ms(), "W92");
     }
 
     proptest! {

@@ -404,16 +404,14 @@ async fn nothing_is_wrapped_by_a_clock_that_no_other_confirms() {
     assert_eq!(crossing.client().status().await.unwrap().transactions, 0);
 }
 
-/// Its envelope may be on its way, and only a late payment would get another.
+/// By the bridge's clock they are punctual for half a minute more, and the node does not take their own time.
 #[tokio::test]
-async fn a_late_payment_waits_while_the_node_is_ready_but_partial() {
-    let ((node, _folder), punctual) = (start_node(&Arc::default()), payment(b"punctual"));
-    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
-    *crossing.proxy.edit_status.lock() = |status, _| status.replace(r#""partial":false"#, r#""partial": true"#);
-    crossing.assert_status_is_edited().await;
-    crossing.pay_on_legacy(&[Payment::new(now_ms() - 600_000, &[], b"late").unwrap(), punctual.clone()]).await;
-    let carrier = crossing.carrier_of(&punctual).await;
-    let mut admissions =
-        crossing.client().admissions(&AdmissionsQuery { partial: true, ..Default::default() }).await.unwrap();
-    assert_eq!(admissions.next().await.unwrap().unwrap()[0].id, *carrier.id());
+async fn payments_that_wait_for_a_stamp_hold_up_no_others() {
+    let (node, _folder) = start_node(&Arc::new(Clock { ahead_ms: 100_000.into() }));
+    let waits = |serial: u32| Payment::new(now_ms() - 21_000, &[], &serial.to_be_bytes()).unwrap();
+    let ahead = Payment::new(now_ms() + 40_000, &[], b"dated ahead").unwrap();
+    let backlog: Vec<_> = (0..1500).map(waits).chain([ahead.clone()]).collect();
+    let crossing = Crossing::start(&node, |_, _| false, &backlog).await;
+    crossing.carrier_of(&ahead).await;
+    assert_eq!(crossing.client().status().await.unwrap().transactions, 1);
 }
