@@ -32,34 +32,41 @@ if flags.sponsored:
 books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor TEXT)")
 
 
-def get(url):
+def get(url, timeout=15):
     try:
-        return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=15).read()
+        return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=timeout).read()
     except urllib.error.HTTPError as refusal:
         # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
         if refusal.code == 400 and (plainer := re.sub(r"(~[^~&]+)~[^&]*|~~[^&]*", r"\1", url)) != url:
-            return get(plainer)
+            return get(plainer, timeout)
         # A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node.
         if refusal.code < 500 and refusal.code != 404:
             sys.exit(f"{url.partition('?')[0]}: {refusal.read().decode().strip()}")
         raise
 
 
-def read_page(node, **query):
+def read_page(node, timeout=15, **query):
     query = urllib.parse.urlencode({name: value for name, value in query.items() if value})
-    return json.loads(get(f"{node}/v1/admissions/page?{query}"))
+    return json.loads(get(f"{node}/v1/admissions/page?{query}", timeout))
 
 
-def lack(page):
-    """0 if its node is whole, 1 if that may lack some stamps, and 2 if it is cut off, full or catching up."""
-    return page["partial"] + page.get("behind", page["partial"])
+def lack(node, page):
+    """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
+    if "behind" in page:
+        return page["partial"] + page["behind"]
+    # Earlier releases do not say.
+    with contextlib.suppress(*FAILURES):
+        get(f"{node}/readyz", timeout=1.5)
+        return page["partial"]
+    return 2
 
 
 def prefer_a_better_node(page):
     """One that lacks something may still give a part of the traffic, so a full page does not show that all is well."""
-    for node in NODES[1:]:
+    own_lack = len(NODES) > 1 and lack(NODES[0], page)
+    for node in NODES[1:] if own_lack else []:
         with contextlib.suppress(*FAILURES):
-            if lack(read_page(node, **{"from": "now"})) < lack(page):
+            if lack(node, read_page(node, timeout=1.5, **{"from": "now"})) < own_lack:
                 warn(f"{NODES[0]}: it has not caught up, so {node} is followed")
                 return NODES.insert(0, NODES.pop(NODES.index(node)))
 
@@ -111,7 +118,7 @@ while True:
             sound_at = time.monotonic()
         elif time.monotonic() - sound_at >= 30:
             warn(f"WARNING: {NODES[0]} has not caught up. What it lacks may expire unread")
-        if lack(page) and time.monotonic() >= look_at:
+        if (page["partial"] or "behind" not in page) and time.monotonic() >= look_at:
             began = time.monotonic()
             prefer_a_better_node(page)
             # A node that has frozen is slow to ask, and that must not take all the time.

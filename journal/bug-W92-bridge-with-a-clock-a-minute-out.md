@@ -1,9 +1,9 @@
 # W92: a bridge whose node's clock was 70 s out doubled nearly every payment
 
-- **State:** fixed.
+- **State:** fixed, unless the node has no outbound peer and the bridge shares its wrong clock. Then nothing shows the error. Allowing for any error there was tried, and [doubled late payments with no fault](bug-W119-right-clocks-double-late-payments.md). A test in `status.rs` is expected to fail.
 - **Found by:** testing of the clients.
 - **How it showed:** Of 300 punctual payments, over 230 became two transactions, though the network allows that error.
 - **Cause:** It chose the step by its node's clock, with a margin of 60 s.
-- **Fix:** A payment gets its own time for a stamp if it is punctual by the node's clock, its peers' or the bridge's machine's, or by any that is allowed if the node has only inbound peers (`bridge/src/status.rs`). If the node does not take that stamp, the payment waits, for a minute at most, and is not given another. Nothing is wrapped by a clock that is [unconfirmed or disputed](bug-L43-client-stamps-by-an-old-vote.md).
+- **Fix:** A payment gets its own time for a stamp if it is punctual by the node's clock, its peers' or the bridge's machine's (`bridge/src/status.rs`). If the node does not take that stamp, the payment waits, for a minute at most, and is not given another. Nothing is wrapped by a clock that is [unconfirmed or disputed](bug-L43-client-stamps-by-an-old-vote.md).
 - **Test:** `a_punctual_payment_gets_its_own_time_whatever_the_nodes_clock`, `a_punctual_payment_keeps_its_time_though_the_nodes_clock_is_over_a_minute_ahead`, `nothing_is_wrapped_by_a_clock_that_no_other_confirms`, and the case `bridge_with_a_clock_a_minute_out_doubles_every_payment`.
 - **Cost:** A bridge whose node is nearly two minutes out leaves payments to the others for up to a minute. Bridges whose clocks differ agree less often on payments that are late.

@@ -8,6 +8,7 @@ use hyper::body::Incoming;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::Instant;
 
 use crate::Error;
 
@@ -129,11 +130,24 @@ pub struct Admissions {
     cursor: Option<CompactString>,
     condition: Condition,
     is_overdue: bool,
+    heard_at: Instant,
 }
 
 impl Admissions {
     pub(crate) fn new(body: Incoming) -> Self {
-        Self { body, unread: BytesMut::new(), cursor: None, condition: Condition::Whole, is_overdue: false }
+        Self {
+            body,
+            unread: BytesMut::new(),
+            cursor: None,
+            condition: Condition::Whole,
+            is_overdue: false,
+            heard_at: Instant::now(),
+        }
+    }
+
+    /// When it was opened, or last brought any bytes. On a thin line, one admission can take long.
+    pub(crate) fn heard_at(&self) -> Instant {
+        self.heard_at
     }
 
     /// What the last heartbeat said of the very node that gives this stream. One comes whenever that changes.
@@ -157,6 +171,7 @@ impl Admissions {
     pub async fn next(&mut self) -> Result<Option<Vec<Admission>>, Error> {
         while let Some(frame) = self.body.frame().await {
             let Ok(data) = frame.map_err(|error| Error::Connection(error.into()))?.into_data() else { continue };
+            self.heard_at = Instant::now();
             self.unread.extend_from_slice(&data);
             if let Some(end) = self.unread.iter().rposition(|&byte| byte == b'\n') {
                 // Checked as a whole, the text need not be checked again string by string.

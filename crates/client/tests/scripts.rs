@@ -283,3 +283,13 @@ async fn a_large_payment_has_longer_than_a_small_one_to_get_through() {
     let (network, large) = (Network::new([slow.await]), Transaction::new(1, &[], &[0; 65_000]).unwrap());
     network.with_patience(Duration::ZERO).submit_transaction(&large).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_follower_leaves_a_partial_node_that_freezes_without_waiting_for_its_heartbeats() {
+    let partial = |payments: &[Transaction]| [&stream(payments)[..], b"{\"cursor\":\"c\",\"partial\":true}\n"].concat();
+    let frozen = node(move |request, _| if request.contains("/readyz") { Vec::new() } else { partial(&[]) }).await;
+    let other = node(move |_, _| partial(&[payment(0)])).await;
+    let mut follower = Network::new([frozen, other]).follow(FollowOptions::default());
+    // Silence alone would take 25 s.
+    assert!(timeout(Duration::from_secs(24), follower.next()).await.unwrap().is_ok());
+}

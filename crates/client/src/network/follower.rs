@@ -17,10 +17,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
-use tokio::time::{Instant, timeout_at};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Network;
+use super::streams::{Candidate, begin, ended, first_that, without_bookmarks};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
+use super::{Network, Node};
 use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Readiness, Start};
 
 /// How long a node that is being followed may be away before another is tried.
@@ -38,6 +40,9 @@ const ASKING_INTERVAL: Duration = Duration::from_secs(10);
 const LOOKING_INTERVAL_MAX: Duration = Duration::from_secs(20);
 /// A node that is behind for this long is reported as an error, and again after each such time.
 const BEHIND_MAX: Duration = Duration::from_secs(30);
+/// How long the stream is left for a search that may be about to end, and how soon it is left for that again.
+const GLANCE: Duration = Duration::from_millis(20);
+const GLANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// IDs remembered in order to drop repeats: 70 s at 7,000 a second, in about 40 MB.
 const REMEMBERED_MAX: usize = 500_000;
 
@@ -102,14 +107,16 @@ struct Reader {
     /// The number of the node that it follows.
     node: usize,
     stream: Option<Admissions>,
-    /// When the stream was opened, or last brought a line.
-    heard_at: Instant,
     /// When it last brought an admission, or its node was last judged.
     quiet_since: Instant,
     /// When its node is next judged, however much it gives.
     judge_at: Instant,
     /// Since when it has said that its node lacks something.
     lacking_since: Option<Instant>,
+    /// When such a node was last asked whether it is still there.
+    asked_at: Instant,
+    /// The search for a better one, which must not hold up the stream, since another node may have frozen.
+    search: Option<JoinHandle<Option<Candidate>>>,
     /// Since when the follower has had only nodes that are behind, without reporting that.
     behind_since: Option<Instant>,
     may_have_missed: Arc<AtomicBool>,
@@ -133,10 +140,11 @@ impl Network {
             query,
             node,
             stream: None,
-            heard_at: now,
             quiet_since: now,
             judge_at: now,
             lacking_since: None,
+            asked_at: now,
+            search: None,
             behind_since: None,
             may_have_missed: may_have_missed.clone(),
             position: position.clone(),
@@ -231,9 +239,7 @@ impl Reader {
         }
         loop {
             let is_due = Instant::now() >= self.judge_at;
-            // A node that lacks something is judged at its own intervals, quiet or not.
-            let quiet_until = self.lacking_since.is_none().then(|| self.quiet_since + self.quiet());
-            let deadline = quiet_until.map_or(self.judge_at, |until| until.min(self.judge_at));
+            let deadline = self.judge_at.min(self.quiet_since + self.quiet());
             let stream = self.stream.as_mut().expect("it has been opened");
             match if is_due { None } else { timeout_at(deadline, stream.next()).await.ok() } {
                 Some(read) => match read.map_err(Setback::Failed)? {
@@ -242,7 +248,7 @@ impl Reader {
                     None if self.query.follow => return Err(Setback::Failed(ended())),
                     None => return Ok(None),
                 },
-                None if !is_due && self.heard_at.elapsed() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
+                None if !is_due && self.silence() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
                 None => match self.judge().await? {
                     Some(arrivals) => return Ok(Some(arrivals)),
                     // A stream that has not even begun is no sign of life, or a proxy that holds streams back would
@@ -252,6 +258,10 @@ impl Reader {
                 },
             }
         }
+    }
+
+    fn silence(&self) -> Duration {
+        self.stream.as_ref().map_or(Duration::MAX, |stream| stream.heard_at().elapsed())
     }
 
     fn quiet(&self) -> Duration {
@@ -274,34 +284,65 @@ impl Reader {
     fn adopt(&mut self, number: usize, stream: Admissions) {
         let now = Instant::now();
         (self.stream, self.node, self.lacking_since) = (Some(stream), number, None);
-        (self.heard_at, self.quiet_since, self.judge_at) = (now, now, now + ASKING_INTERVAL.max(self.quiet()));
+        (self.search, self.quiet_since, self.judge_at) = (None, now, now + ASKING_INTERVAL.max(self.quiet()));
     }
 
-    /// Moves to a better node if there is one, and returns what that has given.
+    /// Moves to a better node if there is one. Returns what has come meanwhile, from either.
     async fn judge(&mut self) -> Result<Option<Vec<Arrival>>, Setback> {
-        let (moved, interval) = match self.lacking_since {
-            Some(since) => (self.leave_for_a_better().await, (since.elapsed() / 8).min(LOOKING_INTERVAL_MAX)),
-            None => (self.leave_if_unready().await?, ASKING_INTERVAL),
+        let verdict = match self.lacking_since {
+            Some(since) => self.leave_for_a_better(since).await,
+            None => self.leave_if_unready().await,
         };
-        let Some((number, stream, first)) = moved else {
-            (self.quiet_since, self.judge_at) = (Instant::now(), Instant::now() + interval.max(self.quiet()));
-            return Ok(None);
-        };
-        self.adopt(number, stream);
-        self.take(first).map(Some)
+        self.quiet_since = Instant::now();
+        match verdict {
+            Ok(None) => Ok(None),
+            Ok(Some((number, stream, first))) => {
+                self.adopt(number, stream);
+                self.take(first).map(Some)
+            }
+            // On a thin line, a question can time out behind the stream itself.
+            Err(setback) => match timeout(GLANCE, self.stream.as_mut().expect("it has been opened").next()).await {
+                Ok(Ok(Some(admissions))) => self.take(admissions).map(Some),
+                Err(_) if self.silence() < QUIET => Ok(None),
+                _ => Err(setback),
+            },
+        }
     }
 
-    /// For a node that has said in its stream that it lacks something.
-    async fn leave_for_a_better(&mut self) -> Option<(usize, Admissions, Vec<Admission>)> {
-        let (network, condition) = (self.network.clone(), self.stream.as_ref()?.condition());
+    /// For a node that has said in its stream, since this time, that it lacks something.
+    async fn leave_for_a_better(&mut self, since: Instant) -> Result<Option<Candidate>, Setback> {
+        let (network, condition) = (self.network.clone(), self.stream.as_ref().map(Admissions::condition));
         let followed = &network.shared.nodes[self.node];
-        for (number, _) in network.round_from(self.node + 1) {
-            let Some((stream, first)) = begin(self.open(number)).await else { continue };
-            if stream.condition() > condition {
-                followed.warn(&Setback::NotReady("it has not caught up, so another is followed".into()));
-                return Some((number, stream, first));
-            }
+        let is_better = move |stream: &Admissions| Some(stream.condition()) > condition;
+        if Instant::now() >= self.judge_at {
+            let mut search = self.search.take().unwrap_or_else(|| {
+                let openings = network.round_from(self.node + 1).map(|(number, _)| (number, self.open(number)));
+                tokio::spawn(first_that(is_better, openings.collect()))
+            });
+            let interval = match timeout(GLANCE, &mut search).await {
+                Ok(Ok(Some(found))) if is_better(&found.1) => {
+                    followed.warn(&Setback::NotReady("it has not caught up, so another is followed".into()));
+                    return Ok(Some(found));
+                }
+                Ok(_) => {
+                    self.complain(followed);
+                    (since.elapsed() / 8).min(LOOKING_INTERVAL_MAX).max(self.quiet())
+                }
+                Err(_) => {
+                    self.search = Some(search);
+                    GLANCE_INTERVAL
+                }
+            };
+            self.judge_at = Instant::now() + interval;
         }
+        if self.silence() >= self.quiet() && self.asked_at.elapsed() >= self.quiet() {
+            self.asked_at = Instant::now();
+            within(ANSWER_TIMEOUT, followed.client.readiness()).await?;
+        }
+        Ok(None)
+    }
+
+    fn complain(&mut self, followed: &Node) {
         if self.behind_since.is_some_and(|since| since.elapsed() >= BEHIND_MAX) {
             let address = followed.client.address();
             tracing::error!("{address} is behind, and no other node is better. What it lacks may expire unread");
@@ -309,13 +350,13 @@ impl Reader {
         } else if self.lacking_since.is_some_and(|since| since.elapsed() >= BEHIND_MAX) {
             followed.warn(&Setback::NotReady("it may lack some transactions, and no other node is better".into()));
         }
-        None
     }
 
     /// For any other. A quiet network looks the same as a node that has frozen, or has yet to say that it is cut off.
-    async fn leave_if_unready(&mut self) -> Result<Option<(usize, Admissions, Vec<Admission>)>, Setback> {
-        let (network, is_quiet) = (self.network.clone(), self.heard_at.elapsed() >= QUIET);
+    async fn leave_if_unready(&mut self) -> Result<Option<Candidate>, Setback> {
+        let (network, is_quiet) = (self.network.clone(), self.silence() >= QUIET);
         let followed = &network.shared.nodes[self.node];
+        self.judge_at = Instant::now() + ASKING_INTERVAL.max(self.quiet());
         // Lines show that it has not frozen, and then the answer matters only if there is another node.
         if !is_quiet && network.shared.nodes.len() == 1 {
             return Ok(None);
@@ -347,11 +388,10 @@ impl Reader {
         // A listing is whole or is broken off, unless a part will do.
         let is_lacking = is_lacking && self.query.follow;
         if is_lacking && self.lacking_since.is_none() {
-            self.judge_at = now + QUIET;
+            (self.judge_at, self.search) = (now + QUIET, None);
         }
         self.lacking_since = is_lacking.then(|| self.lacking_since.unwrap_or(now));
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        self.heard_at = now;
         if !admissions.is_empty() {
             self.quiet_since = now;
         }
@@ -375,26 +415,6 @@ impl Reader {
         arrivals.retain(|arrival| self.delivered.insert(arrival.id));
         Ok(arrivals)
     }
-}
-
-/// A stream, with the first that it brings. If its node lacks anything, that is a heartbeat which says so.
-async fn begin(opening: impl Future<Output = Result<Admissions, Error>>) -> Option<(Admissions, Vec<Admission>)> {
-    let beginning = async {
-        let mut stream = opening.await?;
-        let first = stream.next().await?.ok_or_else(ended)?;
-        Ok((stream, first))
-    };
-    within(ANSWER_TIMEOUT, beginning).await.ok()
-}
-
-fn ended() -> Error {
-    Error::Malformed("the stream ended".into())
-}
-
-/// A cursor as earlier releases take it, if it has places in other nodes' logs. Those begin at its second `~`.
-fn without_bookmarks(cursor: &str) -> Option<String> {
-    let (end, _) = cursor.match_indices('~').nth(1)?;
-    Some(cursor[..end].trim_end_matches('~').into())
 }
 
 /// The latest-stamped IDs that were delivered. If the latest delivered were kept instead, old ones from another node

@@ -1,0 +1,41 @@
+//! Opening the streams among which a follower chooses.
+
+use super::tries::{ANSWER_TIMEOUT, within};
+use crate::{Admission, Admissions, Error};
+
+/// A node's number, a stream from it, and the first that this has brought.
+pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
+
+/// A stream, with the first that it brings. If its node lacks anything, that is a heartbeat which says so.
+pub(super) async fn begin(
+    opening: impl Future<Output = Result<Admissions, Error>>,
+) -> Option<(Admissions, Vec<Admission>)> {
+    let beginning = async {
+        let mut stream = opening.await?;
+        let first = stream.next().await?.ok_or_else(ended)?;
+        Ok((stream, first))
+    };
+    within(ANSWER_TIMEOUT, beginning).await.ok()
+}
+
+pub(super) async fn first_that(
+    is_wanted: impl Fn(&Admissions) -> bool,
+    openings: Vec<(usize, impl Future<Output = Result<Admissions, Error>>)>,
+) -> Option<Candidate> {
+    for (number, opening) in openings {
+        if let Some((stream, first)) = begin(opening).await.filter(|(stream, _)| is_wanted(stream)) {
+            return Some((number, stream, first));
+        }
+    }
+    None
+}
+
+pub(super) fn ended() -> Error {
+    Error::Malformed("the stream ended".into())
+}
+
+/// A cursor as earlier releases take it, if it has places in other nodes' logs. Those begin at its second `~`.
+pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
+    let (end, _) = cursor.match_indices('~').nth(1)?;
+    Some(cursor[..end].trim_end_matches('~').into())
+}
