@@ -61,5 +61,7 @@ def each_line_conforms(context, response, case):
         line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
         validator = jsonschema_rs.validator_for(line)
         for text in response.content.splitlines():
-            is_heartbeat = "heartbeats" in case.query and set(json.loads(text)) - {"behind", "partial", "overdue"} == {"cursor"}
+            members = json.loads(text)
+            flags = {name for name in ("behind", "partial", "overdue") if members.get(name) is True}
+            is_heartbeat = "heartbeats" in case.query and set(members) - flags == {"cursor"}
             assert is_heartbeat or validator.is_valid(json.loads(text)), text
