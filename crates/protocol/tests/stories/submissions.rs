@@ -134,14 +134,14 @@ fn crowd_the_waiting_room(network: &mut Network) -> (Vec<Transaction>, Vec<Ticke
     (parents, children.iter().map(|child| network.submit(ALICE, child)).collect())
 }
 
-/// The most parents that Alice looks up in any millisecond.
-fn most_lookups(network: &mut Network, duration: Duration) -> u64 {
+/// The most parents that Alice looks up in any one `window`.
+fn most_lookups(network: &mut Network, window: Duration, duration: Duration) -> u64 {
     let step = |_| {
         let before = network.pool(ALICE).lookups;
-        network.run_for(milliseconds(1));
+        network.run_for(window);
         network.pool(ALICE).lookups - before
     };
-    (0..duration.as_millis()).map(step).max().unwrap()
+    (0..duration.as_millis() / window.as_millis()).map(step).max().unwrap()
 }
 
 #[test]
@@ -151,7 +151,8 @@ fn parents_that_many_early_children_share_cannot_stop_the_node() {
     let before = network.pool(ALICE).lookups;
     parents.iter().rev().for_each(|parent| network.accept(ALICE, parent));
     assert!(network.pool(ALICE).lookups - before < 100_000);
-    assert!(most_lookups(&mut network, seconds(8)) < 100_000);
+    assert!(most_lookups(&mut network, milliseconds(1), seconds(8)) < 100_000);
+    assert!(network.pool(ALICE).lookups - before < 8000 * 64 * 3, "each parent was looked up again and again");
     assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == Some(Verdict::Held)));
 }
 
@@ -211,7 +212,7 @@ fn a_child_that_one_client_withdraws_waits_on_for_another() {
 fn many_early_children_are_handed_back_in_time_and_not_all_in_one_step() {
     let mut network = Network::line(1);
     let (parents, tickets) = crowd_the_waiting_room(&mut network);
-    assert!(most_lookups(&mut network, milliseconds(9500)) < 100_000);
+    assert!(most_lookups(&mut network, milliseconds(50), milliseconds(9500)) < 100_000);
     let verdict = Some(Verdict::MissingParents(parents.iter().map(|parent| *parent.id()).collect()));
     assert!(tickets.iter().all(|&ticket| network.verdict(ticket) == verdict));
 }
