@@ -4,6 +4,7 @@
 - **How it showed:** In a story. A node with one slot visits a debtor that describes and never delivers, and is paused for 1 s.
   It was unready for 35 s, and 40 minutes later still not whole. With the debtor out of reach it was whole after 0.4 s.
   A stop during such a visit had no all-clear after 5 s, though the honest peer held the payment. With `--outbound 0` the node visited too, and that alone made it unready for 35 s.
+  Since [one of two peers is no minority](bug-T68-one-liar-of-two.md), the visit alone stops the 404s of a node with one slot, with no pause.
 - **Cause:** A visited peer counts as an outbound one for readiness and for the handover. So the liar can do all that it could in a slot, and leaves a new debt each time.
 - **Fix:** With `--outbound 0` nobody is visited. To disbelieve a visited peer would deny what only an honest one holds. A ban ends the visits.
 - **Test:** `a_node_that_is_to_make_no_outbound_link_visits_nobody`. `a_pause_during_a_visit_is_soon_over` is expected to fail.

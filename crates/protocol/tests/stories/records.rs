@@ -53,6 +53,22 @@ fn a_peer_that_refuses_to_say_what_it_holds_renews_no_proof_and_nor_does_another
     }
 }
 
+/// A known issue: `journal/bug-T68-one-liar-of-two.md`.
+#[test]
+#[should_panic(expected = "he gives no 404")]
+fn one_of_two_that_refuses_for_good_should_not_stop_404s_for_good() {
+    let lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 1000 };
+    let mut network = Network::mesh(3, |_, config| config.lifetime = lifetime);
+    network.intercept(ALICE, refuse);
+    network.run_for(seconds(90));
+    let was_whole = network.is_whole(BOB);
+    assert!(network.status(BOB).caught_up, "she keeps him out of service");
+    network.cut_off([ALICE]);
+    network.run_for(seconds(45));
+    assert_all_is_well(&network, &[BOB, CAROL], &[]);
+    assert!(was_whole, "he gives no 404 while she stays");
+}
+
 #[test]
 fn a_listener_without_outbound_peers_asks_its_inbound_ones() {
     let mut network = Network::line(2);
