@@ -1,6 +1,6 @@
 # N41: a capped node went on accepting children that reached nobody
 
-- **State.** Fixed.
+- **State.** Fixed, unless the children descend from [an older backlog](bug-T67-history-ahead-under-a-cap.md) that has yet to leave.
 - **Found by** testing of delivery.
 - **How it showed.** A node with `--max-upload 200kB` was offered three times that, each a child of recent ones. It accepted 13,000 in 30 s, of which its peers admitted 3,000, and the delay grew for as long as the load lasted.
 - **Cause.** While the cap is being noticed, batches reach peers out of order, and some are dropped as orphans. A peer pulls those again, but under the cap pulls got only what the flood left, which was nothing. All that came after descended from them and was dropped too, with a receipt, so the clients' window stayed open.

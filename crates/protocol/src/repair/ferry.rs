@@ -218,9 +218,7 @@ impl Ferry {
             passage.ordered(context, order);
         } else if let Some(at) = self.find(link) {
             let giver = self.crossings[at].giver();
-            // A passage takes only filters. The full node at its other end has crossings of its own.
-            let can_walk =
-                !self.is_extended(giver) && links.get(giver).is_some_and(|it| it.features.has(Features::CHAINS));
+            let can_walk = links.get(giver).is_some_and(|it| it.features.has(Features::CHAINS));
             let (crossing, route) = self.with_route(context.now, at);
             let step =
                 if is_pulled_from(giver) { Step::End } else { crossing.ordered(context, route, order, can_walk) };

@@ -125,3 +125,28 @@ fn full_nodes_that_each_have_a_submission_of_their_own_do_not_cut_a_row() {
         assert!(network.holds_all(9, &accepted));
     }
 }
+
+#[test]
+fn walks_that_have_ended_do_not_pass_over_what_either_end_gains_later() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    let (stamp, mut count) = (network.now_ms() - 10_000, 0);
+    for (round, counts) in [[6000, 0], [0, 1], [1, 1]].into_iter().enumerate() {
+        for (node, more) in [BOB, CAROL].into_iter().zip(counts) {
+            family(stamp, (3 * round + node) as u8, more, 0).iter().for_each(|payment| network.accept(node, payment));
+            count += more;
+        }
+        assert!(time_to_hold(&mut network, &[BOB, CAROL], stamp, count).is_ok(), "in round {round}");
+        network.run_for(seconds(3));
+    }
+}
+
+#[test]
+fn a_long_chain_under_one_stamp_crosses_though_its_holder_is_full_too() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    network.cut_off([BOB]);
+    let stamp = network.now_ms() - 50_000;
+    family(stamp, 0, 40_000, 1).iter().for_each(|payment| network.accept(BOB, payment));
+    network.pool(BOB).room = Room::Full;
+    network.heal();
+    time_to_hold(&mut network, &[CAROL], stamp, 40_000).unwrap();
+}

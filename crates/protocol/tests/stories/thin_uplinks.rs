@@ -363,3 +363,33 @@ fn what_a_capped_node_accepts_arrives_though_it_has_parents() {
     let runs = [0, 130, 1210].map(children_under_a_cap);
     assert!(runs.iter().all(|&(slowest, accepted)| slowest <= 10_000 && accepted > 45 * 250), "{runs:?}");
 }
+
+/// It has accepted 10 MB of children during a cut. After the heal its clients offer 60% of its cap, and one burst.
+#[test]
+fn a_capped_node_sends_no_history_ahead_of_what_it_has_just_accepted() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let capped = network.join(Config { max_upload: 200_000.try_into().ok(), ..dialler() }, &[0, 1, 2]);
+    network.run_for(seconds(5));
+    let (root, mut made) = (network.load(&[capped], 1, seconds(1)), 0_u64);
+    let mut child = |network: &mut Network, size: usize| {
+        made += 1;
+        Transaction::new(network.now_ms(), &[*root[0].id()], &made.to_le_bytes().repeat(size / 8)).unwrap()
+    };
+    network.cut_off([capped]);
+    network.run_for(seconds(7));
+    network.load_with(&[capped], 10, seconds(20), |network| child(network, 50_000));
+    network.run_for(seconds(12));
+    network.heal();
+    network.run_for(seconds(6));
+    let mut waiting = Vec::new();
+    for tenth in 0..400 {
+        for _ in 0..if (10..15).contains(&tenth) { 430 } else { 30 } {
+            let payment = child(&mut network, 352);
+            let ticket = network.submit(capped, &payment);
+            waiting.extend((network.verdict(ticket) == Some(Verdict::Held)).then_some(payment));
+        }
+        network.run_for(milliseconds(100));
+        waiting.retain(|payment| !network.holds(ALICE, payment));
+        assert!(waiting.first().is_none_or(|it| network.now_ms() - it.id().created_ms <= 10_000), "at {tenth}");
+    }
+}

@@ -167,6 +167,9 @@ impl Crossing {
         let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
         route.limit = self.load.limit;
         if let Some(slice) = self.walking.take() {
+            if self.is_extended && outcomes == [Outcome::Refused] {
+                route.refused(slice);
+            }
             route.walked(context.now, slice, self.load.passed, outcomes == [Outcome::Done] && !has_overflowed);
         }
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.

@@ -85,6 +85,12 @@ impl Route {
     /// How many of the giver's first to pass over, if a slice that was ordered by a page is to be walked. `counts` are the
     /// giver's and the taker's. One that has fewer waits until the crossing back has given it more.
     pub fn place(&mut self, now: Instant, slice: Slice, [giver, taker]: [u64; 2]) -> Option<u64> {
+        // The giver has nothing after that guess, and yet they differ.
+        if let Some((Some(Walk::Rest { had, received: 0 }), _)) = self.walks.get(&slice)
+            && had.admitted >= giver
+        {
+            self.walks.remove(&slice);
+        }
         if !self.walks.contains_key(&slice) && giver >= taker && self.walks.len() < WALKS_MAX {
             let walk = if giver == taker { Walk::Whole(0) } else { Walk::begin(Has { admitted: taker, orphans: 0 }) };
             self.walks.insert(slice, (Some(walk), now));
@@ -93,6 +99,13 @@ impl Route {
             // It is judged only by the next survey.
             Walk::Rest { had, received } => Some(had.admitted + received),
             walk => walk.place(),
+        }
+    }
+
+    /// A walk has been refused by a full giver. If that was its first step, the giver is a passage, which takes only filters.
+    pub fn refused(&mut self, slice: Slice) {
+        if let Some((walk, _)) = self.walks.get_mut(&slice) {
+            walk.take_if(|walk| matches!(walk, Walk::Rest { received: 0, .. } | Walk::Whole(0)));
         }
     }
 
