@@ -135,7 +135,7 @@ impl Knowledge {
         let are_right = !votes.is_empty() && if are_outbound { !are_most_wrong } else { !are_inbound_overruled };
         self.are_right_since_ms = are_right.then_some(self.are_right_since_ms.unwrap_or(true_ms));
         let right = votes.iter().zip(errors_ms()).filter(|(_, error_ms)| error_ms.abs() <= RIGHT_WITHIN_MS);
-        let last = right.map(|(it, _)| it.moment).max_by_key(|it| it.true_ms);
+        let last = right.map(|(it, _)| it.moment).max_by_key(|it| it.true_ms).filter(|it| it.counts_at(now));
         if let Some((last, _)) = last.zip(self.are_right_since_ms).filter(|(last, it)| last.true_ms >= it + TAKES_MS) {
             self.told.insert(if are_outbound { votes.len() } else { 0 }, last);
         }
