@@ -86,3 +86,12 @@ and then cut off would stay refuted by its own backlog.
 - I expected the client to need only its own clock as a check. That would have locked out every phone with a wrong clock, which
   stamping by the node's time was meant to help. It takes a node's time if the node's peers *or* its own clock agree. The same check
   now guards wrapping a payment anew, which a node an hour ahead could provoke by calling a good stamp too old.
+
+## The search
+
+`crates/protocol/tests/true_time` runs up to five whole relays through steps, drift, halts, pauses, restarts, reboots and cuts, and knows the true time.
+It works out from the messages and the faults whether a node had evidence, and demands that no OK lives under a `ttl`, nothing is deleted early, no child comes first and nothing alive is denied.
+CI runs 40 seeds. It has found two bugs in the one rule before that was released: a tie forgot the time that agreed with the clock, and after a pause a peer's step back went unheard.
+
+On `9969ad98`, 150 of 564 seeds fail. Among the shrunk histories are those of L37, L39, L40 and L45. Those of L38, L41 and L42 were not seen, since a history ends at its first failure, and that is mostly a tie.
+It imitates the folder, has no netgroups and no liars, and excuses a listener as soon as most of its diallers are wrong, so it did not find [L49](bug-L49-listener-left-with-a-wrong-dialler.md).

@@ -104,7 +104,7 @@ impl Debt {
         !self.shown.is_empty() || !self.samples.is_empty()
     }
 
-    fn is_of(&self, witness: &Witness) -> bool {
+    pub(super) fn is_of(&self, witness: &Witness) -> bool {
         ![NOBODY, STRANGERS].contains(&self.debtor.key) && witness.identity.is(&self.debtor)
     }
 
