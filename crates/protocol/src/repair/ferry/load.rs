@@ -22,6 +22,8 @@ pub(super) struct Load {
     /// Of all that has come as ordered, whether or not it was taken aboard.
     size: usize,
     size_max: usize,
+    /// What that can grow to. The limit keeps within it, since a passage cannot tell its asker of what it has left out.
+    ceiling: usize,
     pub has_overflowed: bool,
     /// How many of the order's slices came before that, whether or not they were lacking.
     pub passed: usize,
@@ -29,7 +31,7 @@ pub(super) struct Load {
 
 impl Load {
     pub fn new() -> Self {
-        Self { order: None, limit: LOAD_MIN, size: 0, size_max: 0, has_overflowed: false, passed: 0 }
+        Self { order: None, limit: LOAD_MIN, size: 0, size_max: 0, ceiling: 0, has_overflowed: false, passed: 0 }
     }
 
     /// Returns the order as it is to be passed on, unless it is for nothing. The giver charges this node for the work, so
@@ -40,14 +42,14 @@ impl Load {
         if order.slices.is_empty() || !order.slices.iter().all(is_plain) || elements > Description::ELEMENTS_MAX {
             return None;
         }
-        let size_max = (self.limit * SIZE_PER_TRANSACTION).clamp(SIZES[0], SIZES[1]);
-        let size_max = context.config.max_upload.map_or(size_max, |cap| size_max.min((cap.get() as usize).div_ceil(2)));
+        let ceiling = context.config.max_upload.map_or(SIZES[1], |cap| SIZES[1].min((cap.get() as usize).div_ceil(2)));
+        let size_max = (self.limit * SIZE_PER_TRANSACTION).max(SIZES[0]).min(ceiling);
         // A page may be walked. That has to bring again what the taker has only as orphans, in order.
         let mut held = order.clone();
         if first_if_paged(&order).is_some() {
             held.slices[0].description = Description::Filter(Page::default(), Vec::new());
         }
-        *self = Self { order: Some(held), size_max, limit: self.limit, ..Self::new() };
+        *self = Self { order: Some(held), size_max, ceiling, limit: self.limit, ..Self::new() };
         Some(Pull { limit: order.limit.min(self.limit as u64), insists: false, ..order })
     }
 
@@ -85,7 +87,7 @@ impl Load {
             // One that was far from full shows nothing of a larger one.
             _ if self.passed < self.limit / GROWTH_MAX => self.limit,
             size if size <= self.passed * SIZE_PER_TRANSACTION => {
-                (self.limit * GROWTH_MAX).min(SIZES[1] * self.passed / size).min(LOAD_MAX).max(self.limit)
+                (self.limit * GROWTH_MAX).min(self.ceiling * self.passed / size).min(LOAD_MAX).max(self.limit)
             }
             size => (self.limit * (self.size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX),
         };
