@@ -29,13 +29,15 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
+    /// Where the furthest write would have ended, though it may have failed.
+    tried: u32,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
-        Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
+        Self { shared, folder, segment, written: 0, synced: 0, tried: 0, batch: Vec::new(), buffer: Vec::new() }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -115,7 +117,7 @@ impl Writer {
         self.folder.check_identity()?;
         self.begin()?;
         // The next write would hide that the file has been cut short, by leaving a hole.
-        if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
+        if self.segment.file().size().is_ok_and(|size| !self.is_own_size(size)) {
             self.shared.report_damage(&self.segment);
         }
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
@@ -130,6 +132,7 @@ impl Writer {
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.buffer.clear();
         self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
+        self.tried = self.tried.max(self.written + self.buffer.len() as u32);
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
@@ -150,12 +153,16 @@ impl Writer {
 
     /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
     fn check_name(&self) {
-        let lacks =
-            |named: Arc<dyn File>| Ok(named.size()? < self.written.into() || self.segment.is_replaced_by(&*named));
+        let lacks = |named: Arc<dyn File>| Ok(!self.is_own_size(named.size()?) || self.segment.is_replaced_by(&*named));
         let is_lacking = self.folder.open_segment(self.segment.number()).and_then(lacks);
         if is_lacking.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound) {
             self.shared.report_damage(&self.segment);
         }
+    }
+
+    /// A file that is longer has had another copied over it. If that ends in an index, a restart would believe it.
+    fn is_own_size(&self, size: u64) -> bool {
+        (self.written.into()..=self.tried.into()).contains(&size)
     }
 
     fn next_segment(&mut self) -> Result<(), DiskError> {
@@ -170,7 +177,7 @@ impl Writer {
         let mut catalog = self.shared.catalog();
         self.segment = catalog.segment(number).expect("the owner lists a segment before it appends to it");
         self.segment.set_file(file);
-        (self.written, self.synced) = (0, 0);
+        (self.written, self.synced, self.tried) = (0, 0, 0);
         catalog.set_writing(number);
         self.shared.compactor_bell.notify_one();
         Ok(())

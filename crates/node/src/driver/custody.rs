@@ -9,7 +9,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 
 /// The threads that it may block.
 pub(crate) const CUSTODY_READERS: usize = 1;
-/// How long it reads on, beyond what it must read. The peer waits 4 s, and has to compare first.
+/// How long it reads in all, if what it must read takes less. The peer waits 4 s, and has to compare first.
 const READING_TIME: Duration = Duration::from_millis(750);
 /// What a reading has found stands for so many times as long as it took.
 const REST_FACTOR: u32 = 9;
@@ -62,15 +62,16 @@ fn begin(store: &Store, last: Option<Reading>) -> oneshot::Receiver<Reading> {
 /// What the last reading found stands for a while, but never for a record that has come since.
 fn read(records: &NewestRecords, last: Option<Reading>) -> Reading {
     let stands = |finding: &Finding| Instant::now() < finding.stands_until;
-    let older = last.as_ref().map(|last| last.older).filter(stands);
-    // The newest go last, so that the least can happen to them before the promise.
-    let older = older.unwrap_or_else(|| Finding::of(|| records.are_older_intact(READING_TIME)));
+    let (older, began_at) = (last.as_ref().map(|last| last.older).filter(stands), Instant::now());
     let newest = match last.filter(|last| stands(&last.newest)) {
         Some(Reading { newest, end, .. }) => {
             Finding { is_intact: newest.is_intact && records.are_intact_since(&end), ..newest }
         }
         None => Finding::of(|| records.are_intact()),
     };
+    // A slow disk has no time left for these.
+    let time_left = READING_TIME.saturating_sub(began_at.elapsed());
+    let older = older.unwrap_or_else(|| Finding::of(|| records.are_older_intact(time_left)));
     Reading { newest, older, end: records.end() }
 }
 

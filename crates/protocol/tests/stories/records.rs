@@ -148,6 +148,26 @@ fn a_listener_waits_for_those_that_had_dialled_it_though_they_have_backed_off() 
     }
 }
 
+/// After a blackout the diallers start first, and none of their four seeds answers.
+#[test]
+fn and_though_they_have_been_restarted_and_have_other_seeds() {
+    let seeds = [0, 1, 2, 3];
+    for first in seeds {
+        let (mut network, config) = (Network::watched(1), Config { discovers: false, ..Config::default() });
+        seeds.into_iter().for_each(|_| _ = network.join(Config { listens: true, ..config.clone() }, &[]));
+        let diallers = [(); 8].map(|()| network.join(config.clone(), &seeds));
+        seeds.into_iter().for_each(|seed| diallers.into_iter().for_each(|it| network.path(seed, it).one_way = ONE_WAY));
+        network.run_for(seconds(5));
+        seeds.into_iter().for_each(|seed| network.kill(seed));
+        diallers.into_iter().for_each(|dialler| network.restart(dialler));
+        let theirs = Vec::from_iter(diallers.into_iter().flat_map(|node| network.load(&[node], 1, seconds(1))));
+        network.run_for(seconds(20 + 7 * first as u64));
+        network.revive(first, true, None);
+        run_undenied(&mut network, &[first], &theirs, 30);
+        assert!(network.holds_all(first, &theirs));
+    }
+}
+
 #[test]
 fn but_only_until_they_are_back() {
     let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |_, _| {});

@@ -124,6 +124,21 @@ fn a_file_from_another_history_of_the_pool_does_not_pass_for_the_one_that_is_ope
 }
 
 #[test]
+fn nor_does_one_that_is_copied_over_it_hide_what_is_written_afterwards() {
+    let [(disk, mut store, _), (other, _other_store, _)] = forked([0, 100], true);
+    let sealed = other.bytes(&other.segments()[0]);
+    let active = disk.segments().pop().unwrap();
+    disk.open(&active).and_then(|file| file.write(0, &sealed)).unwrap();
+    let held = fill(&mut store, START_MS + 2_000, 5, 200);
+    sync(&store).unwrap();
+    assert!(store.reader().stats().damage_found > 0);
+    store.tidy().unwrap();
+    drop(store);
+    let restarted = open(&disk, START_MS);
+    assert!(held.iter().all(|it| restarted.contains(it.id()) == Ok(true)));
+}
+
+#[test]
 fn a_segment_that_is_being_deleted_does_not_pass_for_one_that_is_missing() {
     let (disk, name, _) = closed_pool(true);
     let mut store = open(&disk, START_MS);

@@ -1,0 +1,31 @@
+"""T71: Beside a healthy keeper whose disk reads 40 MB/s, a stop gets no all-clear. At 9969ad98 it does.
+
+The keeper holds 180 MB, and reads it past the system's cache. In the control it holds only the 107 MB that it must read in either case.
+"""
+
+from harness import *
+
+(ROOT / "slow.c").write_text(r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *bytes, size_t size, off64_t at) {
+    if (access(getenv("SLOW"), F_OK) == 0) usleep(size / 40);
+    return syscall(SYS_pread64, file, bytes, size, at);
+}""")
+run(f"cc -shared -fPIC -o {ROOT}/slow.so {ROOT}/slow.c")
+keeper = Node("keeper", "--no-discovery", listens=True)
+keeper.environment.update(LD_PRELOAD=f"{ROOT}/slow.so", SLOW=f"{ROOT}/slow")
+keeper.start()
+node = Node("node", "--no-discovery", keeper).start()
+for _ in range(113 if CONTROL else 180):
+    last = keeper.accept([make(size=50_000) for _ in range(20)])[-1]
+need(until(lambda: node.holds(last) and node.is_ready(), 60))
+time.sleep(2)
+(ROOT / "slow").touch()
+began = time.time()
+node.stop()
+is_clear = "may be removed" in node.log.read_text()
+say(f"segments of {[it.stat().st_size >> 20 for it in keeper.segments()]} MiB; the stop took {time.time() - began:.1f} s; all-clear: {is_clear}")
+sys.exit(0 if is_clear else 1)
