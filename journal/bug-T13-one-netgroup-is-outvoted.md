@@ -22,3 +22,4 @@
   It stays so after they have left, and if its clock is put forward across a reboot, until over half as many votes as it had then confirm its clock, or for a lifetime. If half say only that it is somewhat earlier, it is unready, but accepts.
   These tests are therefore expected to fail too, and each has a sibling that passes: `it_takes_most_outbound_peers_to_refute_a_clock_and_all_inbound_ones_count_as_one`,
   `a_confirmed_clock_is_refuted_only_by_a_majority_of_those_who_confirmed_it`, `the_links_into_one_netgroup_share_one_vote`, and five of the stories in `clocks.rs`.
+- **On real nodes:** One of three listeners restarts ten minutes ahead. The other two are `busy` at once, and still a minute after it has been killed. They hear just what two wrong nodes would whose right peer has left. The case `one_wrong_clock_of_three_stops_the_others_after_it_is_gone` is expected to fail, and passed before the rule.
