@@ -850,3 +850,21 @@ By somebody who had changed none of them.
 |---|---|
 | `sim: nor_do_they_begin_to_in_the_middle_of_a_long_heal` is expected to fail | **Weaker**, as its second reader found too. Its seed and limit are unchanged, but it passed before [W56's fix](bug-W56-backlog-behind-a-peer.md), and nothing was found that makes it pass again. Its promises are still demanded |
 | `on_the_next_seed_they_do_not` is new | The same on seed 2, which was known to pass when it was chosen. It fails if the fix that the other guarded is undone |
+
+## With the fixes from `9969ad98` on
+
+Each was read by somebody who had not made it. Only those that were found weaker, and still are, are listed.
+
+| Change | Verdict |
+|---|---|
+| Ten tests of the clock are expected to fail, unchanged | They are the cost of the rule (T13, W106, L42). Each has a sibling that passes. One `expected` text matches any seed |
+| The judge of `true_time`, in `ac6e47d3`, `428bf791` and `681fd130` | **Weaker** than its first form. It no longer judges denying, accepting or order once a node has jumped ahead with the peers that are left (T58's cost), and has two more allowances of time |
+| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up |
+| `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker.** The rest is T68's expected failure |
+| `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. That expiry ends the first is not tested, and the second no longer shows that the pause is the cause |
+| `nor_do_they_begin_to_in_the_middle_of_a_long_heal` | Still an expected failure, now for **fresh** and not for its sketches. It passed for some commits in between |
+| `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37 |
+| `a_repeat_of_what_has_come_during_the_handover...` is replaced | It asserted L48. Its successor no longer tests a repeat |
+| `settings_that_an_earlier_release_has_adopted...` asks for `adopt` again | The cost of L46 |
+| The bridge's test of a partial node has only a unit test as its successor | **Weaker.** It was new, and pinned T64's cause |
+| `and_in_those_that_are_known_to_fail` | It runs all seven worlds, but any one failure satisfies it |

@@ -1,1 +1,73 @@
-# Testing
+# What testing has found, by commit
+
+Each part was tested on real processes by somebody who had not written it. A find counts only if it repeated, and its control passed.
+All of it shared one machine of 32 cores, which was often crowded. The kinds are those of [the index](README.md#bugs).
+
+## `9969ad98`: new bugs, beside the 94 cases that were known
+
+| Part | Minutes | Finds | What held |
+|---|---|---|---|
+| The core | 53 | L48; W107, W124; H57; T57 | 350 kills at random system calls, with torn losses of power. 405 random worlds with bad disks and wipes, but for W124 and T57 |
+| Clients and connectors | 35 | W108, W109; N51; H55, H56 | Nine runs of about 20 followers through every kind of fault. Two bridges, with 74,000 payments. 11,000 forged cursors |
+| The operator's tools | 38 | W110, W111; T56 | Ten random runs of the runbook's procedures under load. 1,250 reloads. A rolling upgrade, and going back |
+
+## Attacks on the fixes
+
+Many finds came with the fix that was attacked. Each bug's file says whether it did.
+
+| Commit | The fixes of | Minutes | Finds | What held |
+|---|---|---|---|---|
+| `bce172a7` | The clocks | 27 | L49 to L51; W115 to W117; T58, T59 | 78 random histories of wrong clocks |
+| `bce172a7`, `9e831fa2` | Early children, receipts, T51, T53 | 28 | W112 to W114; H58; T61 | Random batches, also beside 0.1.0. H45 to H47, H54 and W102 were only read |
+| `9e831fa2` | The store and the operator's tools | 24 | L52 to L54; W118; H59 to H61; T60, T62 | 20 swaps of a folder, 200 kills and stops, and 42 all-clears. L15's salvage was not tried |
+| `9e831fa2` | Clients and the bridge | 20 | W119 to W122; T63 to T65 | 13 followers, new and old, skipped nothing |
+| `b181b75d` | The repair and the ferry; W112, T57 | 23 | N52 to N55; T67, T69, T70 | 39 heals and catch-ups. T37's rule was not tried |
+| `cae24729` | One record for each peer | 23 | W126; T72; real cases of T13 and T55 | 404s up to 7,000 tx/s with 40% of late stamps, also beside earlier releases. Failing reads were not tried |
+| `cae24729` | L49 to L54, T62, H61, W118, W123 | 13 | L55, L56; N56; T71 | 19 loaded stops. T60, H59, H60, L50, L51 and W115 to W117 were only read |
+| `408cbd72` | L55, L56, W126, N56, T71, W119 to W121, T63 to T65 | 25 | L57, L58; N57; H62; T73 | |
+| `e54a63ac` | N52 to N55, T52, T61, T67, T69, T70, W114 | 25 | T74, T75 | |
+
+Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, N57 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
+
+## Checks
+
+| Commit | Check | Outcome |
+|---|---|---|
+| `cae24729` | `cargo test`, as far as the simulator's | **Three stories failed.** `b4b030e3` and `2b8069e8` mended them |
+| `e54a63ac` | `.ci/run` | Passed, in 17 minutes |
+| `e54a63ac` | The 94 known cases, as they were handed in | 93 kept. W99's needs the ledger's new `--sponsored`, and passes with that in `audit/cases` |
+| `e54a63ac` | A record of clients' answers through 28 trials, checked against each promise (seed 636411) | 53 kept, none broken. A7 was not tested |
+| `e54a63ac` | 300 random worlds of real nodes, from seed 272312 | 291 passed, 8 with a cap or a small pool had not settled, and **272313 failed** (see the leads). Of four named worlds, three passed and `capped_listener` had not settled |
+| `408cbd72` | The 94 known cases | 92 kept, W99 as above, and T54's could not be set up, since its kill missed its moment |
+| `408cbd72` | The stories | **`an_even_split_heals_with_each_body_sent_once` failed**, by N57 |
+| `408cbd72` | `fleet-partition.toml`, 80 real nodes on 16 cores | **Failed** (T37): healed in 37.0 s, where 0.1.0 took 24.8. One run each, with other cores in use |
+| `408cbd72` | 150 real nodes that start among wrong clocks | **Failed** (T55): 22 s at p99, and 60% `busy` |
+| About `1f410fcc` | The audit's `restored` | **Broke** "a node says `not_ready` only for a cause", on crowded cores. Not traced, and not run again |
+| Up to `b4b030e3` | The search `true_time` | One of 23,000 seeds failed, by a fault of its judge. On `9969ad98` it finds L37, L39, L40 and L45, but was not seen to find L38, L41 or L42 |
+| Up to `2b8069e8` | The search of small worlds | Seven known seeds fail (W125, T33). Of some hundred fresh ones, 153, 323 and 100983 were late past a full node, and 100152 never came to deny again |
+
+Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
+
+## Costs
+
+`peak.toml` on 60 real nodes, two runs each, in turn:
+
+| | Overhead, B | p99, s | CPU, µs | Memory, MB |
+|---|---|---|---|---|
+| `9969ad98` | 4.9, 4.6 | 1.07, 1.05 | 8.2, 10.0 | 48, 47 |
+| `408cbd72` | 4.7, 4.9 | 0.94, 0.97 | 8.2, 9.4 | 45, 46 |
+
+What the fixes cost is availability. One wrong clock can stop a network of two or three (T13, T59), and expiry waits for wrong peers (W106). One liar of two, or a stranger at a seed, stops 404s (T68, T72).
+A node refuses 404s while all its outbound peers catch up, and for 3 to 18 s after a restart. A heal with chains can make it `busy` (T75). A stopping node relays nothing more.
+Feature 2,048, `diallers.txt`, the pool's label, the form of `expiry` and the bookmarks in cursors are new.
+
+## Leads
+
+- World 272313: one 404 from a node that was frozen with its clocks three times in a row, and awake for only milliseconds in between. It passed twice more, here and on `9969ad98`.
+- A peer that refuses and then dies leaves no debt. The judge of `true_time` excuses a denial while orphans wait.
+- Over 64 MiB that come while a reading of older segments stands may never be read back before a promise.
+- W69 remains for a node with no evidence whose clock is put right while it is down. After a halt, a dead link still votes for up to 10 s.
+- A lone node with a full pool once stayed `busy` for longer than a lifetime. A full node with 32 peers may outgrow its 64 debts.
+- `ledger.py --sponsored` crashes on books that already hold a doubled payment, and once warned falsely of expiry.
+- A backup of an earlier release that is restored after `adopt` runs under the other settings. `adopt` refuses a longer `ttl` while expired records are on the disk.
+- The simulators and stories do not pass what they send through `Omissions`. Upgrading does not replace 0.1.0's systemd unit.

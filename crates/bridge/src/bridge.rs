@@ -410,13 +410,15 @@ impl Bridge<'_> {
             else {
                 continue;
             };
-            let could_be_overtaken = |parent: &PaymentId| {
-                self.held.contains(parent)
-                    || wrapped.get(parent).is_some_and(|id| transaction.parents().all(|it| it != *id))
-            };
+            let is_unnamed = |id: &TransactionId| transaction.parents().all(|it| it != *id);
+            let waits_for_batch = payment.parents().iter().filter_map(|parent| wrapped.get(parent)).any(is_unnamed);
+            if waits_for_batch {
+                self.held.hurry();
+            }
             if !times.allow(transaction.id().created_ms)
                 || is_filling_up && nearest_step(&payment, now_ms) != payment.time_ms()
-                || payment.parents().iter().any(could_be_overtaken)
+                || waits_for_batch
+                || payment.parents().iter().any(|parent| self.held.contains(parent))
             {
                 self.held.add(payment);
                 continue;

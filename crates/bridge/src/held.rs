@@ -37,6 +37,11 @@ impl Held {
         self.payments.len() < HELD_MAX
     }
 
+    /// Some wait only for the answer to the batch that is being made, so they are due once that has come.
+    pub fn hurry(&mut self) {
+        self.released_at = None;
+    }
+
     pub fn release_if_due(&mut self, queue: &mut VecDeque<Payment>) {
         if self.payments.len() < BATCH_LENGTH_MAX || self.released_at.is_none_or(|at| at.elapsed() >= RELEASE_INTERVAL)
         {

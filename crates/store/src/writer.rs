@@ -141,6 +141,7 @@ impl Writer {
 
     fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced < self.written {
+            self.spoil_foreign_index()?;
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.check_identity()?;
             self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
@@ -163,6 +164,12 @@ impl Writer {
     /// A file that is longer has had another copied over it. If that ends in an index, a restart would believe it.
     fn is_own_size(&self, size: u64) -> bool {
         (self.written.into()..=self.tried.into()).contains(&size)
+    }
+
+    /// A restart may come before the segment is written again. It looks for an index only at the very end of the file.
+    fn spoil_foreign_index(&self) -> Result<(), DiskError> {
+        let foreign_end = self.segment.file().size().ok().filter(|&size| size > self.tried.into());
+        foreign_end.map_or(Ok(()), |end| self.segment.file().write(end, &[0]).map_err(DiskError::stalled))
     }
 
     fn next_segment(&mut self) -> Result<(), DiskError> {

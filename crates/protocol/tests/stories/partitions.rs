@@ -145,3 +145,20 @@ fn paused_peers_do_not_delay_what_a_node_passes_on_between_the_others() {
     let slowest: Vec<_> = pauses.map(|(pair, later)| slowest_beside_paused_peers(pair, later)).collect();
     assert!(slowest.iter().all(|&it| it < seconds(10)), "{slowest:?}");
 }
+
+#[test]
+fn seeds_that_never_answer_do_not_push_a_lost_peer_out() {
+    let (mut network, dead) = (Network::new(&[&[][..]; 17], |_, _| {}), 5..17);
+    let node = network.join(Config { discovers: false, outbound: 4, ..Config::default() }, &[ALICE]);
+    network.run_for(seconds(5));
+    network.cut_off(dead.clone().chain([ALICE]));
+    network.run_for(seconds(15));
+    for seeds in [dead.clone(), 1..5] {
+        seeds.for_each(|seed| network.introduce(node, seed));
+        network.run_for(seconds(60));
+    }
+    network.heal();
+    network.cut_off(dead);
+    network.run_for(seconds(10));
+    assert!(network.peers(node, |_| true).contains(&ALICE));
+}
