@@ -54,8 +54,8 @@ def lack(node, page):
     """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
     if "behind" in page:
         return page["partial"] + page["behind"]
-    # Earlier releases do not say.
-    with contextlib.suppress(*FAILURES):
+    # Earlier releases do not say. A gateway may refuse the question, which is no reason to end.
+    with contextlib.suppress(*FAILURES, SystemExit):
         get(f"{node}/readyz", timeout=1.5)
         return page["partial"]
     return 2

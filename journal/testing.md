@@ -24,10 +24,10 @@ Many finds came with the fix that was attacked. Each bug's file says whether it 
 | `b181b75d` | The repair and the ferry; W112, T57 | 23 | N52 to N55; T67, T69, T70 | 39 heals and catch-ups. T37's rule was not tried |
 | `cae24729` | One record for each peer | 23 | W126; T72; real cases of T13 and T55 | 404s up to 7,000 tx/s with 40% of late stamps, also beside earlier releases. Failing reads were not tried |
 | `cae24729` | L49 to L54, T62, H61, W118, W123 | 13 | L55, L56; N56; T71 | 19 loaded stops. T60, H59, H60, L50, L51 and W115 to W117 were only read |
-| `408cbd72` | L55, L56, W126, N56, T71, W119 to W121, T63 to T65 | 25 | L57, L58; N57; H62; T73 | |
-| `e54a63ac` | N52 to N55, T52, T61, T67, T69, T70, W114 | 25 | T74, T75 | |
+| `408cbd72` | L55, L56, W126, N56, T71, W119 to W121, T63 to T65 | 22 | L57, L58; N57; H62, H63; T73 | 20 random histories of putting files back. A bridge with a wrong clock and restarts carried 18,000 payments once each |
+| `e54a63ac` | N52 to N55, T52, T61, T67, T69, T70, W114 | 24 | T74 to T76 | |
 
-Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, N57 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
+Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, N57, H63 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
 
 ## Checks
 
