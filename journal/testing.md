@@ -42,6 +42,7 @@ Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57
 | `408cbd72` | The stories | **`an_even_split_heals_with_each_body_sent_once` failed**, by N57 |
 | `408cbd72` | `fleet-partition.toml`, 80 real nodes on 16 cores | **Failed** (T37): healed in 37.0 s, where 0.1.0 took 24.8. One run each, with other cores in use |
 | `408cbd72` | 150 real nodes that start among wrong clocks | **Failed** (T55): 22 s at p99, and 60% `busy` |
+| `48525f6c` | `.ci/run` | **Failed** in two long heals of the simulator, by W126's fix, which was then narrowed to nodes with no link |
 | About `1f410fcc` | The audit's `restored` | **Broke** "a node says `not_ready` only for a cause", on crowded cores. Not traced, and not run again |
 | Up to `b4b030e3` | The search `true_time` | One of 23,000 seeds failed, by a fault of its judge. On `9969ad98` it finds L37, L39, L40 and L45, but was not seen to find L38, L41 or L42 |
 | Up to `2b8069e8` | The search of small worlds | Seven known seeds fail (W125, T33). Of some hundred fresh ones, 153, 323 and 100983 were late past a full node, and 100152 never came to deny again |
