@@ -4,6 +4,6 @@
 - **Found by:** the attack on that fix.
 - **How it showed:** A node with four slots and twelve dead seeds was cut from a peer, and filled its slots from its own side. It had not dialled that peer again 45 s after the heal.
 - **Cause:** Every silent seed counted as a lost peer, and only the most recently lost are kept.
-- **Fix:** Silent seeds count as lost only while fewer than half as many are lost as the node has slots.
+- **Fix:** That fix was undone.
 - **Test:** `protocol: seeds_that_never_answer_do_not_push_a_lost_peer_out`, and the case `dead_seeds_push_out_a_lost_peer`. `an_even_split_heals_with_each_body_sent_once` failed too.
-- **Cost:** With more silent seeds than that, W126 remains for the rest.
+- **Cost:** W126 is open again.

@@ -27,7 +27,7 @@ Many finds came with the fix that was attacked. Each bug's file says whether it 
 | `408cbd72` | L55, L56, W126, N56, T71, W119 to W121, T63 to T65 | 22 | L57, L58; N57; H62, H63; T73 | 20 random histories of putting files back. A bridge with a wrong clock and restarts carried 18,000 payments once each |
 | `e54a63ac` | N52 to N55, T52, T61, T67, T69, T70, W114 | 24 | T74 to T76 | |
 
-Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, N57, H63 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
+Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, H63 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
 
 ## Checks
 
@@ -42,7 +42,9 @@ Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57
 | `408cbd72` | The stories | **`an_even_split_heals_with_each_body_sent_once` failed**, by N57 |
 | `408cbd72` | `fleet-partition.toml`, 80 real nodes on 16 cores | **Failed** (T37): healed in 37.0 s, where 0.1.0 took 24.8. One run each, with other cores in use |
 | `408cbd72` | 150 real nodes that start among wrong clocks | **Failed** (T55): 22 s at p99, and 60% `busy` |
-| `48525f6c` | `.ci/run` | **Failed** in two long heals of the simulator, by W126's fix, which was then narrowed to nodes with no link |
+| `48525f6c` | `.ci/run` | **Failed** in two long heals of the simulator, by W126's fix. Narrowed, it still failed one, and was undone |
+| `48525f6c` | The 94 known cases | As on `408cbd72` |
+| `48525f6c` | The record of clients' answers (seed 690593) | 52 kept, and **D5 broken** at one starved node (T4) |
 | About `1f410fcc` | The audit's `restored` | **Broke** "a node says `not_ready` only for a cause", on crowded cores. Not traced, and not run again |
 | Up to `b4b030e3` | The search `true_time` | One of 23,000 seeds failed, by a fault of its judge. On `9969ad98` it finds L37, L39, L40 and L45, but was not seen to find L38, L41 or L42 |
 | Up to `2b8069e8` | The search of small worlds | Seven known seeds fail (W125, T33). Of some hundred fresh ones, 153, 323 and 100983 were late past a full node, and 100152 never came to deny again |
