@@ -15,6 +15,7 @@ use super::Shown;
 use super::absence::TIMEOUT;
 use super::identity::{Identity, Listener};
 use super::outline::Outlined;
+use super::outvoted::Lead;
 use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::unproven::{Unproven, hull};
@@ -37,7 +38,8 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
-/// with `?count?is_sum?salt?salt?hash` if that can still prove it.
+/// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that [does not count yet](super::outvoted) has
+/// `ahead:lead:lapse` in place of `claimed`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,
@@ -48,6 +50,8 @@ pub struct Debt {
     pub(super) samples: Vec<Sample>,
     pub(super) outline: Vec<Outlined>,
     pub(super) unproven: Vec<Unproven>,
+    /// It counts only once the node's clock has been set forward.
+    pub(super) lead: Option<Lead>,
 }
 
 /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
@@ -85,13 +89,13 @@ impl Debt {
     /// In a few bytes, and no weaker for denials: no stamp that it may have held is proven until its debtor is covered.
     pub fn abridged(&self) -> Self {
         let stamps = SliceRange { start: Slice(0), end: self.end };
-        Self { debtor: self.debtor.clone(), ..Self::of_unknown(NOBODY, stamps) }
+        Self { debtor: self.debtor.clone(), lead: self.lead, ..Self::of_unknown(NOBODY, stamps) }
     }
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
         let unproven = vec![Unproven::all_of(range)];
-        Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven }
+        Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven, lead: None }
     }
 
     /// Whether nothing is left that keeps the node from being whole.
@@ -305,6 +309,7 @@ impl fmt::Display for Debt {
         let pseudonym = self.debtor.own_pseudonym().map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
         let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
+        let kind = self.lead.map_or(kind.into(), |lead| lead.to_string());
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
@@ -335,7 +340,8 @@ impl FromStr for Debt {
                 None if name == "-" => (None, None),
                 None => (Some(name.parse().ok()?), None),
             };
-            let (is_borne_out, end) = (words.next()? == "delivered", slice(words.next()?)?);
+            let (kind, end) = (words.next()?, slice(words.next()?)?);
+            let (is_borne_out, lead) = (kind == "delivered", Lead::parse(kind));
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
             let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
             let (unproven, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('?'));
@@ -345,7 +351,7 @@ impl FromStr for Debt {
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
-            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven })
+            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, lead })
         };
         read().ok_or(MalformedDebt)
     }

@@ -1,47 +1,82 @@
-//! Peers that said it was later, were outvoted, and have left.
+//! Peers that said it was later, and were outvoted.
 //!
 //! If they were right, the node has compared another part of history with them. Anyone can say so and leave, so that costs
-//! nothing until the node's own clock is set forward. Then each may hold anything, until it is back.
+//! nothing until the node's own clock is set forward, in this run or before the next. Then each may hold anything, until it
+//! has been covered. So long as they wait for that, they are kept among the debts, with the step that would bear them out.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::fmt;
 
 use super::{Debt, Readiness};
-use crate::{Instant, LinkId};
+use crate::LinkId;
 
 const PEERS_MAX: usize = 16;
+/// A peer's record is written anew only so often, and lasts that much longer.
+const RENEWED_AFTER_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Outvoted {
     /// Oldest first.
-    peers: VecDeque<Departure>,
+    debts: VecDeque<Debt>,
 }
 
-struct Departure {
-    debt: Debt,
-    /// How far its clock was ahead of the node's.
-    lead: Duration,
-    /// When all that it held will have expired.
-    lapses_at: Instant,
+/// How far a peer's clock was ahead of the node's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Lead {
+    pub ms: u64,
+    /// By the node's clock as it was set then, when all that the peer held will have expired.
+    pub lapses_ms: u64,
+}
+
+impl Outvoted {
+    /// Takes those that wait for a step out of the last run's debts.
+    pub fn recall(debts: &mut Vec<Debt>) -> Self {
+        Self { debts: debts.extract_if(.., |debt| debt.lead.is_some()).collect() }
+    }
+
+    /// Those that have not lapsed by then.
+    pub fn debts(&self, unix_ms: u64) -> impl Iterator<Item = Debt> {
+        self.debts.iter().filter(move |debt| debt.lead.is_some_and(|lead| unix_ms < lead.lapses_ms)).cloned()
+    }
 }
 
 impl Readiness {
-    /// A link is about to go down, to a peer whose clock is further ahead than clocks may differ.
-    pub fn leaves_ahead(&mut self, link: LinkId, lead: Duration, lapses_at: Instant) {
+    /// A peer's clock is further ahead than clocks may differ.
+    pub fn note_lead(&mut self, link: LinkId, lead: Lead) {
         let Some(witness) = self.witnesses.get(&link).filter(|it| self.is_believed(it)) else { return };
-        let (debt, peers) = (Debt::of_anything(witness), &mut self.outvoted.peers);
-        peers.retain(|it| !it.debt.is_of(witness));
-        if peers.len() == PEERS_MAX {
-            peers.pop_front();
+        let covers = |known: Lead| lead.lapses_ms <= known.lapses_ms && known.ms.abs_diff(lead.ms) < lead.ms / 4;
+        let debts = &mut self.outvoted.debts;
+        if debts.iter().any(|debt| debt.is_of(witness) && debt.lead.is_some_and(covers)) {
+            return;
         }
-        peers.push_back(Departure { debt, lead, lapses_at });
+        debts.retain(|debt| !debt.is_of(witness));
+        if debts.len() == PEERS_MAX {
+            debts.pop_front();
+        }
+        let lead = Lead { lapses_ms: lead.lapses_ms.saturating_add(RENEWED_AFTER_MS), ..lead };
+        debts.push_back(Debt { lead: Some(lead), ..Debt::of_anything(witness) });
     }
 
-    /// The wall clock has been set forward by so much. That bears out those to whose time it has come at least halfway.
-    pub fn clock_set_forward(&mut self, now: Instant, step: Duration) {
-        let peers = std::mem::take(&mut self.outvoted.peers).into_iter().filter(|it| now < it.lapses_at);
-        let (right, others): (VecDeque<_>, _) = peers.partition(|it| step >= it.lead / 2);
-        self.outvoted.peers = others;
-        right.into_iter().for_each(|it| self.debts.add(it.debt));
+    /// The wall clock may have been set forward from one time to another. That bears out those to whose time it has come at
+    /// least halfway.
+    pub fn clock_set_forward(&mut self, from_ms: u64, to_ms: u64) {
+        let is_right = |debt: &Debt| debt.lead.is_some_and(|lead| to_ms.saturating_sub(from_ms) >= lead.ms / 2);
+        let (right, others): (VecDeque<_>, _) = self.outvoted.debts(from_ms).partition(is_right);
+        self.outvoted.debts = others;
+        right.into_iter().for_each(|debt| self.debts.add(Debt { lead: None, ..debt }));
+    }
+}
+
+impl Lead {
+    /// The reverse of its `Display`.
+    pub fn parse(word: &str) -> Option<Self> {
+        let (ms, lapses_ms) = word.strip_prefix("ahead:")?.split_once(':')?;
+        Some(Self { ms: ms.parse().ok()?, lapses_ms: lapses_ms.parse().ok()? })
+    }
+}
+
+impl fmt::Display for Lead {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "ahead:{}:{}", self.ms, self.lapses_ms)
     }
 }

@@ -14,7 +14,7 @@ impl Readiness {
         let mut debts = self.debts.clone();
         debts.restore(&self.recalled);
         self.witnesses.values().flat_map(|witness| self.debts_of(witness, usize::MAX)).for_each(|debt| debts.add(debt));
-        debts.into_list()
+        debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
     }
 
     /// The debtors that are worth a visit. During a catch-up, other peers may still settle their debts.
