@@ -53,6 +53,9 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
 
     assert_denies_nothing(&wiped, &earlier);
     assert_eq!(wiped.submit(&Transaction::new(SystemClock.unix_ms() + 600_000, &[], b"ahead").unwrap()), "clock");
+    // W128. A node whose clock is ahead of this one's may have accepted that.
+    let ahead = Transaction::new(SystemClock.unix_ms() + 2 * CLOCK_ERROR_MS, &[], b"a repeat").unwrap();
+    assert_ne!(wiped.submit(&ahead), "clock");
 
     // What it does hold it serves, and what is new it accepts.
     let fresh = accept_one(&wiped);

@@ -1,6 +1,6 @@
 //! Only an answer is evidence, nothing that a peer has shown is forgotten, and no peer drops out unasked.
 
-use tidewire_protocol::wire::{Parts, Reason};
+use tidewire_protocol::wire::{Features, Parts, Reason};
 use tidewire_protocol::{Config, Message, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Transaction};
 
@@ -285,6 +285,21 @@ fn a_peers_wrong_clock_closes_no_stamps_unasked() {
     network.set_clock_error(ALICE, 600_000);
     let carol = network.join(Config { lifetime, discovers: false, ..Config::default() }, &[ALICE, BOB]);
     run_undenied(&mut network, &[carol], &hers, 20);
+}
+
+/// W127. Her expiry ignores the step, so she holds it for another half minute.
+#[test]
+fn nor_does_a_step_within_what_is_allowed() {
+    for features in [Features::ALL, Features::ALL.without(Features::KEEPING)] {
+        let lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 40_000 };
+        let mut network = Network::new(&[&[]], |_, config| (config.lifetime, config.features) = (lifetime, features));
+        let hers = network.load(&[ALICE], 1, seconds(1));
+        network.run_for(seconds(69));
+        network.set_clock_error(ALICE, 35_000);
+        let bob = network.join(Config { lifetime, discovers: false, ..Config::default() }, &[ALICE]);
+        run_undenied(&mut network, &[bob], &hers, 20);
+        assert!(network.holds_all(bob, &hers) && network.is_whole(bob));
+    }
 }
 
 #[test]

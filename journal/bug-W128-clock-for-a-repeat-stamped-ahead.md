@@ -1,0 +1,9 @@
+# W128: a node that had not caught up said `clock` to a repeat that was stamped ahead
+
+- **State:** fixed.
+- **Found by:** testing of the core.
+- **How it showed:** A wallet's clock was 100 s ahead, and a node's that had been cut off 40 s behind. That node told the wallet to stamp anew what another had accepted.
+- **Cause:** What was left of [W24](bug-W24-clock-behind-denies.md). Only a stamp that was too old counted as a possible repeat.
+- **Fix:** So does one that is up to twice `max-clock-error` ahead, which is as far as readiness looks.
+- **Test:** The case `clock_for_a_repeat_stamped_ahead`, and `node: a_wiped_node_denies_nothing_until_it_has_caught_up`.
+- **Cost:** Until the node has caught up, such a stamp gets `busy` even if it is new.
