@@ -7,8 +7,8 @@
 //! keeps nothing of what it carries, and vouches for none of it.
 //!
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
-//! a peer with room begins such a crossing, so they cost nothing where all are full. One that leads nowhere, or has
-//! submissions that no peer has taken, [gives from its own pool](own) in place of a passage.
+//! a peer with room begins such a crossing, so they cost nothing where all are full. Every other one [stops] on the way,
+//! at a node that gives from its own pool.
 //!
 //! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys. Nothing
 //! crosses back to it, so a taker that such peers kept busy could give nothing. Hence they take turns apart, one at a time,
@@ -18,11 +18,11 @@
 
 mod crossing;
 mod load;
-mod own;
 mod passage;
 mod passages;
 mod route;
 mod share;
+mod stops;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -33,13 +33,13 @@ use tidewire_transaction::Transaction;
 use crate::context::{Context, Violation};
 use crate::links::Links;
 use crate::uploads::Class;
-use crate::wire::{Features, Outcome, Parts, Pull, Query};
+use crate::wire::{Features, Outcome, Parts, Pull, Query, STOP};
 use crate::{Instant, LinkId, Message};
-use crossing::{Crossing, Step};
-use own::OwnTurns;
+use crossing::{Crossing, Kind, Step};
 use passage::Passage;
 use route::Route;
 use share::Share;
+use stops::Stops;
 
 /// The most transactions in one load.
 pub(super) const LOAD_MAX: usize = 4096;
@@ -55,9 +55,11 @@ const BEGINS_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Ferry {
     crossings: Vec<Crossing>,
-    /// For each giver and taker.
-    routes: BTreeMap<[LinkId; 2], Route>,
-    pub own_turns: OwnTurns,
+    /// For each giver and taker, and each stop.
+    routes: BTreeMap<([LinkId; 2], Kind), Route>,
+    stops: Stops,
+    /// The peers whose crossings stop at this node.
+    stopped: BTreeSet<LinkId>,
     /// For each peer that has asked for one, until it says that its crossing is over.
     passages: BTreeMap<LinkId, Passage>,
     /// When each peer's last passage was last open.
@@ -99,7 +101,8 @@ impl Ferry {
         let now = context.now;
         // Backwards, since a crossing that ends is replaced by the last.
         for at in (0..self.crossings.len()).rev() {
-            let step = self.crossings[at].tick(context);
+            let (crossing, route) = self.with_route(now, at);
+            let step = crossing.tick(context, route);
             self.take_step(context, at, step);
         }
         self.routes.retain(|_, route| !route.is_stale(now));
@@ -109,6 +112,7 @@ impl Ferry {
             // It has its own pulls to send now.
             self.crossings.retain(|crossing| !self.extended.keys().any(|&link| crossing.involves(link)));
         }
+        self.stops.tell(context, links, is_full);
         self.tick_passages(context, links, is_pulled_from);
         let can_begin = |ferry: &Self, context: &mut Context| {
             ferry.crossings.len() < CROSSINGS_MAX && context.may_upload(Class::Repair)
@@ -123,7 +127,7 @@ impl Ferry {
                 self.begin(context, links, giver, &zones);
             }
         }
-        if !is_full || self.crossings.iter().any(|crossing| crossing.is_one_way) {
+        if !is_full || self.crossings.iter().any(|crossing| crossing.kind == Kind::Older) {
             self.older_due_at = now + ROUND;
         }
         if now >= self.older_due_at
@@ -152,13 +156,21 @@ impl Ferry {
         let others = others(links, giver).filter(|&link| self.is_free(link)).collect();
         let Some(taker) = self.draw(context, others, has_room) else { return false };
         let zones = zones(context, [giver, taker]);
+        let is_older = links.get(giver).is_some_and(|peer| !peer.features.has(Features::FERRY));
+        let (mut ends, mut kind) = ([giver, taker], if is_older { Kind::Older } else { Kind::BothWays });
         if has_room && self.can_extend(links, taker) {
-            self.extend(context, taker, HOPS_MAX);
+            let resumes_at = |depth| self.routes.get(&([taker, giver], Kind::Stop(depth)))?.resumes_at;
+            let stop = if is_older { None } else { self.stops.next(ends, |depth| resumes_at(depth).is_some()) };
+            if let Some(depth) = stop {
+                (ends, kind) = ([taker, giver], Kind::Stop(depth));
+            }
+            self.extend(context, taker, stop.map_or(HOPS_MAX, |depth| STOP + depth));
         }
-        let (mut crossing, step) = Crossing::begin(context, [giver, taker], zones, self.is_extended(taker));
-        if links.get(giver).is_some_and(|peer| !peer.features.has(Features::FERRY)) {
-            crossing.make_one_way();
-        }
+        let zones = match self.routes.get_mut(&(ends, kind)) {
+            Some(route) => route.rest_of(zones),
+            None => zones,
+        };
+        let (crossing, step) = Crossing::begin(context, ends, kind, zones, self.is_extended(taker));
         self.crossings.push(crossing);
         self.take_step(context, self.crossings.len() - 1, step);
         true
@@ -264,13 +276,15 @@ impl Ferry {
         self.passed_at.remove(&link);
         self.extended.remove(&link);
         self.refusing.remove(&link);
-        self.own_turns.link_down(link);
-        self.routes.retain(|ends, _| !ends.contains(&link));
+        self.stops.link_down(link);
+        self.stopped.remove(&link);
+        self.routes.retain(|(ends, _), _| !ends.contains(&link));
     }
 
     fn with_route(&mut self, now: Instant, at: usize) -> (&mut Crossing, &mut Route) {
         let crossing = &mut self.crossings[at];
-        let route = self.routes.entry([crossing.giver(), crossing.taker()]).or_insert_with(|| Route::new(now));
+        let route =
+            self.routes.entry(([crossing.giver(), crossing.taker()], crossing.kind)).or_insert_with(|| Route::new(now));
         (crossing, route)
     }
 
@@ -308,14 +322,14 @@ impl Ferry {
 
     fn take_step(&mut self, context: &mut Context, at: usize, step: Step) {
         let (giver, taker) = (self.crossings[at].giver(), self.crossings[at].taker());
-        let is_one_way = self.crossings[at].is_one_way;
+        let is_older = self.crossings[at].kind == Kind::Older;
         let mut ask = |link, awaited, message| {
             self.awaited.insert(link, awaited);
             context.send(link, message);
         };
         match step {
             Step::Wait => {}
-            Step::Survey(salt, queries) if is_one_way => {
+            Step::Survey(salt, queries) if is_older => {
                 ask(taker, Awaited::Survey, Message::Survey { salt, queries: queries.clone() });
                 self.awaited.insert(giver, Awaited::Split(Some(queries)));
             }

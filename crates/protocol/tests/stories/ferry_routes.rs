@@ -80,9 +80,7 @@ fn what_a_full_node_has_accepted_gets_past_a_full_neighbour() {
     }
 }
 
-/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
 #[test]
-#[should_panic(expected = "it has not crossed")]
 fn and_what_it_was_only_handed() {
     let mut network = Network::line(5);
     network.run_for(seconds(15));

@@ -11,7 +11,7 @@ use crate::network::Network;
 use crate::*;
 
 /// A line in which only the first and the last node have room.
-fn row_of(full: usize, configure: impl Fn(usize, &mut Config)) -> Network {
+pub fn row_of(full: usize, configure: impl Fn(usize, &mut Config)) -> Network {
     let mut network = Network::line_with(full + 2, |node, config| {
         config.discovers = false;
         configure(node, config);

@@ -3,6 +3,7 @@
 //! 1. Both are surveyed under one salt, and what differs is split until it is slices.
 //! 2. The taker is invited to order those. If an order brings nothing, the giver may only be behind, so the slices in which
 //!    it has fewer are dropped. Whatever is new in them is the giver's surplus once it has had the crossing back.
+//!    A giver that is full, or of an older release, has none. So all its slices that differ are ordered.
 //! 3. The order is a pull, which goes to the giver. Its answer, the *load*, goes to the taker. That is repeated.
 //!
 //! What takes more than one crossing is kept in the [route](super::route).
@@ -20,7 +21,7 @@ use crate::wire::{Description, Outcome, Parts, Pull, Query, Reason};
 use crate::{Instant, LinkId, Salt};
 
 /// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
-/// from the rest, so that no difference can hide behind others.
+/// from the rest, so that no difference can hide behind others. A crossing that goes one way leaves the rest to the next.
 const FOLLOWED: usize = 16;
 pub(super) const QUERIES_MAX: usize = 2 * FOLLOWED;
 pub(super) const INVITED_MAX: usize = 64;
@@ -41,13 +42,21 @@ pub(super) enum Step {
     End,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    BothWays,
+    /// The giver is of an older release. It answers under its link's own salt, and cannot take anything back.
+    Older,
+    /// Nor can this one, which is the full node at this depth of a row.
+    Stop(u8),
+}
+
 pub(super) struct Crossing {
     /// The giver and the taker.
     ends: [LinkId; 2],
     /// Where the crossing back begins, unless this is that.
     zones_back: Vec<Query>,
-    /// The giver is of an older release. It answers under its link's own salt, and cannot take anything back.
-    pub is_one_way: bool,
+    pub kind: Kind,
     salt: Salt,
     asked_at: Instant,
     /// It goes through other full nodes.
@@ -56,6 +65,8 @@ pub(super) struct Crossing {
     round_trip: Duration,
     queries: Vec<Query>,
     answers: [Option<Vec<Parts>>; 2],
+    /// Where the first part begins that differs and has not been followed.
+    passed_over: Option<Slice>,
     /// Those that are still to be ordered, each with how many the giver and the taker had there.
     slices: BTreeMap<Slice, [u64; 2]>,
     /// The load is the next part of this one, in the giver's own order.
@@ -67,19 +78,26 @@ pub(super) struct Crossing {
 }
 
 impl Crossing {
-    pub fn begin(context: &mut Context, ends: [LinkId; 2], zones: Vec<Query>, is_extended: bool) -> (Self, Step) {
+    pub fn begin(
+        context: &mut Context,
+        ends: [LinkId; 2],
+        kind: Kind,
+        zones: Vec<Query>,
+        is_extended: bool,
+    ) -> (Self, Step) {
         let (queries, answers, slices, loads_until, is_held_back) = Default::default();
         let (salt, asked_at, load) = (context.new_salt(), context.now, Load::new());
         let mut crossing = Self {
             ends,
-            zones_back: zones.clone(),
-            is_one_way: false,
+            zones_back: if kind == Kind::BothWays { zones.clone() } else { Vec::new() },
+            kind,
             salt,
             asked_at,
             is_extended,
             round_trip: Duration::ZERO,
             queries,
             answers,
+            passed_over: None,
             slices,
             walking: None,
             loads_until,
@@ -88,10 +106,6 @@ impl Crossing {
         };
         let step = if zones.is_empty() { Step::End } else { crossing.survey(context.now, zones) };
         (crossing, step)
-    }
-
-    pub fn make_one_way(&mut self) {
-        (self.is_one_way, self.zones_back) = (true, Vec::new());
     }
 
     pub fn surveyed(
@@ -104,19 +118,23 @@ impl Crossing {
         check_fit(&self.queries, &parts)?;
         self.answers[usize::from(link == self.taker())] = Some(parts);
         let [Some(givers), Some(takers)] = &self.answers else { return Ok(Step::Wait) };
+        if self.kind != Kind::BothWays && [givers, takers].iter().any(|it| it.iter().all(|it| *it == Parts::Refused)) {
+            return Ok(Step::End);
+        }
         if givers == takers {
             // The crossing back would find no more.
             self.zones_back.retain(|zone| !self.queries.contains(zone));
         }
-        let mut parts = Vec::new();
+        let (mut parts, mut newest) = (Vec::new(), None);
         for (query, answers) in self.queries.iter().zip(givers.iter().zip(takers)) {
             match answers {
                 (Parts::Ranges(givers), Parts::Ranges(takers)) => {
                     let each = query.parts().zip(givers.iter().zip(takers));
-                    let differing = each.filter(|(_, (giver, taker))| {
-                        giver.count > 0 && (giver.count != taker.count || !self.is_one_way && giver != taker)
-                    });
-                    parts.extend(differing.map(|(range, _)| Query { range, ..*query }));
+                    for (range, (giver, taker)) in each.filter(|(_, (giver, _))| giver.count > 0) {
+                        let differs = giver.count != taker.count || self.kind != Kind::Older && giver != taker;
+                        parts.extend(differs.then_some(Query { range, ..*query }));
+                        newest = Some(Query { range, ..*query });
+                    }
                 }
                 (Parts::Slices(givers), Parts::Slices(takers)) => {
                     let each = query.range.slices().zip(givers.iter().zip(takers));
@@ -129,9 +147,8 @@ impl Crossing {
                 _ => {}
             }
         }
-        let rest = parts.split_off(parts.len().min(FOLLOWED));
-        parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
-        parts.sort_unstable_by_key(|query| query.range);
+        // Counts may be equal by chance. One that is cut off shows it where it has last gained.
+        let parts = self.follow(context, parts, newest.filter(|_| self.kind == Kind::Older));
         self.round_trip = ROUND_TRIP_MAX.min(context.now - self.asked_at);
         self.loads_until =
             context.now + LOADING_TIME + if self.is_extended { 4 * self.round_trip } else { Duration::ZERO };
@@ -139,12 +156,27 @@ impl Crossing {
             return Ok(self.survey(context.now, parts));
         }
         route.surveyed(context.now);
-        Ok(self.invite(context))
+        Ok(self.invite(context, route))
+    }
+
+    /// Chooses which of the parts that differ are surveyed next, beside one that is `wanted` anyway.
+    fn follow(&mut self, context: &mut Context, mut parts: Vec<Query>, wanted: Option<Query>) -> Vec<Query> {
+        parts.retain(|&part| Some(part) != wanted);
+        if self.kind == Kind::BothWays {
+            let rest = parts.split_off(parts.len().min(FOLLOWED));
+            parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
+        } else if let Some(next) = parts.get(QUERIES_MAX - 1).map(|part| part.range.start) {
+            self.passed_over = self.passed_over.into_iter().chain([next]).min();
+            parts.truncate(QUERIES_MAX - 1);
+        }
+        parts.extend(wanted);
+        parts.sort_unstable_by_key(|query| query.range);
+        parts
     }
 
     /// `can_walk` says whether the giver can send a slice in its own order.
     pub fn ordered(&mut self, context: &mut Context, route: &mut Route, mut order: Pull, can_walk: bool) -> Step {
-        if !order.slices.iter().all(|held| self.slices.contains_key(&held.slice)) {
+        if load::is_walk(&order) || !order.slices.iter().all(|held| self.slices.contains_key(&held.slice)) {
             return self.turn_back(context);
         }
         let paged = load::first_if_paged(&order).filter(|_| can_walk);
@@ -165,7 +197,7 @@ impl Crossing {
     pub fn loaded(&mut self, context: &mut Context, route: &mut Route, outcomes: &[Outcome]) -> Step {
         let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + 2 * self.round_trip);
         let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
-        route.limit = self.load.limit;
+        (route.limit, route.idle) = (self.load.limit, 0);
         if let Some(slice) = self.walking.take() {
             if self.is_extended && outcomes == [Outcome::Refused] {
                 route.refused(slice);
@@ -175,16 +207,20 @@ impl Crossing {
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
         let has_more = |at| !is_empty && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
         let ordered = order.into_iter().flat_map(|order| order.slices).enumerate();
-        ordered.filter(|&(at, _)| !has_more(at)).for_each(|(_, held)| _ = self.slices.remove(&held.slice));
-        if is_empty {
-            self.slices.retain(|_, [giver, taker]| giver >= taker);
+        let done = ordered.filter(|&(at, _)| !has_more(at)).filter_map(|(_, held)| self.slices.remove(&held.slice));
+        let unequal = done.filter(|[giver, taker]| giver != taker).count();
+        match self.kind {
+            Kind::BothWays if is_empty => self.slices.retain(|_, [giver, taker]| giver >= taker),
+            // So its equal counts are no chance.
+            Kind::Older if is_empty && unequal == 0 => self.slices.retain(|_, [giver, taker]| giver != taker),
+            _ => {}
         }
-        self.invite(context)
+        self.invite(context, route)
     }
 
-    pub fn tick(&mut self, context: &mut Context) -> Step {
+    pub fn tick(&mut self, context: &mut Context, route: &mut Route) -> Step {
         match self.is_held_back {
-            true => self.invite(context),
+            true => self.invite(context, route),
             false if context.now - self.asked_at > ANSWER_TIME => Step::End,
             false => Step::Wait,
         }
@@ -207,7 +243,10 @@ impl Crossing {
         Step::Survey(self.salt, self.queries.clone())
     }
 
-    fn invite(&mut self, context: &mut Context) -> Step {
+    fn invite(&mut self, context: &mut Context, route: &mut Route) -> Step {
+        if self.kind != Kind::BothWays {
+            route.resumes_at = self.slices.keys().next().copied().into_iter().chain(self.passed_over).min();
+        }
         if self.slices.is_empty() || context.now >= self.loads_until {
             return self.turn_back(context);
         }
@@ -220,7 +259,7 @@ impl Crossing {
 
     fn turn_back(&mut self, context: &mut Context) -> Step {
         let (ends, zones) = ([self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
-        let (back, step) = Self::begin(context, ends, zones, self.is_extended);
+        let (back, step) = Self::begin(context, ends, self.kind, zones, self.is_extended);
         *self = Self { zones_back: Vec::new(), ..back };
         step
     }

@@ -39,14 +39,15 @@ impl Load {
     pub fn begin(&mut self, context: &Context, order: Pull) -> Option<Pull> {
         let is_plain = |it: &Held| matches!(it.description, Description::Filter(..));
         let elements: usize = order.slices.iter().map(|held| held.description.words().len()).sum();
-        if order.slices.is_empty() || !order.slices.iter().all(is_plain) || elements > Description::ELEMENTS_MAX {
+        let are_plain = is_walk(&order) || order.slices.iter().all(is_plain);
+        if order.slices.is_empty() || !are_plain || elements > Description::ELEMENTS_MAX {
             return None;
         }
         let ceiling = context.config.max_upload.map_or(SIZES[1], |cap| SIZES[1].min((cap.get() as usize).div_ceil(2)));
         let size_max = (self.limit * SIZE_PER_TRANSACTION).max(SIZES[0]).min(ceiling);
         // A page may be walked. That has to bring again what the taker has only as orphans, in order.
         let mut held = order.clone();
-        if first_if_paged(&order).is_some() {
+        if first_if_paged(&order).is_some() || is_walk(&order) {
             held.slices[0].description = Description::Filter(Page::default(), Vec::new());
         }
         *self = Self { order: Some(held), size_max, ceiling, limit: self.limit, ..Self::new() };
@@ -93,6 +94,11 @@ impl Load {
         };
         Some(order)
     }
+}
+
+/// Whether a pull is for the next part of one slice, in its giver's own order.
+pub(super) fn is_walk(pull: &Pull) -> bool {
+    matches!(pull.slices[..], [Held { description: Description::First(_), .. }])
 }
 
 /// The first slice of an order, if that is too large for one filter.

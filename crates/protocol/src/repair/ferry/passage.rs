@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewire_transaction::Transaction;
 
 use super::crossing::{ANSWER_TIME, INVITED_MAX, QUERIES_MAX, check_fit};
-use super::load::Load;
+use super::load::{self, Load};
 use crate::context::{Context, Violation};
 use crate::uploads::Class;
 use crate::wire::{Method, Outcome, Parts, Pull, Reason};
@@ -34,6 +34,9 @@ pub(super) struct Passage {
     load: Load,
     /// How many of the far end's last order the asker may still bring.
     due: usize,
+    /// The far end can send a slice in its own order. No crossing asks for that before a survey has been answered.
+    can_walk: bool,
+    is_surveyed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -46,10 +49,23 @@ enum State {
 impl Passage {
     pub fn new(context: &mut Context, asker: LinkId, hops: u8) -> Self {
         let state = State::Waiting { until: context.now + context.random.random_range(PATIENCE[0]..PATIENCE[1]) };
-        Self { asker, hops, state, question: None, asked_at: context.now, fruitless: 0, load: Load::new(), due: 0 }
+        let (question, fruitless, due, can_walk, is_surveyed) = Default::default();
+        Self {
+            asker,
+            hops,
+            state,
+            question,
+            asked_at: context.now,
+            fruitless,
+            load: Load::new(),
+            due,
+            can_walk,
+            is_surveyed,
+        }
     }
 
-    pub fn open(&mut self, now: Instant, far_end: LinkId) {
+    pub fn open(&mut self, now: Instant, far_end: LinkId, can_walk: bool) {
+        self.can_walk = can_walk;
         self.state = State::Open { far_end, until: now + OPEN_TIME_MAX };
     }
 
@@ -79,7 +95,8 @@ impl Passage {
             }
             Message::Invite(slices) if slices.len() <= INVITED_MAX => Some(question.clone()),
             Message::Pull(pull) if pull.slices.len() <= INVITED_MAX => {
-                self.load.begin(context, pull.clone()).map(Message::Pull)
+                let is_allowed = !load::is_walk(pull) || self.can_walk && self.is_surveyed;
+                self.load.begin(context, pull.clone()).filter(|_| is_allowed).map(Message::Pull)
             }
             _ => None,
         };
@@ -117,12 +134,14 @@ impl Passage {
         if let Some((Message::Survey { queries, .. }, _)) = &self.question {
             check_fit(queries, &parts)?;
         }
+        self.is_surveyed = true;
         self.answer(context, Message::Surveyed(parts));
         Ok(())
     }
 
     pub fn ordered(&mut self, context: &mut Context, order: Pull) {
-        let order = self.load.begin(context, order).unwrap_or_else(empty_order);
+        let order = Some(order).filter(|it| !load::is_walk(it));
+        let order = order.and_then(|order| self.load.begin(context, order)).unwrap_or_else(empty_order);
         self.due = order.limit as usize;
         self.answer(context, Message::Order(order));
     }

@@ -1,6 +1,9 @@
 //! Asking full peers for [passages](super::passage), and finding far ends for theirs.
 
+use rand::Rng;
+
 use super::passage::Passage;
+use super::stops::depth_of;
 use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
 use crate::context::{Context, Violation};
 use crate::links::Links;
@@ -8,6 +11,8 @@ use crate::wire::{Features, Reason};
 use crate::{LinkId, Message};
 
 const OPEN_MAX: usize = 4;
+/// An asker of an earlier release names no stop, so the node takes one of so many crossings for its own submissions.
+const UNNAMED_STOP_EVERY: u32 = 4;
 
 impl Ferry {
     /// A peer wants its next questions answered by a peer of this node, or with no `hops`, by this node again.
@@ -20,7 +25,7 @@ impl Ferry {
         hops: u8,
         has_unbroadcast: bool,
     ) {
-        self.own_turns.end(asker);
+        self.stopped.remove(&asker);
         if let Some(mut last) = self.passages.remove(&asker) {
             last.close();
             last.advance(context);
@@ -36,14 +41,27 @@ impl Ferry {
         if hops == 0 {
             return;
         }
-        if self.far_ends(links, asker, hops).is_empty() || has_unbroadcast && self.own_turns.is_due(context.now, asker)
-        {
-            self.own_turns.begin(context.now, asker);
+        let hops = if depth_of(hops).is_some() { hops } else { hops.min(HOPS_MAX) };
+        let names_stops = links.get(asker).is_some_and(|peer| peer.features.has(Features::ROWS));
+        let takes_turn = has_unbroadcast && !names_stops && context.random.random_ratio(1, UNNAMED_STOP_EVERY);
+        if takes_turn || self.far_ends(links, asker, hops).is_empty() {
+            self.stopped.insert(asker);
         } else {
-            let passage = Passage::new(context, asker, hops.min(HOPS_MAX));
+            let passage = Passage::new(context, asker, hops);
             self.passages.insert(asker, passage);
             self.open_if_able(context, links, asker);
         }
+    }
+
+    /// Whether a peer's surveys are to be answered though the node is full.
+    pub fn gives_own_to(&self, link: LinkId) -> bool {
+        self.stopped.contains(&link)
+    }
+
+    /// A peer has said how many full nodes in a row begin with it.
+    pub fn peer_row(&mut self, link: LinkId, length: u8) {
+        self.stops.hear(link, length);
+        _ = if length > 0 { self.refusing.insert(link) } else { self.refusing.remove(&link) };
     }
 
     /// Whether a peer's message is for the far end of a passage.
@@ -121,7 +139,10 @@ impl Ferry {
     }
 
     fn far_ends(&self, links: &Links, asker: LinkId, hops: u8) -> Vec<LinkId> {
-        let leads_on = |&link: &LinkId| !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link);
+        let leads_on = |&link: &LinkId| match depth_of(hops) {
+            Some(depth) => (1..=self.stops.row_of(link)).contains(&(depth - 1)) && self.can_extend(links, link),
+            None => !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link),
+        };
         others(links, asker).filter(leads_on).collect()
     }
 
@@ -143,7 +164,8 @@ impl Ferry {
         if self.refusing.contains(&far_end) {
             self.extend(context, far_end, hops - 1);
         }
-        self.passages.entry(asker).and_modify(|passage| passage.open(context.now, far_end));
+        let can_walk = links.get(far_end).is_some_and(|peer| peer.features.has(Features::CHAINS));
+        self.passages.entry(asker).and_modify(|passage| passage.open(context.now, far_end, can_walk));
         self.passed_at.insert(asker, context.now);
     }
 

@@ -6,6 +6,7 @@
 //! 2. **A slice that is in flight** is left to the flood, but not for ever. One that keeps gaining would never cross.
 //! 3. **A slice that is too large for one filter is [walked](Walk).** The taker orders it by pages, which part children from
 //!    their parents, and it does not know who gives. So it is the full node that asks for the giver's own order instead.
+//! 4. **A giver that takes nothing back** goes on differing in what has crossed. So each crossing resumes where the last ended.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,10 +14,11 @@ use tidewire_transaction::Slice;
 
 use super::crossing::INVITED_MAX;
 use super::load::LOAD_MIN;
-use crate::Instant;
+use crate::range::BUCKET;
 use crate::repair::claim::{Has, Walk};
 use crate::repair::zones::FLIGHT_TIME;
-use crate::wire::SliceFingerprint;
+use crate::wire::{Query, SliceFingerprint};
+use crate::{Instant, SliceRange};
 
 /// What has not been used for so long is forgotten. So is a walk that has ended, which is not repeated before.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
@@ -24,11 +26,17 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const SIGHTINGS_MAX: u32 = 3;
 const IN_FLIGHT_FOR_MAX: Duration = Duration::from_secs(5);
 const WALKS_MAX: usize = 8;
+/// A place from which so many crossings in a row have got nowhere is given up. The taker may have no use for what is there.
+const IDLE_MAX: u32 = 3;
 
 pub(super) struct Route {
     used_at: Instant,
     /// How many its next load may have.
     pub limit: usize,
+    /// The first slice that the last crossing did not get to, if that went one way.
+    pub resumes_at: Option<Slice>,
+    /// How many crossings have begun since the last load ended.
+    pub idle: u32,
     /// The slices that were in flight in the last crossing, and those that are in this one.
     in_flight: [BTreeMap<Slice, Sighting>; 2],
     /// Each with when it last went on. One that has ended is `None`.
@@ -45,11 +53,28 @@ struct Sighting {
 
 impl Route {
     pub fn new(now: Instant) -> Self {
-        Self { used_at: now, limit: LOAD_MIN, in_flight: Default::default(), walks: BTreeMap::new() }
+        Self {
+            used_at: now,
+            limit: LOAD_MIN,
+            resumes_at: None,
+            idle: 0,
+            in_flight: Default::default(),
+            walks: BTreeMap::new(),
+        }
     }
 
     pub fn is_stale(&self, now: Instant) -> bool {
         now - self.used_at > REMEMBERED_FOR
+    }
+
+    /// The part of these zones that the next crossing is to compare.
+    pub fn rest_of(&mut self, zones: Vec<Query>) -> Vec<Query> {
+        self.resumes_at = self.resumes_at.filter(|_| self.idle < IDLE_MAX);
+        self.idle = self.idle.saturating_add(1);
+        let start = Slice(self.resumes_at.map_or(0, |slice| slice.0 / BUCKET * BUCKET));
+        let rest = SliceRange { start, end: SliceRange::END_MAX };
+        let zones = zones.into_iter().map(|zone| Query { range: zone.range.within(rest), ..zone });
+        zones.filter(|zone| zone.range.width() > 0).collect()
     }
 
     /// A crossing has compared all that it is going to.
@@ -102,7 +127,7 @@ impl Route {
         }
     }
 
-    /// A walk has been refused by a full giver. If that was its first step, the giver is a passage, which takes only filters.
+    /// A walk has been refused by a full giver. If that was its first step, it is a passage of an earlier release, which takes only filters.
     pub fn refused(&mut self, slice: Slice) {
         if let Some((walk, _)) = self.walks.get_mut(&slice) {
             walk.take_if(|walk| matches!(walk, Walk::Rest { received: 0, .. } | Walk::Whole(0)));

@@ -1,0 +1,95 @@
+//! What only a full node holds, or one of an older release, which take nothing back.
+
+use tidewire_protocol::Room;
+use tidewire_protocol::wire::Features;
+use tidewire_transaction::Transaction;
+
+use crate::bypass::around_a_full_node;
+use crate::ferry::without_ferries;
+use crate::network::Network;
+use crate::one_stamp::{family, time_to_hold};
+use crate::passages::row_of;
+use crate::*;
+
+/// A node of a row has room while it is cut off, and is full again when that ends.
+fn apart<T>(network: &mut Network, node: usize, meanwhile: impl FnOnce(&mut Network) -> T) -> T {
+    network.cut_off([node]);
+    network.pool(node).room = Room::Plenty;
+    let outcome = meanwhile(network);
+    network.pool(node).room = Room::Full;
+    network.heal();
+    outcome
+}
+
+#[test]
+fn what_any_node_of_a_row_was_handed_reaches_both_ends_however_long_it_has_been_full() {
+    for holder in 1..=4 {
+        let mut network = row_of(4, |_, _| {});
+        network.run_for(seconds(100));
+        let payment = network.transaction();
+        network.salvage(holder, &payment);
+        network.run_for(seconds(30));
+        assert!(network.holds(0, &payment) && network.holds(5, &payment), "from node {holder}");
+    }
+}
+
+#[test]
+fn a_long_chain_under_one_stamp_leaves_a_full_node_through_two_more() {
+    let mut network = row_of(3, |_, _| {});
+    network.pool(4).room = Room::Full;
+    let stamp = network.now_ms() - 50_000;
+    apart(&mut network, 3, |it| family(stamp, 0, 20_000, 1).iter().for_each(|payment| it.accept(3, payment)));
+    time_to_hold(&mut network, &[0], stamp, 20_000).unwrap();
+}
+
+#[test]
+fn a_backlog_in_the_middle_of_a_row_does_not_keep_its_ends_apart() {
+    let mut network = row_of(5, |node, it| it.max_upload = (20_000 * u64::from(node == 3)).try_into().ok());
+    let backlog = apart(&mut network, 3, |it| it.load(&[3], 2000, seconds(20)));
+    network.run_for(seconds(10));
+    let accepted = network.load(&[0, 6], 2, seconds(1));
+    network.run_for(seconds(30));
+    assert!(!network.holds_all(0, &backlog), "it came too soon to tell");
+    assert!(network.holds_all(0, &accepted) && network.holds_all(6, &accepted));
+}
+
+/// For 90 s Bob takes 20 payments a second, and Carol has more in each of their slices.
+fn fewer_in_every_slice(network: &mut Network) -> Vec<Transaction> {
+    let step = |_| {
+        let (his, hers) = (network.transaction(), [(); 3].map(|()| network.transaction()));
+        network.accept(BOB, &his);
+        hers.iter().for_each(|it| network.accept(CAROL, it));
+        network.run_for(milliseconds(50));
+        his
+    };
+    (0..1800).map(step).collect()
+}
+
+#[test]
+fn a_full_holder_gives_all_that_it_has_though_it_has_fewer_in_every_slice() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
+    let his = apart(&mut network, BOB, fewer_in_every_slice);
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, &his));
+}
+
+#[test]
+fn so_does_one_of_an_older_release() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        if node == BOB {
+            without_ferries(node, config);
+        }
+    });
+    let his = fewer_in_every_slice(&mut network);
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, &his));
+}
+
+#[test]
+fn a_full_nodes_submissions_get_past_a_full_neighbour_that_names_no_stops() {
+    let mut network = row_of(2, |node, it| it.features = it.features.without([Features(0), Features::ROWS][node % 2]));
+    network.pool(3).room = Room::Full;
+    let accepted = apart(&mut network, 2, |it| it.load(&[2], 10, seconds(15)));
+    network.run_for(seconds(60));
+    assert!(network.holds_all(0, &accepted));
+}

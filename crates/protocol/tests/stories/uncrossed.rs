@@ -1,0 +1,95 @@
+//! What has yet to cross a full node is not denied beyond it.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewire_protocol::wire::{Features, Reason};
+use tidewire_protocol::{Message, Room};
+
+use crate::bypass::around_a_full_node;
+use crate::network::Network;
+use crate::unproven::{answers_404, run_without_404};
+use crate::*;
+
+const DAVE: usize = 3;
+const ERIN: usize = 4;
+
+/// Bob has Carol, who is whole, and Alice, who is full and has Dave behind her. Erin has only Bob.
+const BESIDE_A_WHOLE_PEER: &[&[usize]] = &[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB]];
+
+fn denies_all(network: &Network, node: usize) -> bool {
+    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+}
+
+#[test]
+fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends() {
+    let mut network = around_a_full_node(BESIDE_A_WHOLE_PEER, |node, config| {
+        config.discovers = false;
+        config.max_upload = (4000 * u64::from(node == ALICE)).try_into().ok();
+    });
+    network.cut_off([DAVE]);
+    let his = network.load(&[DAVE], 100, seconds(20));
+    network.heal();
+    while !his.iter().any(|it| network.holds(BOB, it)) {
+        network.run_for(milliseconds(10));
+    }
+    network.run_for(milliseconds(200));
+    for tenths in 0.. {
+        assert!(![BOB, ERIN].iter().any(|&it| answers_404(&network, it, &his)), "denied after {tenths} tenths");
+        assert!(tenths < 3000 && network.status(BOB).caught_up);
+        if network.holds_all(ERIN, &his) {
+            assert!(tenths > 200, "it came too soon to tell");
+            break;
+        }
+        network.run_for(milliseconds(100));
+    }
+    network.run_for(seconds(21));
+    assert!(denies_all(&network, BOB) && denies_all(&network, ERIN));
+}
+
+#[test]
+fn nor_is_what_lies_beyond_a_full_node_of_the_first_release_while_that_is_seen_to_take_nothing() {
+    let mut network = around_a_full_node(BESIDE_A_WHOLE_PEER, |node, config| {
+        config.discovers = false;
+        config.features =
+            if node == ALICE { Features(Features::PUSH.0 | Features::DIAL_BACK.0) } else { Features::ALL };
+    });
+    let his = network.load(&[DAVE], 10, seconds(1));
+    network.load(&[CAROL], 10, seconds(8));
+    for _ in 0..60 {
+        network.load(&[CAROL], 10, milliseconds(100));
+        run_without_404(&mut network, BOB, &his, 1);
+    }
+    network.pool(ALICE).room = Room::Plenty;
+    network.run_for(seconds(30));
+    assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
+}
+
+#[test]
+fn a_stranger_that_plays_a_ferry_leaves_no_stamp_unproven() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
+    network.run_for(seconds(10));
+    network.make_puppet(MALLORY);
+    let made_up = network.stamped(network.now_ms() - 20_000, &[]);
+    network.forge(MALLORY, BOB, Message::Invite(vec![made_up.id().slice()]));
+    network.forge(MALLORY, BOB, Message::Bodies { reason: Reason::Ferried, transactions: vec![made_up.clone()] });
+    network.run_for(seconds(1));
+    assert!(network.holds(BOB, &made_up) && denies_all(&network, BOB));
+}
+
+/// Each dials four others, so none is linked with all the peers of a full one.
+#[test]
+fn nor_do_full_nodes_whose_peers_have_other_ways_though_stamps_are_late() {
+    let seeds = Vec::from_iter((0..14).map(|node| [1, 2, 3, 5].map(|step| (node + step) % 14)));
+    let mut network = Network::new(&Vec::from_iter(seeds.iter().map(|it| &it[..])), |_, it| it.discovers = false);
+    let (sound, mut random) = (Vec::from_iter(3..14), ChaCha8Rng::seed_from_u64(3));
+    network.run_for(seconds(25));
+    (0..3).for_each(|node| network.pool(node).room = Room::Full);
+    let mut doubters = 0;
+    for _ in 0..300 {
+        network.load_with(&sound, 1000, milliseconds(100), |it| {
+            it.stamped(it.now_ms().saturating_add_signed(random.random_range(-100_000..100_000)), &[])
+        });
+        doubters += sound.iter().filter(|&&node| !denies_all(&network, node)).count();
+    }
+    assert_eq!(doubters, 0);
+}
