@@ -1,10 +1,12 @@
-# N42: what a full node had accepted never got past a full neighbour
+# N42: what a full node held never got past a full neighbour
 
-- **State.** Fixed for what it accepted itself, and for all that it holds if it has no other peer to lead on to. Open for what it was handed, if it lies between full nodes and no node with room has a copy.
+- **State.** Fixed. If that neighbour is of an earlier release, only for what the holder has accepted itself, or if it has no other peer.
 - **Found by** testing of delivery.
 - **How it showed.** A node accepted 2,000 payments during a cut, and was filled after the heal. Its only peer was full too. The node with room beyond that never got them, and denied them.
 - **Cause.** A full node refused every survey. Asked for a passage, it stood in only for its other peers, and never for its own pool.
-- **Fix.** It answers from its own pool in place of a passage if it has no far end, and now and then while it has submissions that no peer is known to hold (`repair/ferry/own.rs`). The asker need not know, so no message has changed.
-- **Test.** `ferry_routes::what_a_full_node_has_accepted_gets_past_a_full_neighbour`; `audit/cases/full_holder_behind_a_full_node_is_never_ferried.py`. `and_what_it_was_only_handed` is expected to fail.
-- **Cost.** Each such node in a row of full ones [takes a crossing](bug-N53-strays-cut-a-row.md) every 20 to 80 s. One that leads nowhere describes its pool about once a second.
-- **Why not always.** If each of 16 full nodes in a row took even one crossing in four for itself, one in a hundred would get through.
+  And a giver's slices in which it has fewer were left for the crossing back, which a full one does not take.
+- **Fix.** The node that begins a crossing names the full node at which it stops, each in turn, and lets every other one go through (`repair/ferry/stops.rs`).
+  Such a crossing orders every slice that differs, and goes on where the last one ended (`route.rs`).
+- **Test.** `ferry_routes::what_a_full_node_has_accepted_gets_past_a_full_neighbour` and the next; `ferry_stops.rs`, of which `so_should_what_it_was_only_handed` is expected to fail; `audit/cases/full_holder_behind_a_full_node_is_never_ferried.py`.
+- **Cost.** One message, behind feature 65,536. Half of the crossings into a row stop on the way. Among many full nodes that are linked with each other, the way to each depth is drawn at random.
+- **Failed attempt.** Each node decided for itself when to give, by pauses that grew. That led to [N53](bug-N53-strays-cut-a-row.md) and [T74](bug-T74-own-turns-cut-a-row.md), and could serve only a node's own submissions.

@@ -44,25 +44,27 @@
 - **Cost:** No new message. Peers of 0.1.0 take turns too, each with a split and a survey. One that is cut off and lacks much has an order made for it in vain each time: four nodes spent 11 to 50 kB/s in all, against 3 to 8.
 - **Attacked:** A crowd of older peers showed [N36](bug-N36-older-peers-keep-a-taker-busy.md), whose fix makes this slower. Two real nodes of 0.1.0 behind a full one took 15,737 payments, and all crossed: chains, large ones, late stamps, and through three kills and a pause. Neither logged a breach, and `hostile_network` passed 94 more seeds.
   In stories, up to 12 liars posed as 0.1.0, and stalled or sent orphans. The full node kept none, and a taker at most 8.5 MB, as from newer liars.
-- **Where it fails:** Counts do not show what a holder has in a slice in which the taker has as many or more. With a minute of load on both sides, and two minutes to cross:
+- **Where it failed:** In the slices in which the taker had as many or more. With a minute of load on both sides, 87 to 100% did not cross. The oldest of those went on differing, and hid the rest.
+- **Fix of that:** Every slice in which the counts differ is ordered, each crossing goes on where the last ended, and the holder's newest slices are ordered whatever their counts.
+  `nor_should_it_be_if_that_has_no_more_than_the_other_side` and `ferry_stops::so_does_one_of_an_older_release` fail without it. It costs a full node with such peers one more order a second.
 
-| tx/s at the holder | At the other side | Did not cross |
-|---|---|---|
-| 10, 200 or 1,000 | 0 | None |
-| 1,000 | 10 | None |
-| 10 or 100 | The same, in step | All |
-| 10 or 100 | 100 or 1,000, and more than the holder | 87 to 92% |
+## What has yet to cross
+
+- **How it showed:** Beside a whole outbound peer, a node denied the rest of a backlog that crossed at under 100 a second, as under a cap. And all that lay beyond a full node of 0.1.0.
+- **Fix:** Once a trusted peer has ferried it anything new, the stamps from that invitation on are unproven for 20 s, and it tells its peers so (`repair/readiness/uncrossed.rs`).
+  All stamps are while such a peer of 0.1.0 reports no slots, and has nothing of the last seconds where the node has something.
+- **Test:** `protocol: uncrossed.rs`, whose first two fail without it. The other two show that a stranger, and full nodes whose peers have other ways, leave nothing unproven.
+- **Cost:** 503s for the newest stamps while a node is fed through a ferry, and for 20 s after. Beside a full node of 0.1.0, for all stamps until it has room, whether or not anybody lies beyond it.
+- **Not done:** To deny nothing beside any full peer that is not bypassed. A few small pools would then stop all denials in a large network that lacks nothing.
 
 ## Still open
 
-`nor_if_the_full_node_is_of_an_older_release`, `nor_if_the_one_that_lacks_it_is`, `nor_should_it_be_if_that_has_no_more_than_the_other_side` and `so_should_they_a_row_of_eighteen` are expected to fail.
+`nor_if_the_full_node_is_of_an_older_release`, `nor_if_the_one_that_lacks_it_is` and `so_should_they_a_row_of_eighteen` are expected to fail.
 
-- **The full node is of 0.1.0.** No fix is possible. Nothing that it sends depends on what it has turned away, so its peer sees only a node that gains nothing, which any stranger can play.
-  To deny nothing beside such a peer would let one idle link stop all denials for good.
+- **The full node is of 0.1.0, and nothing new comes on the node's own side.** No fix is possible. It then looks like any listener that has all its downstream peers.
 - **The node that lacks it is of 0.1.0.** It denies whatever it lacks once it has first caught up, and no peer can stop that. A ferry could still bring it the payment, by offering what it does not hold and passing on its pulls. That was not built.
-- **The holder is of 0.1.0, and has no more than the other side.** Counts have failed there, as above. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
-  A fix is possible, and was not built: to order every slice in which the holder has more than the full node, and remember for each such peer which have crossed. Strangers could fill that table, and a lying taker could have slices entered in it. Upgrading the holder cures it.
+- **The holder is of 0.1.0, and has just as many as the taker** in a range that is not its newest, or was not when they were paired. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
 - **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.
   A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
-- The time that a crossing takes. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
+- The time until a first crossing. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
   A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.

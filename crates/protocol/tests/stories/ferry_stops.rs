@@ -85,11 +85,29 @@ fn so_does_one_of_an_older_release() {
     assert!(network.holds_all(CAROL, &his));
 }
 
-#[test]
-fn a_full_nodes_submissions_get_past_a_full_neighbour_that_names_no_stops() {
+/// All but the first node are full, and the second is of a release that names no stops.
+fn behind_an_earlier_release() -> Network {
     let mut network = row_of(2, |node, it| it.features = it.features.without([Features(0), Features::ROWS][node % 2]));
     network.pool(3).room = Room::Full;
+    network
+}
+
+#[test]
+fn a_full_nodes_submissions_get_past_a_full_neighbour_that_names_no_stops() {
+    let mut network = behind_an_earlier_release();
     let accepted = apart(&mut network, 2, |it| it.load(&[2], 10, seconds(15)));
     network.run_for(seconds(60));
     assert!(network.holds_all(0, &accepted));
+}
+
+/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
+#[test]
+#[should_panic(expected = "it has not crossed")]
+fn so_should_what_it_was_only_handed() {
+    let mut network = behind_an_earlier_release();
+    network.run_for(seconds(10));
+    let payment = network.transaction();
+    network.salvage(2, &payment);
+    network.run_for(seconds(60));
+    assert!(network.holds(0, &payment), "it has not crossed");
 }
