@@ -5,7 +5,8 @@
 //!
 //! The settings are the pool's label, so they go wherever it is moved. Earlier releases know only the file `network`, beside
 //! the pool. That is kept too, and names the pool that it speaks of. One that names none is an earlier release's word on
-//! whichever pool was there at the time, so it counts as well as the label.
+//! whichever pool was there at the time, so it counts as well as the label. Once a pool's settings have been
+//! changed the file no longer stands in for its label, since a pool that has none may be a backup from before.
 
 use std::io;
 use std::num::NonZeroU64;
@@ -26,6 +27,8 @@ const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
 const UNKNOWN: &str = "not recorded";
 const POOL: &str = "pool";
+/// Follows the tag of a pool that has had other settings.
+const CHANGED: &str = "-changed";
 const TTL: &str = "ttl";
 const MAX_CLOCK_ERROR: &str = "max-clock-error";
 
@@ -54,7 +57,7 @@ pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
     if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
     }
-    if let Err(error) = record(config, store) {
+    if let Err(error) = record(config, store, &changes) {
         // A full disk is no obstacle, provided that the next start would take these settings too.
         if !read_changes()?.0.is_empty() {
             return Err(StartError::Record(path(config), error));
@@ -92,7 +95,7 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     if store.has_unread_files() && (store.tidy().is_err() || store.has_unread_files()) {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
-    record_or_undo(config, store).map_err(|error| StartError::Record(path(config), error))?;
+    record_or_undo(config, store, &changes).map_err(|error| StartError::Record(path(config), error))?;
     store.hide_before(floor_at(now_ms));
     let kept = store.reader().stats().transactions;
     Ok(Adoption { changes, kept, expired: found.saturating_sub(kept) })
@@ -136,9 +139,7 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
 fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
     let text_of = |label: &String| label.replace(',', "\n").replace(['=', '_'], " ");
     let mut records: Vec<_> = store.labels()?.iter().map(text_of).collect();
-    // 0.1.0 leaves the copy as it was.
-    let file = second_copy::read(&path(config), |text, _| is_damaged(text))?.or_else(|| second_copy::of(&path(config)));
-    match file.filter(|text| records.is_empty() || !is_damaged(text)) {
+    match recorded(config)?.filter(|text| records.is_empty() || !is_damaged(text)) {
         Some(text) => match value_of(POOL, &text) {
             Some(_) if !records.is_empty() => {}
             Some(tag) if tag != tag_of(store) => {
@@ -159,6 +160,11 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
     Ok(Changes(changes.collect()))
 }
 
+fn recorded(config: &Config) -> io::Result<Option<String>> {
+    // 0.1.0 leaves the copy as it was.
+    Ok(second_copy::read(&path(config), |text, _| is_damaged(text))?.or_else(|| second_copy::of(&path(config))))
+}
+
 fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {
     text.lines().filter_map(|line| line.split_once(' ')).find(|(key, _)| *key == setting).map(|(_, value)| value)
 }
@@ -168,16 +174,19 @@ fn tag_of(store: &Store) -> String {
 }
 
 /// A label can be changed on a disk that has no room for the file.
-fn record_or_undo(config: &Config, store: &Store) -> io::Result<()> {
+fn record_or_undo(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     let labels = store.labels()?;
-    record(config, store).inspect_err(|_| drop(store.set_labels(&labels)))
+    record(config, store, changes).inspect_err(|_| drop(store.set_labels(&labels)))
 }
 
-fn record(config: &Config, store: &Store) -> io::Result<()> {
+fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     let label = settings(config).map(|(setting, value)| format!("{setting}={}", value.replace(' ', "_"))).join(",");
     // First, since the file that names a pool leaves the word to its label.
     store.set_labels(&[label])?;
-    let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]);
+    let changed = tag_of(store) + CHANGED;
+    let has_changed = changes.0.iter().any(|change| change.was != UNKNOWN)
+        || recorded(config).ok().flatten().is_some_and(|text| value_of(POOL, &text) == Some(&changed));
+    let lines = settings(config).into_iter().chain([(POOL, if has_changed { changed } else { tag_of(store) })]);
     let text: String = lines.map(|(setting, value)| format!("{setting} {value}\n")).collect();
     let (path, sealed) = (path(config), second_copy::sealed(&text));
     if !small_file::read(&path).is_ok_and(|recorded| recorded.as_ref() == Some(&sealed)) {

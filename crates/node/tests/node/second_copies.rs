@@ -87,6 +87,19 @@ fn a_pool_that_is_moved_back_brings_its_settings_along() {
     }
 }
 
+/// It is the same pool, and has no label.
+#[test]
+fn a_backup_of_an_earlier_release_does_not_take_settings_that_were_adopted_since() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, other) = filled(folder.path());
+    tidewire_node::adopt(&other).unwrap();
+    Node::start(other.clone()).unwrap();
+    remove_label(&folder.path().join("pool"));
+    assert!(is_refused(&other));
+    tidewire_node::adopt(&config).unwrap();
+    Node::start(config).unwrap();
+}
+
 /// As at the first start after an upgrade.
 #[test]
 fn without_a_label_the_copy_stands_in_for_a_damaged_record() {
