@@ -1,20 +1,22 @@
-//! Reading the end of the log, before a peer is told that it may give up its own copies.
+//! Reading the whole log, before a peer is told that it may give up its own copies.
 //!
-//! A damaged record counts as held until it is read. All of a large pool cannot be read while a peer waits, so it goes back
-//! as far as there is time for, and the rest is left to the scrub. That has had the longest to spread.
+//! A damaged record counts as held until it is read. So a pool that cannot be read while the peer waits is not vouched for.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::File;
 use crate::error::POISONED;
-use crate::limits::SEGMENT_SIZE_MAX;
 use crate::segment::Segment;
 use crate::shared::Shared;
 
-/// However long that takes, whole segments are read until they make up so much.
-const BYTES_MIN: u64 = SEGMENT_SIZE_MAX;
+/// One reader leaves most disks idle between its reads.
+const READERS_MAX: usize = 4;
+/// Less is not worth a thread.
+const BYTES_PER_READER: u64 = 16 << 20;
 /// The system's cache may hide damage on the device. But anyone may ask, and syncs must not have to queue behind that.
 const COLD_READING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -33,12 +35,6 @@ pub struct RecordsEnd {
     offset: u32,
 }
 
-#[derive(Clone, Copy)]
-enum Part {
-    Newest,
-    Older,
-}
-
 impl NewestRecords {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let all: Vec<_> = shared.catalog().segments().cloned().collect();
@@ -46,18 +42,46 @@ impl NewestRecords {
         Self { segments: segments.filter(|&(_, end)| end > 0).collect(), shared }
     }
 
-    /// Whether the newest 64 MiB lie intact in files that the next run would find. Any damage is reported.
+    /// Their size in all.
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|&(_, end)| u64::from(end)).sum()
+    }
+
+    /// How many threads read them.
+    pub fn readers(&self) -> usize {
+        (self.bytes().div_ceil(BYTES_PER_READER) as usize).clamp(1, READERS_MAX)
+    }
+
+    /// Whether they all lie intact in files that the next run would find. Any damage is reported.
     ///
     /// It reads for a while. Call it, or either of the next two, only once they are synced.
     pub fn are_intact(&self) -> bool {
-        self.shared.folder.upgrade().is_some_and(|folder| folder.has_its_format())
-            && self.read(Part::Newest, self.segments[..self.newest_count()].iter())
+        self.prove_intact_within(Duration::MAX)
     }
 
-    /// The same for the older segments, as far back as it gets in this time.
-    pub fn are_older_intact(&self, time: Duration) -> bool {
-        let began_at = Instant::now();
-        self.read(Part::Older, self.segments[self.newest_count()..].iter().take_while(|_| began_at.elapsed() < time))
+    /// The same, but false if a segment has yet to be begun after this time.
+    pub fn prove_intact_within(&self, time: Duration) -> bool {
+        let read_cold_at = || self.shared.read_cold_at.lock().expect(POISONED);
+        let is_cold = read_cold_at().is_none_or(|at| at.elapsed() >= COLD_READING_INTERVAL);
+        let (began_at, next, are_intact) = (Instant::now(), AtomicUsize::new(0), AtomicBool::new(true));
+        let read = || {
+            while are_intact.load(Relaxed)
+                && let Some((it, end)) = self.segments.get(next.fetch_add(1, Relaxed))
+            {
+                let is_intact = began_at.elapsed() < time && it.has_file() && self.is_intact(it, 0..*end, is_cold);
+                are_intact.fetch_and(is_intact, Relaxed);
+            }
+        };
+        thread::scope(|scope| {
+            // The others do the share of one that cannot be started.
+            (1..self.readers()).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, read)));
+            read();
+        });
+        // One that ended early has not been to the device for the rest.
+        if is_cold && are_intact.load(Relaxed) {
+            *read_cold_at() = Some(Instant::now());
+        }
+        are_intact.into_inner() && self.shared.folder.upgrade().is_some_and(|folder| folder.has_its_format())
     }
 
     /// The same for all that has come since the [end](Self::end) of earlier ones.
@@ -77,22 +101,6 @@ impl NewestRecords {
             file: last.has_file().then(|| Arc::downgrade(last.file())),
             offset: *offset,
         }
-    }
-
-    fn newest_count(&self) -> usize {
-        let mut bytes = 0;
-        self.segments.iter().take_while(|&&(_, end)| (bytes < BYTES_MIN, bytes += u64::from(end)).0).count()
-    }
-
-    fn read<'a>(&self, part: Part, mut segments: impl Iterator<Item = &'a (Arc<Segment>, u32)>) -> bool {
-        let read_cold_at = || self.shared.read_cold_at.lock().expect(POISONED);
-        let is_cold = read_cold_at()[part as usize].is_none_or(|at| at.elapsed() >= COLD_READING_INTERVAL);
-        let are_intact = segments.all(|(it, end)| it.has_file() && self.is_intact(it, 0..*end, is_cold));
-        // One that ended early has not been to the device for the rest.
-        if is_cold && are_intact {
-            read_cold_at()[part as usize] = Some(Instant::now());
-        }
-        are_intact
     }
 
     fn is_intact(&self, segment: &Segment, Range { start, end }: Range<u32>, is_cold: bool) -> bool {

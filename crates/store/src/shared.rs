@@ -45,8 +45,8 @@ pub(crate) struct Shared {
     /// The writer waits on this with the tail, and the compactor on the next with the catalog.
     pub writer_bell: Condvar,
     pub compactor_bell: Condvar,
-    /// When the [newest records](crate::proofreading), and the older, were last found intact on the device itself.
-    pub read_cold_at: Mutex<[Option<Instant>; 2]>,
+    /// When all the records were last [found](crate::proofreading) intact on the device itself.
+    pub read_cold_at: Mutex<Option<Instant>>,
     closing: AtomicBool,
 }
 

@@ -155,6 +155,10 @@ fn so_does_reading_only_what_has_come_since() {
 }
 
 fn large_with_old_damage() -> Store {
+    large_with_old_damage_on_a_disk().1
+}
+
+fn large_with_old_damage_on_a_disk() -> (SimulatedDisk, Store) {
     let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
     let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
     for at_ms in 0..80 {
@@ -162,17 +166,42 @@ fn large_with_old_damage() -> Store {
         sync(&store).unwrap();
     }
     disk.tamper(&disk.segments()[0], |bytes| bytes[5_000] ^= 1);
-    store
+    (disk, store)
 }
 
 #[test]
 fn so_does_reading_a_larger_pool_if_there_is_time() {
-    assert!(!large_with_old_damage().newest_records().are_older_intact(std::time::Duration::MAX));
+    assert!(!large_with_old_damage().newest_records().prove_intact_within(std::time::Duration::MAX));
 }
 
-/// A known issue: `journal/bug-L24-promise-of-unread-damage.md`.
 #[test]
-#[should_panic(expected = "the damage has not been found")]
+fn what_there_is_no_time_to_read_is_not_vouched_for() {
+    let store = open(&closed_pool(true).0, START_MS);
+    assert!(!store.newest_records().prove_intact_within(std::time::Duration::ZERO));
+    assert!(store.newest_records().are_intact() && store.reader().stats().damage_found == 0);
+}
+
+#[test]
+fn a_read_that_takes_its_time_does_not_hold_up_the_others() {
+    let (disk, store) = large_with_old_damage_on_a_disk();
+    disk.tamper(&disk.segments()[1], |bytes| bytes[5_000] ^= 1);
+    disk.change_faults(|faults| faults.held_reader = Some("slow"));
+    let records = store.newest_records();
+    let reading = std::thread::Builder::new().name("slow".into()).spawn(move || records.are_intact()).unwrap();
+    eventually("the others have got to the damage", || store.reader().stats().damage_found > 0);
+    disk.set_faults(Faults::default());
+    assert!(!reading.join().unwrap());
+}
+
+/// A known issue: `journal/bug-T77-large-pool-gets-no-all-clear.md`.
+#[test]
+#[should_panic(expected = "it is not vouched for")]
+fn nor_should_a_pool_be_too_large_to_be_vouched_for() {
+    let store = open(&closed_pool(true).0, START_MS);
+    assert!(store.newest_records().prove_intact_within(std::time::Duration::from_nanos(1)), "it is not vouched for");
+}
+
+#[test]
 fn so_does_reading_those_of_a_large_pool() {
     assert!(!large_with_old_damage().newest_records().are_intact(), "the damage has not been found");
 }
