@@ -105,7 +105,7 @@ while True:
         is_at_end, is_served, misses = False, False, misses + 1
     else:
         if page.get("overdue"):
-            warn("WARNING: these books have been over a ttl behind, so payments may have expired unread")
+            warn("WARNING: these books have been too far behind, so payments may have expired unread")
         book(page)
         is_at_end = not page["more"] and not page["partial"]
         if is_at_end and flags.no_follow:

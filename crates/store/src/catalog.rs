@@ -15,6 +15,7 @@ use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::ancestry::Ancestry;
 use crate::doubt::Reach;
+use crate::expired::Cleared;
 use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
@@ -32,6 +33,7 @@ pub(crate) struct Catalog {
     /// Under this lock, so that nobody sees damage without its gap.
     pub ancestry: Ancestry,
     pub salvage: Salvage,
+    pub cleared: Cleared,
     quarantined_bytes: u64,
     partial_bytes: u64,
     /// The first slice that is not hidden.
@@ -103,6 +105,7 @@ impl Catalog {
             filters: Filters::default(),
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
+            cleared: Cleared::default(),
             quarantined_bytes: 0,
             partial_bytes: 0,
             floor,
@@ -427,6 +430,17 @@ impl Catalog {
     /// The newest slice that has something to hide.
     pub fn last_hidden(&self) -> Option<Slice> {
         self.slices.range(..self.floor).next_back().map(|(slice, _)| *slice)
+    }
+
+    /// Each hidden slice from this one on, dead or not, with each segment that it lies in.
+    pub fn expired_shares_from(&self, slice: Slice) -> impl Iterator<Item = (Slice, u64)> {
+        let hidden = self.slices.range(slice.min(self.floor)..self.floor);
+        hidden.flat_map(|(&slice, contents)| contents.shares.iter().map(move |(segment, _)| (slice, *segment)))
+    }
+
+    /// The newest hidden slice that reaches into a segment.
+    pub fn last_slice_in(&self, segment: u64) -> Option<Slice> {
+        self.expired_shares_from(Slice(0)).filter(|&(_, holder)| holder == segment).map(|(slice, _)| slice).last()
     }
 
     pub fn size(&self) -> u64 {

@@ -65,6 +65,28 @@ impl Checkpoint {
         Ok(Self::new(Cursor::at(shared, last), span, salt, fingerprints))
     }
 
+    /// For a follower that has had nothing by this time.
+    pub fn of_nothing(time_ms: u64) -> Self {
+        let end = Cursor { run: 0, position: Position(0), last_hidden: None, course: Course::Straight, debt: None };
+        let slice = Slice::containing(time_ms).next();
+        Self::new(end, slice..slice, 0, Vec::new())
+    }
+
+    /// Whether it is such a one. Those of a pool end after its start, even if it is empty.
+    pub fn is_of_nothing(&self) -> bool {
+        self.end.position == Position(0) && self.span.is_empty()
+    }
+
+    /// Where its pool's log then ended.
+    pub fn end(&self) -> Cursor {
+        self.end
+    }
+
+    /// By its own node's clock, and up to a slice early.
+    pub fn taken_at_ms(&self) -> u64 {
+        self.span.end.0.saturating_sub(1).saturating_mul(Slice::MS)
+    }
+
     fn new(end: Cursor, span: Range<Slice>, salt: u64, fingerprints: Vec<Fingerprint>) -> Self {
         let mut bytes = end.run.to_be_bytes().to_vec();
         [end.position.0, span.start.0, span.end.0, salt].into_iter().for_each(|number| bytes.put_u64(number));

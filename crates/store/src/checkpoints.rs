@@ -37,7 +37,12 @@ pub struct Passed {
 }
 
 impl Passed {
-    /// It has none until it has read as far as a pool had got at some moment.
+    /// For one that has yet to read as far as a pool had got at any moment.
+    pub fn nothing(checkpoint: Arc<Checkpoint>) -> Self {
+        Self::holding(checkpoint, 0)
+    }
+
+    /// It has none of a pool's until it has.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
         self.checkpoint.as_deref()
     }

@@ -13,6 +13,7 @@ use crate::ancestry_check::AncestryCheck;
 use crate::catalog::{Catalog, Filed};
 use crate::doubt::Reach;
 use crate::error::POISONED;
+use crate::expired::Cleared;
 use crate::folder::Folder;
 use crate::foreign::Owner;
 use crate::index::Listing;
@@ -296,6 +297,7 @@ impl Compactor {
             folder.change_roll(|roll| _ = roll.remove(&number))?;
             folder.set_count(number, None).map_err(DiskError::stalled)
         };
+        self.note_cleared(folder, Cleared::of_segment(segment, &self.shared));
         let is_its_own = || !may_be_copied_in(folder, segment) && !folder.owner_of(number).may_be_another();
         // Without that entry, the next run takes a file that is left for one that has come back, and reads it.
         let is_marked = is_its_own() && folder.begin_deletion(number).is_ok();
@@ -310,6 +312,13 @@ impl Compactor {
         is_marked.then(strike).transpose()?;
         self.shared.catalog().remove(number);
         Ok(())
+    }
+
+    /// Call it before expired records leave the files, and sync the folder in between.
+    fn note_cleared(&self, folder: &Folder, more: Cleared) {
+        let old = self.shared.catalog().cleared;
+        folder.set_cleared(old, old.and(more));
+        self.shared.catalog().cleared = old.and(more);
     }
 
     fn seal(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {

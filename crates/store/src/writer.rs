@@ -119,6 +119,8 @@ impl Writer {
         // The next write would hide that the file has been cut short, by leaving a hole.
         if self.segment.file().size().is_ok_and(|size| !self.is_own_size(size)) {
             self.shared.report_damage(&self.segment);
+            // A restart may take the rest of a copy for its own, without the parents that are about to be written over.
+            self.folder.record_gap(self.segment.number())?;
         }
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
             self.batch.clear();

@@ -166,7 +166,7 @@ impl Follower {
         outcome
     }
 
-    /// Whether a node has said that the follower was over a `ttl` behind, so that transactions may have expired unread.
+    /// Whether a node has said that transactions may have expired before the follower read them.
     /// That is also logged as an error.
     pub fn may_have_missed(&self) -> bool {
         self.may_have_missed.load(Relaxed)
@@ -381,7 +381,7 @@ impl Reader {
     fn take(&mut self, admissions: Vec<Admission>) -> Result<Vec<Arrival>, Setback> {
         let (now, stream) = (Instant::now(), self.stream.as_mut().expect("it has been read"));
         if stream.take_overdue() {
-            tracing::error!("this follower has been over a ttl behind, so transactions may have expired unread");
+            tracing::error!("this follower has been too far behind, so transactions may have expired unread");
             self.may_have_missed.store(true, Relaxed);
         }
         let (is_lacking, is_behind) = (stream.condition() < Condition::Whole, stream.condition() == Condition::Behind);

@@ -5,7 +5,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
-use tidewire_node::WallClock;
+use tidewire_node::{POOL_FOLDER, SystemClock, WallClock};
+use tidewire_store::Store;
 use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, eventually, framed, payment};
@@ -222,6 +223,45 @@ fn a_node_that_is_behind_says_so_ahead_of_its_lines_and_in_its_pages() {
     assert!(lines[0]["behind"] == true && lines[0]["partial"] == true && lines[1]["id"].is_string(), "{lines:?}");
     assert_eq!(Lines::open(&node, "/v1/admissions/events").paragraph()[2], r#"data: {"behind":true,"partial":true}"#);
     assert_eq!(node.json("GET", "/v1/admissions/page", b"")["behind"], true);
+}
+
+/// A node whose pool has payments with so many seconds left to live, in this order.
+fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
+    let mut payments = Vec::new();
+    let node = TestNode::start(|config| {
+        let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+        let mut pool = Store::open(&config.data_dir.join(POOL_FOLDER), limits, 0).unwrap();
+        let now_ms = SystemClock.unix_ms();
+        for left in seconds {
+            let created_ms = now_ms - limits.lifetime.span_ms() + 1000 * left;
+            payments.push(Transaction::new(created_ms, &[], payment(100).payload()).unwrap());
+            pool.insert(payments.last().unwrap(), now_ms);
+        }
+    });
+    (node, payments)
+}
+
+#[test]
+fn so_is_one_that_was_away_for_less_if_something_ahead_of_it_has_expired_and_no_other() {
+    let (node, payments) = node_with_lives_left(&[5_000, 600, 5_000]);
+    let after_so_many = |count| node.json("GET", &format!("/v1/admissions/page?limit={count}"), b"")["next"].clone();
+    let cursors = [1, 2, 3].map(|count| after_so_many(count).as_str().unwrap().to_owned());
+    let overdue = |node: &TestNode| cursors.each_ref().map(|cursor| page_after(node, cursor, "")["overdue"] == true);
+    assert_eq!(overdue(&node), [false; 3]);
+
+    let later = TestNode::start_ahead(1_000_000, |config| {
+        std::fs::create_dir_all(config.data_dir.join(POOL_FOLDER)).unwrap();
+        for file in std::fs::read_dir(node.config.data_dir.join(POOL_FOLDER)).unwrap().map(Result::unwrap) {
+            let _ = std::fs::copy(file.path(), config.data_dir.join(POOL_FOLDER).join(file.file_name()));
+        }
+    });
+    eventually("it has expired", || {
+        later.request("GET", &format!("/v1/transactions/{}", payments[1].id()), b"").0 != 200
+    });
+    assert_eq!(overdue(&later), [true, false, false]);
+    let listing = format!("/v1/admissions?follow=false&partial=true&heartbeats=true&after={}", cursors[0]);
+    assert_eq!(Lines::open(&later, &listing).take(1)[0]["overdue"], true);
+    assert_eq!(later.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use tidewire_transaction::Slice;
 use super::{Compactor, may_be_copied_in};
 use crate::appended::goes_on_after_an_index;
 use crate::dropped::Dropped;
+use crate::expired::Cleared;
 use crate::folder::Folder;
 use crate::hollow::has_blank_sector;
 use crate::partial::{Fingerprint, count_room, size_of};
@@ -41,6 +42,8 @@ struct Survivors {
     dropped: Dropped,
     /// Whether the copying stopped at a record that an earlier rewrite had dropped.
     is_older_form: bool,
+    /// What was left out as dead.
+    cleared: Cleared,
 }
 
 impl Compactor {
@@ -75,6 +78,7 @@ impl Compactor {
             if !dropped.is_empty() {
                 folder.save_dropped(number, rows.count(), &dropped)?;
             }
+            self.note_cleared(folder, survivors.cleared);
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
             let original = match fingerprint {
@@ -142,7 +146,12 @@ impl Compactor {
         let write =
             |rows: &Rows, buffer: &[u8]| draft.write(u64::from(rows.records_end()) - buffer.len() as u64, buffer);
         let (may_repeat, mut is_older_form) = (self.shared.catalog().needs_repair(segment.number()), false);
-        for (_, record) in records.by_ref().filter(|(_, record)| record.transaction.id().slice() >= kept_from) {
+        let mut cleared = Cleared::default();
+        for (_, record) in records.by_ref() {
+            if record.transaction.id().slice() < kept_from {
+                cleared = cleared.and(Cleared::of(&record));
+                continue;
+            }
             is_older_form = segment.dropped.contains(&record);
             if is_older_form {
                 break;
@@ -160,7 +169,7 @@ impl Compactor {
         }
         records.check().map_err(DiskError::stalled)?;
         write(&rows, &buffer).map_err(DiskError::stalled)?;
-        Ok(Survivors { rows, dropped, is_older_form })
+        Ok(Survivors { rows, dropped, is_older_form, cleared })
     }
 }
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewire_store::{Checkpoint, Config, Passed, Progress, Store};
+use tidewire_store::{Checkpoint, Config, Passed, Progress, Store, Unread};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use crate::simulated::SimulatedDisk;
-use crate::support::{START_MS, admissions, seeded, transaction};
+use crate::support::{SPAN_MS, START_MS, admissions, fill, floor_at, open, seeded, transaction};
 
 const HOUR_MS: u64 = 3_600_000;
 const NOW_MS: u64 = START_MS + 2 * HOUR_MS;
@@ -144,4 +144,39 @@ fn a_checkpoint_that_comes_back_ahead_of_its_cursor_is_taken_over() {
     let (checkpoints, checkpoint) = (store.reader().checkpoints(), checkpoint(&store));
     assert!(checkpoints.resume(admissions(&store, None)[3].cursor, &checkpoint).is_none());
     assert!(checkpoints.resume(store.reader().end(), &checkpoint).is_some());
+}
+
+/// Whether it is only hidden, has been left out of a rewrite or has gone with its segment, and after a restart.
+#[test]
+fn the_pool_tells_exactly_behind_which_places_something_has_expired() {
+    for (old, young) in [(3, 3), (100, 3), (100, 0)] {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        fill(&mut store, START_MS + 5_000, young, 400);
+        fill(&mut store, START_MS, old, 400);
+        fill(&mut store, START_MS + 6_000, young, 400);
+        let places: Vec<_> = admissions(&store, None).iter().map(|it| it.cursor.position()).collect();
+        let assert_tells = |store: &Store| {
+            for (read, &after) in (1..).zip(&places) {
+                let unread = Unread { after, admitted_from_ms: 0, stamped_from: Slice(0) };
+                assert_eq!(store.reader().has_any_expired(unread), read < young + old, "{read} of {old}, {young}");
+                assert!(
+                    !store
+                        .reader()
+                        .has_any_expired(Unread { stamped_from: Slice::containing(START_MS + 999), ..unread })
+                );
+            }
+        };
+        let later_ms = START_MS + SPAN_MS + 1_000;
+        store.hide_before(floor_at(later_ms));
+        assert_tells(&store);
+        for _ in 0..2 {
+            drop(store);
+            store = open(&disk, later_ms);
+            assert_tells(&store);
+            store.expire_before(floor_at(later_ms));
+            store.tidy().unwrap();
+            assert_tells(&store);
+        }
+    }
 }

@@ -151,3 +151,52 @@ fn a_segment_that_is_being_deleted_does_not_pass_for_one_that_is_missing() {
     disk.set_faults(Faults::default());
     assert!(are_intact && store.reader().stats().damage_found == 0);
 }
+
+/// The copy holds a chain. The store writes five records of the same size over its start, syncs them, and is killed.
+fn killed_just_after_writing_inside_a_copy() -> (Store, Vec<Transaction>, Vec<Transaction>) {
+    let [(disk, mut store, _), (other, mut other_store, _)] = forked([0, 0], false);
+    let link = |parent: &Transaction| Transaction::new(START_MS, &[*parent.id()], &[0; 150]).ok();
+    let chain: Vec<_> = std::iter::successors(Some(transaction(START_MS, 0, 200)), link).take(100).collect();
+    chain.iter().for_each(|it| _ = other_store.insert(it, START_MS));
+    drop(other_store);
+    open(&other, START_MS).tidy().unwrap();
+    let active = disk.segments().pop().unwrap();
+    disk.tamper(&active, |bytes| *bytes = other.bytes(&active));
+    let held = fill(&mut store, START_MS + 2_000, 5, 200);
+    sync(&store).unwrap();
+    (open(&SimulatedDisk::holding(disk.image()), START_MS), held, chain)
+}
+
+#[test]
+fn what_is_synced_inside_a_copy_outlasts_a_kill_in_the_next_moment() {
+    let (restarted, held, _) = killed_just_after_writing_inside_a_copy();
+    assert!(held.iter().all(|it| restarted.contains(it.id()) == Ok(true)));
+}
+
+#[test]
+fn and_the_rest_of_that_copy_does_not_pass_for_having_its_parents() {
+    let (restarted, _, chain) = killed_just_after_writing_inside_a_copy();
+    restarted.tidy().unwrap();
+    assert!(restarted.contains(chain[5].id()) == Ok(true) && !restarted.reader().has_all_ancestors());
+}
+
+#[test]
+fn nor_does_a_file_from_a_later_history_that_is_put_in_while_the_store_is_closed() {
+    for is_sealed in [false, true] {
+        let (disk, parent) = (SimulatedDisk::default(), transaction(START_MS, 0, 200));
+        drop(open(&disk, START_MS));
+        let backup = SimulatedDisk::holding(disk.image());
+        for next in [parent.clone(), Transaction::new(START_MS, &[*parent.id()], b"child").unwrap()] {
+            open(&disk, START_MS).insert(&next, START_MS);
+        }
+        let name = disk.segments().pop().unwrap();
+        is_sealed.then(|| open(&disk, START_MS).tidy().unwrap());
+        backup.create(&name).and_then(|file| file.write(0, &disk.bytes(&name))).unwrap();
+        // The second start has only what the first has recorded.
+        for _ in 0..2 {
+            let store = open(&backup, START_MS);
+            store.tidy().unwrap();
+            assert!(store.reader().stats().transactions == 1 && !store.reader().has_all_ancestors());
+        }
+    }
+}

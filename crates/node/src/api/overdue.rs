@@ -1,0 +1,77 @@
+//! Telling a follower that transactions may have expired before it was given them.
+//!
+//! Its checkpoint says when it last had everything. If that is a `ttl` ago, anything may have come and gone, here or
+//! elsewhere. Otherwise only what came late or was there already can have, and this node's pool tells whether any has.
+
+use std::time::Duration;
+use tidewire_store::{Checkpoint, Cursor, Unread};
+use tidewire_transaction::Slice;
+
+use super::Api;
+use super::answer::Problem;
+use super::feed::find_time;
+use super::stall::unless_stalled;
+
+/// One that begins at the start of a pool begins with what is expiring, and needs this part of a `ttl` to get ahead.
+const HEAD_START_FRACTION: u64 = 64;
+const HEAD_START_MIN_MS: u64 = 2000;
+/// A follower with so young a checkpoint was reading another node just now, which has told it of what it had.
+const JUST_NOW: Duration = Duration::from_secs(12);
+
+/// What one feed has yet to ask the pool about.
+pub(super) struct Lookout {
+    unread: Unread,
+    /// Whether something has expired unread, and the follower has yet to be told.
+    pub has_missed: bool,
+}
+
+impl Api {
+    /// For a follower that has had nothing yet. It only says from when on that is to be told.
+    pub(super) fn first_checkpoint(&self) -> Checkpoint {
+        let head_start_ms = (self.relay.lifetime.ttl_ms / HEAD_START_FRACTION).max(HEAD_START_MIN_MS);
+        Checkpoint::of_nothing(self.clock.unix_ms() + head_start_ms)
+    }
+}
+
+impl Lookout {
+    pub async fn begin(api: &Api, checkpoint: &Checkpoint, cursor: Cursor) -> Result<Self, Problem> {
+        let (lifetime, taken_at_ms) = (api.relay.lifetime, checkpoint.taken_at_ms());
+        let alive_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
+        let unread = Unread { after: 0, admitted_from_ms: 0, stamped_from: alive_at(taken_at_ms) };
+        let unread = if checkpoint.is_of_nothing() {
+            unread
+        } else if api.pool.owns(checkpoint.end()) {
+            Unread { after: checkpoint.end().position(), ..unread }
+        } else if api.clock.unix_ms().saturating_sub(taken_at_ms) < JUST_NOW.as_millis() as u64 {
+            Unread { after: api.pool.end().position(), ..unread }
+        } else {
+            // It was taken by another node's clock.
+            let admitted_from_ms = taken_at_ms.saturating_sub(lifetime.max_clock_error_ms);
+            let after = unless_stalled(find_time(api, admitted_from_ms)).await?.position();
+            let unread =
+                Unread { after: cursor.position(), admitted_from_ms, stamped_from: alive_at(admitted_from_ms) };
+            if api.pool.has_cleared_away(unread) {
+                return Ok(Self { unread: Unread { after, ..unread }, has_missed: true });
+            }
+            Unread { after, ..unread }
+        };
+        let mut lookout = Self { unread, has_missed: false };
+        lookout.look(api, cursor).await.map(|_| lookout)
+    }
+
+    /// Whether anything after this cursor has expired since the last look.
+    pub async fn look(&mut self, api: &Api, cursor: Cursor) -> Result<bool, Problem> {
+        let floor = Slice::containing(api.pool.expired_before_ms());
+        let unread = Unread { after: self.unread.after.max(cursor.position()), ..self.unread };
+        let has_missed = match api.pool.has_any_expired_lately(unread) {
+            Some(has_missed) => has_missed,
+            None => {
+                let pool = api.pool.clone();
+                unless_stalled(api.search(move || pool.has_any_expired(unread))).await?
+            }
+        };
+        self.unread.stamped_from = self.unread.stamped_from.max(floor);
+        self.has_missed |= has_missed;
+        Ok(has_missed)
+    }
+}
