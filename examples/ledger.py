@@ -3,7 +3,7 @@
 
     TIDEWIRE_API=10.0.0.1:7401,https://relay.example examples/ledger.py books.sqlite [--from now] [--no-follow] [--sponsored]
 
-It ends with status 0 only after --no-follow has reached the end of a node that has caught up. It ends with 1 if a node
+It ends with status 0 only after --no-follow has reached the end of a node that has caught up. It ends with 1 if every node
 finds fault with the request, and with 3 if none has served it for --patience. It warns if payments may have expired unread.
 """
 
@@ -13,7 +13,8 @@ import urllib.error, urllib.parse, urllib.request
 NODES = [it if "://" in it else "http://" + it for it in os.environ.get("TIDEWIRE_API", "127.0.0.1:7401").split(",")]
 TOKEN_FILE = os.environ.get("TIDEWIRE_API_TOKEN_FILE")
 HEADERS = {"Authorization": "Bearer " + pathlib.Path(TOKEN_FILE).read_text().strip()} if TOKEN_FILE else {}
-FAILURES = OSError, http.client.HTTPException, ValueError
+FAILURES = OSError, http.client.HTTPException, KeyError, ValueError
+STARTED_AT = time.monotonic()
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("books")
@@ -26,9 +27,12 @@ flags = parser.parse_args()
 books = sqlite3.connect(flags.books)
 # The key is the payment and not the transaction's ID, since a wallet may have wrapped it twice.
 books.execute("CREATE TABLE IF NOT EXISTS payments (payload BLOB PRIMARY KEY, id TEXT)")
+# Signatures cover the stamp, so they differ if a payment is signed again. The payer's key and the serial number do not.
+# The index is not unique, since books that were kept without --sponsored may have a payment twice.
+PAYER_AND_SERIAL = "substr({0}, -192, 32), substr({0}, 41, 8)"
+IS_BOOKED = f"SELECT 1 FROM payments WHERE ({PAYER_AND_SERIAL.format('payload')}) = ({PAYER_AND_SERIAL.format(':new')})"
 if flags.sponsored:
-    # Signatures cover the stamp, so they differ if a payment is signed again. The payer's key and the serial number do not.
-    books.execute("CREATE UNIQUE INDEX IF NOT EXISTS once ON payments (substr(payload, -192, 32), substr(payload, 41, 8))")
+    books.execute(f"CREATE INDEX IF NOT EXISTS once ON payments ({PAYER_AND_SERIAL.format('payload')})")
 books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor TEXT)")
 
 
@@ -39,10 +43,19 @@ def get(url, timeout=15):
         # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
         if refusal.code == 400 and (plainer := re.sub(r"(~[^~&]+)~[^&]*|~~[^&]*", r"\1", url)) != url:
             return get(plainer, timeout)
-        # A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node.
-        if refusal.code < 500 and refusal.code != 404:
-            sys.exit(f"{url.partition('?')[0]}: {refusal.read().decode().strip()}")
         raise
+
+
+def is_final(error):
+    """A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node, or 429 for a moment."""
+    return getattr(error, "code", None) in (400, 401, 403, 405)
+
+
+def start_at(node):
+    """`now` is when the ledger was started, by the node's clock, however late that answers."""
+    if flags.start != "now":
+        return flags.start
+    return str(max(0, json.loads(get(f"{node}/v1/status"))["time_ms"] - int(1000 * (time.monotonic() - STARTED_AT))))
 
 
 def read_page(node, timeout=15, **query):
@@ -54,11 +67,13 @@ def lack(node, page):
     """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
     if "behind" in page:
         return page["partial"] + page["behind"]
-    # Earlier releases do not say. A gateway may refuse the question, which is no reason to end.
-    with contextlib.suppress(*FAILURES, SystemExit):
+    # Earlier releases do not say. A gateway may refuse the question, which says nothing against the node.
+    try:
         get(f"{node}/readyz", timeout=1.5)
-        return page["partial"]
-    return 2
+    except FAILURES as error:
+        if getattr(error, "code", 500) >= 500:
+            return 2
+    return page["partial"]
 
 
 def prefer_a_better_node(page):
@@ -78,6 +93,8 @@ def book(page):
         for admission in page["admissions"]:
             transaction = base64.b64decode(admission["body"])
             payload = transaction[10 + 40 * transaction[9] :]
+            if flags.sponsored and books.execute(IS_BOOKED, {"new": payload}).fetchone():
+                continue
             if books.execute("INSERT OR IGNORE INTO payments VALUES (?, ?)", [payload, admission["id"]]).rowcount:
                 new.append(f"{admission['id']} {payload}\n")
         books.execute("REPLACE INTO place VALUES (1, ?)", [page["next"]])
@@ -91,19 +108,23 @@ def warn(words, said_at={}):
 
 
 sound_at = look_at = time.monotonic()
-is_at_end, misses, failing_since = False, 0, None
+is_at_end, misses, refusals, failing_since = False, 0, 0, None
 while True:
     # A page's cursor is good at every node: another one leaves out only what the books are known to have.
     (cursor,) = books.execute("SELECT cursor FROM place").fetchone() or [None]
     # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all that it has.
     wait = "5s" if is_at_end else None
     try:
-        page = read_page(NODES[0], bodies="true", after=cursor, wait=wait, **{"from": flags.start})
+        page = read_page(NODES[0], bodies="true", after=cursor, wait=wait, **{"from": None if cursor else start_at(NODES[0])})
     except FAILURES as error:
+        refusals = refusals + 1 if is_final(error) else 0
+        if refusals == len(NODES):
+            sys.exit(f"{NODES[0]}: {error.read().decode().strip()}")
         warn(f"{NODES[0]}: {error}")
         NODES.append(NODES.pop(0))
         is_at_end, is_served, misses = False, False, misses + 1
     else:
+        refusals = 0
         if page.get("overdue"):
             warn("WARNING: these books have been too far behind, so payments may have expired unread")
         book(page)

@@ -5,5 +5,5 @@
 - **How it showed:** That node's clock was set back by three hours. The ledger booked nothing more, though its other node was ready.
 - **Cause:** It went by the pages alone, and those of 0.1.0 do not say that.
 - **Fix:** It asks `/readyz` of a node whose pages have no `behind`.
-- **Test:** The case `ledger_stays_with_an_unready_old_node`. That needs 0.1.0, so CI does not run it.
+- **Test:** The case `ledger_stays_with_an_unready_old_node`, which needs 0.1.0. CI runs `ledger_copes_with_what_earlier_releases_say`.
 - **Cost:** None.

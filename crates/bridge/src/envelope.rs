@@ -42,6 +42,13 @@ pub fn envelope(
     Transaction::new(created_ms, &named, payment.bytes())
 }
 
+/// Whether it has no room to name another parent.
+pub(crate) fn is_full(envelope: &Transaction) -> bool {
+    let count = envelope.parents().count();
+    count == Transaction::PARENTS_MAX
+        || Transaction::size_of(count + 1, envelope.payload().len()) > Transaction::SIZE_MAX
+}
+
 pub(crate) fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
     let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, payment.time_ms() % STEP_MS);
     latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS

@@ -3,13 +3,15 @@
 use std::collections::{BTreeSet, HashMap};
 use tidewire_transaction::TransactionId;
 
-use crate::PaymentId;
+use crate::{Payment, PaymentId};
 
 /// The payments in a node's pool, and so no more than that holds.
 #[derive(Default)]
 pub(crate) struct Index {
     carriers: HashMap<PaymentId, TransactionId>,
     by_stamp: BTreeSet<(u64, PaymentId)>,
+    /// The times of those that the legacy node has sent.
+    sent: HashMap<PaymentId, u64>,
 }
 
 impl Index {
@@ -26,6 +28,20 @@ impl Index {
         self.by_stamp.insert((kept.created_ms, payment));
     }
 
+    /// Notes that the legacy node has sent a payment that is in the index, and so would send it again on another link.
+    pub fn note_sent(&mut self, payment: &Payment) {
+        self.sent.insert(payment.id(), payment.time_ms());
+    }
+
+    pub fn is_sent(&self, payment: &PaymentId) -> bool {
+        self.sent.contains_key(payment)
+    }
+
+    /// Empties it, and returns those with their times.
+    pub fn take_sent(&mut self) -> HashMap<PaymentId, u64> {
+        std::mem::take(self).sent
+    }
+
     pub fn remove(&mut self, payment: &PaymentId) -> Option<TransactionId> {
         self.carriers.remove(payment).inspect(|carrier| _ = self.by_stamp.remove(&(carrier.created_ms, *payment)))
     }
@@ -34,6 +50,7 @@ impl Index {
         while let Some(&(_, payment)) = self.by_stamp.first().filter(|&&(created_ms, _)| created_ms < oldest_ms) {
             self.by_stamp.pop_first();
             self.carriers.remove(&payment);
+            self.sent.remove(&payment);
         }
     }
 }
@@ -41,7 +58,6 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Payment;
 
     #[test]
     fn the_earlier_of_two_envelopes_is_kept_in_whichever_order_they_come_until_it_expires() {

@@ -12,13 +12,14 @@
 //! `docs/migration.md` is the guide. To adapt this to a real network, replace [`Payment`] and [`legacy`].
 
 mod bridge;
+mod early;
 mod envelope;
 mod epoch;
 mod held;
 mod index;
 pub mod legacy;
-mod legacy_pool;
 mod payment;
+mod replay;
 pub mod stand_in;
 mod status;
 

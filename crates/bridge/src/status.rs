@@ -29,6 +29,7 @@ pub(crate) struct Status {
     pub damage_found: u64,
     pub partial: bool,
     not_ready: Option<String>,
+    inbound_clock_ahead_ms: Option<i64>,
     #[serde(skip, default = "Moment::now")]
     pub asked: Moment,
 }
@@ -72,7 +73,15 @@ impl Status {
     }
 
     pub fn times(&self, lifetime: &Lifetime) -> Times {
-        Times::new(self.common.time_ms, self.common.clock_ahead_ms, self.asked.unix_ms(), lifetime.max_clock_error_ms)
+        // Anyone may dial, so what those say counts only within the error that any clock may have.
+        let by_inbound =
+            self.inbound_clock_ahead_ms.filter(|it| it.unsigned_abs() <= lifetime.max_clock_error_ms + MARGIN_MS);
+        Times::new(
+            self.common.time_ms,
+            self.common.clock_ahead_ms.or(by_inbound),
+            self.asked.unix_ms(),
+            lifetime.max_clock_error_ms,
+        )
     }
 }
 
@@ -177,7 +186,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "W92")]
-    fn a_punctual_one_should_not_be_if_the_node_has_no_outbound_peer_and_the_bridge_shares_its_wrong_clock() {
+    fn a_punctual_one_should_not_be_if_the_node_has_no_peer_and_the_bridge_shares_its_wrong_clock() {
         let (payment, created_ms, _) = stamp(0, 70_000, 3);
         assert!(created_ms == payment.time_ms(), "W92");
     }

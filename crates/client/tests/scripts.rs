@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
-use tidewire_client::{Client, FollowOptions, Follower, Network, SubmitError, Transaction};
+use tidewire_client::{Client, FollowOptions, Follower, Network, Start, SubmitError, Transaction};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{advance, pause, resume, timeout};
@@ -265,6 +265,40 @@ async fn a_follower_leaves_a_node_that_says_that_it_is_behind_though_its_address
     // Silence alone would take twice 25 s.
     let next = timeout(Duration::from_secs(40), follower.next()).await.unwrap().unwrap().unwrap();
     assert_eq!(next[0].id, *payment(1).id());
+}
+
+#[tokio::test]
+async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail() {
+    let (asked, made_ms) = (Arc::new(AtomicUsize::new(0)), now_ms());
+    let from_ms = asked.clone();
+    let failing = node(|_, _| {
+        std::thread::sleep(Duration::from_millis(300));
+        reply(502, "")
+    });
+    let sound = node(move |request, _| {
+        let Some((_, rest)) = request.split_once("from=") else { return status(now_ms(), "0") };
+        from_ms.store(rest.split(['&', ' ']).next().unwrap().parse().unwrap_or(usize::MAX), SeqCst);
+        stream(&[payment(0)])
+    });
+    let network = Network::new([failing.await, sound.await]);
+    let mut follower = network.follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
+    let latest_ms = now_ms() + 1;
+    follower.next().await.unwrap();
+    assert!((made_ms - 60_000..=latest_ms).contains(&(asked.load(SeqCst) as u64)));
+}
+
+#[tokio::test]
+async fn a_gateway_that_refuses_to_say_whether_its_node_is_ready_does_not_end_a_quiet_stream() {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    let gateway = node(move |request, _| match request.contains("/readyz") {
+        true => (count.fetch_add(1, SeqCst), reply(403, "")).1,
+        false => [&stream(&[])[..], b"{\"cursor\":\"c\"}\n"].concat(),
+    });
+    let mut follower = Network::new([gateway.await]).follow(FollowOptions::default());
+    while asked.load(SeqCst) < 3 {
+        assert!(timeout(Duration::from_millis(100), follower.next()).await.is_err());
+    }
 }
 
 #[tokio::test]

@@ -29,6 +29,8 @@ pub struct Report {
     pub time_ms: u64,
     /// How far that is ahead of most of its outbound peers' clocks, to a second or so. Null until it knows.
     pub clock_ahead_ms: Option<i64>,
+    /// The same of most inbound peers', if it has no other. Anyone may be one, so it confirms nothing.
+    pub inbound_clock_ahead_ms: Option<i64>,
     /// How long the network keeps a transaction.
     pub ttl_ms: u64,
     /// How far a submission's stamp may be from `time_ms`.

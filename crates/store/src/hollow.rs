@@ -17,7 +17,7 @@ const BLOCK: u32 = 4096;
 const READ_SIZE: u32 = 64 * BLOCK;
 /// What a gap and the end of the file add to a remnant by lying within blocks.
 const ROUNDING_MAX: u32 = 5 * BLOCK;
-const SECTOR: u32 = 512;
+pub(crate) const SECTOR: u32 = 512;
 
 /// Which parts of a file can go.
 pub(crate) struct Hollowing {

@@ -46,17 +46,17 @@ pub(crate) fn write(disk: &dyn Disk, checksum: Checksum, roll: &BTreeSet<u64>) -
     }
 }
 
-/// Whether it takes more than a crash or a full disk to explain the file. `present` are the segments, oldest first.
+/// Whether it takes more than a crash or a full disk to explain the file. `segments` are there, or being deleted.
 ///
 /// A crash can leave the old bytes with the new length, or the reverse. Beyond one sector it can leave any mixture.
-pub(crate) fn is_damaged(disk: &dyn Disk, checksum: Checksum, present: &[u64]) -> io::Result<bool> {
+pub(crate) fn is_damaged(disk: &dyn Disk, checksum: Checksum, segments: &BTreeSet<u64>) -> io::Result<bool> {
     let Some(file) = open_if_there(disk, ROLL)? else { return Ok(false) };
     let Some(mut bytes) = bytes_of(&*file) else { return Ok(true) };
     if bytes.len() > SECTOR || bytes.iter().all(|&byte| byte == 0) {
         return Ok(false);
     }
     let last = bytes.last_chunk().map_or(0, |&number| u64::from_be_bytes(number));
-    present.iter().filter(|&&number| number > last).for_each(|&number| bytes.put_u64(number));
+    segments.iter().filter(|&&number| number > last).for_each(|&number| bytes.put_u64(number));
     Ok((4..=bytes.len()).step_by(8).all(|size| checksum.verify(0, &bytes[..size]).is_none()))
 }
 

@@ -3,14 +3,14 @@
 //! A running store takes an hour to look for damage. This reads everything at once, hashes each transaction again, and holds
 //! each index against the records that it lists, against the other indexes, and against the manifest.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use tidewire_transaction::Slice;
 
 use crate::folder::{self, WATERMARK, segment_name};
 use crate::index::Key;
-use crate::manifest::Manifest;
+use crate::manifest::{self, Manifest};
 use crate::record::{Checksum, Position, Scanner};
 use crate::roll::{self, ROLL};
 use crate::rows::Rows;
@@ -51,8 +51,8 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
                 (Segment::sealed(checksum, file, table), listings)
             }
             None => {
-                let rows =
-                    found.check_unsealed(&*file, checksum, size.min(2 * Position::ORIGIN_LIMIT) as u32, &manifest);
+                let size = size.min(2 * Position::ORIGIN_LIMIT) as u32;
+                let rows = found.check_unsealed(disk, &*file, checksum, size, &manifest);
                 let listings = rows.listings();
                 (Segment::open(checksum, file, rows), listings)
             }
@@ -67,7 +67,8 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     if !manifest.has_watermark() && !manifest.present.is_empty() {
         found.flaws.push((WATERMARK.into(), Flaw::Record));
     }
-    if roll::is_damaged(disk, identity.checksum(0), &manifest.present)? {
+    let may_be_enrolled: BTreeSet<_> = manifest.present.iter().chain(&manifest.expired).copied().collect();
+    if roll::is_damaged(disk, identity.checksum(0), &may_be_enrolled)? {
         found.flaws.push((ROLL.into(), Flaw::Record));
     }
     found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));
@@ -94,7 +95,14 @@ impl Verification {
     }
 
     /// Only the newest segment can end in a torn record. An older one may end in the start of its index.
-    fn check_unsealed(&mut self, file: &dyn File, checksum: Checksum, size: u32, manifest: &Manifest) -> Rows {
+    fn check_unsealed(
+        &mut self,
+        disk: &dyn Disk,
+        file: &dyn File,
+        checksum: Checksum,
+        size: u32,
+        manifest: &Manifest,
+    ) -> Rows {
         let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(checksum.segment()));
         for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()) {
             if offset > rows.records_end() && manifest.is_torn_at(checksum.segment(), offset) {
@@ -111,7 +119,12 @@ impl Verification {
         };
         let ending = size.checked_sub(sound_until).filter(|&rest| rest > 0).map(|rest| {
             let has_all_rows = manifest.count(checksum.segment()) == Some(rows.count());
-            let is_torn = synced.is_some() || Table::is_unfinished(file, checksum, &rows, size, has_all_rows);
+            // Its entry gets its times only once it is sealed.
+            let entry = manifest::open_entry(disk, checksum.segment(), rows.count());
+            let may_be_unsealed = entry.and_then(|entry| entry.size()).is_ok_and(|size| size == 0);
+            let is_torn = synced.is_some()
+                || Table::is_unfinished(file, checksum, &rows, size, has_all_rows)
+                || may_be_unsealed && Table::has_torn_directory(file, &rows, size);
             if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index }
         });
         self.transactions += u64::from(rows.count());

@@ -2,6 +2,7 @@
 
 mod networks;
 mod troubles;
+mod waiting;
 
 use networks::{Networks, carrier, now_ms};
 use rustix::process::Signal;

@@ -20,8 +20,8 @@ use crate::networks::{DEADLINE, now_ms, read_until_all, until};
 const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Default)]
-struct Clock {
-    ahead_ms: AtomicU64,
+pub struct Clock {
+    pub ahead_ms: AtomicU64,
 }
 
 impl WallClock for Clock {
@@ -30,8 +30,16 @@ impl WallClock for Clock {
     }
 }
 
+struct Behind(u64);
+
+impl WallClock for Behind {
+    fn unix_ms(&self) -> u64 {
+        now_ms() - self.0
+    }
+}
+
 /// A lone node with a new folder.
-fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
+pub fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let disk = Box::new(Directory::lock(&folder.path().join(POOL_FOLDER)).unwrap());
     let config = Config { listen: None, ..Config::local(folder.path()) };
@@ -68,7 +76,7 @@ async fn destroy(victim: &Transaction, folder: &TempDir, client: &Client) {
 }
 
 /// Whether a request is answered 503 in place of the node, by its first line and the size of its body.
-trait Refuses: Fn(&str, usize) -> bool + Send + Sync + 'static {}
+pub trait Refuses: Fn(&str, usize) -> bool + Send + Sync + 'static {}
 impl<T: Fn(&str, usize) -> bool + Send + Sync + 'static> Refuses for T {}
 
 /// What lies between the bridge and its node.
@@ -117,14 +125,14 @@ impl Proxy {
     }
 }
 
-struct Crossing {
+pub struct Crossing {
     proxy: Arc<Proxy>,
-    legacy: String,
+    pub legacy: String,
 }
 
 impl Crossing {
     /// Starts the bridge once the legacy node has this backlog.
-    async fn start(node: &Node, refuses: impl Refuses, backlog: &[Payment]) -> Self {
+    pub async fn start(node: &Node, refuses: impl Refuses, backlog: &[Payment]) -> Self {
         let (listener, legacy) = listen().await;
         tokio::spawn(stand_in::run(listener, Vec::new()));
         pay_on(&legacy, backlog).await;
@@ -156,7 +164,7 @@ impl Crossing {
     }
 
     /// Waits until the bridge has begun and ended a few more rounds.
-    async fn let_it_work(&self) {
+    pub async fn let_it_work(&self) {
         let enough = self.proxy.rounds.load(SeqCst) + 4;
         until("the bridge has gone round", async || (self.proxy.rounds.load(SeqCst) >= enough).then_some(())).await;
     }
@@ -167,7 +175,7 @@ impl Crossing {
     }
 
     /// The transaction that carries a payment, once the node has one.
-    async fn carrier_of(&self, payment: &Payment) -> Transaction {
+    pub async fn carrier_of(&self, payment: &Payment) -> Transaction {
         let (client, query) = (self.client(), AdmissionsQuery { bodies: true, ..AdmissionsQuery::default() });
         let find = async || {
             let mut admissions = client.admissions(&query).await.ok()?;
@@ -183,7 +191,7 @@ impl Crossing {
     }
 
     /// One that goes straight to the node.
-    fn client(&self) -> Client {
+    pub fn client(&self) -> Client {
         Client::new(&self.proxy.node.lock().to_string()).unwrap()
     }
 }
@@ -234,7 +242,7 @@ fn client_of(node: &Node) -> Client {
     Client::new(&node.api_address().to_string()).unwrap()
 }
 
-fn payment(terms: &[u8]) -> Payment {
+pub fn payment(terms: &[u8]) -> Payment {
     Payment::new(now_ms(), &[], terms).unwrap()
 }
 
@@ -349,6 +357,35 @@ async fn carry_through_recurring_damage(is_busy: impl Refuses, on_link: impl Fn(
     crossing.assert_status_is_edited().await;
 }
 
+/// No sign tells that the legacy node has sent its pool: these are newer than the link, and take 7 s.
+#[tokio::test]
+async fn damage_never_has_the_bridge_give_up_its_legacy_link() {
+    let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
+    let backlog: Vec<_> = (0..70).map(|serial| Payment::new(now_ms() + 30_000, &[], &[serial]).unwrap()).collect();
+    let links = Arc::new(AtomicU64::new(0));
+    let counter = links.clone();
+    tokio::spawn(trickle(listener, backlog.clone(), move || _ = counter.fetch_add(1, SeqCst)));
+    let crossing = Crossing::start_between(&node, |_, _| false, legacy).await;
+    *crossing.proxy.edit_status.lock() =
+        |status, round| status.replace(r#""damage_found":0"#, &format!(r#""damage_found":{}"#, round % 10));
+    crossing.carrier_of(backlog.last().unwrap()).await;
+    crossing.assert_status_is_edited().await;
+    assert_eq!(links.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_child_of_what_damage_has_taken_waits_for_that_and_names_it() {
+    let lost = payment(b"lost parent");
+    let envelope = Transaction::new(lost.time_ms(), &[], lost.bytes()).unwrap();
+    let (node, folder) = start_holding(std::slice::from_ref(&envelope)).await;
+    let crossing = Crossing::start(&node, |_, _| false, std::slice::from_ref(&lost)).await;
+    crossing.let_it_work().await;
+    destroy(&envelope, &folder, &crossing.client()).await;
+    let child = Payment::new(now_ms(), &[lost.id()], b"child").unwrap();
+    crossing.pay_on_legacy(std::slice::from_ref(&child)).await;
+    assert!(crossing.carrier_of(&child).await.parents().eq([*envelope.id()]));
+}
+
 #[tokio::test]
 async fn a_parent_that_is_lost_for_good_holds_up_neither_strangers_nor_its_descendants() {
     carry_past_a_lost_parent(None, None).await;
@@ -396,22 +433,26 @@ async fn a_punctual_payment_keeps_its_time_though_the_nodes_clock_is_over_a_minu
     assert_eq!(crossing.carrier_of(&punctual).await.id().created_ms, punctual.time_ms());
 }
 
+/// The bridge shares the node's clock, by which the payment is 70 s old.
+#[tokio::test]
+async fn so_it_does_if_only_those_who_dial_the_node_know_better() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let node = Node::start(Config::local(folders[0].path())).unwrap();
+    let seeds = vec![node.listen_address().unwrap().into()];
+    let disk = Box::new(Directory::lock(&folders[1].path().join(POOL_FOLDER)).unwrap());
+    let config = Config { listen: None, seeds, ..Config::local(folders[1].path()) };
+    let _dialler = Node::start_on(config, disk, Arc::new(Behind(70_000))).unwrap();
+    let has_heard = async || client_of(&node).status_json().await.ok()?["inbound_clock_ahead_ms"].as_i64();
+    until("it has heard the time", has_heard).await;
+    let punctual = Payment::new(now_ms() - 70_000, &[], b"punctual").unwrap();
+    let crossing = Crossing::start(&node, |_, _| false, std::slice::from_ref(&punctual)).await;
+    assert_eq!(crossing.carrier_of(&punctual).await.id().created_ms, punctual.time_ms());
+}
+
 #[tokio::test]
 async fn nothing_is_wrapped_by_a_clock_that_no_other_confirms() {
     let (node, _folder) = start_node(&Arc::new(Clock { ahead_ms: (HOUR_MS / 2).into() }));
     let crossing = Crossing::start(&node, |_, _| false, &[payment(b"payment")]).await;
     crossing.let_it_work().await;
     assert_eq!(crossing.client().status().await.unwrap().transactions, 0);
-}
-
-/// By the bridge's clock they are punctual for half a minute more, and the node does not take their own time.
-#[tokio::test]
-async fn payments_that_wait_for_a_stamp_hold_up_no_others() {
-    let (node, _folder) = start_node(&Arc::new(Clock { ahead_ms: 100_000.into() }));
-    let waits = |serial: u32| Payment::new(now_ms() - 21_000, &[], &serial.to_be_bytes()).unwrap();
-    let ahead = Payment::new(now_ms() + 40_000, &[], b"dated ahead").unwrap();
-    let backlog: Vec<_> = (0..1500).map(waits).chain([ahead.clone()]).collect();
-    let crossing = Crossing::start(&node, |_, _| false, &backlog).await;
-    crossing.carrier_of(&ahead).await;
-    assert_eq!(crossing.client().status().await.unwrap().transactions, 1);
 }

@@ -20,7 +20,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::streams::{Candidate, begin, ended, first_that, without_bookmarks};
+use super::streams::{Candidate, begin, ended, first_that, open_since, readiness, without_bookmarks};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
 use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Readiness, Start};
@@ -51,7 +51,7 @@ const REMEMBERED_MAX: usize = 500_000;
 pub struct FollowOptions {
     /// Start after the arrival with this position.
     pub after: Option<Position>,
-    /// Unless there is a position: where to start. "Now" is when a node first answers.
+    /// Unless there is a position: where to start. "Now" is when the follower is made, however late a node answers.
     pub from: Start,
     /// End on reaching the end of the pool of a node that has caught up.
     pub stop_at_end: bool,
@@ -104,6 +104,7 @@ type Reading = Pin<Box<dyn Future<Output = (Reader, Result<Option<Vec<Arrival>>,
 struct Reader {
     network: Network,
     query: AdmissionsQuery,
+    made_at: Instant,
     /// The number of the node that it follows.
     node: usize,
     stream: Option<Admissions>,
@@ -138,6 +139,7 @@ impl Network {
         let reader = Reader {
             network,
             query,
+            made_at: now,
             node,
             stream: None,
             quiet_since: now,
@@ -270,8 +272,11 @@ impl Reader {
 
     fn open(&self, number: usize) -> impl Future<Output = Result<Admissions, Error>> + use<> {
         let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
-        let client = self.network.shared.nodes[number].client.clone();
+        let (client, made_at) = (self.network.shared.nodes[number].client.clone(), self.made_at);
         async move {
+            if query.after.is_none() && query.from == Start::Now {
+                return open_since(&client, query, made_at).await;
+            }
             match (client.admissions(&query).await, query.after.as_deref().and_then(without_bookmarks)) {
                 (Err(Error::Refused { status: 400, .. }), after @ Some(_)) => {
                     client.admissions(&AdmissionsQuery { after, ..query }).await
@@ -337,7 +342,7 @@ impl Reader {
         }
         if self.silence() >= self.quiet() && self.asked_at.elapsed() >= self.quiet() {
             self.asked_at = Instant::now();
-            within(ANSWER_TIMEOUT, followed.client.readiness()).await?;
+            within(ANSWER_TIMEOUT, readiness(&followed.client)).await?;
         }
         Ok(None)
     }
@@ -361,7 +366,7 @@ impl Reader {
         if !is_quiet && network.shared.nodes.len() == 1 {
             return Ok(None);
         }
-        let reason = match within(ANSWER_TIMEOUT, followed.client.readiness()).await {
+        let reason = match within(ANSWER_TIMEOUT, readiness(&followed.client)).await {
             Ok(Readiness::NotReady(reason)) => reason,
             Err(setback) if is_quiet => return Err(setback),
             _ => return Ok(None),

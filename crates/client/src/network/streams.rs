@@ -1,7 +1,13 @@
 //! Opening the streams among which a follower chooses.
 
+use std::time::Duration;
+use tokio::time::Instant;
+
 use super::tries::{ANSWER_TIMEOUT, within};
-use crate::{Admission, Admissions, Error};
+use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Readiness, Start};
+
+/// A request that is answered so soon has the same "now" as its caller.
+const JUST_NOW: Duration = Duration::from_millis(100);
 
 /// A node's number, a stream from it, and the first that this has brought.
 pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
@@ -38,4 +44,24 @@ pub(super) fn ended() -> Error {
 pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
     let (end, _) = cursor.match_indices('~').nth(1)?;
     Some(cursor[..end].trim_end_matches('~').into())
+}
+
+/// Opens a stream of what has been admitted since a moment. A node takes `from=now` for the moment at which it gets that.
+pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Error> {
+    if since.elapsed() < JUST_NOW {
+        let stream = client.admissions(&query).await?;
+        if since.elapsed() < JUST_NOW {
+            return Ok(stream);
+        }
+    }
+    let time_ms = client.status().await?.time_ms.saturating_sub(since.elapsed().as_millis() as u64);
+    client.admissions(&AdmissionsQuery { from: Start::At(time_ms), ..query }).await
+}
+
+/// A gateway that refuses the question says nothing against the node, whose stream speaks for it.
+pub(super) async fn readiness(client: &Client) -> Result<Readiness, Error> {
+    match client.readiness().await {
+        Err(Error::Refused { status: 300..500, .. }) => Ok(Readiness::Ready),
+        answer => answer,
+    }
 }

@@ -81,6 +81,11 @@ impl Votes {
         clocks.into_iter().map(|clock| clock.max(confirming.unwrap_or(Offset::MIN))).collect()
     }
 
+    /// The time that most inbound peers have reached.
+    pub fn most_inbound(&self) -> Option<Offset> {
+        Some(Estimate::of(self.inbound().collect())?.earliest)
+    }
+
     /// The time that no inbound peer has passed, if there are outbound ones too.
     pub fn latest_beside_outbound(&self) -> Option<Offset> {
         self.outbound().next().and(self.inbound().max())

@@ -19,6 +19,23 @@ pub fn findings(disk: &SimulatedDisk) -> (u64, Vec<Flaw>) {
 }
 
 #[test]
+fn no_loss_of_power_while_a_segment_is_sealed_or_deleted_passes_for_damage() {
+    for now_ms in [START_MS, START_MS + 2 * SPAN_MS] {
+        let disk = SimulatedDisk::default();
+        fill(&mut open(&disk, START_MS), START_MS, 10, 400);
+        let (disk, mut random) = (disk.recording(), seeded(1));
+        let mut store = open(&disk, START_MS);
+        store.tidy().unwrap();
+        store.expire_before(floor_at(now_ms));
+        store.tidy().unwrap();
+        for image in disk.history().iter().flat_map(|image| [image; 40]) {
+            let flaws = findings(&SimulatedDisk::holding(image.after_power_loss(0.5, &mut random))).1;
+            assert!(flaws.iter().all(|flaw| !flaw.is_damage()), "{flaws:?}");
+        }
+    }
+}
+
+#[test]
 fn every_flipped_bit_is_found_and_called_what_it_is() {
     for (sealed, lost) in [(false, Flaw::LostBytes(RECORD_SIZE as u64)), (true, Flaw::LostTransactions(1))] {
         let (pristine, name, _) = closed_pool(sealed);

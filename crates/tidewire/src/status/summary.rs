@@ -130,6 +130,7 @@ mod tests {
             key: "0123456789abcdef".into(),
             uptime_ms: 7_505_000,
             clock_ahead_ms: Some(-200_000),
+            inbound_clock_ahead_ms: None,
             transactions: 1_234_567,
             disk_bytes: 8 << 30,
             max_disk_bytes: 32 << 30,

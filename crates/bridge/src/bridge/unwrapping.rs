@@ -1,0 +1,114 @@
+//! The way from Tidewire to the legacy network, whose nodes drop a child that comes before its parent.
+
+use anyhow::{Context, Result};
+use tidewire_client::Admission;
+use tidewire_transaction::{Transaction, TransactionId};
+
+use super::{ANSWER_TIMEOUT, Bridge, within};
+use crate::envelope::{is_full, lasts};
+use crate::{Payment, PaymentId};
+
+/// In one round, since each is a request.
+const RESENT_MAX: usize = 200;
+
+impl Bridge<'_> {
+    /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
+    pub(super) async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool) -> Result<()> {
+        let (now_ms, ttl_ms) = (self.now_ms().await?, self.lifetime.ttl_ms);
+        self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
+        let mut payments = Vec::with_capacity(admitted.len());
+        for Admission { body, admitted_at_ms, .. } in admitted {
+            let transaction = Transaction::parse(body.context("the node sent no body")?)?;
+            let Some(payment) = Payment::carried_by(&transaction) else { continue };
+            if is_partial && self.lacks_an_ancestor(&transaction, &payment, now_ms).await? {
+                self.orphans.insert(*transaction.id());
+            } else if lasts(&self.lifetime, transaction.id(), admitted_at_ms, &payment) {
+                self.index.insert(payment.id(), *transaction.id());
+                if self.held.is_missing(&payment.id()) && self.carrier(&payment.id(), now_ms).is_some() {
+                    self.note_carried(&payment);
+                }
+            }
+            let created_ms = transaction.id().created_ms;
+            self.backlog.note(created_ms, admitted_at_ms, &self.lifetime);
+            // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
+            let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;
+            if payment.is_recent(now_ms, ttl_ms) || is_remembered {
+                self.add_for_legacy(payment, &transaction, &mut payments).await?;
+                continue;
+            }
+            // What is about to expire has had its time to cross, and is not worth a word.
+            let is_misdated = !payment.is_recent(created_ms, ttl_ms) || created_ms.abs_diff(now_ms) < ttl_ms / 2;
+            if is_misdated {
+                self.misdated.insert(payment.id(), *transaction.id());
+                self.early.note_settled(&payment.id());
+            }
+            if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
+                self.passed_over += 1;
+            }
+        }
+        self.legacy.send(&payments).await
+    }
+
+    /// Sends again those that had come too [early](crate::early), if what they lacked has been sent since.
+    pub(super) async fn send_again(&mut self) -> Result<()> {
+        let mut payments = Vec::new();
+        while payments.len() < RESENT_MAX
+            && let Some(carrier) = self.early.next_due()
+        {
+            // One that damage has taken is listed again when it is back.
+            let Ok(Some(envelope)) = within(ANSWER_TIMEOUT, self.node.transaction(&carrier)).await? else { continue };
+            if let Some(payment) = Payment::carried_by(&envelope) {
+                self.add_for_legacy(payment, &envelope, &mut payments).await?;
+            }
+        }
+        self.legacy.send(&payments).await
+    }
+
+    /// The node has admitted a payment's parents before it, but for those that its envelope had no room to name.
+    async fn add_for_legacy(
+        &mut self,
+        payment: Payment,
+        envelope: &Transaction,
+        payments: &mut Vec<Payment>,
+    ) -> Result<()> {
+        let may_lack_some = is_full(envelope) && !self.index.is_sent(&payment.id());
+        let is_unknown = |id: &PaymentId| may_lack_some && self.index.get(id).or(self.misdated.get(id)).is_none();
+        self.early.note_sent(&payment, *envelope.id(), is_unknown);
+        self.add_with_ancestors(payment, payments).await
+    }
+
+    /// Adds a payment to those to be sent, behind any misdated ancestors. A legacy node takes no child without them.
+    /// That makes no loop, since they are not recent on their way back either.
+    async fn add_with_ancestors(&mut self, payment: Payment, payments: &mut Vec<Payment>) -> Result<()> {
+        let mut line = vec![payment];
+        while let Some(child) = line.last() {
+            match child.parents().iter().find_map(|parent| self.misdated.remove(parent)) {
+                Some(carrier) => {
+                    let parent = within(ANSWER_TIMEOUT, self.node.transaction(&carrier)).await??;
+                    line.extend(parent.as_ref().and_then(Payment::carried_by));
+                }
+                None => payments.extend(line.pop()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Such an envelope reaches nobody, and the node confirms no child of it. So its payment has to be wrapped anew.
+    async fn lacks_an_ancestor(&self, envelope: &Transaction, payment: &Payment, now_ms: u64) -> Result<bool> {
+        let is_in_doubt = |parent: &TransactionId| {
+            parent.created_ms >= self.lifetime.oldest_alive_ms(now_ms) && !self.has_indexed_any(payment, &[*parent])
+        };
+        for parent in envelope.parents().filter(is_in_doubt) {
+            if self.orphans.contains(&parent)
+                || !matches!(within(ANSWER_TIMEOUT, self.node.transaction(&parent)).await?, Ok(Some(_)))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn has_indexed_any(&self, child: &Payment, among: &[TransactionId]) -> bool {
+        child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| among.contains(&carrier))
+    }
+}

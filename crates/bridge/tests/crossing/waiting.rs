@@ -1,0 +1,76 @@
+//! Payments that cannot cross at once, in either direction.
+
+use std::sync::Arc;
+use tidewire_bridge::{Payment, envelope, legacy};
+use tidewire_client::Answer;
+use tidewire_transaction::{Lifetime, Transaction};
+
+use crate::networks::{now_ms, read_until_all, until};
+use crate::troubles::{Clock, Crossing, payment, start_node};
+
+/// Each of the chain has no room to name its parent, and so waits for the answer to that. At one a second it would be too late.
+#[tokio::test]
+async fn a_chain_that_crosses_one_by_one_does_not_wait_for_the_many_that_are_held_behind_it() {
+    let (node, _folder) = start_node(&Arc::default());
+    let link = |parent: &Payment| Payment::new(now_ms(), &[parent.id()], &[0; 65_450]);
+    let mut backlog: Vec<_> = std::iter::successors(Some(payment(b"first")), link).take(100).collect();
+    let last = backlog[99].id();
+    backlog.extend((0..1500_u32).map(|serial| Payment::new(now_ms(), &[last], &serial.to_be_bytes()).unwrap()));
+    let crossing = Crossing::start(&node, |_, _| false, &backlog).await;
+    let has_all = async || (crossing.client().status().await.ok()?.transactions == 1600).then_some(());
+    until("all have crossed", has_all).await;
+}
+
+/// By the bridge's clock they are punctual for half a minute more, and the node does not take their own time.
+#[tokio::test]
+async fn payments_that_wait_for_a_stamp_hold_up_no_others() {
+    let (node, _folder) = start_node(&Arc::new(Clock { ahead_ms: 100_000.into() }));
+    let waits = |serial: u32| Payment::new(now_ms() - 21_000, &[], &serial.to_be_bytes()).unwrap();
+    let ahead = Payment::new(now_ms() + 40_000, &[], b"dated ahead").unwrap();
+    let backlog: Vec<_> = (0..1500).map(waits).chain([ahead.clone()]).collect();
+    let crossing = Crossing::start(&node, |_, _| false, &backlog).await;
+    crossing.carrier_of(&ahead).await;
+    assert_eq!(crossing.client().status().await.unwrap().transactions, 1);
+}
+
+async fn submit(crossing: &Crossing, transactions: &[Transaction]) {
+    let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
+    let submit =
+        async || crossing.client().submit_batch(transactions).await.ok()?.iter().all(is_accepted).then_some(());
+    until("they are accepted", submit).await;
+}
+
+fn wrap(payment: &Payment, parents: &[Transaction]) -> Transaction {
+    let parents: Vec<_> = parents.iter().map(|parent| *parent.id()).collect();
+    envelope(payment, &parents, now_ms(), Lifetime::default().ttl_ms).unwrap()
+}
+
+#[tokio::test]
+async fn one_that_comes_before_a_parent_that_it_could_not_name_reaches_the_legacy_node_with_its_descendants() {
+    let ((node, _folder), parent) = (start_node(&Arc::default()), payment(b"parent"));
+    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
+    let child = Payment::new(now_ms(), &[parent.id()], &[0; 65_470]).unwrap();
+    let grandchild = Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap();
+    let early = wrap(&child, &[wrap(&parent, &[])]);
+    submit(&crossing, &[early.clone(), wrap(&grandchild, &[early]), wrap(&parent, &[])]).await;
+    let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    read_until_all(reader, &[grandchild]).await;
+}
+
+/// As from a wallet whose node was cut off for that long.
+#[tokio::test]
+async fn one_that_is_over_half_a_ttl_old_does_not_keep_its_descendants_from_the_legacy_node() {
+    let (folder, late) = (tempfile::tempdir().unwrap(), Payment::new(now_ms() - 4_000_000, &[], b"late").unwrap());
+    let config = tidewire_node::Config { listen: None, ..tidewire_node::Config::local(folder.path()) };
+    let carrier = Transaction::new(late.time_ms(), &[], late.bytes()).unwrap();
+    let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
+    let pool = tidewire_store::Store::open(&folder.path().join(tidewire_node::POOL_FOLDER), limits, 0);
+    pool.unwrap().insert(&carrier, now_ms());
+    // A process that another test is just starting shares the lock on the folder for a moment.
+    let node = until("the node has started", async || tidewire_node::Node::start(config.clone()).ok()).await;
+    let (crossing, child) =
+        (Crossing::start(&node, |_, _| false, &[]).await, Payment::new(now_ms(), &[late.id()], b"").unwrap());
+    submit(&crossing, &[wrap(&child, &[carrier])]).await;
+    let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    read_until_all(reader, &[child]).await;
+}
