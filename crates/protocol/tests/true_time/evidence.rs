@@ -27,6 +27,10 @@ pub struct Knowledge {
     own: Option<Moment>,
     /// That has been followed by a reboot, so it shows only how early it cannot be.
     is_own_a_floor: bool,
+    /// When it last accepted by a right clock, unless most of its peers have been wrong since.
+    promised_ms: Option<i64>,
+    /// Its clock has been behind. A step back may then just undo a wrong step forward.
+    was_behind: bool,
     /// It may have begun to reckon, from an OK or from what peers bore out.
     has_past: bool,
     /// Its clock's error when it last ran, and when that last jumped.
@@ -67,6 +71,12 @@ impl Knowledge {
         self.was_told() || self.own.is_some() && !self.is_own_a_floor
     }
 
+    /// Whether its clock shows a time well before one by which it has accepted lately, whatever has been rebooted since.
+    pub fn is_behind_a_promise(&self, true_ms: i64, error_ms: i64) -> bool {
+        self.promised_ms
+            .is_some_and(|then_ms| true_ms - then_ms < TTL_MS && true_ms + error_ms < then_ms - AHEAD_MAX_MS)
+    }
+
     /// Whether it has reason to doubt a later time, at least.
     pub fn may_doubt_a_later_time(&self) -> bool {
         self.was_told() || self.own.is_some() || !self.left.is_empty()
@@ -83,6 +93,9 @@ impl Knowledge {
     }
 
     pub fn accepted(&mut self, true_ms: i64, error_ms: i64, skew_ms: i64) {
+        if error_ms.abs() <= RIGHT_WITHIN_MS && !self.was_behind {
+            self.promised_ms = Some(true_ms);
+        }
         if !std::mem::replace(&mut self.has_past, true) && error_ms.abs() <= RIGHT_WITHIN_MS {
             self.own = Some(self.moment(true_ms, skew_ms));
         }
@@ -141,6 +154,8 @@ impl Knowledge {
         }
 
         self.has_past |= wrong > 0 || !votes.is_empty() && error_ms.abs() > RIGHT_WITHIN_MS;
+        self.promised_ms.take_if(|_| are_most_wrong);
+        self.was_behind |= error_ms < -RIGHT_WITHIN_MS;
         self.own = self.own.filter(|own| own.counts_at(now) && !are_most_wrong);
         if error_ms.abs() <= RIGHT_WITHIN_MS {
             self.own = self.own.map(|own| Moment { true_ms, ..own });

@@ -6,7 +6,7 @@ use tidewire_protocol::{Pool, Status};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::evidence::{AHEAD_MAX_MS, RIGHT_WITHIN_MS};
-use crate::world::World;
+use crate::world::{Machine, World};
 use crate::{LIFETIME, TTL_MS};
 
 /// What a right time may be out by when it is told, and again by the time that it is used.
@@ -35,7 +35,14 @@ impl Judge {
     pub fn accepted(&mut self, world: &World, node: usize, payment: Transaction) -> Result<(), Breach> {
         self.accepted.insert((node, *payment.id()));
         let lasts = time_left_ms(world, payment.id()) >= TTL_MS - SLACK_MS;
-        check(lasts || !world.machines[node].knowledge.knows_the_time(), "an OK lives less than a ttl", world, node)
+        let Machine { knowledge, error_ms, .. } = &world.machines[node];
+        check(
+            !knowledge.is_behind_a_promise(world.true_ms, *error_ms),
+            "it accepts by a clock that is set back",
+            world,
+            node,
+        )?;
+        check(lasts || !knowledge.knows_the_time(), "an OK lives less than a ttl", world, node)
     }
 
     /// Its folder has been destroyed.

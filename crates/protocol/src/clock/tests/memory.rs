@@ -133,6 +133,34 @@ fn a_step_back_from_a_time_by_which_it_has_accepted_since_a_reboot_refutes_the_c
     assert_eq!(bench.clock.refusal(), None);
 }
 
+/// L61. A clock that comes up ahead, and is put right before the first OK, is no such step.
+#[test]
+fn so_does_one_that_comes_with_a_later_reboot() {
+    for (errors_ms, refusal) in [([-60_000, -60_000], Some(Busy::ClockSetBack)), ([60_000, 0], None)] {
+        for reboots in 0..3 {
+            let mut bench = Bench::start(0, Some(-HOUR_MS));
+            bench.clock.accepted();
+            (0..reboots).for_each(|_| bench.restart(15_000, true));
+            bench.error_ms = errors_ms[0];
+            bench.restart(1000, true);
+            bench.error_ms = errors_ms[1];
+            bench.run(1);
+            assert_eq!(bench.clock.refusal(), refusal, "after {reboots} reboots");
+        }
+    }
+}
+
+/// Their word had not settled, so the reckoning still lagged.
+#[test]
+fn and_one_from_a_time_that_peers_had_just_told() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    bench.set_peers(&[0], &[]);
+    bench.run(3);
+    bench.error_ms = -60_000;
+    bench.restart(1000, true);
+    assert_eq!(bench.clock.refusal(), Some(Busy::ClockAstray));
+}
+
 #[test]
 fn what_a_clock_hid_after_a_reboot_comes_back_if_that_was_further_ahead_than_is_allowed() {
     for restarts in [false, true] {
