@@ -1,6 +1,6 @@
 # W40: a node denied a backlog that it was being sent, if that lay among shared payments
 
-- **State:** fixed but for the first seconds.
+- **State:** fixed from the first delivery on, if the peer knows that it is behind.
 - **How it showed:** A whole node linked with a slow peer that had fewer in every slice, of which one in 200 was its own. It answered 404 for those during all the 30 s in which they were coming.
 - **Cause:** Only a count or a sample showed a backlog, and neither did here.
 - **Fix:** If pulls from a new outbound peer bring old stamps 2.5 s apart or more, that peer is put *on trial*: the node covers it as after an absence, and what it has described is unproven until then.
@@ -10,5 +10,16 @@
 - **Cost:** Late stamps that the flood has missed look the same. So among wrong clocks a new link may cost one comparison of everything, and `not_ready` in place of 404 while that lasts. In the test, whose peer sends 500 B/s, that is 100 s.
   Among 30 simulated nodes, with a kill every 3 s and half of the clients' clocks wrong, nodes had unproven stamps for 1.8% of the time in place of 1.1%.
 - **Failed attempt:** Going by the claim's age alone. A sweep describes only a few slices ahead, so with 600 slices at 5 kB/s no claim grew old, and the node denied for 20 s.
-- **Still open:** The time until that shows, and until the peer has described its pool (`nor_in_the_first_seconds_of_that`). With backlogs of 40 to 600 and lines of 0.5 kB/s to 1 MB/s, the node denied for at most 7 s from the first delivery.
-  The first few look just like late stamps. To stop denying at each would let one old transaction a second from a stranger take every node's digests away.
+
+## The first seconds
+
+- **Cause:** The first few look just like late stamps. To stop denying at each would let one old transaction a second from a stranger take every node's digests away.
+- **Fix:** A peer that has fewer in every slice is not whole, and says so. Each old stamp that is pulled from such a trusted peer leaves all up to the present unproven for 8 s, by when it is on trial.
+- **Test:** `nor_in_the_first_seconds_of_that`.
+- **Cost:** Among late stamps, a node may refuse for 8 s beside a peer that is catching up.
+- **Failed attempt:** Putting it on trial at once. The comparisons made two stories of thin lines late.
+
+## Still open
+
+Nothing shows such payments before the first has come (`one_outbound_peer_of_three_has_fewer_and_cannot_read_them`). Among late stamps all hashes differ all the time, so that alone cannot stop denials.
+A peer of 0.1.0, or one that takes itself for whole, is believed only after 3 to 7 s, as before.

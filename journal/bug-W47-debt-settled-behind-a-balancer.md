@@ -1,6 +1,6 @@
 # W47: another listener behind a load balancer settled a debt
 
-- **State:** partly fixed.
+- **State:** fixed, unless the listeners cannot be told apart by where they run.
 - **How it showed:** In a story. A new node's seed led to a listener that showed it payments and went away. The next dial led to another listener, and the node then denied them. A visit could do the same.
 - **Cause:** A listener draws a new key at each start, so a debtor was known again by its address.
 - **Fix:** A listener says for how long it has been running. One that was running when the debtor's link came up is not the debtor. The address is then visited, although it has a link, until the balancer leads to the debtor.
@@ -18,7 +18,7 @@
 - **Test:** `nor_does_one_that_has_restarted_since`, and the five after it, fail without it.
 - **Cost:** About 12 B on each link of a listener, by a message behind feature 1,024 that takes the place of Uptime, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
   These debtors are no longer known again without a `key-file`, and count as [gone for good](bug-T33-unproven-for-a-lifetime.md):
-  - One that is back with an empty folder, at an address that has led to several. `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is now expected to fail.
+  - One that is back with an empty folder, at an address that has led to several.
   - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
   - One that is back with an empty folder, if a step of either clock makes that seem older.
 - **Attacked:** In 140 stories a debtor with its own address was wiped. The debt stayed in 16 with a step of a clock, as above, and in 4 with a pause: [T47](bug-T47-wiped-during-a-pause.md).
@@ -27,9 +27,14 @@
   In 256 more the node, the debtor and the other listener each had Uptime, Folder, both or neither. No link was closed for a breach, and no debt was left.
   A denial came only where the node had no Folder, or neither listener had.
 
+## With a new folder, or a clone
+
+- **Fix:** A listener says [where it runs](where-a-node-runs.md), which decides before all of the above.
+- **Test:** `nor_one_with_a_new_folder_before_that` and `nor_a_clone_of_the_debtor`.
+
 ## Still open
 
-`nor_should_one_with_a_new_folder_before_that` is expected to fail. The address has only ever led to the debtor, and then leads to a listener whose folder is newer than the debtor's last answer.
+All that follows holds only where [that does not tell](where-a-node-runs.md#what-it-does-not-tell). `nor_should_it_if_the_listeners_do_not_say_where_they_run` is expected to fail. The address has only ever led to the debtor, and then leads to a listener whose folder is newer than the debtor's last answer.
 That is all that the node sees of a listener with an address of its own after a wipe, too. There it must become whole, or a wipe would cost more than time. No rule keeps both promises, and the wipe is the usual case.
 
 Two listeners of 0.1.0 are not told apart, unless a newer one has shown that the address is shared. Nor are two that were cloned from one folder, once one of them or the node has restarted: remove `secret` from a clone.

@@ -1,6 +1,6 @@
 # W48: a node denied a backlog that one peer had shown, if that came by way of others
 
-- **State:** fixed, but for the time in which nothing tells the holder from a liar.
+- **State:** fixed, but for a holder that does just what a liar does.
 - **How it showed:** In the audit's `absentee`, in five runs of five on `f97a773`, and in one of two on `cb7f1b1`. A listener with an upload of 100 kB/s was cut off, accepted 30 or 60 large payments, and was killed 10 s after the heal, when a third or less had crossed.
   A dialler that had been linked with it for those 10 s answered 404 for the rest, and gave digests without them. Its other two outbound peers said `not_ready`.
 - **Cause:** A node that has caught up believed a minority's claim only while that very peer delivered. In the dialler's trace the holder's claims were overdue for 6 s, but no pull brought an old stamp from it. So no debt was recorded.
@@ -11,6 +11,16 @@
 - **Cost:** While all its other outbound peers are catching up, one outbound liar can suspend a node's denials by its word, and leave a debt. If those wait for this very node, it lasts as long as the lie. `/readyz` stays 200. Before, that took one old transaction in 30 s.
   Eight nodes in a story at 7,000 tx/s, with up to half of the stamps late, with and without a death, stayed whole throughout. In three runs of `forsaken` no debt came of either rule. [T33](bug-T33-unproven-for-a-lifetime.md) showed there as before.
 - **Failed attempt:** Going by the count alone, without the fingerprint. Late stamps then bore out a liar within 6 s (`late_stamps_that_meet_a_liars_counts_do_not_bear_it_out_while_one_other_peer_is_whole`).
-- **Still open:** The first 2.5 s of a claim, and for as long as nothing of it has come while another outbound peer is whole (`and_if_those_are_whole`). The holder then does just what a liar does.
-  Nor is anything confirmed by a slice that late stamps have filled first. So `absentee` can still print it as `open`.
 - **Attacked:** With networks that fill and lose a node, which found [H34](bug-H34-uncontested-word-keeps-nodes-unready.md).
+
+## The benefit of the doubt
+
+- **How it showed:** For as long as nothing of the backlog had come, and another outbound peer was whole, the holder was taken for a liar.
+- **Fix:** While the node surely lacks what an outbound peer has shown, all stamps up to the present are unproven, and stay so if that peer leaves. It loses that benefit by ending a pull in Done without sending anything,
+  or after 30 s in which nothing bears it out. It gets it back after ten minutes with nothing overdue. Other nodes are told once it has lasted 2.5 s.
+- **Test:** `and_if_those_are_whole`, and the rule `Claimed` of the search with an oracle.
+- **Cost:** One outbound liar can now stop digests and most 404s by its word: for 30 s, or until expiry if it leaves within those. Before, that took it one valid old transaction.
+
+## Still open
+
+A holder whose link is closed within 2.5 s of its claim, or that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`). Believing that one for ever would let any liar among 32 peers stop all digests.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::wire::{Features, VERSIONS};
+use crate::wire::{Features, Place, VERSIONS};
 use crate::{Address, NetworkName};
 
 /// The settings of one node.
@@ -43,6 +43,8 @@ pub struct Config {
     pub versions: RangeInclusive<u64>,
     /// The optional parts of the protocol that it offers to use.
     pub features: Features,
+    /// Where it runs, if that can be told. Peers are only given hashes of it.
+    pub place: Option<Place>,
 }
 
 impl Default for Config {
@@ -63,6 +65,7 @@ impl Default for Config {
             short_id_bits: 20,
             versions: VERSIONS,
             features: Features::ALL,
+            place: None,
         }
     }
 }

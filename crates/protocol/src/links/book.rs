@@ -35,7 +35,7 @@ const INTRODUCED_ONE_IN: usize = 8;
 const HEARD_WHEN_BROAD: usize = 1024;
 /// The pause after a first failure, which doubles up to the cap.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
-const PAUSE_MAX: Duration = Duration::from_secs(4);
+pub(super) const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// For an address that would have been forgotten, if the node had all its links.
 const PAUSE_WHEN_HOPELESS: Duration = Duration::from_secs(60);
 /// After a breach of the protocol: about a minute at the least.

@@ -5,17 +5,24 @@ use tidewire_protocol::{Config, MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery};
-use crate::network::Network;
+use crate::network::{Network, machine_of};
 use crate::unproven::run_without_404;
 use crate::*;
 
 const OLDER: Features = Features(Features::ALL.0 & !(Features::UPTIME.0 | Features::FOLDER.0));
 
-/// Carol's seed leads to Alice, who shows her payments and delivers none.
+/// Carol's seed leads to Alice, who shows her payments and delivers none. No listener says where it runs.
 fn owed_by(features: Features) -> (Network, Vec<Transaction>) {
-    let mut network = Network::new(&[&[], &[]], |node, config| {
-        (config.discovers, config.features) = (false, if node == ALICE { features } else { Features::ALL });
-    });
+    owed_among(|node, config| config.features = if node == ALICE { features } else { Features::ALL })
+}
+
+/// The same where they do.
+fn owed_with_places() -> (Network, Vec<Transaction>) {
+    owed_among(|node, config| config.place = machine_of(node))
+}
+
+fn owed_among(configure: impl Fn(usize, &mut Config)) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[]], configure);
     let hers = network.load(&[ALICE], 10, seconds(1));
     network.run_for(seconds(10));
     network.intercept(ALICE, |_, it| (!is_delivery(&it)).then_some(it));
@@ -70,12 +77,10 @@ fn what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_lead
     assert_fetched_when_led_to_her(&mut network, &hers);
 }
 
-/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`. Carol cannot tell this from the story of
-/// [`nor_one_with_a_new_folder_once_the_address_has_led_to_several`], and a wrong answer would be worse.
 #[test]
-#[should_panic(expected = "network.is_whole(CAROL)")]
 fn a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it() {
-    let (mut network, hers) = led_to_another();
+    let (mut network, hers) = owed_with_places();
+    lead_to_bob(&mut network);
     run_without_404(&mut network, CAROL, &hers, 10);
     *network.pool(ALICE) = MemoryPool::default();
     network.restart_with_new_key(ALICE);
@@ -166,13 +171,35 @@ fn nor_one_with_a_new_folder_once_the_address_has_led_to_several() {
     assert_fetched_when_led_to_her(&mut network, &hers);
 }
 
-/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`. Carol hears just what she does in the next story.
-#[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_one_with_a_new_folder_before_that() {
-    let (mut network, hers) = led_to_another();
+fn assert_not_settled_by_a_new_folder((mut network, hers): (Network, Vec<Transaction>)) {
+    lead_to_bob(&mut network);
     replace_folder(&mut network, BOB);
     run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn nor_one_with_a_new_folder_before_that() {
+    assert_not_settled_by_a_new_folder(owed_with_places());
+}
+
+/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`. Carol hears just what she does after a wipe.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_it_if_the_listeners_do_not_say_where_they_run() {
+    assert_not_settled_by_a_new_folder(owed_by(Features::ALL));
+}
+
+#[test]
+fn nor_a_clone_of_the_debtor() {
+    let (mut network, hers) = owed_with_places();
+    let (secret, folder) = (network.pool(ALICE).keep_secret([0; 32]), network.pool(ALICE).keep_folder(0, 0));
+    *network.pool(BOB) = MemoryPool::default();
+    (_, _) = (network.pool(BOB).keep_secret(secret), network.pool(BOB).keep_folder(folder.name, 0));
+    lead_to_bob(&mut network);
+    network.restart_with_new_key(BOB);
+    restart_from_text(&mut network);
+    run_without_404(&mut network, CAROL, &hers, 60);
+    assert_fetched_when_led_to_her(&mut network, &hers);
 }
 
 #[test]
@@ -192,17 +219,16 @@ fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_h
 }
 
 #[test]
-#[should_panic(expected = "T47")]
 fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused() {
     // At some of these moments an answer is on its way.
     for moment_ms in (0..1000).step_by(53) {
-        let (mut network, _) = owed_by(Features::ALL);
+        let (mut network, _) = owed_with_places();
         network.run_for(milliseconds(moment_ms));
         network.pause(CAROL);
         replace_folder(&mut network, ALICE);
         network.run_for(seconds(8));
         network.resume(CAROL);
         network.run_for(seconds(30));
-        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(), "T47: at {moment_ms} ms");
+        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(), "at {moment_ms} ms");
     }
 }

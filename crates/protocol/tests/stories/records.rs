@@ -1,11 +1,11 @@
 //! Only an answer is evidence, nothing that a peer has shown is forgotten, and no peer drops out unasked.
 
 use tidewire_protocol::wire::{Features, Parts, Reason};
-use tidewire_protocol::{Config, Message, Room, SliceRange};
+use tidewire_protocol::{Config, Input, Message, Policy, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
-use crate::network::{Network, ONE_WAY};
+use crate::network::{Network, ONE_WAY, address_of};
 use crate::unproven::answers_404;
 use crate::*;
 
@@ -149,10 +149,7 @@ fn a_listener_waits_for_those_that_had_dialled_it_though_they_have_backed_off() 
 }
 
 /// After a blackout the diallers start first, and none of their four seeds answers.
-///
-/// A known issue: `journal/bug-W126-diallers-with-several-seeds.md`.
 #[test]
-#[should_panic(expected = "it denies after")]
 fn and_though_they_have_been_restarted_and_have_other_seeds() {
     let seeds = [0, 1, 2, 3];
     for first in seeds {
@@ -168,6 +165,30 @@ fn and_though_they_have_been_restarted_and_have_other_seeds() {
         network.revive(first, true, None);
         run_undenied(&mut network, &[first], &theirs, 30);
         assert!(network.holds_all(first, &theirs));
+    }
+}
+
+fn pin(network: &mut Network, node: usize, listeners: &[usize]) {
+    let pinned = listeners.iter().map(|&it| address_of(it).to_string().parse().unwrap()).collect();
+    network.tell(node, Input::Policy(Box::new(Policy { pinned, ..Policy::default() })));
+}
+
+#[test]
+fn and_for_those_that_have_pinned_it_or_that_it_has_pinned() {
+    for (downtime, dials_in) in (15..27).flat_map(|it| [(it, true), (it, false)]) {
+        let mut network = Network::new(&[&[], &[ALICE], &[]], |_, _| {});
+        if dials_in {
+            pin(&mut network, CAROL, &[ALICE])
+        } else {
+            pin(&mut network, ALICE, &[CAROL])
+        }
+        network.run_for(seconds(5));
+        network.cut_off([ALICE]);
+        let hers = network.load(&[CAROL], 1, seconds(1));
+        network.run_for(seconds(downtime));
+        network.heal();
+        run_undenied(&mut network, &[ALICE], &hers, 15);
+        assert!(network.holds_all(ALICE, &hers));
     }
 }
 

@@ -35,7 +35,8 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
-/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`, the slice at which
+/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`
+/// with `@place@place` if it has given any, the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that [does not count yet](super::outvoted) has
@@ -135,7 +136,7 @@ impl Debts {
         }
         self.list.push(debt);
         self.list.sort_by_key(|debt| Reverse((debt.debtor.dialled.is_some(), debt.is_borne_out)));
-        self.list.split_off(self.list.len().min(DEBTS_MAX)).into_iter().for_each(|debt| self.add_met(debt));
+        self.list.split_off(self.list.len().min(DEBTS_MAX)).iter().for_each(|debt| self.add_met(debt.abridged()));
     }
 
     /// Puts these in the place of whatever is left of them.
@@ -221,7 +222,12 @@ impl Debts {
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
         self.prove(|it| it.is_met(holdings, &mut turn.budget));
         self.prove(|it| it.is_outgrown(holdings, turn));
-        self.met.retain(|debt| debt.is_believed(is_vouched) && debt.unproven().is_some_and(|it| it.end > alive_from));
+        self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
+    }
+
+    /// An outbound peer vouches, and what only inbound ones have left unproven has had its time.
+    pub fn forget_strangers(&mut self) {
+        self.met.retain(|debt| debt.is_believed(true));
     }
 
     fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
@@ -310,7 +316,7 @@ impl fmt::Display for Debt {
         let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         let kind = self.lead.map_or(kind.into(), |lead| lead.to_string());
-        write!(out, "{key} {name} {kind} {}", self.end.0)?;
+        write!(out, "{key} {name} {kind}{} {}", self.debtor.places_as_text(), self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
         self.outline.iter().try_for_each(|part| write!(out, " {part}"))?;
@@ -341,6 +347,7 @@ impl FromStr for Debt {
                 None => (Some(name.parse().ok()?), None),
             };
             let (kind, end) = (words.next()?, slice(words.next()?)?);
+            let (kind, places) = kind.split_once('@').unwrap_or((kind, ""));
             let (is_borne_out, lead) = (kind == "delivered", Lead::parse(kind));
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
             let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
@@ -351,6 +358,7 @@ impl FromStr for Debt {
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
+            debtor.recall_places(places);
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, lead })
         };
         read().ok_or(MalformedDebt)
@@ -373,6 +381,14 @@ mod tests {
             assert_eq!(debts.unproven(Slice(900)), Some(SliceRange { start: Slice(0), end: Slice(200) }));
             assert!(debts.met.len() <= DEBTS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
         }
+    }
+
+    #[test]
+    fn nor_what_is_owed() {
+        let debt =
+            |at: u8| format!("{} 192.0.2.1:7400 claimed 900 {at}:{}:5", NodeKey([at; 32]), at + 1).parse().unwrap();
+        let debts = Debts::new((0..=DEBTS_MAX as u8).map(debt).collect());
+        assert!(debts.unproven(Slice(900)).is_some_and(|it| it.contains(Slice(DEBTS_MAX as u64))));
     }
 
     #[test]

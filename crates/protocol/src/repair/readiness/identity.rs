@@ -13,6 +13,8 @@
 //! 4. A newer folder may as well be the first's after a wipe, and only the first can say that it has lost what it showed.
 //!    It is taken for that, unless the address has been seen to lead to several.
 //!
+//! All of that gives way to the [place](super::place) in which a peer says that it runs, where that decides.
+//!
 //! Only whoever answers at the address can lie about these, and it could as well stay away, or show nothing.
 
 use sha2::{Digest, Sha256};
@@ -21,7 +23,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::wire::{Features, Folder, Pseudonym};
+use crate::wire::{Features, Folder, Place, Pseudonym};
 use crate::{Address, Instant, NodeKey, SliceRange};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,6 +39,9 @@ pub(super) struct Identity {
     /// Unless the node has restarted since.
     pub run: Option<Run>,
     pub listener: Listener,
+    /// Where it runs, as it says when it is dialled, and when it dials.
+    pub place_dialled: Option<Place>,
+    pub place_dialling: Option<Place>,
 }
 
 /// A time by both clocks. The steady one stands still while a machine is suspended, and the other may be stepped.
@@ -136,13 +141,15 @@ impl fmt::Display for Listener {
 
 impl Identity {
     pub fn new(key: NodeKey, dialled: Option<Address>, pseudonym: Option<Pseudonym>) -> Self {
-        Self { key, dialled, pseudonym, is_cloned: false, run: None, listener: Listener::default() }
+        let (run, listener, place_dialled, place_dialling) = Default::default();
+        Self { key, dialled, pseudonym, is_cloned: false, run, listener, place_dialled, place_dialling }
     }
 
     pub fn is(&self, other: &Self) -> bool {
+        let has_same_pseudonym = || self.own_pseudonym().is_some_and(|it| Some(it) == other.own_pseudonym());
         self.key == other.key
             || self.has_address_of(other) && !self.is_other_listener_than(other)
-            || self.own_pseudonym().is_some_and(|it| Some(it) == other.own_pseudonym())
+            || Place::are_same(self.place_dialling, other.place_dialling).unwrap_or_else(has_same_pseudonym)
     }
 
     /// Its pseudonym, unless that is another's too.
@@ -171,8 +178,9 @@ impl Identity {
     }
 
     fn is_other_listener_than(&self, other: &Self) -> bool {
-        self.run.zip(other.run).is_some_and(|(one, other)| one.overlaps(other))
-            || self.listener.is_other_than(other.listener)
+        let has_overlapped = self.run.zip(other.run).is_some_and(|(one, other)| one.overlaps(other));
+        let is_other = || has_overlapped || self.listener.is_other_than(other.listener);
+        Place::are_same(self.place_dialled, other.place_dialled).map_or_else(is_other, |is_same| !is_same)
     }
 
     /// A link with it has come up.
@@ -215,6 +223,7 @@ impl Identity {
     pub fn share_address(&mut self, twin: &mut Self) {
         self.dialled = self.dialled.take().or_else(|| twin.dialled.clone());
         twin.dialled = twin.dialled.take().or_else(|| self.dialled.clone());
+        self.place_dialled = self.place_dialled.or(twin.place_dialled);
     }
 
     /// Takes the first pseudonym that a link brings. Returns whether this was that.

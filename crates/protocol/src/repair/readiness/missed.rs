@@ -13,7 +13,7 @@ use super::absence::TIMEOUT;
 use super::identity::Identity;
 use super::witness::Witness;
 use crate::Instant;
-use crate::links::{SILENCE_MAX, time_to_redial};
+use crate::links::{SILENCE_MAX, time_to_be_dialled, time_to_redial};
 use crate::wire::Pseudonym;
 
 const GONE_MAX: usize = 32;
@@ -30,12 +30,14 @@ pub(super) struct Missed {
 
 struct Gone {
     peer: Identity,
-    is_outbound: bool,
     wait: Wait,
 }
 
 #[derive(Clone, Copy)]
 struct Wait {
+    is_outbound: bool,
+    /// It is dialled as a lost peer, almost without pause. A pin is not, and of a dialler that is not known.
+    is_eager: bool,
     /// For how long it had been gone at this time.
     gone_for: (Duration, Instant),
     until: Instant,
@@ -47,7 +49,8 @@ impl Wait {
     }
 
     fn begin(&mut self, now: Instant) {
-        self.until = now + time_to_redial(self.gone_for(now));
+        let time_to_link = if self.is_eager { time_to_redial } else { time_to_be_dialled };
+        self.until = now + time_to_link(self.gone_for(now));
     }
 }
 
@@ -56,9 +59,10 @@ impl Missed {
     pub fn expect_diallers(&mut self, now: Instant, downtime: Duration, diallers: Option<Diallers>) {
         let before =
             if diallers.as_ref().is_some_and(|it| it.is_any_long_gone) { Duration::MAX } else { Duration::ZERO };
-        let wait = Wait { gone_for: (downtime.saturating_add(before), now), until: now };
+        let wait =
+            Wait { is_outbound: false, is_eager: false, gone_for: (downtime.saturating_add(before), now), until: now };
         match diallers {
-            Some(it) => self.gone.extend(it.all.into_iter().map(|peer| Gone { peer, is_outbound: false, wait })),
+            Some(it) => self.gone.extend(it.all.into_iter().map(|peer| Gone { peer, wait })),
             None => self.unknown = Some(wait),
         }
         self.returned(now);
@@ -66,7 +70,7 @@ impl Missed {
 
     /// Those that the node's next run is to wait for, if it knows them all.
     pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Option<Diallers> {
-        let gone = self.gone.iter().filter(|it| !it.is_outbound);
+        let gone = self.gone.iter().filter(|it| !it.wait.is_outbound);
         let is_any_long_gone = gone.clone().any(|it| it.wait.gone_for(now) > 2 * TIMEOUT);
         let gone = gone.map(|it| &it.peer);
         let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone);
@@ -78,13 +82,14 @@ impl Missed {
     /// A link has ended, and its dialler will try again. The peer `is_awaited` if a lapse has yet to be made up with it.
     pub fn add(&mut self, now: Instant, witness: &Witness, is_awaited: bool) {
         let gone_for = if now < self.pause.1 { self.pause.0 } else { Duration::ZERO };
-        let mut wait = Wait { gone_for: (gone_for, now), until: now };
+        let (is_outbound, is_eager) = (witness.is_outbound(), witness.is_outbound() && !witness.is_pinned);
+        let mut wait = Wait { is_outbound, is_eager, gone_for: (gone_for, now), until: now };
         if is_awaited {
             wait.begin(now);
         }
-        self.gone.push(Gone { peer: witness.identity.clone(), is_outbound: witness.is_outbound(), wait });
+        self.gone.push(Gone { peer: witness.identity.clone(), wait });
         if self.gone.len() > GONE_MAX {
-            let least = self.gone.iter().enumerate().min_by_key(|(_, it)| (it.is_outbound, now < it.wait.until));
+            let least = self.gone.iter().enumerate().min_by_key(|(_, it)| (it.wait.is_outbound, now < it.wait.until));
             let Gone { wait, .. } = self.gone.remove(least.map_or(0, |(at, _)| at));
             self.unknown = self.unknown.filter(|it| it.until > wait.until).or(Some(wait));
         }
@@ -109,7 +114,7 @@ impl Missed {
 
     /// Forgets those that are back, and returns whether this peer is one.
     pub fn is_back(&mut self, witness: &Witness) -> bool {
-        let is_it = |it: &mut Gone| witness.identity.is(&it.peer) && (witness.is_outbound() || !it.is_outbound);
+        let is_it = |it: &mut Gone| witness.identity.is(&it.peer) && (witness.is_outbound() || !it.wait.is_outbound);
         self.gone.extract_if(.., is_it).count() > 0
     }
 
@@ -121,7 +126,7 @@ impl Missed {
 
     /// How many are waited for.
     pub fn awaited(&self, now: Instant, are_inbound_counted: bool) -> usize {
-        let gone = self.gone.iter().filter(|it| it.is_outbound || are_inbound_counted).map(|it| &it.wait);
+        let gone = self.gone.iter().filter(|it| it.wait.is_outbound || are_inbound_counted).map(|it| &it.wait);
         gone.chain(self.unknown.iter().filter(|_| are_inbound_counted)).filter(|wait| now < wait.until).count()
     }
 }

@@ -42,15 +42,20 @@ impl Readiness {
 
     /// The stamps that linked peers, but one, leave unproven. A link that has died is no different before it has been closed.
     pub(super) fn unproven_by_linked(&self, except: Option<NodeKey>) -> Option<SliceRange> {
-        let linked =
-            self.witnesses.values().filter(|it| it.turned_away.is_recent() || it.is_flooding || it.is_on_trial());
+        let is_heeded = |it: &Witness| if except.is_some() { it.is_long_heeded } else { it.is_heeded };
+        let may_have_more =
+            |it: &&Witness| it.turned_away.is_recent() || it.is_flooding || is_heeded(it) || it.is_on_trial();
+        let linked = self.witnesses.values().filter(may_have_more);
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
         let of = |it: &Witness| match it.is_flooding && it.record.is_mute() {
             true => vec![Unproven::all_of(stamps)],
             false => self.unproven_of(it, stamps.end, 0).0,
         };
         let linked = linked.filter(|it| Some(it.identity.key) != except && self.is_believed(it));
-        unproven::hull(linked.flat_map(of).map(|it| it.range.within(stamps)))
+        // Peers are told once that is on trial. Among late stamps it is mostly a false alarm.
+        let may_hide = except.is_none() && self.witnesses.values().any(|it| it.may_hide);
+        let hidden = may_hide.then_some(SliceRange { end: self.present, ..stamps });
+        unproven::hull(linked.flat_map(of).map(|it| it.range.within(stamps)).chain(hidden))
     }
 
     /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
@@ -81,7 +86,8 @@ impl Readiness {
     fn unproven_of(&self, witness: &Witness, before: Slice, parts_max: usize) -> (Vec<Unproven>, Slice) {
         let is_open = self.absence.is_some() && !witness.is_covered();
         let was_turned_away = witness.turned_away.is_recent() && self.is_believed(witness);
-        let is_binding = !is_open && (witness.is_binding || witness.is_flooding) && self.is_believed(witness);
+        let has_more = witness.is_binding || witness.is_flooding || witness.is_heeded;
+        let is_binding = !is_open && has_more && self.is_believed(witness);
         let undelivered = is_binding.then(|| witness.undelivered(self.present)).flatten();
         let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
         let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();

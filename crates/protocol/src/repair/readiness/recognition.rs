@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Readiness;
 use super::identity::{Identity, Moment};
-use crate::wire::{Folder, Pseudonym};
+use crate::wire::{Folder, Place, Pseudonym};
 use crate::{Instant, LinkId};
 
 impl Readiness {
@@ -14,6 +14,21 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         if witness.identity.name(pseudonym, ip) && self.debts.is_debtor(witness) && witness.is_covered() {
             witness.reopen(now, self.end);
+        }
+    }
+
+    /// A peer has said where it runs. Only the first counts that a link brings. It may be one that owes something.
+    pub fn peer_place(&mut self, now: Instant, link: LinkId, place: Place) {
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        if witness.is_outbound() {
+            let key = witness.identity.key;
+            let twins = self.witnesses.values_mut().filter(|it| it.identity.key == key);
+            twins.for_each(|it| _ = it.identity.place_dialled.get_or_insert(place));
+        } else if witness.identity.place_dialling.is_none() {
+            witness.identity.place_dialling = Some(place);
+            if self.debts.is_debtor(witness) && witness.is_covered() {
+                witness.reopen(now, self.end);
+            }
         }
     }
 

@@ -37,6 +37,8 @@ pub(in crate::repair) struct Record {
     /// The slices in which it differs, oldest first. They show a backlog where the node has as many of its own.
     claims: VecDeque<Claim>,
     lacks_claim: bool,
+    /// The first count of the flood's slices that has yet to be met. It is never overdue, and only part of a debt.
+    in_flood: Option<(SliceRange, u64)>,
     /// Those that only a pull can settle, until the repair takes them.
     pub to_pull: Vec<(Slice, SliceFingerprint)>,
     /// When the oldest question was sent that it has not answered in full since.
@@ -44,6 +46,8 @@ pub(in crate::repair) struct Record {
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
     is_mute: bool,
     round_trip: Duration,
+    /// From when a comparison of all stamps counts [anew](Self::begin_anew), and when the first such ended.
+    anew: (Instant, Option<Instant>),
     /// Where the ranges end that did not fit since the stamps were last opened. Only another cover can make up for those.
     pub(super) lost_before: Option<Slice>,
 }
@@ -68,6 +72,8 @@ struct Claim {
     is_checked: bool,
     /// How many the slice held when it was last found wanting.
     wanting_at: u64,
+    /// It then had fewer, or not the sample.
+    is_short: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -85,6 +91,7 @@ impl Claim {
         if slice < holdings.span().start || ours >= theirs.whole.count && holdings.is_stuffed(slice) {
             return Finding::Met;
         }
+        self.is_short |= ours < theirs.whole.count;
         if ours < theirs.whole.count || ours == self.wanting_at {
             return Finding::Lacking;
         }
@@ -93,11 +100,11 @@ impl Claim {
         let Ok(mut hashes) = hashes else { return Finding::Lacking };
         // The orphans come last.
         hashes.truncate(ours as usize);
-        self.wanting_at = ours;
-        match hashes.iter().any(|&hash| hash as u16 == theirs.sample) {
-            true if self.is_pulled || holdings::is_subset(theirs.whole, &hashes) => Finding::Met,
-            true => Finding::Unproven,
-            false => Finding::Lacking,
+        (self.wanting_at, self.is_short) = (ours, hashes.iter().all(|&hash| hash as u16 != theirs.sample));
+        match self.is_short {
+            false if self.is_pulled || holdings::is_subset(theirs.whole, &hashes) => Finding::Met,
+            false => Finding::Unproven,
+            true => Finding::Lacking,
         }
     }
 }
@@ -117,10 +124,16 @@ impl Record {
         self.enter(entry, open);
     }
 
+    /// The same for the flood's own slices. A later answer will show them again, unless the peer leaves first.
+    pub fn shown_in_flood(&mut self, shown: (SliceRange, u64)) {
+        self.in_flood.get_or_insert(shown);
+    }
+
     /// It differs in a slice that the flood has left, and has nothing in flight there. Most such slices lack nothing, so
     /// those that do not fit are left to the sweeps.
     pub fn claimed(&mut self, now: Instant, slice: Slice, theirs: SliceFingerprint) {
-        let claim = Claim { made_at: now, slice, theirs, is_pulled: false, is_checked: false, wanting_at: 0 };
+        let (is_pulled, is_checked, wanting_at, is_short) = Default::default();
+        let claim = Claim { made_at: now, slice, theirs, is_pulled, is_checked, wanting_at, is_short };
         self.claims.extend(Some(claim).filter(|_| self.claims.len() < ENTRIES_MAX));
     }
 
@@ -160,6 +173,21 @@ impl Record {
         (self.asked_at, self.is_mute) = (None, false);
     }
 
+    /// It may be about to gain what it has not shown yet.
+    pub(super) fn begin_anew(&mut self, now: Instant) {
+        self.anew = (now, None);
+    }
+
+    /// A comparison of all stamps that began then has ended, and no part was refused.
+    pub fn compared(&mut self, began_at: Instant, now: Instant) {
+        self.anew.1 = self.anew.1.or((began_at > self.anew.0).then_some(now));
+    }
+
+    /// Whether there has been one since, and all has come that it had shown by the end of that.
+    pub(super) fn is_settled_anew(&self) -> bool {
+        self.anew.1.is_some_and(|at| !self.has_any_from(at) && self.claims.front().is_none_or(|it| it.made_at > at))
+    }
+
     /// Its clock is so far away that no question reaches the stamps that it is taking.
     pub fn is_out_of_reach(&mut self) {
         self.is_mute = true;
@@ -194,6 +222,7 @@ impl Record {
         let alive_from = holdings.span().start;
         let mut is_met = |it: &mut Entry| it.range.start < alive_from || holdings.count(it.range) >= it.count;
         while self.entries.pop_front_if(&mut is_met).is_some() {}
+        self.in_flood.take_if(|&mut (range, count)| range.start < alive_from || holdings.count(range) >= count);
         let is_worth_it = self.lacks_claim || !is_behind && !self.lacks_count(now);
         // On a long path a claim is given two round trips before it is pulled, and may take two pulls.
         let due_after = OVERDUE + 4 * self.round_trip;
@@ -223,9 +252,19 @@ impl Record {
         self.is_mute || self.lacks_claim || self.lacks_count(now)
     }
 
+    /// Whether it surely does, unless it lies.
+    pub(super) fn is_lacking(&self, now: Instant) -> bool {
+        self.lacks_count(now) || self.lacks_claim && self.claims.front().is_some_and(|it| it.is_short)
+    }
+
     pub(super) fn lacks_count(&self, now: Instant) -> bool {
         let due_after = |it: &Entry| if it.is_in_flight { OVERDUE + FLIGHT_TIME } else { OVERDUE };
         self.entries.front().is_some_and(|it| now - it.shown_at >= due_after(it))
+    }
+
+    /// Whether it has shown more in a slice, which should have come by now.
+    pub(super) fn awaits(&self, now: Instant, slice: Slice) -> bool {
+        self.lacks_count(now) && self.entries.iter().any(|it| it.range.contains(slice))
     }
 
     /// Whether anything is left that it had shown by then.
@@ -247,7 +286,7 @@ impl Record {
     }
 
     pub(super) fn counts(&self) -> Shown {
-        self.entries.iter().map(|it| (it.range, it.count)).collect()
+        self.entries.iter().map(|it| (it.range, it.count)).chain(self.in_flood).collect()
     }
 
     pub(super) fn lacks_claim(&self) -> bool {

@@ -34,6 +34,11 @@ impl Network {
         self.mishaps().paths.entry((one.min(other), one.max(other))).or_default()
     }
 
+    /// Puts a node that only dials behind the NAT of another.
+    pub fn share_ip(&mut self, node: usize, other: usize) {
+        self.nodes[node].ip = self.nodes[other].ip;
+    }
+
     /// Gives a node a thin uplink, or changes its speed.
     pub fn set_uplink(&mut self, node: usize, bytes_per_second: u32) {
         match self.nodes[node].uplink {

@@ -38,6 +38,8 @@ pub enum Rule {
     Unasked,
     /// It denies what was shown to it 10 s ago: in a long lapse, by the only peer that it goes by, or by one that delivers.
     Shown,
+    /// The same of any outbound peer, for as long as a heal may take.
+    Claimed,
     /// It denies what most of the peers that it goes by have held for 10 s, on links that have never fallen silent.
     Stale,
     /// It denies what is a duty of all those peers, which are not whole themselves, since its lapse or for 10 s.
@@ -89,6 +91,8 @@ struct Shown {
     at: u64,
     payments: Set,
     word: Word,
+    /// In the zone of the flood.
+    is_of_present: bool,
     is_outbound: bool,
 }
 
@@ -97,6 +101,8 @@ struct Shown {
 enum Word {
     /// A minority's, to a node that has caught up.
     Claim,
+    /// The same of an outbound peer that then stays for 5 s.
+    Chosen,
     /// That of the only peer that it goes by, until it has another outbound one.
     Sole,
     /// In a long lapse, or borne out by a delivery.

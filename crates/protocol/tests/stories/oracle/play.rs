@@ -12,10 +12,12 @@ use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use super::judge::{Failures, Judge, LOOK, Life, Rule};
 use super::world::{Fault, Ingredient, Load, Parents, Stamps, World};
 use crate::milliseconds;
-use crate::network::{Network, address_of};
+use crate::network::{Network, address_of, machine_of};
 
 /// A client offers a node 10,000 a second at most.
 const OFFERS_MAX: u64 = 10 * LOOK;
+/// No node has the address of this one, or of a later.
+const NOWHERE: usize = 100;
 const WIDE_LINE: u64 = 1_000_000_000;
 
 /// To its end, or `until` that rule is broken.
@@ -44,9 +46,11 @@ fn set_up(world: &World) -> (Network, Lifetime) {
     let (mut network, mut lifetime, mut round_trip) = (Network::watched(world.seed), Lifetime::default(), 0);
     // One more than the world has, and apart from it, keeps time going while all others are down.
     for node in 0..=world.size {
-        let mut config = Config { discovers: false, ..Config::default() };
+        let mut config = Config { discovers: false, place: machine_of(node), ..Config::default() };
+        let mut dead_seeds = 0;
         for ingredient in &world.ingredients {
             match *ingredient {
+                Ingredient::DeadSeeds(count) => dead_seeds = count,
                 Ingredient::Dials(_, listener) => config.listens |= listener == node,
                 Ingredient::AllListen => config.listens = true,
                 Ingredient::Discovery => config.discovers = true,
@@ -61,7 +65,12 @@ fn set_up(world: &World) -> (Network, Lifetime) {
             }
         }
         (config.lifetime, config.advertised) = (lifetime, config.listens.then(|| address_of(node)));
-        network.join(config, &Vec::from_iter((0..world.size).filter(|&seed| world.dials(node, seed))));
+        let mut seeds = Vec::from_iter((0..world.size).filter(|&seed| world.dials(node, seed)));
+        if !seeds.is_empty() {
+            seeds.extend(NOWHERE..NOWHERE + dead_seeds);
+        }
+        network.join(config, &seeds);
+        world.original_of(node).into_iter().for_each(|original| network.share_ip(node, original));
         for other in 0..node {
             let quarters = [4, 4, 2, 1][(world.seed as usize + node * 3 + other) % 4];
             network.path(node, other).one_way = Duration::from_micros(100) + milliseconds(round_trip) * quarters / 8;
@@ -86,8 +95,10 @@ fn afflict(
         match *fault {
             Fault::Pause(it) if it == node && is_on => life = life.max(Life::Paused),
             Fault::Kill(it) if it == node && is_on => life = Life::Dead,
+            Fault::Restore { node: it, copied_at } if it == node && is_on && now < copied_at => life = Life::Dead,
             Fault::Restore { node: it, copied_at } if it == node && now >= copied_at => {
-                let copy = || if copied_at == 0 { MemoryPool::default() } else { network.pool(node).clone() };
+                let original = world.original_of(node).unwrap_or(node);
+                let copy = || if copied_at == 0 { MemoryPool::default() } else { network.pool(original).clone() };
                 let copy = copies.entry((node, copied_at)).or_insert_with(copy);
                 life = if is_on { Life::Dead } else { life };
                 folder = folder.or((time.end..time.end + LOOK).contains(&now).then(|| copy.clone()));

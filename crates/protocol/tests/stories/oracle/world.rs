@@ -1,6 +1,8 @@
 //! Draws a world from a seed. It is a list of ingredients, any of which can be left out. Times are in milliseconds.
 //!
-//! Any change here gives the seeds new meanings.
+//! Any change here gives the seeds new meanings. Those from [`PLOTS_FROM`] on add a [plot](plots) to such a world.
+
+mod plots;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -8,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use std::ops::Range;
 
 pub const FOR_GOOD: u64 = 1_000_000;
+pub const PLOTS_FROM: u64 = 1_000_000;
 /// Faults and loads begin within this time, unless they follow another.
 const BEGIN_WITHIN: u64 = 25_000;
 
@@ -32,6 +35,13 @@ pub enum Ingredient {
     SmallPool {
         node: usize,
         payments: usize,
+    },
+    /// Each node that has seeds has so many more, which never answer.
+    DeadSeeds(usize),
+    /// It has the other's IP address, and what it is [restored](Fault::Restore) from is a copy of the other's folder.
+    Clone {
+        node: usize,
+        original: usize,
     },
     Fault(Range<u64>, Fault),
     Load(Range<u64>, Load),
@@ -98,10 +108,14 @@ impl World {
         let mut world = Self { seed, size: pick(dice, &[2, 3, 3, 3, 3, 4, 4, 4, 5, 6]), ingredients: Vec::new() };
         world.draw_dials(dice);
         world.draw_settings(dice);
+        if seed >= PLOTS_FROM {
+            world.draw_plot(dice);
+        }
         // Each world has only some kinds of faults, so that those meet each other often.
         let kinds = pick(dice, &[2, 3, 5, 12]);
         let kinds = (0..12).choose_multiple(dice, kinds);
-        (0..pick(dice, &[0, 1, 2, 2, 3, 3, 4, 5, 7])).for_each(|_| world.draw_fault(dice, &kinds));
+        let faults = pick(dice, &[0, 1, 2, 2, 3, 3, 4, 5, 7]) / if seed >= PLOTS_FROM { 3 } else { 1 };
+        (0..faults).for_each(|_| world.draw_fault(dice, &kinds));
         for _ in 0..pick(dice, &[0, 1, 1, 2]) {
             let (at, node, lasts) =
                 (world.draw_moment(dice), world.draw_node(dice), pick(dice, &[0, 3000, 15_000, 45_000]));
@@ -122,6 +136,13 @@ impl World {
 
     pub fn dials(&self, node: usize, listener: usize) -> bool {
         self.ingredients.iter().any(|it| matches!(*it, Ingredient::Dials(from, to) if (from, to) == (node, listener)))
+    }
+
+    pub fn original_of(&self, clone: usize) -> Option<usize> {
+        self.ingredients.iter().find_map(|it| match *it {
+            Ingredient::Clone { node, original } if node == clone => Some(original),
+            _ => None,
+        })
     }
 
     fn draw_dials(&mut self, dice: &mut impl Rng) {

@@ -43,7 +43,9 @@ impl Witness {
         let shown = self.record.counts().into_iter().map(|(range, _)| range);
         let claimed = self.record.samples(self.salt).filter(|_| self.record.lacks_claim());
         let rest = hull(shown.chain(claimed.map(|it| SliceRange::of_slice(it.slice))))?;
-        Some(Unproven::all_of(SliceRange { end: rest.end.max(present), ..rest }))
+        // Where none of it has come, more may be hidden among the node's own.
+        let start = if self.is_heeded && !self.is_binding { Slice(0) } else { rest.start };
+        Some(Unproven::all_of(SliceRange { start, end: rest.end.max(present) }))
     }
 
     pub(in crate::repair::readiness) fn debt(&self, shown: Shown, end: Slice) -> Debt {

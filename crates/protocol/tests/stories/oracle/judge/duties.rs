@@ -49,8 +49,10 @@ impl Judge<'_> {
         }
         let steady = self.steady_peers(node).map(|peer| self.past.back().unwrap().held[peer].clone());
         duties.push((Rule::Stale, in_at_least(it.goes_by.len() / 2 + 1, steady.collect())));
-        let owed = it.shown.iter().filter(|it| it.word > Word::Claim && self.now - it.at > ON_ITS_WAY);
-        duties.push((Rule::Shown, in_at_least(1, owed.map(|it| it.payments.clone()).collect())));
+        for (rule, words) in [(Rule::Shown, Word::Sole..=Word::Firm), (Rule::Claimed, Word::Chosen..=Word::Chosen)] {
+            let owed = it.shown.iter().filter(|it| words.contains(&it.word) && self.now - it.at > ON_ITS_WAY);
+            duties.push((rule, in_at_least(1, owed.map(|it| it.payments.clone()).collect())));
+        }
         self.lacking(node, duties)
     }
 

@@ -39,7 +39,7 @@ impl Judge<'_> {
                     for it in self.nodes[node].shown.iter_mut().filter(|it| it.by == peer) {
                         // It has a few seconds to notice.
                         it.at =
-                            if it.word == Word::Claim { it.at.max(now.saturating_sub(ON_ITS_WAY / 2)) } else { it.at };
+                            if it.word <= Word::Chosen { it.at.max(now.saturating_sub(ON_ITS_WAY / 2)) } else { it.at };
                         it.word = Word::Firm;
                     }
                 }
@@ -58,9 +58,12 @@ impl Judge<'_> {
         let word = match &it.lapses[1] {
             Some(lapse) if !lapse.is_over => Word::Firm,
             _ if it.goes_by.values().eq([&link]) => Word::Sole,
+            _ if is_outbound => Word::Chosen,
             _ => Word::Claim,
         };
-        let earlier = it.shown.iter().filter(|it| it.by == by && it.word >= word && it.is_outbound >= is_outbound);
+        let least = if word == Word::Chosen { Word::Claim } else { word };
+        let is_as_good = |it: &Shown| it.word >= word || it.word >= least && !it.is_of_present;
+        let earlier = it.shown.iter().filter(|it| it.by == by && is_as_good(it) && it.is_outbound >= is_outbound);
         earlier.for_each(|it| surplus.difference_with(&it.payments));
         let told = probe
             .zones
@@ -75,11 +78,12 @@ impl Judge<'_> {
             shown[usize::from((query.range.start..query.range.end).contains(&now))]
                 .extend(surplus.ones().filter(is_in));
         }
-        it.shown.extend(shown.into_iter().zip([word, Word::Claim]).map(|(payments, word)| Shown {
+        it.shown.extend(shown.into_iter().zip([false, true]).map(|(payments, is_of_present)| Shown {
             by,
             at,
             payments,
-            word,
+            word: if is_of_present { Word::Claim } else { word },
+            is_of_present,
             is_outbound,
         }));
     }
@@ -139,6 +143,9 @@ impl Judge<'_> {
         }
         let is_outvoted = |it: &&mut Shown| it.word == Word::Sole && has_outbound && !goes_by.keys().eq([&it.by]);
         it.shown.iter_mut().filter(is_outvoted).for_each(|it| it.word = Word::Claim);
+        let has_left = |it: &Shown| now - it.at < ON_ITS_WAY / 2 && !goes_by.contains_key(&it.by);
+        let is_over = |it: &&mut Shown| it.word == Word::Chosen && (has_left(it) || now - it.at > HEAL - SILENCE);
+        it.shown.iter_mut().filter(is_over).for_each(|it| it.word = Word::Claim);
         it.goes_by = goes_by;
         if network.pool(node).room == Room::Full {
             it.full_at = Some(now)

@@ -1,0 +1,52 @@
+//! Seeds that have broken a promise, or still do. Each is a test of its own.
+
+use super::judge::Rule;
+use super::world::World;
+
+macro_rules! cured {
+    ($($name:ident: $seed:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            super::passes($seed);
+        }
+    )*};
+}
+
+/// Each is expected to break just this rule. If one comes to pass, move it up.
+macro_rules! known_to_fail {
+    ($($name:ident: $seed:literal breaks $rule:ident,)*) => {$(
+        #[test]
+        #[should_panic(expected = "it is still broken")]
+        fn $name() {
+            let mut failures = super::run(&World::draw($seed), None, false);
+            let known = failures.remove(&Rule::$rule);
+            assert!(failures.is_empty(), "seed {} breaks another promise: {failures:?}", $seed);
+            assert!(known.is_none(), "it is still broken: {known:?}");
+        }
+    )*};
+}
+
+cured! {
+    the_tail_of_a_backlog_is_not_denied_three_links_on: 3554,
+    deliveries_of_what_was_shown_later_put_off_the_timeout: 856,
+    a_node_that_waits_for_an_inbound_peer_says_that_it_is_behind: 202535,
+    a_backlog_of_one_outbound_peer_of_three_is_not_denied: 201057,
+    what_a_peer_had_shown_of_the_floods_slices_is_owed: 206308,
+    what_an_inbound_peer_has_left_unproven_counts_after_a_return: 208700,
+    nor_is_more_that_it_hides_among_shared_payments: 1001473,
+    a_node_that_waits_for_a_dialler_that_has_died_says_that_it_is_behind: 1000182,
+    a_dialler_that_dies_while_the_disk_is_full_leaves_nothing_unproven: 2669,
+}
+
+// `journal/bug-W40-backlog-among-shared-payments.md`
+known_to_fail! {
+    one_outbound_peer_of_three_has_fewer_and_cannot_read_them: 1000159 breaks Claimed,
+}
+
+// `journal/bug-T33-unproven-for-a-lifetime.md`
+known_to_fail! {
+    a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
+    a_capped_node_of_a_ring_dies: 1262 breaks UnsureAfterLoss,
+    a_seed_dies_while_reads_fail: 1914 breaks UnsureAfterLoss,
+    a_seed_dies_just_after_reads_have_failed: 2374 breaks UnsureAfterLoss,
+}
