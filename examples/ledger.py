@@ -126,7 +126,7 @@ while True:
     else:
         refusals = 0
         if page.get("overdue"):
-            warn("WARNING: these books have been too far behind, so payments may have expired unread")
+            warn("WARNING: these books have been over a ttl behind, or behind what was expiring, so payments may have expired unread")
         book(page)
         is_at_end = not page["more"] and not page["partial"]
         if is_at_end and flags.no_follow:

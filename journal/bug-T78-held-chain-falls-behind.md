@@ -5,5 +5,5 @@
 - **How it showed:** From about 1,200 a second such a chain never caught up.
 - **Cause:** Each such payment took a round with its rest, and had all that were held wrapped again.
 - **Fix:** That of [H62](bug-H62-one-payer-stops-the-bridge.md). No round rests while something is ready.
-- **Test:** The case `held_chain_still_falls_behind`; `a_chain_that_crosses_one_by_one_does_not_wait_for_the_many_that_are_held_behind_it`.
+- **Test:** The case `held_chain_still_falls_behind`; `only_the_children_of_what_is_settled_are_looked_at_and_at_once`.
 - **Cost:** None. Each such payment still takes one request and its sync.

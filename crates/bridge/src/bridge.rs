@@ -32,6 +32,7 @@ use crate::epoch::{Epoch, Reading};
 use crate::held::Held;
 use crate::index::Index;
 use crate::replay::Replays;
+use crate::spreading::Spreading;
 use crate::status::{Backlog, Status};
 use crate::{Payment, legacy};
 
@@ -89,6 +90,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
         index: Index::default(),
         misdated: Index::default(),
         early: Early::default(),
+        spreading: Spreading::default(),
         passed_over: 0,
         report_at: Instant::now(),
         orphans: BTreeSet::new(),
@@ -144,6 +146,7 @@ struct Bridge<'a> {
     /// The payments in it that the legacy node has not been sent, since their own time is far from their stamp.
     misdated: Index,
     early: Early,
+    spreading: Spreading,
     /// How many it has not been sent and have yet to be reported, and when they may be.
     passed_over: usize,
     report_at: Instant,
@@ -164,7 +167,7 @@ impl Bridge<'_> {
             let status = self.status().await?;
             let times = status.times(&self.lifetime);
             self.forget_before(self.lifetime.oldest_alive_ms(times.node_ms));
-            self.send_again().await?;
+            self.send_what_is_due().await?;
             let has_rested = self.reread_at.is_some_and(|at| Instant::now() >= at);
             if self.damage_found != Some(status.damage_found) && has_rested {
                 self.forget_the_pool(&status);

@@ -20,6 +20,7 @@ mod index;
 pub mod legacy;
 mod payment;
 mod replay;
+mod spreading;
 pub mod stand_in;
 mod status;
 

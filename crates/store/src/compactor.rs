@@ -119,7 +119,7 @@ impl Compactor {
                 stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
             });
             self.salvage();
-            self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period));
+            self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period, Instant::now()));
             if self.check_ancestry(TICK) {
                 continue;
             }
@@ -307,7 +307,7 @@ impl Compactor {
             folder.quarantine(number)?;
             self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
         }
-        folder.remove_segment(number).map_err(DiskError::stalled)?;
+        folder.remove_spare(number).and_then(|()| folder.remove_segment(number)).map_err(DiskError::stalled)?;
         folder.sync().map_err(DiskError::failed)?;
         is_marked.then(strike).transpose()?;
         self.shared.catalog().remove(number);

@@ -1,9 +1,10 @@
 //! Reading the whole pool slowly, to find the damage in records that nobody asks for.
 //!
-//! Such a record counts as held, so no peer is asked for it. The scrub reads a share of the pool that is in proportion to
-//! the time gone by, which makes its cost a fixed multiple of the rate of writing. It only checks checksums. Those of
+//! Such a record counts as held, so no peer is asked for it. Each segment is due a period after it has ended, or was last
+//! read. The scrub takes them in turn, at the lowest even pace at which none is late. It only checks checksums. Those of
 //! a segment's index come after its last record.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,39 +15,69 @@ use crate::shared::Shared;
 const STEP_BYTES_MIN: u64 = 256 << 10;
 /// Time that was lost, to a pause or to other work, is not made up for beyond this.
 const STEP_BYTES_MAX: u64 = 16 << 20;
+/// The compactor may take so long to come round.
+const SLACK: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Scrub {
     stepped_at: Instant,
-    /// The number of the segment that it is in, and where the next record begins unless that has been rewritten.
-    number: u64,
+    /// The numbers of the finished segments, each with when it is due. The first is being read.
+    turns: VecDeque<(u64, Instant)>,
+    /// No segment from this number on is among them.
+    unlisted_from: u64,
+    /// When the first was begun, and where its next record begins unless it has been rewritten.
+    begun_at: Option<Instant>,
     bookmark: (Weak<Segment>, u32),
 }
 
 impl Scrub {
     pub fn new() -> Self {
-        Self { stepped_at: Instant::now(), number: 0, bookmark: Default::default() }
+        let (turns, unlisted_from, begun_at, bookmark) = Default::default();
+        Self { stepped_at: Instant::now(), turns, unlisted_from, begun_at, bookmark }
     }
 
-    /// Reads as much as is due, if a pass is to take `period`.
-    pub fn step(&mut self, shared: &Shared, period: Duration) {
-        let share = self.stepped_at.elapsed().div_duration_f64(period).min(1.0);
-        let mut due = ((shared.catalog().size() as f64 * share) as u64).min(STEP_BYTES_MAX);
-        if due < STEP_BYTES_MIN && share < 1.0 {
-            return;
+    /// Reads as much as is due.
+    pub fn step(&mut self, shared: &Shared, period: Duration, now: Instant) {
+        let period = period - SLACK.min(period / 4);
+        if self.turns.is_empty() {
+            self.stepped_at = now;
         }
-        self.stepped_at = Instant::now();
-        while due > 0 && !shared.is_closing() {
-            let Some(segment) = shared.catalog().first_finished_from(self.number) else {
-                self.number = 0;
-                return;
-            };
-            let Some(read) = self.read(shared, &segment, due as u32) else { return };
-            due = due.saturating_sub(read.into());
+        while let Some(segment) = shared.catalog().first_finished_from(self.unlisted_from) {
+            self.turns.push_back((segment.number(), now + period));
+            self.unlisted_from = segment.number() + 1;
+        }
+        let Some(mut due) = self.bytes_due(shared, now) else { return };
+        self.stepped_at = now;
+        for _ in 0..self.turns.len() {
+            let Some(&(number, _)) = self.turns.front().filter(|_| due > 0 && !shared.is_closing()) else { return };
+            let (segment, begun_at) = (shared.catalog().segment(number), *self.begun_at.get_or_insert(now));
+            if let Some(segment) = &segment {
+                let Some((read, has_ended)) = self.read(shared, segment, due as u32) else { return };
+                due = due.saturating_sub(read.into());
+                if !has_ended {
+                    return;
+                }
+                self.turns.push_back((number, begun_at + period));
+            }
+            self.turns.pop_front();
+            self.begun_at = None;
         }
     }
 
-    /// Returns how much it has read, unless the disk failed.
-    fn read(&mut self, shared: &Shared, segment: &Arc<Segment>, wanted: u32) -> Option<u32> {
+    /// `None` if it is not worth a step yet.
+    fn bytes_due(&self, shared: &Shared, now: Instant) -> Option<u64> {
+        let (catalog, mut bytes, mut due, mut is_late) = (shared.catalog(), 0, 0, false);
+        for &(number, due_at) in &self.turns {
+            bytes += catalog.segment(number).map_or(0, |_| catalog.usage(number).size);
+            let time_left = due_at.saturating_duration_since(self.stepped_at);
+            let share = (now - self.stepped_at).div_duration_f64(time_left).min(1.0);
+            due = due.max((bytes.saturating_sub(self.bookmark.1.into()) as f64 * share).ceil() as u64);
+            is_late |= share == 1.0;
+        }
+        (due >= STEP_BYTES_MIN || is_late).then_some(due.clamp(1, STEP_BYTES_MAX))
+    }
+
+    /// Returns how much it has read and whether that was the end, unless the disk failed.
+    fn read(&mut self, shared: &Shared, segment: &Arc<Segment>, wanted: u32) -> Option<(u32, bool)> {
         let (marked, offset) = std::mem::take(&mut self.bookmark);
         let start = if marked.as_ptr() == Arc::as_ptr(segment) { offset } else { 0 };
         let mut scanner = segment.scan(start..u32::MAX);
@@ -55,12 +86,42 @@ impl Scrub {
         if scanner.take_skipped() > 0 {
             shared.report_damage(segment);
         }
-        if scanner.offset() < segment.records_end() {
-            (self.number, self.bookmark) = (segment.number(), (Arc::downgrade(segment), scanner.offset()));
+        let has_ended = scanner.offset() >= segment.records_end();
+        if has_ended {
+            // It is the compactor that tries a failed read again.
+            let _ = shared.ask(segment, Segment::check_index);
         } else {
-            self.number = segment.number() + 1;
-            shared.ask(segment, Segment::check_index).ok()?;
+            self.bookmark = (Arc::downgrade(segment), scanner.offset());
         }
-        Some(scanner.offset() - start)
+        Some((scanner.offset() - start, has_ended))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewire_transaction::{Lifetime, Slice, Transaction};
+
+    use super::*;
+    use crate::{Config, Store};
+
+    /// Each second of the test's own time brings a segment, and one goes. Every sixth is damaged as it ends.
+    #[test]
+    fn damage_is_found_within_the_period_though_the_log_keeps_growing() {
+        let (folder, lifetime) = (tempfile::tempdir().unwrap(), Lifetime { ttl_ms: 12_000, max_clock_error_ms: 0 });
+        let mut store = Store::open(folder.path(), Config { max_size: 1 << 30, lifetime }, 0).unwrap();
+        let (shared, mut scrub, began) = (store.reader().shared, Scrub::new(), Instant::now());
+        for second in 0..=42 {
+            assert!(second % 6 > 0 || shared.catalog().stats().damage_found == second / 6, "after {second} s");
+            let now_ms = 100_000 + 1024 * second;
+            for serial in 0..5 {
+                store.insert(&Transaction::new(now_ms, &[], &[serial; 60_000]).unwrap(), now_ms);
+            }
+            store.expire_before(Slice::containing(lifetime.oldest_alive_ms(now_ms)));
+            store.tidy().unwrap();
+            if second % 6 == 0 {
+                shared.catalog().finished().last().unwrap().segment.file().write(100, b"rot").unwrap();
+            }
+            scrub.step(&shared, Duration::from_secs(6), began + Duration::from_secs(second));
+        }
     }
 }

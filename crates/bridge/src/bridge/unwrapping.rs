@@ -1,13 +1,16 @@
 //! The way from Tidewire to the legacy network, whose nodes drop a child that comes before its parent.
 
 use anyhow::{Context, Result};
+use std::time::Duration;
 use tidewire_client::Admission;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use super::{ANSWER_TIMEOUT, Bridge, within};
-use crate::envelope::{is_full, lasts};
+use crate::envelope::{is_full, lasts, nearest_step};
+use crate::spreading::SPREADING_TIME;
 use crate::{Payment, PaymentId};
 
+const LEGACY_FLOOD_MS: u64 = 10_000;
 /// In one round, since each is a request.
 const RESENT_MAX: usize = 200;
 
@@ -33,7 +36,11 @@ impl Bridge<'_> {
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
             let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;
             if payment.is_recent(now_ms, ttl_ms) || is_remembered {
-                self.add_for_legacy(payment, &transaction, &mut payments).await?;
+                // Another bridge, which it may reach some seconds from now, would give it a later stamp.
+                let is_late = nearest_step(&payment, now_ms + LEGACY_FLOOD_MS) > created_ms;
+                let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms));
+                let wait = if is_late { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
+                self.add_for_legacy(payment, &transaction, wait, &mut payments).await?;
                 continue;
             }
             // What is about to expire has had its time to cross, and is not worth a word.
@@ -49,16 +56,16 @@ impl Bridge<'_> {
         self.legacy.send(&payments).await
     }
 
-    /// Sends again those that had come too [early](crate::early), if what they lacked has been sent since.
-    pub(super) async fn send_again(&mut self) -> Result<()> {
-        let mut payments = Vec::new();
-        while payments.len() < RESENT_MAX
-            && let Some(carrier) = self.early.next_due()
-        {
+    /// Sends again those that had come too [early](crate::early), if what they lacked has been sent since, and those that
+    /// have had their time to [spread](crate::spreading).
+    pub(super) async fn send_what_is_due(&mut self) -> Result<()> {
+        let mut payments = self.spreading.take_due();
+        for _ in 0..RESENT_MAX {
+            let Some(carrier) = self.early.next_due() else { break };
             // One that damage has taken is listed again when it is back.
             let Ok(Some(envelope)) = within(ANSWER_TIMEOUT, self.node.transaction(&carrier)).await? else { continue };
             if let Some(payment) = Payment::carried_by(&envelope) {
-                self.add_for_legacy(payment, &envelope, &mut payments).await?;
+                self.add_for_legacy(payment, &envelope, Duration::ZERO, &mut payments).await?;
             }
         }
         self.legacy.send(&payments).await
@@ -69,18 +76,21 @@ impl Bridge<'_> {
         &mut self,
         payment: Payment,
         envelope: &Transaction,
+        wait: Duration,
         payments: &mut Vec<Payment>,
     ) -> Result<()> {
         let may_lack_some = is_full(envelope) && !self.index.is_sent(&payment.id());
         let is_unknown = |id: &PaymentId| may_lack_some && self.index.get(id).or(self.misdated.get(id)).is_none();
         self.early.note_sent(&payment, *envelope.id(), is_unknown);
-        self.add_with_ancestors(payment, payments).await
+        let line = self.with_ancestors(payment).await?;
+        payments.extend(line.into_iter().filter_map(|payment| self.spreading.add(payment, wait)));
+        Ok(())
     }
 
-    /// Adds a payment to those to be sent, behind any misdated ancestors. A legacy node takes no child without them.
+    /// A payment, behind any misdated ancestors. A legacy node takes no child without them.
     /// That makes no loop, since they are not recent on their way back either.
-    async fn add_with_ancestors(&mut self, payment: Payment, payments: &mut Vec<Payment>) -> Result<()> {
-        let mut line = vec![payment];
+    async fn with_ancestors(&mut self, payment: Payment) -> Result<Vec<Payment>> {
+        let (mut line, mut payments) = (vec![payment], Vec::new());
         while let Some(child) = line.last() {
             match child.parents().iter().find_map(|parent| self.misdated.remove(parent)) {
                 Some(carrier) => {
@@ -90,7 +100,7 @@ impl Bridge<'_> {
                 None => payments.extend(line.pop()),
             }
         }
-        Ok(())
+        Ok(payments)
     }
 
     /// Such an envelope reaches nobody, and the node confirms no child of it. So its payment has to be wrapped anew.

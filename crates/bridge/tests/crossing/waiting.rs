@@ -65,7 +65,7 @@ async fn one_that_is_over_half_a_ttl_old_does_not_keep_its_descendants_from_the_
     let carrier = Transaction::new(late.time_ms(), &[], late.bytes()).unwrap();
     let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
     let pool = tidewire_store::Store::open(&folder.path().join(tidewire_node::POOL_FOLDER), limits, 0);
-    pool.unwrap().insert(&carrier, now_ms());
+    pool.unwrap().insert(&carrier, now_ms() - 60_000);
     // A process that another test is just starting shares the lock on the folder for a moment.
     let node = until("the node has started", async || tidewire_node::Node::start(config.clone()).ok()).await;
     let (crossing, child) =
@@ -73,4 +73,16 @@ async fn one_that_is_over_half_a_ttl_old_does_not_keep_its_descendants_from_the_
     submit(&crossing, &[wrap(&child, &[carrier])]).await;
     let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
     read_until_all(reader, &[child]).await;
+}
+
+#[tokio::test]
+async fn one_that_another_bridge_would_stamp_later_goes_to_the_legacy_node_only_once_it_has_had_time_to_spread() {
+    let ((node, _folder), late) = (start_node(&Arc::default()), Payment::new(now_ms() - 65_000, &[], b"late").unwrap());
+    let (child, stranger) = (Payment::new(now_ms(), &[late.id()], b"child").unwrap(), payment(b"stranger"));
+    let carrier = Transaction::new(late.time_ms(), &[], late.bytes()).unwrap();
+    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
+    crossing.let_it_work().await;
+    submit(&crossing, &[carrier.clone(), wrap(&child, &[carrier]), wrap(&stranger, &[])]).await;
+    let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    assert!(read_until_all(reader, std::slice::from_ref(&child)).await == [stranger, late, child]);
 }

@@ -386,7 +386,9 @@ impl Reader {
     fn take(&mut self, admissions: Vec<Admission>) -> Result<Vec<Arrival>, Setback> {
         let (now, stream) = (Instant::now(), self.stream.as_mut().expect("it has been read"));
         if stream.take_overdue() {
-            tracing::error!("this follower has been too far behind, so transactions may have expired unread");
+            tracing::error!(
+                "this follower has been over a ttl behind, or behind what was expiring, so transactions may have expired unread"
+            );
             self.may_have_missed.store(true, Relaxed);
         }
         let (is_lacking, is_behind) = (stream.condition() < Condition::Whole, stream.condition() == Condition::Behind);

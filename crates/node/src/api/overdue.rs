@@ -26,10 +26,19 @@ pub(super) struct Lookout {
 }
 
 impl Api {
+    /// The time by which checkpoints are dated and judged. It is the clock's, unless the node does not expire by that.
+    pub(super) fn believed_ms(&self) -> u64 {
+        let (clock_ms, lifetime) = (self.clock.unix_ms(), self.relay.lifetime);
+        let (floor_ms, lag_ms) = (self.pool.expired_before_ms(), self.milestones.expiry_lag().as_millis() as u64);
+        let expiry_ms = floor_ms.saturating_add(lifetime.span_ms()).saturating_add(lag_ms);
+        let agrees = clock_ms.abs_diff(expiry_ms) <= lifetime.max_clock_error_ms + HEAD_START_MIN_MS;
+        if agrees || floor_ms == 0 { clock_ms } else { expiry_ms }
+    }
+
     /// For a follower that has had nothing yet. It only says from when on that is to be told.
     pub(super) fn first_checkpoint(&self) -> Checkpoint {
         let head_start_ms = (self.relay.lifetime.ttl_ms / HEAD_START_FRACTION).max(HEAD_START_MIN_MS);
-        Checkpoint::of_nothing(self.clock.unix_ms() + head_start_ms)
+        Checkpoint::of_nothing(self.believed_ms() + head_start_ms)
     }
 }
 
@@ -42,7 +51,7 @@ impl Lookout {
             unread
         } else if api.pool.owns(checkpoint.end()) {
             Unread { after: checkpoint.end().position(), ..unread }
-        } else if api.clock.unix_ms().saturating_sub(taken_at_ms) < JUST_NOW.as_millis() as u64 {
+        } else if api.believed_ms().saturating_sub(taken_at_ms) < JUST_NOW.as_millis() as u64 {
             Unread { after: api.pool.end().position(), ..unread }
         } else {
             // It was taken by another node's clock.

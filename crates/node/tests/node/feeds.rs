@@ -225,6 +225,27 @@ fn a_node_that_is_behind_says_so_ahead_of_its_lines_and_in_its_pages() {
     assert_eq!(node.json("GET", "/v1/admissions/page", b"")["behind"], true);
 }
 
+#[test]
+fn a_follower_that_was_away_for_over_a_ttl_is_told() {
+    let node = TestNode::start(|_| {});
+    let cursor = cursor_with_a_checkpoint(&node);
+    assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
+    let later = TestNode::start_ahead(7_201_000, |_| {});
+    assert_eq!(page_after(&later, &cursor, "")["overdue"], true);
+    assert_eq!(
+        Lines::open(&later, &format!("/v1/admissions?heartbeats=true&after={cursor}")).take(1)[0]["overdue"],
+        true
+    );
+}
+
+#[test]
+fn but_not_by_a_clock_that_has_jumped_and_expires_nothing() {
+    let node = TestNode::start(|_| {});
+    let cursor = cursor_with_a_checkpoint(&node);
+    node.faults.clock_ahead_ms.store(10_800_000, SeqCst);
+    assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
+}
+
 /// A node whose pool has payments with so many seconds left to live, in this order.
 fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
     let mut payments = Vec::new();
@@ -262,17 +283,4 @@ fn so_is_one_that_was_away_for_less_if_something_ahead_of_it_has_expired_and_no_
     let listing = format!("/v1/admissions?follow=false&partial=true&heartbeats=true&after={}", cursors[0]);
     assert_eq!(Lines::open(&later, &listing).take(1)[0]["overdue"], true);
     assert_eq!(later.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
-}
-
-#[test]
-fn a_follower_that_was_away_for_over_a_ttl_is_told() {
-    let node = TestNode::start(|_| {});
-    let cursor = cursor_with_a_checkpoint(&node);
-    assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
-    let later = TestNode::start_ahead(7_201_000, |_| {});
-    assert_eq!(page_after(&later, &cursor, "")["overdue"], true);
-    assert_eq!(
-        Lines::open(&later, &format!("/v1/admissions?heartbeats=true&after={cursor}")).take(1)[0]["overdue"],
-        true
-    );
 }

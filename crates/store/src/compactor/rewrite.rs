@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewire_transaction::Slice;
 
-use super::{Compactor, may_be_copied_in};
+use super::{Compactor, has_lost_its_name, may_be_copied_in};
 use crate::appended::goes_on_after_an_index;
 use crate::dropped::Dropped;
 use crate::expired::Cleared;
@@ -79,6 +79,9 @@ impl Compactor {
                 folder.save_dropped(number, rows.count(), &dropped)?;
             }
             self.note_cleared(folder, survivors.cleared);
+            if folder.has_spare(number) || !segment.is_sealed() && has_been_moved_away(folder, segment) {
+                folder.make_draft_the_spare(number);
+            }
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
             let original = match fingerprint {
@@ -171,6 +174,10 @@ impl Compactor {
         write(&rows, &buffer).map_err(DiskError::stalled)?;
         Ok(Survivors { rows, dropped, is_older_form, cleared })
     }
+}
+
+fn has_been_moved_away(folder: &Folder, segment: &Segment) -> bool {
+    folder.open_segment(segment.number()).is_err() || has_lost_its_name(folder, segment)
 }
 
 /// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.

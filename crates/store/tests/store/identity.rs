@@ -200,3 +200,35 @@ fn nor_does_a_file_from_a_later_history_that_is_put_in_while_the_store_is_closed
         }
     }
 }
+
+#[test]
+fn a_file_that_was_moved_away_while_it_grew_can_be_renamed_into_place_at_any_time() {
+    for (is_closed, is_put_back) in [(false, true), (true, true), (true, false)] {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        let mut held = fill(&mut store, START_MS, 100, 200);
+        sync(&store).unwrap();
+        let name = disk.segments().remove(0);
+        let moved = disk.try_remove(&name).unwrap();
+        held.extend(fill(&mut store, START_MS + 640, 50, 200));
+        let settle = |store: &mut Store| {
+            eventually("all is on the disk", || {
+                store.expire_before(floor_at(START_MS));
+                let ids: Vec<_> = held.iter().map(|it| *it.id()).collect();
+                store.tidy().is_ok() && !store.reader().read_back(&ids).contains(&false) && !store.may_have_more()
+            })
+        };
+        settle(&mut store);
+        let running = (!is_closed).then_some(store);
+        if is_put_back {
+            disk.create("incoming").and_then(|file| file.write(0, &moved)).unwrap();
+            disk.rename("incoming", &name).unwrap();
+        }
+        let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
+        settle(&mut store);
+        assert!(admitted(&store, None).len() == 150 && !store.has_foreign_files());
+        store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+        store.tidy().unwrap();
+        assert!(disk.list().unwrap().iter().all(|name| !name.ends_with(".spare")));
+    }
+}
