@@ -1,12 +1,21 @@
 # T55: a large network that starts among wrong clocks does not become ready
 
-- **State:** open, but for its smallest form.
+- **State:** fixed, but for the bytes that such a start costs with many links.
 - **Found by:** the testing of crowds.
 - **How it showed:** With no fault. 150 real nodes with 32 links started under 1,200 tx/s, with a tenth of the clients' clocks up to 50 s off. They were still comparing a minute later, at four times the CPU of 0.1.0. On 16 cores p99 was 61 s.
-- **Cause:** Two are known, both from simulated networks.
+  With 5% of late stamps, one restart kept a line of three unready for 30 to 33 s, as it did in 0.1.0.
+- **Cause:** Three things began again with each late stamp.
   1. A slice that kept gaining was never covered.
-  2. While no node is whole, one that is delivered anything by a peer that it had covered tells the greatest doubt again. Its peers then cover it anew, are delivered something, and so on, for as long as there are misses to pull.
-- **Fix:** For the first, [the peer's fingerprint is kept](one-record-for-each-peer.md#what-went-wrong-on-the-way). The 150 real nodes still fail (`408cbd72`, one run): p99 was 22 s, and 60% of the answers were `busy`.
-  For the second, counting only stamps from before the node's return ended the cycle among 100 slow nodes with right clocks. It was not kept, since late stamps are such, and it would let a peer's stamps from the future go unannounced.
-- **Test:** `protocol: a_slice_that_never_stops_gaining_is_covered_all_the_same` for the first. None shows the second yet. The case `restart_among_late_stamps_waits_out_the_timeout` is expected to fail: with 5% of late stamps, one restart keeps a line of three unready for 30 to 33 s, as it did in 0.1.0. That is not traced.
-- **Cost:** None.
+  2. While no node was whole, one that pulled anything from a peer that it had covered told the greatest doubt again. Its peers then covered it anew, pulled something, and so on.
+  3. The last look waited until nothing from before the return was spreading.
+- **Fix:**
+  1. [The peer's fingerprint is kept](one-record-for-each-peer.md#what-went-wrong-on-the-way).
+  2. Only a backlog raises the doubt again. A node offers the few slices that it has gained, and a lesser doubt counts once those have come (`readiness/gains.rs`). So a payment still goes five links, and a peer is covered twice.
+  3. From 6 s after the return, or the last backlog, one look is final. By then a peer to which a backlog trickles has found that overdue, and says so.
+
+  Also, a node visits its debtors as soon as no backlog is coming, since one debt of a stand-in that had made way held up all nodes for 30 s.
+- **Test:** `protocol: late_stamps.rs` and `a_slice_that_never_stops_gaining_is_covered_all_the_same`; `sim: late_stamps.rs`; the case `restart_among_late_stamps_waits_out_the_timeout`.
+- **Cost:** The offers. In the simulator, 30 nodes with 14 links and a quarter of the stamps late are ready 14 to 18 s after a start together, where they never were. One that restarts alone takes 10 to 14 s, where it took over 30.
+- **Undone:** Following only what is open, in a comparison for the sake of a cover, saved 3% of the fingerprints.
+- **Not tried:** Covering each peer anew at each step of its doubt. That is as sound, and needs no offers, but takes five covers of every link.
+- **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](bug-H32-all-wait-for-a-peer-that-was-behind.md).

@@ -64,6 +64,10 @@ impl Protocol for Either {
         self.relay.is_ready()
     }
 
+    fn is_sure(&self) -> bool {
+        self.relay.is_sure()
+    }
+
     fn remembered(&self) -> Vec<Remembered> {
         self.relay.remembered()
     }

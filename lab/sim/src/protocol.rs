@@ -30,6 +30,10 @@ pub(crate) trait Protocol: Send {
     fn link_counts(&self) -> LinkCounts;
     /// Whether `/readyz` would say so.
     fn is_ready(&self) -> bool;
+    /// Whether it would give a digest of everything, and a 404 for any stamp.
+    fn is_sure(&self) -> bool {
+        self.is_ready()
+    }
     /// What it keeps of its address book.
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
@@ -146,6 +150,11 @@ impl Protocol for Tidewire {
     fn is_ready(&self) -> bool {
         let status = self.status();
         status.caught_up && status.busy.is_none() && !status.peers.is_empty()
+    }
+
+    fn is_sure(&self) -> bool {
+        let status = self.status();
+        status.caught_up && status.unverified_before_ms.is_none() && status.unproven_ms.is_empty()
     }
 
     fn remembered(&self) -> Vec<Remembered> {

@@ -46,6 +46,7 @@ pub(crate) fn run<P: Protocol>(
         run.advance_to(instant(now));
         let backlog = checker.sample(now, |node| run.engine.host(node).stack.traffic);
         progress(backlog);
+        run.engine.visit(|_, host| host.count_refusals());
         if now == scenario.warm_up {
             tally_before = run.tally();
         }

@@ -3,12 +3,15 @@
 //! 1. **The last look.** What the node missed may be new to its peers too, since a fault can keep it at its origin. So once
 //!    they are covered, all are compared with again, until their answers are fresh at one moment. If something old does
 //!    come, by a pull or by the flood, or is only announced, no answer is fresh until the rest has had time to spread.
+//!    Late stamps never stop coming. So a while after the return, and after the last backlog, one more look is *final*: the
+//!    node waits only for what that has shown. It is then no worse off than one that never left.
 //!    A node that only had no room, beside peers that stayed whole, has missed nothing that is new to them, and needs none.
 //! 2. **The timeout** ends that, and makes the node fit for use. It is the node's and not its peers', so coming back
 //!    under a new key renews nothing. Only a delivery of what is open does.
 
 use std::time::Duration;
 
+use super::gains::Gains;
 use crate::Instant;
 use crate::repair::zones::{FLOOD_TIME, LEAD_TIME};
 
@@ -24,6 +27,9 @@ pub(super) const ANSWER_LIFE: Duration = Duration::from_millis(500);
 /// so those that are being dialled are waited for as long.
 const SETTLING_TIME: Duration = FLOOD_TIME.saturating_add(LEAD_TIME);
 
+/// Late stamps never stop spreading. In this time a peer to which a backlog is coming has found that overdue, and said so.
+const QUIET_WAIT_MAX: Duration = Duration::from_secs(6);
+
 pub(super) struct Absence {
     returned_at: Instant,
     /// The node fell behind for want of room, and all its outbound peers have been whole since.
@@ -33,10 +39,15 @@ pub(super) struct Absence {
     flood_quiet_from: Instant,
     /// Nor one that began before the peers were covered, if they are.
     covered_at: Option<Instant>,
+    /// When a backlog last came.
+    backlog_at: Instant,
     /// Something that a peer has claimed has yet to come, so no look would be of use.
     has_claims: bool,
+    /// The same of what was claimed well before the final look was due. Late stamps bring new claims all the time.
+    has_old_claims: bool,
     times_out_at: Instant,
     has_timed_out: bool,
+    pub gains: Gains,
 }
 
 /// A comparison of everything.
@@ -57,7 +68,10 @@ impl Absence {
             pulls_quiet_from: now,
             flood_quiet_from: now,
             covered_at: None,
+            backlog_at: now,
+            gains: Gains::default(),
             has_claims: false,
+            has_old_claims: false,
             times_out_at,
             has_timed_out: false,
         }
@@ -65,7 +79,8 @@ impl Absence {
 
     /// A pull has brought something from before the node's return. If that lay at peers that are whole until the node had
     /// room, its time to spread runs from the return. The last look still shows whether more is coming.
-    pub fn gained(&mut self, now: Instant, has_waited_for_room: bool) {
+    pub fn gained(&mut self, now: Instant, has_waited_for_room: bool, is_backlog: bool) {
+        self.backlog_at = if is_backlog { now } else { self.backlog_at };
         let spreads_from =
             if has_waited_for_room && now - self.returned_at >= FLOOD_TIME { self.returned_at } else { now };
         self.pulls_quiet_from = self.pulls_quiet_from.max(spreads_from + FLOOD_TIME);
@@ -82,8 +97,16 @@ impl Absence {
         (self.times_out_at, self.has_timed_out) = (now + TIMEOUT, false);
     }
 
-    pub fn tick(&mut self, now: Instant, is_covered: bool, has_claims: bool, are_peers_whole: bool) {
-        self.has_claims = has_claims;
+    /// `has_claims` says whether something has yet to come that was claimed by some time.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        is_covered: bool,
+        has_claims: impl Fn(Instant) -> bool,
+        are_peers_whole: bool,
+    ) {
+        self.has_claims = has_claims(now);
+        self.has_old_claims = self.has_claims && has_claims(self.backlog_at + (QUIET_WAIT_MAX - FLOOD_TIME));
         self.is_own_fault &= are_peers_whole;
         self.covered_at = self.covered_at.or(Some(now)).filter(|_| is_covered);
         self.has_timed_out |= now >= self.pulls_quiet_from.clamp(self.times_out_at, self.times_out_at + GRACE);
@@ -91,6 +114,11 @@ impl Absence {
 
     pub fn has_timed_out(&self) -> bool {
         self.has_timed_out
+    }
+
+    /// Whether one has just come, or it is too soon to tell.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        now - self.backlog_at < FLOOD_TIME
     }
 
     pub fn waits_for_dials(&self, now: Instant) -> bool {
@@ -108,11 +136,22 @@ impl Absence {
     pub fn wants_look(&self, now: Instant, last: Look) -> bool {
         let settled_at = self.returned_at + SETTLING_TIME;
         let is_timing_out = now + 2 * ANSWER_LIFE >= self.times_out_at;
+        let is_final_due = self.final_from().is_some_and(|from| now >= from) && !self.has_old_claims;
         match self.counts_from().filter(|&from| now >= from) {
+            _ if is_final_due && !self.is_final(last) => true,
             Some(from) if last.began_at < from => true,
             Some(_) if !last.is_exact && last.began_at < settled_at => now >= settled_at,
             from => (from.is_some() || is_timing_out) && now - last.ended_at >= ANSWER_LIFE / 2,
         }
+    }
+
+    /// Whether a look needs no other after it, once all that it has shown has come.
+    pub fn is_final(&self, look: Look) -> bool {
+        self.final_from().is_some_and(|from| look.began_at >= from)
+    }
+
+    fn final_from(&self) -> Option<Instant> {
+        self.covered_at.map(|at| at.max(self.backlog_at + QUIET_WAIT_MAX))
     }
 
     fn counts_from(&self) -> Option<Instant> {

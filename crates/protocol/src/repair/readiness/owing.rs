@@ -2,11 +2,10 @@
 
 use tidewire_transaction::Slice;
 
-use super::absence::Absence;
 use super::unproven::{self, Unproven};
 use super::witness::Witness;
 use super::{Debt, Readiness};
-use crate::{Address, LinkId, NodeKey, SliceRange};
+use crate::{Address, Instant, LinkId, NodeKey, SliceRange};
 
 impl Readiness {
     /// What would be owed if all peers left now.
@@ -17,9 +16,10 @@ impl Readiness {
         debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
     }
 
-    /// The debtors that are worth a visit. During a catch-up, other peers may still settle their debts.
-    pub fn debtors_to_visit(&self) -> Vec<&Address> {
-        self.debts.addresses().filter(|_| self.absence.as_ref().is_none_or(Absence::has_timed_out)).collect()
+    /// The debtors that are worth a visit. While a backlog is coming, other peers may still settle their debts.
+    pub fn debtors_to_visit(&self, now: Instant) -> Vec<&Address> {
+        let is_time = self.absence.as_ref().is_none_or(|it| it.has_timed_out() || !it.has_backlog(now));
+        self.debts.addresses().filter(|_| is_time).collect()
     }
 
     /// Whether a peer may be one that has left a debt.

@@ -1,0 +1,97 @@
+//! What a node that is catching up has pulled, and its peers may lack though they have covered it.
+//!
+//! If it said the greatest [doubt](super::vouching) for each such *gain*, they would cover it anew, gain something in turn, and
+//! so on for as long as the flood misses any late stamp. So it does that only for a backlog. Otherwise it offers the slices
+//! before it says less, and a lesser doubt counts only once what was offered before it has come. Each step of the doubt thus
+//! still carries all that is held one link further, but a peer is covered just twice, whatever keeps arriving.
+
+use std::collections::BTreeMap;
+use tidewire_transaction::Slice;
+
+use super::witness::{DOUBT_MAX, Witness};
+use super::{Readiness, lag};
+use crate::measure::Rate;
+use crate::{Instant, LinkId};
+
+/// So many in a second are a backlog. Offers of fewer fit among the claims that a peer keeps.
+const MANY_FROM: f64 = 100.0;
+
+#[derive(Default)]
+pub(super) struct Gains {
+    /// Those that have yet to be offered, each with the peer that needs no offer, if one has brought all.
+    slices: BTreeMap<Slice, Option<LinkId>>,
+    rate: Rate,
+}
+
+impl Gains {
+    fn add(&mut self, now: Instant, link: LinkId, slice: Slice) {
+        self.rate.add(now, 1);
+        if !self.are_many(now) {
+            self.slices.entry(slice).or_insert(Some(link)).take_if(|first| *first != link);
+        }
+    }
+
+    fn are_many(&self, now: Instant) -> bool {
+        self.rate.per_second(now) > MANY_FROM
+    }
+}
+
+impl Readiness {
+    /// Something that was pulled from a peer has been admitted. Orphans are free to forge, so nothing less counts.
+    /// `is_backlog` says whether many have, and `is_missed` whether its stamp is from before the node's return.
+    pub fn delivered(&mut self, now: Instant, link: LinkId, slice: Slice, is_missed: bool, is_backlog: bool) {
+        let has_waited_for_room = self.was_full && self.are_outbound_whole();
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        let Some(absence) = &mut self.absence else { return };
+        if is_missed || lag::is_old(slice, self.present) {
+            absence.gains.add(now, link, slice);
+        }
+        // The flood's misses never stop coming, so only more than those may make the node begin again.
+        let is_much = absence.gains.are_many(now) || witness.record.lacks_count(now);
+        if is_missed {
+            absence.gained(now, has_waited_for_room, is_much);
+            self.fetched_at = Some(now);
+        }
+        // A peer that is being filled itself has more than when it was covered.
+        if is_missed && is_much && witness.is_doubting() && witness.is_covered() {
+            witness.reopen(now, self.end);
+        }
+        if !witness.note_delivery(slice, is_much) && !witness.record.awaits(now, slice) {
+            return;
+        }
+        // Anyone may dial in and bring a valid transaction now and then.
+        let may_renew = witness.is_outbound() || is_backlog && !absence.has_timed_out();
+        if may_renew || !self.witnesses.values().any(Witness::vouches) {
+            absence.renew(now);
+        }
+    }
+
+    /// The slices that are to be offered to each peer now. One that is whole waits for no doubt, and one that has been told
+    /// the greatest will cover the node anew.
+    pub fn take_offers(&mut self) -> Vec<(LinkId, Vec<Slice>)> {
+        let Some(absence) = self.absence.as_mut().filter(|it| !it.gains.slices.is_empty()) else { return Vec::new() };
+        let slices = std::mem::take(&mut absence.gains.slices);
+        let waiting = self.witnesses.iter().filter(|(_, it)| it.doubt > 0 && it.told.is_some_and(|it| it < DOUBT_MAX));
+        let new_to = |link| slices.iter().filter(move |(_, from)| **from != Some(link)).map(|(&slice, _)| slice);
+        waiting.map(|(&link, _)| (link, new_to(link).collect())).collect()
+    }
+
+    pub(super) fn has_gains_to_offer(&self) -> bool {
+        self.absence.as_ref().is_some_and(|it| !it.gains.slices.is_empty())
+    }
+
+    /// Whether what a peer offers has to come before its lesser doubt counts.
+    pub fn awaits_offers_of(&self, link: LinkId) -> bool {
+        let is_falling = |doubt| (2..DOUBT_MAX).contains(&doubt);
+        self.absence.is_some() && self.witnesses.get(&link).is_some_and(|it| is_falling(it.doubt))
+    }
+
+    /// Lets that count, unless the peer `has_offered` something by the time at which it said so that has yet to come.
+    pub fn heed_doubt(&mut self, now: Instant, link: LinkId, has_offered: impl Fn(Instant) -> bool) {
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        let is_waiting = |at| self.absence.is_some() && (has_offered(at) || witness.record.lacks_count(now));
+        if let Some((doubt, _)) = witness.lesser_doubt.filter(|&(_, said_at)| !is_waiting(said_at)) {
+            (witness.doubt, witness.lesser_doubt) = (doubt, None);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Catching up ends, though clients whose clocks are wrong keep some old slice or other from ever agreeing.
+
+use crate::network::Network;
+use crate::*;
+
+impl Network {
+    /// A tenth of a second's load, of which every third stamp is up to 100 s off.
+    fn load_among_late_stamps(&mut self, nodes: &[usize]) {
+        let mut count = 0..;
+        self.load_with(nodes, 300, milliseconds(100), |it| {
+            let error = if count.next().unwrap() % 3 == 0 { it.now_ms() * 7919 % 200_000 } else { 100_000 };
+            it.stamped(it.now_ms() - 100_000 + error, &[])
+        });
+    }
+
+    fn tenths_until_all_are_whole_among_late_stamps(&mut self, count: usize) -> usize {
+        let nodes = Vec::from_iter(0..count);
+        let are_whole_after = |_: &usize| {
+            self.load_among_late_stamps(&nodes);
+            nodes.iter().all(|&node| self.is_whole(node))
+        };
+        (1..400).find(are_whole_after).unwrap_or(400)
+    }
+}
+
+#[test]
+fn a_node_that_restarts_among_late_stamps_does_not_wait_out_the_timeout() {
+    let mut network = Network::line(3);
+    (0..50).for_each(|_| network.load_among_late_stamps(&[ALICE, CAROL]));
+    network.restart(BOB);
+    let tenths = network.tenths_until_all_are_whole_among_late_stamps(3);
+    assert!(tenths <= 150, "it takes {tenths} tenths of a second");
+}
+
+#[test]
+fn nor_do_nodes_that_all_restart_together() {
+    let mut network = Network::mesh(8, |_, _| {});
+    (0..50).for_each(|_| network.load_among_late_stamps(&[ALICE, CAROL]));
+    (0..8).for_each(|node| network.restart(node));
+    let tenths = network.tenths_until_all_are_whole_among_late_stamps(8);
+    assert!(tenths <= 150, "it takes {tenths} tenths of a second");
+}
+
+/// It looks like any miss to each node that pulls it, and comes after all have stopped waiting for things to spread.
+#[test]
+fn yet_none_of_them_denies_one_payment_that_is_slow_to_leave_its_holder_five_links_away() {
+    for held_up_for in [0, 30, 100, 200] {
+        let mut network = Network::line(6);
+        let nodes = Vec::from_iter(0..6);
+        (0..30).for_each(|_| network.load_among_late_stamps(&nodes));
+        let only = [network.stamped(network.now_ms() - 110_000, &[])];
+        network.salvage(ALICE, &only[0]);
+        network.limit_uplink(ALICE, if held_up_for == 0 { 10_000_000 } else { 150 });
+        nodes.iter().for_each(|&node| network.restart(node));
+        for step in 0..500 {
+            if step == held_up_for {
+                network.set_uplink(ALICE, 10_000_000);
+            }
+            network.load_among_late_stamps(&nodes[1..]);
+            assert!(!nodes.iter().any(|&node| network.denies_any(node, &only)), "at step {step} of {held_up_for}");
+        }
+        assert!(nodes.iter().all(|&node| network.is_whole(node)));
+    }
+}

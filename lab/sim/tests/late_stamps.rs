@@ -1,0 +1,27 @@
+//! Nodes come to say what is absent, and go on doing so, though some clients' clocks are wrong.
+
+use tidewire_scenario::{Outcome, Plan, Scenario};
+use tidewire_sim::Machines;
+
+/// The seconds, summed over the nodes, in which they would have refused a digest.
+fn seconds_without_digest(text: &str, seed: u64) -> u64 {
+    let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), seed);
+    let report = tidewire_sim::run(plan, Machines::default(), None, |_| ());
+    assert_eq!(report.outcome, Outcome::Pass, "{report}");
+    report.counters["seconds_without_digest"]
+}
+
+#[test]
+fn nodes_that_start_together_among_wrong_clocks_give_them_within_twenty_seconds() {
+    let text = r#"
+        title = "A start among wrong clocks"
+        warm_up = "2s"
+        duration = "32s"
+        network = { nodes = 16, listening = 0.6, wrong_clocks = 0.25, clock_error = "25s" }
+        node = { outbound = 6 }
+        load = { rate = 400, wrong_clocks = 0.3, clock_error = "50s" }
+        fault = [{ kind = "kill", at = "1s", lasting = "1s", share = 1.0 }]
+    "#;
+    let seconds = seconds_without_digest(text, 1);
+    assert!(seconds <= 16 * 20, "each refuses for {} s on average", seconds / 16);
+}
