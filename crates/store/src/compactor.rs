@@ -166,6 +166,11 @@ impl Compactor {
             }
         }
         self.quarantine_returned_files(&folder);
+        let watched = folder.watch_all(|number| {
+            let segment = self.shared.catalog().segment(number);
+            segment.is_some_and(|it| it.has_file() && it.file().is_joined())
+        });
+        let _ = watched.map_err(|error| self.shared.note_failure(error));
         // If this or the listing fails, the next check will do it.
         let _ = self.partials.lock().expect(POISONED).review(&folder, &self.shared, pace);
         let mut quarantine = self.quarantine.lock().expect(POISONED);
@@ -212,7 +217,7 @@ impl Compactor {
             // The owner lists a segment before the writer makes its file.
             let has_returned = self.shared.catalog().segment(number).is_none();
             let set_aside = || match folder.owner_of(number) {
-                Owner::ThisPool | Owner::Unread => folder.quarantine(number).map(drop),
+                Owner::ThisPool | Owner::Unread => folder.set_aside(number),
                 Owner::Unknown | Owner::AnotherPool => folder.disown(number),
             };
             if has_returned && let Err(error) = set_aside() {
@@ -298,16 +303,22 @@ impl Compactor {
             folder.set_count(number, None).map_err(DiskError::stalled)
         };
         self.note_cleared(folder, Cleared::of_segment(segment, &self.shared));
-        let is_its_own = || !may_be_copied_in(folder, segment) && !folder.owner_of(number).may_be_another();
+        let is_its_own = || {
+            folder.seam(number).is_none()
+                && !may_be_copied_in(folder, segment)
+                && !folder.owner_of(number).may_be_another()
+        };
         // Without that entry, the next run takes a file that is left for one that has come back, and reads it.
         let is_marked = is_its_own() && folder.begin_deletion(number).is_ok();
         (!is_marked).then(strike).transpose()?;
         folder.sync().map_err(DiskError::failed)?;
-        if !is_its_own() {
-            folder.quarantine(number)?;
+        folder.remove_spare(number).map_err(DiskError::stalled)?;
+        if is_its_own() {
+            folder.remove_segment(number).map_err(DiskError::stalled)?;
+        } else {
+            folder.set_aside(number)?;
             self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
         }
-        folder.remove_spare(number).and_then(|()| folder.remove_segment(number)).map_err(DiskError::stalled)?;
         folder.sync().map_err(DiskError::failed)?;
         is_marked.then(strike).transpose()?;
         self.shared.catalog().remove(number);
@@ -377,7 +388,8 @@ fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
 
 /// The segment with the least to copy for the room it frees, if that room is needed.
 fn worth_compacting<'a>(catalog: &'a Catalog, config: &Config) -> Option<&'a Filed> {
-    let candidates = catalog.finished().filter(|filed| filed.dead() >= DEAD_BYTES_MIN);
+    let candidates =
+        catalog.finished().filter(|filed| filed.dead() >= DEAD_BYTES_MIN && !filed.segment.file().is_joined());
     let best = candidates.max_by_key(|filed| filed.dead() * 1024 / filed.usage.size)?;
     let dead: u64 = catalog.finished().map(|filed| filed.dead()).sum();
     let wasteful = dead > (catalog.size() - dead) / DEAD_FRACTION;

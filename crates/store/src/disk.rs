@@ -64,6 +64,10 @@ pub trait File: Send + Sync {
     fn metadata(&self) -> Option<Metadata> {
         None
     }
+    /// Whether the store has made it of two, the first of which it must not change.
+    fn is_joined(&self) -> bool {
+        false
+    }
     /// Whether it is open by any other handle, in any process, if the system tells. Only one thread may ask at a time.
     fn is_open_elsewhere(&self) -> Option<bool> {
         None

@@ -3,6 +3,7 @@
 mod identity;
 mod label;
 mod spare;
+mod unfinished;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,6 +12,7 @@ use std::sync::{Arc, Mutex};
 
 pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, read_format, write_format, write_whole};
+pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
 use crate::expired::Cleared;
@@ -38,6 +40,7 @@ const PARTIAL_SUFFIX: &str = ".partial";
 const HOLLOW_SUFFIX: &str = "-hollow.partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
+const REST_SUFFIX: &str = ".rest";
 const SPARE_SUFFIX: &str = ".spare";
 const FOREIGN_SUFFIX: &str = ".foreign";
 /// What a folder has from the start if it is a file system's root.
@@ -210,24 +213,26 @@ impl Folder {
     }
 
     pub fn open_segment(&self, number: u64) -> io::Result<Arc<dyn File>> {
-        self.disk.open(&segment_name(number))
+        open_segment(&*self.disk, self.checksum(number))
     }
 
     /// The numbers of all segments that have a file, oldest first.
     pub fn segments(&self) -> io::Result<Vec<u64>> {
-        segments(&*self.disk)
+        segments(&*self.disk, self.identity)
     }
 
     /// A file that has been put there goes into quarantine.
     pub fn create_segment(&self, number: u64) -> Result<Arc<dyn File>, DiskError> {
-        if self.open_segment(number).and_then(|file| file.size()).is_ok_and(|size| size > 0) {
+        let is_watched = self.disk.open(&unfinished::rest_name(number)).is_ok();
+        if is_watched || self.open_segment(number).and_then(|file| file.size()).is_ok_and(|size| size > 0) {
             self.quarantine(number)?;
+            self.remove_rest(number).map_err(DiskError::stalled)?;
         }
         self.disk.create(&segment_name(number)).map_err(DiskError::stalled)
     }
 
     pub fn remove_segment(&self, number: u64) -> io::Result<()> {
-        unless_gone(self.disk.remove(&segment_name(number)))
+        unless_gone(self.disk.remove(&segment_name(number))).and_then(|()| self.remove_rest(number))
     }
 
     /// Whose the file is that has a segment's name.
@@ -366,7 +371,10 @@ impl Folder {
 
     pub fn replace_segment_with_draft(&self, number: u64) -> Result<(), DiskError> {
         self.spare_if_foreign(&segment_name(number), number)?;
-        self.disk.rename(DRAFT, &segment_name(number)).map_err(DiskError::stalled)
+        self.disk.rename(DRAFT, &segment_name(number)).map_err(DiskError::stalled)?;
+        // One that stays says nothing of a sealed file, and goes at a later check.
+        let _ = self.remove_rest(number);
+        Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -417,7 +425,7 @@ fn read_manifest(
 ) -> io::Result<(Manifest, Option<Arc<dyn File>>)> {
     let (file, checksum) = (open_if_there(disk, WATERMARK)?, identity.checksum(0));
     let watermark = file.as_ref().and_then(|file| Watermark::read(&**file, checksum, unreadable));
-    Ok((Manifest::read(disk, segments(disk)?, roll::read(disk, checksum)?, watermark)?, file))
+    Ok((Manifest::read(disk, segments(disk, identity)?, roll::read(disk, checksum)?, watermark)?, file))
 }
 
 /// See [`Folder::quarantined`].
@@ -440,8 +448,16 @@ pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
 }
 
 fn is_own_name(name: &str) -> bool {
-    let suffixes =
-        [GAP_SUFFIX, QUARANTINE_SUFFIX, PARTIAL_SUFFIX, REACH_SUFFIX, SPARE_SUFFIX, manifest::SUFFIX, runs::SUFFIX];
+    let suffixes = [
+        GAP_SUFFIX,
+        QUARANTINE_SUFFIX,
+        PARTIAL_SUFFIX,
+        REACH_SUFFIX,
+        REST_SUFFIX,
+        SPARE_SUFFIX,
+        manifest::SUFFIX,
+        runs::SUFFIX,
+    ];
     let is_numbered = || name.split(['-', '.']).next().and_then(|digits| number_before("", digits)).is_some();
     // A copy that is under way may be called `.segment.partial`.
     let is_marked = || suffixes.iter().any(|it| name.ends_with(it)) && !name.contains(SEGMENT_SUFFIX);
@@ -464,8 +480,14 @@ fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
 }
 
 /// The numbers of all segments, oldest first.
-fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    let mut numbers: Vec<_> = disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
+fn segments(disk: &dyn Disk, identity: Identity) -> io::Result<Vec<u64>> {
+    let names = disk.list()?;
+    let mut numbers: Vec<_> = names.iter().filter_map(|name| segment_number(name)).collect();
+    for number in names.iter().filter_map(|name| number_before(REST_SUFFIX, name)) {
+        if unfinished::is_only_watched(disk, identity.checksum(number)) {
+            numbers.retain(|&other| other != number);
+        }
+    }
     numbers.sort_unstable();
     Ok(numbers)
 }

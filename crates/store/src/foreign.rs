@@ -58,7 +58,7 @@ impl Owner {
 /// Two records of one size that are damaged alike agree on another secret too, so the whole file must be searched.
 fn has_anything_intact(file: &dyn File, checksum: Checksum, size: u64) -> Option<bool> {
     let mut scanner = scan(file, checksum, size);
-    let has_found = Table::open(file, checksum, size).is_some() || scanner.next_anywhere(&[]).is_some();
+    let has_found = Table::open(file, checksum, size).is_some() || scanner.next_anywhere().is_some();
     scanner.check().ok().map(|()| has_found)
 }
 

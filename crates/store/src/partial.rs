@@ -188,7 +188,9 @@ impl Watched {
         need: Need,
     ) -> io::Result<()> {
         if self.term.is_over(shared) {
-            return folder.remove_set_aside(&partial.name);
+            return folder
+                .stop_watching(&partial.name, partial.segment)
+                .and_then(|()| folder.remove_set_aside(&partial.name));
         }
         // Before it is opened, which would count, and before it is read, since a copy may end at any moment.
         let has_writer = (need > self.yielded_to).then(|| folder.has_writer(&partial.name)).flatten();
@@ -225,11 +227,17 @@ fn give_up_room(
     need: Need,
     is_closed: bool,
 ) -> io::Result<()> {
+    // One that is unfinished is never removed, and gives up only records that no segment uses.
+    let is_unfinished = folder.is_unfinished(&partial.name, partial.segment);
+    if is_unfinished && folder.seam(partial.segment).is_some() {
+        return Ok(());
+    }
+    let (need, is_closed) = if is_unfinished { (Need::Some, false) } else { (need, is_closed) };
     let remove =
         || if is_accounted_for(partial, file, folder) { folder.remove_set_aside(&partial.name) } else { Ok(()) };
     let remove_if_pressing = || if need == Need::Pressing { remove() } else { Ok(()) };
     // Its other name may be the segment's, after a crash, or that of somebody's backup.
-    if file.metadata().is_none_or(|it| it.links > 1) {
+    if file.metadata().is_none_or(|it| it.links > 1 + u64::from(is_unfinished)) {
         return remove_if_pressing();
     }
     let hollowing = Hollowing::plan(file, folder.checksum(partial.segment), partial.fingerprint)?;
@@ -256,7 +264,12 @@ fn is_accounted_for(partial: &PartialName, file: &dyn File, folder: &Folder) -> 
 pub(crate) fn count_room(folder: &Folder, shared: &Shared) -> io::Result<()> {
     let room_of = |partial: &PartialName| {
         let metadata = folder.open_set_aside(&partial.name).ok().and_then(|file| file.metadata());
-        metadata.map_or(u64::MAX, |it| it.allocated).min(partial.fingerprint.size.into())
+        // That much counts as the segment's.
+        let seam = folder.seam(partial.segment).filter(|_| folder.is_unfinished(&partial.name, partial.segment));
+        metadata
+            .map_or(u64::MAX, |it| it.allocated)
+            .min(partial.fingerprint.size.into())
+            .saturating_sub(seam.unwrap_or(0))
     };
     let bytes = folder.partial_files()?.iter().map(room_of).sum();
     shared.catalog().set_partial_bytes(bytes);
@@ -280,6 +293,7 @@ pub(crate) fn all_are_read(folder: &Folder) -> bool {
     // In this order, since one may be on its way into quarantine, or out of it.
     total_size(&partials) <= READ_AT_STOP_MAX
         && partials.iter().all(|partial| folder.peek(|| is_read(partial)))
+        && folder.unwatched().is_ok_and(|numbers| numbers.is_empty())
         && folder.quarantined().is_ok_and(|files| files.is_empty())
         && folder.partial_files().is_ok_and(|now| now.iter().all(was_listed))
 }

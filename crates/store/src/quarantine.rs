@@ -14,7 +14,6 @@ use std::sync::Arc;
 use tidewire_transaction::{Slice, TransactionId};
 
 use crate::File;
-use crate::appended::Seams;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
 use crate::folder::Folder;
 use crate::partial::{Fingerprint, Term, count_room, size_of};
@@ -49,8 +48,6 @@ struct Pass {
     is_over: bool,
     /// From before it began.
     fingerprint: Option<Fingerprint>,
-    /// See [`Seams`].
-    shifts: Vec<u32>,
     /// How many records it has found in their places.
     count: u32,
     /// What the last step gave to the owner.
@@ -116,7 +113,7 @@ impl Quarantine {
             let is_under_way = self.report(shared);
             let next = self.files.iter_mut().find(|file| !file.pass.is_over);
             match next {
-                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(folder, shared),
+                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared),
                 _ => return is_under_way,
             }
         }
@@ -148,14 +145,12 @@ impl Quarantined {
         size_of(&*self.file).is_ok_and(|size| size > self.size)
     }
 
-    fn step(&mut self, folder: &Folder, shared: &Shared) {
+    fn step(&mut self, shared: &Shared) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
         let mut records = Vec::new();
         if pass.offset == 0 {
             pass.fingerprint = Fingerprint::of(&*self.file, self.size);
-            let seams = Seams::of(folder, &self.name, &*self.file, self.checksum).unwrap_or_default();
-            (records, pass.shifts) = (seams.split_records, seams.shifts);
         }
         if pass.offset >= self.size {
             return self.end_pass();
@@ -164,7 +159,7 @@ impl Quarantined {
         let scanner = Scanner::new(&*self.file, self.checksum, pass.offset..self.size);
         let mut scanner = scanner.reading_around(&mut pass.unreadable);
         while scanner.offset() < step_end
-            && let Some((record, is_in_place)) = scanner.next_anywhere(&pass.shifts)
+            && let Some((record, is_in_place)) = scanner.next_anywhere()
         {
             pass.count += u32::from(is_in_place);
             records.push(record);
@@ -220,6 +215,7 @@ impl Quarantined {
             folder.make_partial(&self.name, self.checksum.segment(), fingerprint).map_err(note_failure)?;
             return count_room(folder, shared);
         }
+        folder.stop_watching(&self.name, self.checksum.segment())?;
         folder.remove_set_aside(&self.name)?;
         tracing::info!(file = self.name, "removed a file from quarantine, since it holds nothing that the pool lacks");
         Ok(())

@@ -35,7 +35,7 @@ pub struct Verification {
 /// Reads every segment, and meanwhile tells `progress` how many bytes are done, and of how many.
 pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
     let (identity, manifest) = folder::inspect(disk)?;
-    let total = manifest.present.iter().map(|&number| disk.open(&segment_name(number))?.size());
+    let total = manifest.present.iter().map(|&number| folder::open_segment(disk, identity.checksum(number))?.size());
     let total = total.sum::<Result<_, _>>()?;
     let (mut found, mut holders) = (Verification::default(), BTreeMap::<Slice, Vec<_>>::new());
     progress(0, total);
@@ -43,7 +43,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         found.note(number, [Flaw::Missing].into_iter().chain(loss));
     }
     for &number in &manifest.present {
-        let (file, checksum) = (disk.open(&segment_name(number))?, identity.checksum(number));
+        let (file, checksum) = (folder::open_segment(disk, identity.checksum(number))?, identity.checksum(number));
         let size = file.size()?;
         let (segment, listings) = match Table::open(&*file, checksum, size) {
             Some((table, listings)) => {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tidewire_transaction::Slice;
 
 use super::{Compactor, has_lost_its_name, may_be_copied_in};
-use crate::appended::goes_on_after_an_index;
 use crate::dropped::Dropped;
 use crate::expired::Cleared;
 use crate::folder::Folder;
@@ -15,6 +14,7 @@ use crate::record::{RECORD_SIZE_MAX, Scanner};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::table::Table;
+use crate::unfinished::Joined;
 use crate::unreadable::{Unreadable, read};
 use crate::{DiskError, File};
 
@@ -31,6 +31,8 @@ enum Original {
     Partial(Fingerprint),
     /// It may hold more than the segment did.
     Unread,
+    /// It [ends early](crate::unfinished), and stays.
+    Unfinished,
     /// It has bad sectors.
     Unreadable,
 }
@@ -48,12 +50,15 @@ struct Survivors {
 
 impl Compactor {
     pub(super) fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
-        let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
+        let number = segment.number();
         let is_suspect = self.shared.catalog().is_damaged(number) || segment.was_found_lacking();
+        let draft = self.begin_draft(folder, segment, is_suspect)?;
         let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
         let (records, mut unreadable) = (segment.scan(0..u32::MAX), Unreadable::default());
         let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
-        let kept_from = self.shared.catalog().kept_from();
+        let dead_before = self.shared.catalog().kept_from();
+        // What is dead stays where it lies in a file that stays.
+        let kept_from = if draft.is_joined() { Slice(0) } else { dead_before };
         let needs_repair = || self.shared.catalog().needs_repair(number);
         let is_mending = needs_repair();
         let written = self.copy_survivors(segment, &mut records, kept_from, &*draft);
@@ -79,12 +84,13 @@ impl Compactor {
                 folder.save_dropped(number, rows.count(), &dropped)?;
             }
             self.note_cleared(folder, survivors.cleared);
-            if folder.has_spare(number) || !segment.is_sealed() && has_been_moved_away(folder, segment) {
+            if needs_a_spare(folder, segment) && !draft.is_joined() {
                 folder.make_draft_the_spare(number);
             }
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
             let original = match fingerprint {
+                _ if draft.is_joined() => Original::Unfinished,
                 _ if !unreadable.is_empty() => Original::Unreadable,
                 _ if survivors.is_older_form => Original::Unread,
                 _ if !is_worth_keeping(folder, segment, skipped, fingerprint) => Original::Spent,
@@ -104,7 +110,7 @@ impl Compactor {
         has_gap.then(|| folder.sync()).transpose().map_err(DiskError::failed)?;
         folder.save_times(number, table.count(), times);
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table).without(dropped));
-        let lost = self.shared.catalog().replace(rewritten, &listings, kept_from);
+        let lost = self.shared.catalog().replace(rewritten, &listings, dead_before);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
             self.shared.tail().forget_through(number);
@@ -113,9 +119,44 @@ impl Compactor {
         Ok(())
     }
 
+    /// It is joined to the file that has the segment's name, if that [ends early](crate::unfinished).
+    fn begin_draft(&self, folder: &Folder, segment: &Segment, is_suspect: bool) -> Result<Arc<dyn File>, DiskError> {
+        let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
+        let may_end_early = segment.file().is_joined() || may_be_copied_in(folder, segment);
+        let may_stay = is_suspect && may_end_early && !needs_a_spare(folder, segment);
+        match may_stay.then(|| folder.unfinished_file(number)).flatten() {
+            Some(head) if folder.can_link(number) => {
+                let joined = Joined::begin(head.clone(), self.common_start(segment, &*head), draft, segment.checksum());
+                Ok(Arc::new(joined.inspect_err(|_| drop(folder.remove_draft())).map_err(DiskError::stalled)?))
+            }
+            _ => Ok(draft),
+        }
+    }
+
+    /// How many bytes a file has that a rewrite of the segment begins with too.
+    fn common_start(&self, segment: &Segment, file: &dyn File) -> u32 {
+        let (mut end, theirs) = (0, Scanner::new(file, segment.checksum(), 0..segment.records_end()));
+        for ((offset, own), (their_offset, theirs)) in segment.scan(0..u32::MAX).zip(theirs) {
+            let is_same = (offset, their_offset, own.position) == (end, end, theirs.position)
+                && own.transaction == theirs.transaction;
+            let is_repeat = self.shared.is_held_before(segment.number(), own.transaction.id()) != Ok(false);
+            if !is_same || is_repeat || segment.dropped.contains(&own) {
+                break;
+            }
+            end += own.size();
+        }
+        end
+    }
+
     /// Gives the draft the segment's name.
     fn replace_original(&self, folder: &Folder, number: u64, original: Original) -> Result<(), DiskError> {
         let replace = || folder.replace_segment_with_draft(number);
+        if original == Original::Unfinished {
+            folder.join_with_draft(number)?;
+            // If that fails, the next check of the files will do it.
+            let _ = self.list_quarantine(folder, None);
+            return Ok(());
+        }
         if let Original::Partial(fingerprint) = original
             && let Some(name) = folder.link_as_partial(number, fingerprint)
         {
@@ -176,8 +217,10 @@ impl Compactor {
     }
 }
 
-fn has_been_moved_away(folder: &Folder, segment: &Segment) -> bool {
-    folder.open_segment(segment.number()).is_err() || has_lost_its_name(folder, segment)
+/// Whether its file has been moved away while it grew, now or before an earlier rewrite.
+fn needs_a_spare(folder: &Folder, segment: &Segment) -> bool {
+    let is_moved = || folder.open_segment(segment.number()).is_err() || has_lost_its_name(folder, segment);
+    folder.has_spare(segment.number()) || !segment.is_sealed() && is_moved()
 }
 
 /// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.
@@ -193,7 +236,7 @@ fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32, was: Optio
     has_hole || may_be_copied_in(folder, segment) || was.is_some_and(is_unread)
 }
 
-/// `None` if the file has a record that a scan of the segment would not reach, has been [appended](crate::appended) to,
+/// `None` if the file has a record that a scan of the segment would not reach, has been appended to,
 /// or cannot be read.
 fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
     let (file, end) = (&**segment.file(), segment.records_end());
@@ -201,6 +244,6 @@ fn fingerprint_unless_it_has_gained(segment: &Segment) -> Option<Fingerprint> {
     let last_offset = end.saturating_sub(RECORD_SIZE_MAX as u32).min(fingerprint.size);
     let mut records = Scanner::new(file, segment.checksum(), last_offset..fingerprint.size);
     let has_gained = records.any(|(offset, record)| offset + record.size() > end);
-    let was_appended_to = goes_on_after_an_index(file, segment.checksum(), end..fingerprint.size).ok()?;
+    let was_appended_to = Table::is_followed(file, segment.checksum(), end..fingerprint.size).ok()?;
     (!has_gained && !was_appended_to && records.check().is_ok()).then_some(fingerprint)
 }

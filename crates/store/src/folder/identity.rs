@@ -38,7 +38,7 @@ impl Folder {
         }
         let is_free = || match open_if_there(&*self.disk, FORMAT)? {
             Some(file) => Ok(read_format(&*file).is_ok_and(|found| found == self.identity)),
-            None => segments(&*self.disk).map(|numbers| numbers.is_empty()),
+            None => segments(&*self.disk, self.identity).map(|numbers| numbers.is_empty()),
         };
         self.is_format_lost.store(true, SeqCst);
         if !is_free().unwrap_or(false) || self.disk.move_in().is_err() {

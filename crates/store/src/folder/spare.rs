@@ -14,6 +14,12 @@ impl Folder {
         let _ = self.remove_spare(number).and_then(|()| self.disk.link(DRAFT, &numbered(number, SPARE_SUFFIX)));
     }
 
+    /// Whether files can have second names here. There must be a draft, and no spare of this segment.
+    pub fn can_link(&self, number: u64) -> bool {
+        self.make_draft_the_spare(number);
+        self.has_spare(number) && self.remove_spare(number).is_ok()
+    }
+
     pub fn has_spare(&self, number: u64) -> bool {
         self.disk.open(&numbered(number, SPARE_SUFFIX)).is_ok()
     }
@@ -24,9 +30,8 @@ impl Folder {
 
     /// Puts into quarantine each that no longer has its segment's name too.
     pub fn quarantine_displaced_spares(&self) -> Result<(), DiskError> {
-        let inode = |name: &str| Some(self.disk.open(name).ok()?.metadata()?.inode);
         for name in self.disk.list().map_err(DiskError::stalled)? {
-            let is_displaced = |&number: &u64| inode(&name) != inode(&segment_name(number));
+            let is_displaced = |&number: &u64| !self.is_same_file(&name, &segment_name(number));
             if let Some(number) = number_before(SPARE_SUFFIX, &name).filter(is_displaced) {
                 self.move_durably(&name, &quarantine_name(number))?;
             }

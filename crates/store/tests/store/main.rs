@@ -4,6 +4,7 @@ mod ancestry;
 mod buffered;
 mod checkpoints;
 mod clocks;
+mod copying;
 mod damage;
 mod faults;
 mod foreign;

@@ -281,8 +281,14 @@ fn and_so_it_should_if_the_segment_had_been_rewritten_before() {
 
 /// A store that has been filled until it refuses clients, while a copy pauses.
 fn filled_up(faults: Faults) -> (Copying, Store) {
+    filled_up_beside(faults, |_| ())
+}
+
+/// A copy that is given its length first does not end early, so the store makes a file of its own.
+fn filled_up_beside(faults: Faults, prepare: impl FnOnce(&Copying)) -> (Copying, Store) {
     let copy = Copying::begin(true, false);
     copy.disk.set_faults(faults);
+    prepare(&copy);
     copy.write(0..HALF);
     let mut store = open(&copy.disk, START_MS);
     copy.pause(&mut store);
@@ -302,17 +308,28 @@ pub fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
 
 #[test]
 fn a_file_that_stays_partial_counts_towards_the_pool_and_gives_up_its_room_when_that_is_needed() {
-    let (copy, store) = filled_up(hidden_writers());
+    let (copy, store) = filled_up_beside(hidden_writers(), Copying::preallocate);
     assert!(copy.file.metadata().unwrap().allocated < 4_096, "more is left than the block in which it has paused");
     assert!(store.reader().stats().disk_bytes >= copy.disk.size() as u64 && !store.may_have_more());
 }
 
 #[test]
 fn it_goes_then_if_the_file_system_has_no_holes() {
-    let (copy, store) = filled_up(Faults { has_no_holes: true, ..Faults::default() });
+    let (copy, store) = filled_up_beside(Faults { has_no_holes: true, ..Faults::default() }, Copying::preallocate);
     let disk = copy.abandon();
     store.tidy().unwrap();
     assert!(partial_files(&disk).is_empty());
+}
+
+#[test]
+fn one_that_ends_early_is_left_as_it_is_and_needs_no_room_to_be_given_up() {
+    let copy = Copying::begin(true, false);
+    copy.write(0..HALF);
+    let (before, mut store) = (copy.disk.size(), open(&copy.disk, START_MS));
+    copy.pause(&mut store);
+    assert!(copy.disk.bytes(&copy.name) == copy.whole[..HALF] && findings(&copy.disk) == (50, vec![]));
+    let (taken, counted) = (copy.disk.size(), store.reader().stats().disk_bytes as usize);
+    assert!(taken < before + 4_096 && (taken..taken + HALF).contains(&counted), "{before}, {taken}, {counted}");
 }
 
 #[test]
@@ -374,9 +391,15 @@ fn nor_if_it_does_not_tell_whether_a_file_is_open() {
 }
 
 #[test]
-#[should_panic(expected = "only 50 are left")]
 fn nor_if_it_has_no_holes_and_hides_the_writer() {
     assert_survives_a_full_pool(Faults { has_no_holes: true, ..hidden_writers() });
+}
+
+/// A known issue: `journal/bug-L15-removed-while-being-copied-back.md`.
+#[test]
+#[should_panic(expected = "only 50 are left")]
+fn nor_should_it_if_that_one_has_given_the_file_its_length_first() {
+    assert_survives(filled_up_beside(Faults { has_no_holes: true, ..hidden_writers() }, Copying::preallocate));
 }
 
 /// The copy may go on at any moment, also between the reading of its bytes and their punching.
@@ -395,7 +418,15 @@ fn no_hole_is_punched_where_a_copy_may_be_about_to_write() {
 }
 
 fn assert_survives_a_full_pool(faults: Faults) {
-    let (copy, mut store) = filled_up(faults);
+    if !(faults.has_no_holes && faults.hides_writers) {
+        let Faults { has_no_holes, has_no_leases, hides_writers, .. } = faults;
+        let faults = Faults { has_no_holes, has_no_leases, hides_writers, ..Faults::default() };
+        assert_survives(filled_up_beside(faults, Copying::preallocate));
+    }
+    assert_survives(filled_up(faults));
+}
+
+fn assert_survives((copy, mut store): (Copying, Store)) {
     copy.write(HALF..usize::MAX);
     copy.pause(&mut store);
     let left = copy.held.iter().filter(|transaction| store.contains(transaction.id()) == Ok(true)).count();
@@ -540,7 +571,6 @@ fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_
         let (disk, ..) = full_and_injured(injure);
         let mut store = open(&disk, START_MS);
         mend(&mut store);
-        // The simulated disk counts a file twice while it has two names.
         assert!(disk.size_peak() as u64 <= CONFIG.max_size + CONFIG.max_size / 32, "{}", disk.size_peak());
         assert!(disk.size() as u64 <= CONFIG.max_size);
         assert_ne!(store.room(), Room::Full(Shortage::PoolFull));
@@ -615,8 +645,9 @@ fn nor_is_one_that_somebody_is_still_reading_as_a_segment() {
     let reading = store.newest_records();
     fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
     copy.file.truncate(HALF as u64).unwrap();
+    copy.preallocate();
     copy.pause(&mut store);
-    assert!(copy.disk.bytes(&copy.partial_files()[0]) == copy.whole[..HALF]);
+    assert!(copy.disk.bytes(&copy.partial_files()[0]).starts_with(&copy.whole[..HALF]));
     drop(reading);
     eventually("it is hollow", || store.tidy().is_ok() && copy.file.metadata().unwrap().allocated < 4_096);
 }

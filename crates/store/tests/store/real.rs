@@ -74,7 +74,8 @@ fn a_partial_file_keeps_its_room_for_a_writer_but_not_for_a_reader() {
     let mut paths = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
     let segment = paths.find(|path| fs::metadata(path).unwrap().len() > SIZE).unwrap();
     let (reader, writer) = (fs::File::open(&segment).unwrap(), fs::File::options().write(true).open(segment).unwrap());
-    writer.set_len(SIZE).unwrap();
+    // One that ends early would still serve as the segment.
+    writer.set_len(SIZE).and_then(|()| writer.set_len(2 * SIZE)).unwrap();
 
     let store = open();
     let has_given_way = || {

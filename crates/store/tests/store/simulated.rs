@@ -64,7 +64,7 @@ impl Image {
     }
 
     fn size(&self) -> usize {
-        self.names.values().map(|inode| self.inodes[*inode].allocated()).sum()
+        BTreeSet::from_iter(self.names.values()).into_iter().map(|inode| self.inodes[*inode].allocated()).sum()
     }
 }
 
