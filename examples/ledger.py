@@ -7,7 +7,7 @@ It ends with status 0 only after --no-follow has reached the end of a node that 
 finds fault with the request, and with 3 if none has served it for --patience. It warns if payments may have expired unread.
 """
 
-import argparse, base64, contextlib, http.client, json, os, pathlib, re, sqlite3, sys, time
+import argparse, base64, contextlib, http.client, json, os, pathlib, sqlite3, sys, time
 import urllib.error, urllib.parse, urllib.request
 
 NODES = [it if "://" in it else "http://" + it for it in os.environ.get("TIDEWIRE_API", "127.0.0.1:7401").split(",")]
@@ -37,13 +37,7 @@ books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor
 
 
 def get(url, timeout=15):
-    try:
-        return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=timeout).read()
-    except urllib.error.HTTPError as refusal:
-        # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
-        if refusal.code == 400 and (plainer := re.sub(r"(~[^~&]+)~[^&]*|~~[^&]*", r"\1", url)) != url:
-            return get(plainer, timeout)
-        raise
+    return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=timeout).read()
 
 
 def is_final(error):
@@ -59,8 +53,20 @@ def start_at(node):
 
 
 def read_page(node, timeout=15, **query):
-    query = urllib.parse.urlencode({name: value for name, value in query.items() if value})
-    return json.loads(get(f"{node}/v1/admissions/page?{query}", timeout))
+    place, checkpoint, *bookmarks = (query.get("after") or "").split("~") + [""]
+    try:
+        encoded = urllib.parse.urlencode({name: value for name, value in query.items() if value})
+        return json.loads(get(f"{node}/v1/admissions/page?{encoded}", timeout))
+    except urllib.error.HTTPError as refusal:
+        if refusal.code != 400 or not any(bookmarks):
+            raise
+    # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~". Behind a load balancer those
+    # are the only progress, so they are put back until the end is reached: the last 16, and one for each first 8 digits.
+    page = read_page(node, timeout, **query | {"after": f"{place}~{checkpoint}".rstrip("~")})
+    if page["more"]:
+        kept = {it[:8]: it for it in [*bookmarks, place.partition("_")[0]] if it}
+        page["next"] = "~".join([*(page["next"] + "~").split("~")[:2], *list(kept.values())[-16:]])
+    return page
 
 
 def lack(node, page):

@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed, but for a writer of which Linux does not tell, and corners of one that comes back to append: see "Still open". The runbook's way to put a file back is safe in all of them.
+- **State:** fixed for every copy that is written in order, and for a file that is renamed into place. Open for some that are not: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -18,18 +18,17 @@
   `nor_if_it_does_not_tell_whether_a_file_is_open`, `no_hole_is_punched_where_a_copy_may_be_about_to_write` and `unless_somebody_has_the_file_open_and_may_yet_mend_it`.
   It costs one `unsafe` call, and room: a file that anybody has open [for writing](bug-N35-reader-holds-up-a-repair.md) keeps all of its own, so clients get `busy` sooner. Without leases, damage keeps [more](bug-N33-repair-on-a-full-disk.md).
 - **A copy that appends:** One that closed the file, and later opened it by name to append the rest, added that to the mended segment, at other offsets than its checksums are for. The case `copy_goes_on_by_appending` lost 500 of 1,000, and 667 with two pauses.
-  But a record's header has its origin, so no shift need be guessed. A file that goes on after its index is now put in quarantine and not sealed, and there a record also counts if it is intact by its origin. The one in which the copy paused is joined from the two files.
+  But a record's header has its origin, so no shift need be guessed. A file that goes on after its index is now put in quarantine and not sealed, and there a record also counts if it is intact by its origin. The one in which the copy paused was joined from the two files.
   The tests are `the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it` and the next. It costs one more reading of a file in quarantine, if another of the same segment is set aside.
   That case now loses none. Nor did real nodes with three pauses: stopped or killed at each, with a full pool, a chain, payments of 20 kB, or a file that stayed open.
-- **A segment that had been rewritten:** Its records do not lie at their origins, so what was appended of it was lost. But it followed the pieces that are set aside, whose lengths give its offsets. `and_so_it_should_if_the_segment_had_been_rewritten_before` now passes, also with three pauses.
-  To work the offset out of the checksum would be simpler, but a payload could then pose as a record once in about a hundred tries.
-- **One safe way:** The runbook now gives one, as commands that a test runs: copy under another name, sync, and rename it into quarantine. The node never touches a file of that first name, and gives no all-clear while it is there.
-  It cannot refuse the other ways, since whoever may write to its folder, as root does, is not asked. It could only treat all that is not renamed into place as damage, which loses what the cases above now keep. So none of the guessing could be deleted.
-- **Why the hidden writer has no fix:** Take a full pool on a file system without holes, and a file that ends early and that Linux calls closed. In one run it was cut short, and in the other a writer on another machine has paused. The store sees the same in both.
-  If it removes the file, the second run loses the rest. If it keeps it, the first has no room to fetch what was cut off, which [then never arrives](bug-N33-repair-on-a-full-disk.md). It chooses for the first, which takes no mistake by an operator.
-- **Still open:** A lease does not show a writer on another machine that holds nothing open here, as with a pool that is exported by NFS 3. Such a copy is judged by its bytes, as before: `nor_if_it_has_no_holes_and_hides_the_writer` is expected to fail.
-  And where there are no leases, an older form of a segment that is written over a mended one can lose what it writes just as the records there are punched out. Both were only reasoned or simulated.
-  By reading, an appended record is lost if it lies in three pieces, or its first piece cannot be read or was removed for its room. In a segment that had been rewritten, so is all that follows such a piece. And a copy that resumes from the length of the mended file skips whatever lies before that.
+- **One rule for a copy in order:** A search among the ways to go on after a pause (`copying.rs`) showed that joining pieces was not enough. A copy that seeks lost records in 24 seeds of 24, and one that resumes by the file's length in 4.
+  All those losses came from taking the file's name, or its room. So [a file that ends early](../docs/store.md#unfinished-files) now keeps its name, its length and its last bytes, whatever the system says of writers, and its intact start serves as the segment.
+  The guessing at shifts and the joining of pieces are deleted. The four searches pass, and so does `nor_if_it_has_no_holes_and_hides_the_writer`, which was expected to fail.
+  It costs a `.rest` file and a second name. What expires in such a file gives up its room only with the whole segment, and without holes only after two to three lifetimes. A program that adds up the sizes in `pool` counts it twice, though `du` does not.
+- **Why no way is enforced:** The node cannot refuse a copy, since whoever may write to its folder, as root does, is not asked. The runbook gives commands that take the place of nothing, and [a plain rename](bug-L53-putting-back-overwrites.md) is safe too.
+- **Still open:** A file that has its full length, or gaps, is just what damage leaves. That has to be mended under the segment's name, where earlier releases look, and in a full pool has to give up its room, or [the repair never comes](bug-N33-repair-on-a-full-disk.md).
+  The store sees the same in both, so no rule serves both. It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3.
+  `nor_should_it_if_that_one_has_given_the_file_its_length_first` is expected to fail. On a file system without links, a copy in order fares the same.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
 - **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.

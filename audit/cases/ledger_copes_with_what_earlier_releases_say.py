@@ -1,4 +1,4 @@
-"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60 and W131, each in a second or so.
+"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60, N61 and W131, each in a second or so.
 
 The second node always has the one payment, and the ledger must book it. With --control the first has it too. Run it from the repository's root.
 """
@@ -6,6 +6,7 @@ The second node always has the one payment, and the ledger must book it. With --
 import base64
 import http.server
 import sqlite3
+import urllib.parse
 
 from harness import *
 
@@ -13,13 +14,14 @@ PAYMENT, verdicts = make(payload=300), []
 LINE = {"id": id_of(PAYMENT), "body": base64.b64encode(PAYMENT).decode()}
 
 
-def node(admissions=(), partial=False, readyz=200, page=200, delay_s=0, is_wanted=lambda path: True):
+def node(admissions=(), partial=False, readyz=200, page=200, delay_s=0, is_wanted=lambda path: True, edit=lambda path: {}):
     class Script(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             time.sleep(delay_s)
             lines = [LINE] if (admissions or CONTROL) and is_wanted(self.path) else []
-            body = json.dumps({"admissions": lines, "next": "c", "more": False, "partial": partial, "time_ms": now()}).encode()
-            self.send_response(readyz if self.path == "/readyz" else 200 if CONTROL else page)
+            members = {"admissions": lines, "next": "c", "more": False, "partial": partial, "time_ms": now()}
+            body = json.dumps(members | (edit(self.path) or {})).encode()
+            self.send_response(readyz if self.path == "/readyz" else 200 if CONTROL else 400 if edit(self.path) is None else page)
             self.send_header("Content-Length", len(body))
             self.end_headers()
             self.wfile.write(body)
@@ -49,6 +51,15 @@ books("the first is limited (H64)", [node(page=429), node([LINE])])
 # The payment was admitted a second before the ledger came to the second node.
 is_in_time = lambda path: CONTROL or "0" < path.partition("from=")[2][:13] <= str(now() - 1000)
 books("the first is slow to fail (W131)", [node(page=502, delay_s=2), node([LINE], is_wanted=is_in_time)], "--from", "now")
+
+
+def half_upgraded(path):
+    """The new node's first page gives a place there, and the old node's one at itself. Only the first leads on."""
+    after = urllib.parse.parse_qs(path.partition("?")[2]).get("after", [""])[0]
+    return {"": {"next": "new~~other", "more": True}, "new~~other": None, "new": {"next": "old", "more": True}}.get(after, {})
+
+
+books("a balancer has both releases (N61)", [node([LINE], edit=half_upgraded, is_wanted=lambda path: CONTROL or "~new" in path)])
 with sqlite3.connect(ROOT / "the books have a payment twice (H65)") as doubled:
     doubled.execute("CREATE TABLE payments (payload BLOB PRIMARY KEY, id TEXT)")
     doubled.executemany("INSERT INTO payments VALUES (?, '')", [[bytes(299) + bytes([it])] for it in range(1 if CONTROL else 2)])

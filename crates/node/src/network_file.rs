@@ -107,7 +107,7 @@ pub(crate) fn is_damaged(text: &str) -> bool {
     !second_copy::is_sealed(text) && !text.starts_with("network ")
 }
 
-fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
+pub(crate) fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
 }

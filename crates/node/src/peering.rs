@@ -74,7 +74,10 @@ impl Peering {
         let added = lists.pins.values().filter(|pin| !pin.is_from_settings).map(|pin| (&pin.peer, false));
         let all = added.chain(config.pinned.iter().map(|peer| (peer, true)));
         let pin = |(peer, is_from_settings): (&PeerAddress, _)| Pin { peer: peer.clone(), is_from_settings };
-        let pins: BTreeMap<_, _> = all.map(pin).map(|pin| (pin.peer.address.clone(), pin)).collect();
+        let mut all: Vec<_> = all.map(pin).collect();
+        // Of those with one address the last stands, and that must be one with a key if there is any.
+        all.sort_by_key(|pin| pin.peer.key.is_some());
+        let pins: BTreeMap<_, _> = all.into_iter().map(|pin| (pin.peer.address.clone(), pin)).collect();
         if pins.len() > PINS_MAX {
             return Err(TooMany::Pins);
         }
@@ -214,6 +217,18 @@ fn text_of(bans: &BTreeMap<BanTarget, u64>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pin_without_a_key_never_takes_the_place_of_one_with() {
+        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
+        let [keyed, bare]: [PeerAddress; 2] =
+            [format!("{}@192.0.2.1:7400", "5a".repeat(32)), "192.0.2.1:7400".into()].map(|it| it.parse().unwrap());
+        peering.pin(keyed.clone()).unwrap();
+        for pinned in [vec![bare.clone()], vec![keyed.clone(), bare]] {
+            peering.configure(&Config { pinned, ..Config::local(Path::new("")) }).unwrap();
+            assert!(peering.pinned() == [keyed.clone()]);
+        }
+    }
 
     #[test]
     fn a_full_list_makes_room_by_the_one_ban_that_ended_first() {

@@ -18,7 +18,7 @@ use crate::folder::Folder;
 use crate::foreign::Owner;
 use crate::index::Listing;
 use crate::partial::{Pace, Partials, is_short_of_room};
-use crate::quarantine::Quarantine;
+use crate::quarantine::{Quarantine, Rule};
 use crate::scrub::Scrub;
 use crate::segment::Segment;
 use crate::shared::Shared;
@@ -86,12 +86,12 @@ impl BadSectors {
 }
 
 impl Compactor {
-    pub fn new(shared: Arc<Shared>, folder: Arc<Folder>) -> Self {
+    pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, rule: Rule) -> Self {
         Self {
             shared,
             folder: folder.into(),
             ancestry_check: AncestryCheck::new().into(),
-            quarantine: Mutex::default(),
+            quarantine: Quarantine::new(rule).into(),
             partials: Mutex::default(),
             scrub_period: OnceLock::new(),
             patience: OnceLock::new(),

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::File;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
@@ -24,9 +24,13 @@ use crate::unreadable::Unreadable;
 /// The most that is read at a time, and so that waits for the owner in memory, give or take a record.
 const STEP_BYTES: u32 = 4 << 20;
 
-#[derive(Default)]
+/// Whether a transaction may be salvaged. One that may not keeps its file in quarantine until it expires, since the next run
+/// may have another rule.
+pub type Rule = Box<dyn Fn(&Transaction) -> bool + Send>;
+
 pub(crate) struct Quarantine {
     files: Vec<Quarantined>,
+    rule: Rule,
 }
 
 struct Quarantined {
@@ -57,6 +61,8 @@ struct Pass {
     unreadable: Unreadable,
     /// The slices that it passed over as hidden, which the pool may or may not hold.
     hidden: BTreeSet<Slice>,
+    /// Those in which the rule has refused something.
+    refused: BTreeSet<Slice>,
 }
 
 /// What passes from the compactor to the owner.
@@ -73,6 +79,10 @@ pub(crate) struct Salvage {
 }
 
 impl Quarantine {
+    pub fn new(rule: Rule) -> Self {
+        Self { files: Vec::new(), rule }
+    }
+
     /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.
     pub fn list(&mut self, folder: &Folder, shared: &Shared, mut known: Option<(String, Reach)>) -> io::Result<()> {
         let listed = folder.quarantined()?;
@@ -113,7 +123,7 @@ impl Quarantine {
             let is_under_way = self.report(shared);
             let next = self.files.iter_mut().find(|file| !file.pass.is_over);
             match next {
-                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared),
+                Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared, &self.rule),
                 _ => return is_under_way,
             }
         }
@@ -145,7 +155,7 @@ impl Quarantined {
         size_of(&*self.file).is_ok_and(|size| size > self.size)
     }
 
-    fn step(&mut self, shared: &Shared) {
+    fn step(&mut self, shared: &Shared, rule: &Rule) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
         let mut records = Vec::new();
@@ -171,6 +181,8 @@ impl Quarantined {
         let ids = |records: &[Record]| records.iter().map(|record| *record.transaction.id()).collect::<Vec<_>>();
         let mut is_held = shared.read_back(&ids(&records)).into_iter();
         records.retain(|_| is_held.next() == Some(false));
+        pass.refused
+            .extend(records.extract_if(.., |record| !rule(&record.transaction)).map(|record| slice_of(&record)));
         pass.offered = ids(&records);
         shared.catalog().salvage.records = records;
     }
@@ -183,7 +195,13 @@ impl Quarantined {
         if pass.has_failed || !pass.unreadable.is_empty() {
             return self.doubt.read_directory(&*self.file, self.checksum, self.size);
         }
-        self.doubt.narrow_to(&pass.hidden);
+        if !pass.refused.is_empty() {
+            tracing::error!(
+                file = self.name,
+                "some of a file is invalid under these settings, and stays in quarantine"
+            );
+        }
+        self.doubt.narrow_to(&(&pass.hidden | &pass.refused));
         self.partial = pass.fingerprint.filter(|_| !is_complete);
     }
 

@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::path::Path;
-use tidewire_node::{Config, Node, StartError, public_key};
+use tidewire_node::{Config, Node, StartError, SystemClock, WallClock, public_key};
+use tidewire_transaction::Transaction;
 
 use crate::harness::*;
 
@@ -98,6 +99,32 @@ fn a_backup_of_an_earlier_release_does_not_take_settings_that_were_adopted_since
     assert!(is_refused(&other));
     tidewire_node::adopt(&config).unwrap();
     Node::start(config).unwrap();
+}
+
+#[test]
+fn a_file_that_is_put_back_after_an_adoption_yields_only_what_is_valid_now() {
+    let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
+    let (child, other) = (Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"child").unwrap(), payment(100));
+    let node = TestNode::start(|_| {});
+    [&parent, &child, &other].into_iter().for_each(|it| node.accept(it));
+    let node = node.restart(|config| {
+        let mut paths = fs::read_dir(config.data_dir.join("pool")).unwrap().map(|file| file.unwrap().path());
+        let (segment, away) = (
+            paths.find(|it| it.extension().is_some_and(|end| end == "segment")).unwrap(),
+            config.data_dir.join("away"),
+        );
+        fs::rename(&segment, &away).unwrap();
+        config.relay.lifetime.ttl_ms = 90_000;
+        tidewire_node::adopt(config).unwrap();
+        fs::rename(away, segment).unwrap();
+    });
+    node.wait_for(&other);
+    assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
+    let node = node.restart(|config| {
+        config.relay.lifetime = Default::default();
+        tidewire_node::adopt(config).unwrap();
+    });
+    node.wait_for(&child);
 }
 
 /// As at the first start after an upgrade.

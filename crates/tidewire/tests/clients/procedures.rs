@@ -98,6 +98,15 @@ fn the_look_for_damage_gets_past_the_token() {
     assert_eq!(beside_node(&Node::absent(""), &script), "0");
 }
 
+/// From quarantine it would be copied, which takes its room twice.
+#[test]
+fn a_file_that_is_put_back_gets_its_own_name_if_that_is_free() {
+    let take_away = "end_node KILL; file=$(basename data/pool/*.segment); mv data/pool/$file .";
+    let script =
+        [PAY, take_away, &procedure(RUNBOOK, "incoming"), "cmp $file data/pool/$file && echo there"].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "there");
+}
+
 #[test]
 fn a_file_that_is_put_back_takes_the_place_of_nothing() {
     let take_away = "file=$(basename data/pool/*.segment); cp data/pool/$file .";
