@@ -121,7 +121,8 @@ class Follower:
         self.name, self.parents, self.booked = f"{kind} with {layout}", parents, {}
         path = Trial.folder / self.name.replace(" ", "-")
         program, arguments = (None, ["watch"]) if kind == "watch" else (sys.executable, [LEDGER, f"{path}.sqlite"])
-        with open(f"{path}.log", "w") as errors:
+        self.log = Path(f"{path}.log")
+        with open(self.log, "w") as errors:
             pipes, environment = {"stdout": subprocess.PIPE, "stderr": errors}, ENVIRONMENT | {"TIDEWIRE_API": api}
             self.process = launch(*arguments, environment=environment, program=program, **pipes)
         spawn(self.read)
@@ -137,6 +138,7 @@ class Follower:
         check("a follower keeps running", self.process.poll() is None, self.name)
         check("a follower books every accepted payment", len(delays) == len(accepted), (self.name, len(delays)))
         check("it does so within 30 s", max(delays) <= HEAL_S, (self.name, max(delays)))
+        check("one that has missed nothing gives no warning", "may have expired unread" not in self.log.read_text(), self.name)
         log("summary", f"{self.name} at most {max(delays):.0f} s")
 
 
