@@ -1,5 +1,6 @@
 //! The files of a pool: their names, and the small ones that are not segments.
 
+mod cleared;
 mod identity;
 mod label;
 mod spare;
@@ -15,7 +16,6 @@ use self::identity::{FORMAT, read_format, write_format, write_whole};
 pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
-use crate::expired::Cleared;
 use crate::foreign::Owner;
 use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::manifest::{self, Manifest, Watermark};
@@ -176,18 +176,6 @@ impl Folder {
     /// Whether an earlier run has forgotten a gap.
     pub fn has_closed_gap(&self) -> io::Result<bool> {
         Ok(self.disk.list()?.iter().any(|name| name == CLOSED_GAP))
-    }
-
-    /// How far what has expired and been [cleared away](crate::expired) has reached.
-    pub fn cleared(&self) -> io::Result<Cleared> {
-        Ok(self.disk.list()?.iter().filter_map(|name| Cleared::from_name(name)).fold(Cleared::default(), Cleared::and))
-    }
-
-    /// Deleting must go on even if no file can be made. The folder is not synced.
-    pub fn set_cleared(&self, old: Cleared, new: Cleared) {
-        if new != old && self.disk.rename(&old.name(), &new.name()).is_err() {
-            let _ = self.disk.create(&new.name());
-        }
     }
 
     /// Begins a new run, and returns the number of its first segment with the list of runs.

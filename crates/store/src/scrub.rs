@@ -104,21 +104,21 @@ mod tests {
     use super::*;
     use crate::{Config, Store};
 
-    /// Each second of the test's own time brings a segment, and one goes. Every sixth is damaged as it ends.
+    /// Each second of the test's own time brings a segment, and one goes. Every seventh is damaged as it ends.
     #[test]
     fn damage_is_found_within_the_period_though_the_log_keeps_growing() {
         let (folder, lifetime) = (tempfile::tempdir().unwrap(), Lifetime { ttl_ms: 12_000, max_clock_error_ms: 0 });
         let mut store = Store::open(folder.path(), Config { max_size: 1 << 30, lifetime }, 0).unwrap();
         let (shared, mut scrub, began) = (store.reader().shared, Scrub::new(), Instant::now());
-        for second in 0..=42 {
-            assert!(second % 6 > 0 || shared.catalog().stats().damage_found == second / 6, "after {second} s");
+        for second in 0..=62 {
+            assert!(second % 7 < 6 || shared.catalog().stats().damage_found == second / 7 + 1, "after {second} s");
             let now_ms = 100_000 + 1024 * second;
             for serial in 0..5 {
                 store.insert(&Transaction::new(now_ms, &[], &[serial; 60_000]).unwrap(), now_ms);
             }
             store.expire_before(Slice::containing(lifetime.oldest_alive_ms(now_ms)));
             store.tidy().unwrap();
-            if second % 6 == 0 {
+            if second % 7 == 0 {
                 shared.catalog().finished().last().unwrap().segment.file().write(100, b"rot").unwrap();
             }
             scrub.step(&shared, Duration::from_secs(6), began + Duration::from_secs(second));

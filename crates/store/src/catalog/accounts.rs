@@ -1,0 +1,83 @@
+//! Keeping count of what each segment and each slice holds, as that changes.
+
+use tidewire_transaction::Slice;
+
+use super::{Catalog, Contents};
+use crate::index::{Listing, Share};
+
+impl Catalog {
+    pub(super) fn keep_from(&mut self, slice: Slice) {
+        let passed = self.slices.range(self.kept_from.min(slice)..self.kept_from.max(slice));
+        for (number, share) in passed.flat_map(|(_, contents)| &contents.shares) {
+            let alive = &mut self.segments.get_mut(number).expect("shares go with their segment").usage.alive;
+            *alive = if slice > self.kept_from { *alive - share.disk_bytes() } else { *alive + share.disk_bytes() };
+        }
+        self.kept_from = slice;
+    }
+
+    /// Takes a segment off the books, and returns the shares that it had.
+    pub(super) fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
+        let filed = self.segments.remove(&number).expect("only the compactor removes segments");
+        self.stats.disk_bytes -= filed.usage.size;
+        self.failed_reads.remove(&number);
+        if self.repairs.remove(number) {
+            // This calls in the debts of the streams that have stepped over its damage.
+            self.ancestry.note_gap(number);
+        }
+        if !filed.segment.is_sealed() {
+            self.unsealed_rows -= filed.usage.rows;
+        }
+        let mut shares = Vec::new();
+        self.slices.retain(|&slice, contents| {
+            let at = contents.shares.iter().position(|(held, _)| *held == number);
+            shares.extend(at.map(|at| (slice, contents.shares.remove(at).1)));
+            !contents.shares.is_empty()
+        });
+        shares.iter().filter(|(slice, _)| *slice >= self.floor).for_each(|(_, share)| self.stats.subtract(share));
+        shares
+    }
+
+    /// Compares what a segment had with what it has now, and returns how many are missing from each living slice.
+    pub(super) fn note_losses(&mut self, had: Vec<(Slice, Share)>, has: &[Listing]) -> Vec<(Slice, u32)> {
+        let mut losses = Vec::new();
+        for (slice, old) in had {
+            let listed = has.binary_search_by_key(&slice, |listing| listing.slice);
+            let new = listed.map_or(Share::default(), |at| has[at].share);
+            if new == old {
+                continue;
+            }
+            self.slices.entry(slice).and_modify(|contents| (contents.summary, contents.set_hash) = (None, None));
+            if slice >= self.kept_from {
+                self.damaged_slices.insert(slice);
+                losses.push((slice, old.count.saturating_sub(new.count)));
+            }
+        }
+        losses
+    }
+
+    /// Adds to a segment's share of a slice.
+    pub(super) fn account(
+        &mut self,
+        segment: u64,
+        &Listing { slice, share: added, summary }: &Listing,
+    ) -> &mut Contents {
+        let contents = self.slices.entry(slice).or_default();
+        contents.summary = summary;
+        let share = contents.share_mut(segment);
+        let before = share.disk_bytes();
+        share.count += added.count;
+        share.body_bytes += added.body_bytes;
+        let size = share.disk_bytes() - before;
+        let alive = if slice >= self.kept_from { size } else { 0 };
+        if slice >= self.floor {
+            self.stats.add(&added);
+        }
+        self.stats.disk_bytes += size;
+        let usage = &mut self.segments.get_mut(&segment).expect("only a listed segment gains rows").usage;
+        usage.size += size;
+        usage.alive += alive;
+        usage.rows += u64::from(added.count);
+        usage.slices += u64::from(before == 0);
+        contents
+    }
+}
