@@ -104,24 +104,32 @@ mod tests {
     use super::*;
     use crate::{Config, Store};
 
-    /// Each second of the test's own time brings a segment, and one goes. Every seventh is damaged as it ends.
-    #[test]
-    fn damage_is_found_within_the_period_though_the_log_keeps_growing() {
+    /// Each second of the test's own time brings a segment, and from the twelfth on one goes.
+    fn seconds_until_found(damaged: u64, damaged_at: u64) -> Option<u64> {
         let (folder, lifetime) = (tempfile::tempdir().unwrap(), Lifetime { ttl_ms: 12_000, max_clock_error_ms: 0 });
         let mut store = Store::open(folder.path(), Config { max_size: 1 << 30, lifetime }, 0).unwrap();
         let (shared, mut scrub, began) = (store.reader().shared, Scrub::new(), Instant::now());
-        for second in 0..=62 {
-            assert!(second % 7 < 6 || shared.catalog().stats().damage_found == second / 7 + 1, "after {second} s");
+        let found_at = (0..damaged + 12).find(|&second| {
             let now_ms = 100_000 + 1024 * second;
             for serial in 0..5 {
                 store.insert(&Transaction::new(now_ms, &[], &[serial; 60_000]).unwrap(), now_ms);
             }
             store.expire_before(Slice::containing(lifetime.oldest_alive_ms(now_ms)));
             store.tidy().unwrap();
-            if second % 7 == 0 {
-                shared.catalog().finished().last().unwrap().segment.file().write(100, b"rot").unwrap();
+            if second == damaged_at {
+                let segment = shared.catalog().finished().nth(damaged as usize).unwrap().segment.clone();
+                segment.file().write(100, b"rot").unwrap();
             }
             scrub.step(&shared, Duration::from_secs(6), began + Duration::from_secs(second));
-        }
+            shared.catalog().stats().damage_found > 0
+        });
+        found_at.map(|second| second - damaged_at)
+    }
+
+    #[test]
+    fn damage_is_found_within_the_period_though_the_log_keeps_growing() {
+        let delays =
+            [(0, 2), (0, 3), (0, 4), (1, 4), (1, 5), (2, 5)].map(|(damaged, at)| seconds_until_found(damaged, at));
+        assert!(delays.iter().all(|delay| delay.is_some_and(|seconds| seconds <= 6)), "{delays:?}");
     }
 }

@@ -1,4 +1,4 @@
-"""W139: Under a steady load a pass of the scrub takes a whole `ttl`, and not half, so most damage is never reported or fetched again.
+"""W139: While a steady load fills the pool, a pass of the scrub takes more than half a `ttl`.
 
 A node with a `ttl` of 40 s takes 1 MB/s. Every other segment is damaged 8 s after its end. Each must be mended within 25 s, which is before it expires.
 The log would not tell, since it leaves out more than five such lines in a minute.
