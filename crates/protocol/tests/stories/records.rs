@@ -1,8 +1,9 @@
 //! Only an answer is evidence, nothing that a peer has shown is forgotten, and no peer drops out unasked.
 
-use tidewire_protocol::wire::{Features, Parts, Reason};
+use std::time::Duration;
+use tidewire_protocol::wire::{Features, Fingerprint, Parts, Reason, SliceFingerprint};
 use tidewire_protocol::{Config, Input, Message, Policy, Room, SliceRange};
-use tidewire_transaction::{Lifetime, Transaction};
+use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
 use crate::network::{Network, ONE_WAY, address_of};
@@ -53,9 +54,7 @@ fn a_peer_that_refuses_to_say_what_it_holds_renews_no_proof_and_nor_does_another
     }
 }
 
-/// A known issue: `journal/bug-T68-one-liar-of-two.md`.
 #[test]
-#[should_panic(expected = "he gives no 404")]
 fn one_of_two_that_refuses_for_good_should_not_stop_404s_for_good() {
     let lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 1000 };
     let mut network = Network::mesh(3, |_, config| config.lifetime = lifetime);
@@ -67,6 +66,36 @@ fn one_of_two_that_refuses_for_good_should_not_stop_404s_for_good() {
     network.run_for(seconds(45));
     assert_all_is_well(&network, &[BOB, CAROL], &[]);
     assert!(was_whole, "he gives no 404 while she stays");
+}
+
+/// Alice dials nobody, and Bob has dialled her. So many more do, claim a payment, and leave after so long.
+fn claimed_by_newcomers(count: usize, stay: Duration, prepare: impl Fn(&mut Network, usize)) -> Network {
+    let mut network = Network::line(2);
+    let newcomers = Vec::from_iter((0..count).map(|_| network.join(Config::default(), &[ALICE])));
+    network.run_for(seconds(5));
+    newcomers.iter().for_each(|&node| prepare(&mut network, node));
+    let claim = SliceFingerprint { whole: Fingerprint { count: 50, hash: 1 }, sample: 1, is_in_flight: false };
+    for &node in &newcomers {
+        network.make_puppet(node);
+        network.forge(node, ALICE, Message::Offer(vec![(Slice::containing(network.now_ms() - 12_000), claim)]));
+    }
+    network.run_for(stay);
+    newcomers.into_iter().for_each(|node| network.kill(node));
+    network.run_for(seconds(8));
+    network
+}
+
+#[test]
+fn strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole() {
+    for (count, stay) in [(1, milliseconds(400)), (1, seconds(4)), (3, seconds(9))] {
+        assert_all_is_well(&claimed_by_newcomers(count, stay, |_, _| {}), &[ALICE, BOB], &[]);
+    }
+}
+
+#[test]
+fn but_a_dialler_that_has_ever_brought_it_a_payment_is_believed() {
+    let network = claimed_by_newcomers(1, milliseconds(400), |it, node| drop(it.load(&[node], 1, seconds(1))));
+    assert!(!network.is_whole(ALICE));
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub(in crate::repair) struct Record {
     asked_at: Option<Instant>,
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
     is_mute: bool,
+    /// It has been that for so long that it no longer counts.
+    is_written_off: bool,
     round_trip: Duration,
     /// From when a comparison of all stamps counts [anew](Self::begin_anew), and when the first such ended.
     anew: (Instant, Option<Instant>),
@@ -170,7 +172,7 @@ impl Record {
 
     /// It has answered one, and no part was refused.
     pub fn answered(&mut self) {
-        (self.asked_at, self.is_mute) = (None, false);
+        (self.asked_at, self.is_mute, self.is_written_off) = (None, false, false);
     }
 
     /// It may be about to gain what it has not shown yet.
@@ -249,7 +251,7 @@ impl Record {
 
     /// Whether it may hold something that should have come by now.
     pub(super) fn is_overdue(&self, now: Instant) -> bool {
-        self.is_mute || self.lacks_claim || self.lacks_count(now)
+        self.is_mute() || self.lacks_claim || self.lacks_count(now)
     }
 
     /// Whether it surely does, unless it lies.
@@ -273,7 +275,19 @@ impl Record {
     }
 
     pub(super) fn is_mute(&self) -> bool {
-        self.is_mute
+        self.is_mute && !self.is_written_off
+    }
+
+    pub(super) fn is_answering(&self) -> bool {
+        !self.is_mute
+    }
+
+    pub(super) fn has_been_mute_for(&self, now: Instant, time: Duration) -> bool {
+        self.is_mute() && self.asked_at.is_some_and(|at| now - at > time)
+    }
+
+    pub(super) fn write_off(&mut self) {
+        self.is_written_off = true;
     }
 
     pub(super) fn has_counts(&self) -> bool {
