@@ -12,6 +12,19 @@ fn seconds_without_digest(text: &str, seed: u64) -> u64 {
 }
 
 #[test]
+fn a_sound_network_at_the_peak_gives_digests_at_every_node() {
+    let text = r#"
+        title = "The peak among late stamps"
+        warm_up = "12s"
+        duration = "10s"
+        network = { nodes = 6, listening = 0.67 }
+        node = { outbound = 3 }
+        load = { rate = 7000, wrong_clocks = 0.05, clock_error = "100s" }
+    "#;
+    assert_eq!(seconds_without_digest(text, 1), 0);
+}
+
+#[test]
 fn nodes_that_start_together_among_wrong_clocks_give_them_within_twenty_seconds() {
     let text = r#"
         title = "A start among wrong clocks"

@@ -62,3 +62,21 @@ fn yet_none_of_them_denies_one_payment_that_is_slow_to_leave_its_holder_five_lin
         assert!(nodes.iter().all(|&node| network.is_whole(node)));
     }
 }
+
+/// Carol only dials, and so floods nothing on. Returns in how many of 100 looks Bob is whole.
+fn whole_looks_behind_a_dialler(lead_ms: u64) -> usize {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
+    let is_whole_after = |step: &usize| {
+        network.load_with(&[ALICE], 1000, milliseconds(100), |it| it.stamped(it.now_ms() + lead_ms, &[]));
+        *step >= 100 && network.is_whole(BOB)
+    };
+    (0..200).filter(is_whole_after).count()
+}
+
+/// A known issue: `journal/bug-T79-fed-by-pulls-among-wrong-clocks.md`.
+#[test]
+#[should_panic(expected = "he refuses")]
+fn a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead() {
+    assert_eq!(whole_looks_behind_a_dialler(0), 100);
+    assert!(whole_looks_behind_a_dialler(1500) > 50, "he refuses");
+}

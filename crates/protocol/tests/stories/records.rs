@@ -80,7 +80,8 @@ fn claimed_by_newcomers(count: usize, stay: Duration, prepare: impl Fn(&mut Netw
         network.forge(node, ALICE, Message::Offer(vec![(Slice::containing(network.now_ms() - 12_000), claim)]));
     }
     network.run_for(stay);
-    newcomers.into_iter().for_each(|node| network.kill(node));
+    newcomers.iter().for_each(|&node| network.restart(node));
+    network.cut_off(newcomers);
     network.run_for(seconds(8));
     network
 }
