@@ -1,7 +1,7 @@
 //! Links over real sockets, with the test in the place of the driver.
 
 use super::*;
-use tidewire_protocol::wire::{Description, Held, Page, Pull, Reason};
+use tidewire_protocol::wire::{Description, Held, LOAD_SIZE_MAX, Page, Pull, Reason};
 use tidewire_protocol::{Message, Salt};
 use tidewire_store::{Directory, Store};
 use tidewire_transaction::{Slice, Transaction};
@@ -154,6 +154,16 @@ async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_m
     }
     links.iter().for_each(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 512 << 10 } else { 150 << 10 }));
     assert!(deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))).is_some_and(|link| link.0 != 0));
+}
+
+#[tokio::test]
+async fn a_ferried_load_may_wait_beside_a_links_megabyte_but_two_may_not() {
+    let (_peer, outbox) = Bench::new().link(0, false).await;
+    let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap(); 2];
+    let ferried = || Outgoing::from(Message::Bodies { reason: Reason::Ferried, transactions: transactions.clone() });
+    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(ferried()).is_ok()).count();
+    assert!((LOAD_SIZE_MAX + 120_000..2 * LOAD_SIZE_MAX).contains(&waiting), "{waiting} bytes may wait");
+    assert!(outbox.push(Outgoing::Encoded(vec![0; 512 << 10])).is_ok());
 }
 
 /// Bodies are decoded in place, so one shows whether the link still has a share in the buffer that it came in.

@@ -3,7 +3,7 @@
 //! It may be all that links them, and then neither could know what it lacks. To tell them so would not do: they could not
 //! tell that from a stranger's lie, and one small pool would stop all denials around it. So they get the transactions.
 //!
-//! Its peers take turns. Each is paired with another at random, for a [crossing](Crossing) there and one back. The node
+//! Its peers take turns. Each is paired with the one that it has not met for longest, for a [crossing](Crossing) there and one back. The node
 //! keeps nothing of what it carries, and vouches for none of it.
 //!
 //! A peer that is full too is asked to *extend* the crossing, by a [passage](Passage) to a peer of its own, and so on. Only
@@ -25,7 +25,7 @@ mod share;
 mod stops;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Transaction;
@@ -42,8 +42,10 @@ use share::Share;
 use stops::Stops;
 
 /// The most transactions in one load.
-pub(super) const LOAD_MAX: usize = 4096;
+pub(super) const LOAD_MAX: usize = 8192;
 const CROSSINGS_MAX: usize = 8;
+/// So many of those may be [wide](route), each with a load of several megabytes.
+const WIDE_MAX: usize = 2;
 /// Through how many more full nodes a crossing may go.
 const HOPS_MAX: u8 = 16;
 /// Between two turns. Among a few peers, each has about one in this time.
@@ -58,6 +60,8 @@ pub(super) struct Ferry {
     /// For each giver and taker, and each stop.
     routes: BTreeMap<([LinkId; 2], Kind), Route>,
     stops: Stops,
+    /// When each [`pair`] was last in a crossing or a passage.
+    met_at: BTreeMap<[LinkId; 2], Instant>,
     /// The peers whose crossings stop at this node.
     stopped: BTreeSet<LinkId>,
     /// For each peer that has asked for one, until it says that its crossing is over.
@@ -154,7 +158,8 @@ impl Ferry {
     ) -> bool {
         let has_room = !self.refusing.contains(&giver);
         let others = others(links, giver).filter(|&link| self.is_free(link)).collect();
-        let Some(taker) = self.draw(context, others, has_room) else { return false };
+        let Some(taker) = self.draw(context, giver, others, has_room) else { return false };
+        self.met_at.insert(pair(giver, taker), context.now);
         let zones = zones(context, [giver, taker]);
         let is_older = links.get(giver).is_some_and(|peer| !peer.features.has(Features::FERRY));
         let (mut ends, mut kind) = ([giver, taker], if is_older { Kind::Older } else { Kind::BothWays });
@@ -166,14 +171,23 @@ impl Ferry {
             }
             self.extend(context, taker, stop.map_or(HOPS_MAX, |depth| STOP + depth));
         }
-        let zones = match self.routes.get_mut(&(ends, kind)) {
-            Some(route) => route.rest_of(zones),
-            None => zones,
-        };
-        let (crossing, step) = Crossing::begin(context, ends, kind, zones, self.is_extended(taker));
+        let zones_back = if kind == Kind::BothWays { zones.clone() } else { Vec::new() };
+        self.cross(context, (ends, kind), zones, zones_back);
+        true
+    }
+
+    /// Begins a crossing in one direction, where the last one on its route has ended.
+    fn cross(&mut self, context: &mut Context, (ends, kind): ([LinkId; 2], Kind), zones: Vec<Query>, back: Vec<Query>) {
+        let is_extended = ends.iter().any(|&end| self.is_extended(end));
+        // A passage of an earlier release takes no more than the usual.
+        let may_be_wide = !is_extended && self.crossings.iter().filter(|it| it.is_wide).count() < WIDE_MAX;
+        let is_in_use = self.routes.iter().any(|(([giver, _], _), it)| *giver == ends[0] && it.is_in_use(context.now));
+        let route = self.routes.entry((ends, kind)).or_insert_with(|| Route::new(context.now));
+        let mut crossing = Crossing::new(context, ends, kind, back, is_extended);
+        crossing.is_wide = may_be_wide && is_in_use;
+        let step = crossing.survey(context.now, route.next_zones(context.now, zones));
         self.crossings.push(crossing);
         self.take_step(context, self.crossings.len() - 1, step);
-        true
     }
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
@@ -277,6 +291,7 @@ impl Ferry {
         self.extended.remove(&link);
         self.refusing.remove(&link);
         self.stops.link_down(link);
+        self.met_at.retain(|ends, _| !ends.contains(&link));
         self.stopped.remove(&link);
         self.routes.retain(|(ends, _), _| !ends.contains(&link));
     }
@@ -299,12 +314,14 @@ impl Ferry {
         (awaited == Some(kind)).then_some(()).ok_or(Violation("an answer to no question"))
     }
 
-    /// One of these at random. If it `prefers_room`, those that are not full are given half of the draws first, so that
+    /// The one of these that a peer has not met for longest. If it `prefers_room`, those that are not full are given half of the draws first, so that
     /// crossings through many full peers do not crowd out those that need none.
-    fn draw(&self, context: &mut Context, peers: Vec<LinkId>, prefers_room: bool) -> Option<LinkId> {
+    fn draw(&self, context: &mut Context, one: LinkId, mut peers: Vec<LinkId>, prefers_room: bool) -> Option<LinkId> {
         let with_room = peers.iter().filter(|link| !self.refusing.contains(link)).count();
         let needs_room = prefers_room && (1..peers.len()).contains(&with_room) && context.random.random();
-        peers.into_iter().filter(|link| !(needs_room && self.refusing.contains(link))).choose(&mut context.random)
+        peers.retain(|link| !(needs_room && self.refusing.contains(link)));
+        peers.shuffle(&mut context.random);
+        peers.into_iter().min_by_key(|&other| self.met_at.get(&pair(one, other)))
     }
 
     fn is_free(&self, link: LinkId) -> bool {
@@ -339,9 +356,17 @@ impl Ferry {
             }
             Step::Invite(slices) => ask(taker, Awaited::Order, Message::Invite(slices)),
             Step::Fetch(pull) => ask(giver, Awaited::Load(pull.limit as usize), Message::Pull(pull)),
+            Step::TurnBack(zones) => {
+                self.crossings.swap_remove(at);
+                self.cross(context, ([taker, giver], Kind::BothWays), zones, Vec::new());
+            }
             Step::End => drop(self.crossings.swap_remove(at)),
         }
     }
+}
+
+fn pair(one: LinkId, other: LinkId) -> [LinkId; 2] {
+    [one.min(other), one.max(other)]
 }
 
 /// The peers that one can be paired with. Two listeners may have a link each way.

@@ -1,6 +1,9 @@
 //! What takes a full node more than one crossing to carry.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::Room;
+use tidewire_transaction::Transaction;
 
 use crate::bypass::around_a_full_node;
 use crate::network::Network;
@@ -57,11 +60,60 @@ fn it_keeps_up_with_two_thousand_a_second_over_long_lines() {
     assert!(keeps_up_with(2000));
 }
 
+#[test]
+fn and_with_the_peak() {
+    assert!(keeps_up_with(7000), "it falls behind");
+}
+
 /// A known issue: `journal/bug-N45-ferry-falls-behind.md`.
 #[test]
 #[should_panic(expected = "it falls behind")]
-fn and_with_the_peak() {
-    assert!(keeps_up_with(7000), "it falls behind");
+fn so_should_two_in_a_row() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[4], &[BOB], &[ALICE]], |_, it| it.discovers = false);
+    network.pool(4).room = Room::Full;
+    network.starve(ALICE, milliseconds(100));
+    network.run_for(seconds(15));
+    let accepted = network.load_with(&[BOB], 7000, seconds(20), payment);
+    network.run_for(seconds(12));
+    assert!(network.holds_all(CAROL, &accepted), "it falls behind");
+}
+
+/// Both lines have a round trip of 400 ms.
+fn over_long_lines() -> Network {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    network.starve(ALICE, milliseconds(300));
+    network.run_for(seconds(15));
+    network
+}
+
+#[test]
+fn twenty_megabytes_of_large_payments_cross_long_lines_in_time() {
+    let mut network = over_long_lines();
+    let large =
+        |it: &mut Network| Transaction::new(it.now_ms(), &[], &it.transaction().id().hash.repeat(1875)).unwrap();
+    network.cut_off([BOB]);
+    let accepted = network.load_with(&[BOB], 110, seconds(3), large);
+    network.heal();
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, &accepted));
+}
+
+/// Each spends those of the last three whose stamps are not later.
+#[test]
+fn so_do_payments_that_spend_each_other_with_stamps_scattered_over_four_minutes() {
+    let (mut network, mut random, mut all) = (over_long_lines(), ChaCha8Rng::seed_from_u64(1), Vec::new());
+    let mut child = |it: &mut Network| {
+        let stamp = it.now_ms().saturating_add_signed(random.random_range(-115_000..115_000));
+        let parents = all.iter().rev().take(3).filter(|it: &&Transaction| it.id().created_ms <= stamp);
+        let child = it.stamped(stamp, &Vec::from_iter(parents));
+        all.push(child.clone());
+        child
+    };
+    let mut earlier = Vec::new();
+    for _ in 0..4 {
+        let accepted = network.load_with(&[BOB], 60, seconds(25), &mut child);
+        assert!(network.holds_all(CAROL, &std::mem::replace(&mut earlier, accepted)));
+    }
 }
 
 /// Bob dials Alice, who dials Carol. He may also have a full peer of his own, which leads nowhere.

@@ -8,7 +8,6 @@
 //!
 //! What takes more than one crossing is kept in the [route](super::route).
 
-use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
@@ -20,10 +19,9 @@ use crate::uploads::Class;
 use crate::wire::{Description, Outcome, Parts, Pull, Query, Reason};
 use crate::{Instant, LinkId, Salt};
 
-/// On each level so many of the oldest parts that differ are followed, since parents have to go first. As many are drawn
-/// from the rest, so that no difference can hide behind others. A crossing that goes one way leaves the rest to the next.
-const FOLLOWED: usize = 16;
-pub(super) const QUERIES_MAX: usize = 2 * FOLLOWED;
+/// So many of the parts that differ are followed on each level, and so many slices are invited at a time.
+pub(super) const QUERIES_MAX: usize = 32;
+const WIDE_QUERIES_MAX: usize = Parts::ALL_MAX / Query::SLICES_MAX as usize;
 pub(super) const INVITED_MAX: usize = 64;
 /// Loads grow while they come this promptly, beyond a round trip to each end.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
@@ -39,6 +37,8 @@ pub(super) enum Step {
     Survey(Salt, Vec<Query>),
     Invite(Vec<Slice>),
     Fetch(Pull),
+    /// The two change places, and are compared in these zones.
+    TurnBack(Vec<Query>),
     End,
 }
 
@@ -61,51 +61,53 @@ pub(super) struct Crossing {
     asked_at: Instant,
     /// It goes through other full nodes.
     is_extended: bool,
+    /// Its giver has a route in use, so it compares and carries as much at a time as messages allow.
+    pub is_wide: bool,
     /// What the last survey took, which is the longer of the round trips to the two ends.
     round_trip: Duration,
     queries: Vec<Query>,
     answers: [Option<Vec<Parts>>; 2],
-    /// Where the first part begins that differs and has not been followed.
-    passed_over: Option<Slice>,
+    /// The parts that differ and have not been followed. They are once the slices are done, if those brought something.
+    later: Vec<Query>,
+    has_carried: bool,
     /// Those that are still to be ordered, each with how many the giver and the taker had there.
     slices: BTreeMap<Slice, [u64; 2]>,
     /// The load is the next part of this one, in the giver's own order.
     walking: Option<Slice>,
-    loads_until: Instant,
+    loads_until: Option<Instant>,
     /// The next invitation waits for the cap on uploads.
     is_held_back: bool,
     load: Load,
 }
 
 impl Crossing {
-    pub fn begin(
+    pub fn new(
         context: &mut Context,
         ends: [LinkId; 2],
         kind: Kind,
-        zones: Vec<Query>,
+        zones_back: Vec<Query>,
         is_extended: bool,
-    ) -> (Self, Step) {
+    ) -> Self {
         let (queries, answers, slices, loads_until, is_held_back) = Default::default();
-        let (salt, asked_at, load) = (context.new_salt(), context.now, Load::new());
-        let mut crossing = Self {
+        Self {
             ends,
-            zones_back: if kind == Kind::BothWays { zones.clone() } else { Vec::new() },
+            zones_back,
             kind,
-            salt,
-            asked_at,
+            salt: context.new_salt(),
+            asked_at: context.now,
             is_extended,
+            is_wide: false,
             round_trip: Duration::ZERO,
             queries,
             answers,
-            passed_over: None,
+            later: Vec::new(),
+            has_carried: false,
             slices,
             walking: None,
             loads_until,
             is_held_back,
-            load,
-        };
-        let step = if zones.is_empty() { Step::End } else { crossing.survey(context.now, zones) };
-        (crossing, step)
+            load: Load::default(),
+        }
     }
 
     pub fn surveyed(
@@ -118,9 +120,6 @@ impl Crossing {
         check_fit(&self.queries, &parts)?;
         self.answers[usize::from(link == self.taker())] = Some(parts);
         let [Some(givers), Some(takers)] = &self.answers else { return Ok(Step::Wait) };
-        if self.kind != Kind::BothWays && [givers, takers].iter().any(|it| it.iter().all(|it| *it == Parts::Refused)) {
-            return Ok(Step::End);
-        }
         if givers == takers {
             // The crossing back would find no more.
             self.zones_back.retain(|zone| !self.queries.contains(zone));
@@ -147,28 +146,29 @@ impl Crossing {
                 _ => {}
             }
         }
+        // The next crossing asks first what was refused. What is refused even then must not hold up what is answered.
+        let is_refused = |at: &usize| givers[*at] == Parts::Refused || takers[*at] == Parts::Refused;
+        let answered = (0..self.queries.len()).find(|at| !is_refused(at)).unwrap_or(0);
+        self.later.extend((answered..self.queries.len()).filter(is_refused).map(|at| self.queries[at]));
         // Counts may be equal by chance. One that is cut off shows it where it has last gained.
-        let parts = self.follow(context, parts, newest.filter(|_| self.kind == Kind::Older));
+        let parts = self.follow(parts, newest.filter(|_| self.kind == Kind::Older));
         self.round_trip = ROUND_TRIP_MAX.min(context.now - self.asked_at);
-        self.loads_until =
-            context.now + LOADING_TIME + if self.is_extended { 4 * self.round_trip } else { Duration::ZERO };
         if !parts.is_empty() {
             return Ok(self.survey(context.now, parts));
         }
         route.surveyed(context.now);
+        let time = LOADING_TIME + if self.is_extended { 4 * self.round_trip } else { Duration::ZERO };
+        self.loads_until.get_or_insert(context.now + time);
         Ok(self.invite(context, route))
     }
 
-    /// Chooses which of the parts that differ are surveyed next, beside one that is `wanted` anyway.
-    fn follow(&mut self, context: &mut Context, mut parts: Vec<Query>, wanted: Option<Query>) -> Vec<Query> {
+    /// Chooses which of the parts that differ are surveyed next, beside one that is `wanted` anyway. The oldest go first,
+    /// since parents have to.
+    fn follow(&mut self, mut parts: Vec<Query>, wanted: Option<Query>) -> Vec<Query> {
         parts.retain(|&part| Some(part) != wanted);
-        if self.kind == Kind::BothWays {
-            let rest = parts.split_off(parts.len().min(FOLLOWED));
-            parts.extend(rest.into_iter().choose_multiple(&mut context.random, FOLLOWED));
-        } else if let Some(next) = parts.get(QUERIES_MAX - 1).map(|part| part.range.start) {
-            self.passed_over = self.passed_over.into_iter().chain([next]).min();
-            parts.truncate(QUERIES_MAX - 1);
-        }
+        let most = if self.is_wide { WIDE_QUERIES_MAX } else { QUERIES_MAX } - usize::from(wanted.is_some());
+        parts.sort_unstable_by_key(|query| query.range);
+        self.later.extend(parts.drain(most.min(parts.len())..));
         parts.extend(wanted);
         parts.sort_unstable_by_key(|query| query.range);
         parts
@@ -177,13 +177,21 @@ impl Crossing {
     /// `can_walk` says whether the giver can send a slice in its own order.
     pub fn ordered(&mut self, context: &mut Context, route: &mut Route, mut order: Pull, can_walk: bool) -> Step {
         if load::is_walk(&order) || !order.slices.iter().all(|held| self.slices.contains_key(&held.slice)) {
-            return self.turn_back(context);
+            return self.turn_back();
         }
+        // What the taker has passed over must not hold up the route, as the slices that are the flood's would for ever.
+        let Some(last) = order.slices.last().map(|held| held.slice) else {
+            (0..self.invited_max()).for_each(|_| _ = self.slices.pop_first());
+            route.resumes_at = self.first_left();
+            return self.turn_back();
+        };
+        self.slices.retain(|slice, _| *slice > last || order.slices.iter().any(|held| held.slice == *slice));
         let paged = load::first_if_paged(&order).filter(|_| can_walk);
         let place = paged.and_then(|slice| route.place(context.now, slice, self.slices[&slice]));
-        (self.walking, self.load.limit) = (paged.filter(|_| place.is_some()), route.limit);
+        self.walking = paged.filter(|_| place.is_some());
+        (self.load.capacity, self.load.is_wide) = (route.capacity, self.is_wide);
         order.slices.truncate(if place.is_some() { 1 } else { usize::MAX });
-        let Some(mut pull) = self.load.begin(context, order) else { return self.turn_back(context) };
+        let Some(mut pull) = self.load.begin(context, order) else { return self.turn_back() };
         if let Some(place) = place {
             pull.slices[0].description = Description::First(place);
         }
@@ -197,7 +205,8 @@ impl Crossing {
     pub fn loaded(&mut self, context: &mut Context, route: &mut Route, outcomes: &[Outcome]) -> Step {
         let order = self.load.end(context.now - self.asked_at <= PROMPT_WITHIN + 2 * self.round_trip);
         let (is_empty, has_overflowed) = (self.load.is_empty(), self.load.has_overflowed);
-        (route.limit, route.idle) = (self.load.limit, 0);
+        route.loaded(context.now, self.load.capacity, is_empty);
+        self.has_carried |= !is_empty;
         if let Some(slice) = self.walking.take() {
             if self.is_extended && outcomes == [Outcome::Refused] {
                 route.refused(slice);
@@ -205,6 +214,9 @@ impl Crossing {
             route.walked(context.now, slice, self.load.passed, outcomes == [Outcome::Done] && !has_overflowed);
         }
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
+        if is_empty && outcomes.contains(&Outcome::Truncated) {
+            route.rest(context.now);
+        }
         let has_more = |at| !is_empty && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
         let ordered = order.into_iter().flat_map(|order| order.slices).enumerate();
         let done = ordered.filter(|&(at, _)| !has_more(at)).filter_map(|(_, held)| self.slices.remove(&held.slice));
@@ -238,30 +250,42 @@ impl Crossing {
         self.ends[1]
     }
 
-    fn survey(&mut self, now: Instant, queries: Vec<Query>) -> Step {
+    pub fn survey(&mut self, now: Instant, queries: Vec<Query>) -> Step {
+        if queries.is_empty() {
+            return self.turn_back();
+        }
         (self.queries, self.answers, self.asked_at) = (queries, Default::default(), now);
         Step::Survey(self.salt, self.queries.clone())
     }
 
     fn invite(&mut self, context: &mut Context, route: &mut Route) -> Step {
-        if self.kind != Kind::BothWays {
-            route.resumes_at = self.slices.keys().next().copied().into_iter().chain(self.passed_over).min();
+        route.resumes_at = self.first_left();
+        if self.loads_until.is_some_and(|until| context.now >= until) {
+            return self.turn_back();
         }
-        if self.slices.is_empty() || context.now >= self.loads_until {
-            return self.turn_back(context);
+        if self.slices.is_empty() {
+            let later =
+                if std::mem::take(&mut self.has_carried) { std::mem::take(&mut self.later) } else { Vec::new() };
+            let parts = self.follow(later, None);
+            return self.survey(context.now, parts);
         }
         (self.asked_at, self.is_held_back) = (context.now, !context.may_upload(Class::Repair));
         if self.is_held_back {
             return Step::Wait;
         }
-        Step::Invite(self.slices.keys().copied().take(INVITED_MAX).collect())
+        Step::Invite(self.slices.keys().copied().take(self.invited_max()).collect())
     }
 
-    fn turn_back(&mut self, context: &mut Context) -> Step {
-        let (ends, zones) = ([self.taker(), self.giver()], std::mem::take(&mut self.zones_back));
-        let (back, step) = Self::begin(context, ends, self.kind, zones, self.is_extended);
-        *self = Self { zones_back: Vec::new(), ..back };
-        step
+    fn invited_max(&self) -> usize {
+        if self.is_wide { Pull::SLICES_MAX } else { INVITED_MAX }
+    }
+
+    fn first_left(&self) -> Option<Slice> {
+        self.slices.keys().next().copied().into_iter().chain(self.later.iter().map(|part| part.range.start)).min()
+    }
+
+    fn turn_back(&mut self) -> Step {
+        if self.zones_back.is_empty() { Step::End } else { Step::TurnBack(std::mem::take(&mut self.zones_back)) }
     }
 }
 

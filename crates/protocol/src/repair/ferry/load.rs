@@ -4,21 +4,38 @@ use tidewire_transaction::{Slice, Transaction};
 
 use super::LOAD_MAX;
 use crate::context::Context;
-use crate::wire::{Description, Held, Page, Pull, Reason};
+use crate::wire::{Description, Held, LOAD_SIZE_MAX, Page, Pull, Reason};
 use crate::{Key, LinkId, Message};
 
 /// A load waits in memory, on the taker's link. It is closed once it has so many bytes for each that was asked for, within
-/// these bounds, or half a second of the cap on uploads. A link may have a megabyte waiting.
+/// these bounds, or half a second of the cap on uploads. A wide one may grow beyond them, as far as its line has proven fast.
 const SIZE_PER_TRANSACTION: usize = 512;
 const SIZES: [usize; 2] = [256 << 10, 768 << 10];
 /// Loads begin with so many, and grow while they come promptly.
 pub(super) const LOAD_MIN: usize = 64;
 const GROWTH_MAX: usize = 4;
 
+/// What the loads so far have shown of a line.
+#[derive(Clone, Copy)]
+pub(super) struct Capacity {
+    /// How many the next may have.
+    pub limit: usize,
+    /// So many bytes have come promptly.
+    size: usize,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        Self { limit: LOAD_MIN, size: 0 }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Load {
     /// What the taker holds, and what is aboard.
     order: Option<Pull>,
-    pub limit: usize,
+    pub capacity: Capacity,
+    pub is_wide: bool,
     /// Of all that has come as ordered, whether or not it was taken aboard.
     size: usize,
     size_max: usize,
@@ -30,10 +47,6 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub fn new() -> Self {
-        Self { order: None, limit: LOAD_MIN, size: 0, size_max: 0, ceiling: 0, has_overflowed: false, passed: 0 }
-    }
-
     /// Returns the order as it is to be passed on, unless it is for nothing. The giver charges this node for the work, so
     /// no order may cost much either.
     pub fn begin(&mut self, context: &Context, order: Pull) -> Option<Pull> {
@@ -43,15 +56,17 @@ impl Load {
         if order.slices.is_empty() || !are_plain || elements > Description::ELEMENTS_MAX {
             return None;
         }
-        let ceiling = context.config.max_upload.map_or(SIZES[1], |cap| SIZES[1].min((cap.get() as usize).div_ceil(2)));
-        let size_max = (self.limit * SIZE_PER_TRANSACTION).max(SIZES[0]).min(ceiling);
+        let ceiling = if self.is_wide { LOAD_SIZE_MAX } else { SIZES[1] };
+        let ceiling = context.config.max_upload.map_or(ceiling, |cap| ceiling.min((cap.get() as usize).div_ceil(2)));
+        let proven = if self.is_wide { GROWTH_MAX * self.capacity.size } else { 0 };
+        let size_max = (self.capacity.limit * SIZE_PER_TRANSACTION).clamp(SIZES[0], SIZES[1]).max(proven).min(ceiling);
         // A page may be walked. That has to bring again what the taker has only as orphans, in order.
         let mut held = order.clone();
         if first_if_paged(&order).is_some() || is_walk(&order) {
             held.slices[0].description = Description::Filter(Page::default(), Vec::new());
         }
-        *self = Self { order: Some(held), size_max, ceiling, limit: self.limit, ..Self::new() };
-        Some(Pull { limit: order.limit.min(self.limit as u64), insists: false, ..order })
+        *self = Self { order: Some(held), size_max, ceiling, capacity: self.capacity, ..Self::default() };
+        Some(Pull { limit: order.limit.min(self.capacity.limit as u64), insists: false, ..order })
     }
 
     /// Sends on those that it takes aboard.
@@ -82,15 +97,17 @@ impl Load {
     /// Returns its order, unless it has ended before.
     pub fn end(&mut self, was_prompt: bool) -> Option<Pull> {
         let order = self.order.take()?;
-        self.limit = match self.size {
-            0 => self.limit,
-            _ if self.has_overflowed || !was_prompt => self.limit.div_ceil(2),
+        let Capacity { limit, size } = self.capacity;
+        self.capacity.size = if was_prompt { size.max(self.size.min(self.size_max)) } else { size.min(self.size) / 2 };
+        self.capacity.limit = match self.size {
+            0 => limit,
+            _ if self.has_overflowed || !was_prompt => limit.div_ceil(2),
             // One that was far from full shows nothing of a larger one.
-            _ if self.passed < self.limit / GROWTH_MAX => self.limit,
+            size if self.passed < limit / GROWTH_MAX && size < limit * SIZE_PER_TRANSACTION => limit,
             size if size <= self.passed * SIZE_PER_TRANSACTION => {
-                (self.limit * GROWTH_MAX).min(self.ceiling * self.passed / size).min(LOAD_MAX).max(self.limit)
+                (limit * GROWTH_MAX).min(self.ceiling * self.passed / size).min(LOAD_MAX).max(limit)
             }
-            size => (self.limit * (self.size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX),
+            size => (limit * (self.size_max / size).clamp(1, GROWTH_MAX)).min(LOAD_MAX),
         };
         Some(order)
     }

@@ -57,7 +57,7 @@ impl Passage {
             question,
             asked_at: context.now,
             fruitless,
-            load: Load::new(),
+            load: Load::default(),
             due,
             can_walk,
             is_surveyed,

@@ -160,7 +160,7 @@ impl Ferry {
             return;
         }
         far_ends.retain(|&link| self.is_free(link));
-        let Some(far_end) = self.draw(context, far_ends, true) else { return };
+        let Some(far_end) = self.draw(context, asker, far_ends, true) else { return };
         if self.refusing.contains(&far_end) {
             self.extend(context, far_end, hops - 1);
         }

@@ -6,14 +6,15 @@
 //! 2. **A slice that is in flight** is left to the flood, but not for ever. One that keeps gaining would never cross.
 //! 3. **A slice that is too large for one filter is [walked](Walk).** The taker orders it by pages, which part children from
 //!    their parents, and it does not know who gives. So it is the full node that asks for the giver's own order instead.
-//! 4. **A giver that takes nothing back** goes on differing in what has crossed. So each crossing resumes where the last ended.
+//! 4. **Each crossing resumes where the last ended,** so that no difference can hide behind others that last or keep coming.
+//! 5. **A route is in use** while its loads bring something, since its ends then have no other way. Its giver's crossings are *wide*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::crossing::INVITED_MAX;
-use super::load::LOAD_MIN;
+use super::load::{Capacity, LOAD_MIN};
 use crate::range::BUCKET;
 use crate::repair::claim::{Has, Walk};
 use crate::repair::zones::FLIGHT_TIME;
@@ -26,18 +27,24 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const SIGHTINGS_MAX: u32 = 3;
 const IN_FLIGHT_FOR_MAX: Duration = Duration::from_secs(5);
 const WALKS_MAX: usize = 8;
+/// For so long no order is made for a giver that has cut a load short without sending anything.
+const REST: Duration = Duration::from_secs(5);
+const IN_USE_FOR: Duration = Duration::from_secs(30);
 /// A place from which so many crossings in a row have got nowhere is given up. The taker may have no use for what is there.
 const IDLE_MAX: u32 = 3;
 
 pub(super) struct Route {
     used_at: Instant,
-    /// How many its next load may have.
-    pub limit: usize,
-    /// The first slice that the last crossing did not get to, if that went one way.
+    pub capacity: Capacity,
+    /// The first slice that the last crossing did not get to.
     pub resumes_at: Option<Slice>,
     /// How many crossings have begun since the last load ended.
-    pub idle: u32,
-    /// The slices that were in flight in the last crossing, and those that are in this one.
+    idle: u32,
+    /// Some crossing of this pass has got as far as slices.
+    is_surveyed: bool,
+    in_use_until: Instant,
+    rests_until: Instant,
+    /// The slices that were in flight in the last pass over all stamps, and those that are in this one.
     in_flight: [BTreeMap<Slice, Sighting>; 2],
     /// Each with when it last went on. One that has ended is `None`.
     walks: BTreeMap<Slice, (Option<Walk>, Instant)>,
@@ -55,9 +62,12 @@ impl Route {
     pub fn new(now: Instant) -> Self {
         Self {
             used_at: now,
-            limit: LOAD_MIN,
+            capacity: Capacity::default(),
             resumes_at: None,
             idle: 0,
+            is_surveyed: false,
+            in_use_until: now,
+            rests_until: now,
             in_flight: Default::default(),
             walks: BTreeMap::new(),
         }
@@ -67,10 +77,29 @@ impl Route {
         now - self.used_at > REMEMBERED_FOR
     }
 
+    pub fn loaded(&mut self, now: Instant, capacity: Capacity, is_empty: bool) {
+        (self.capacity, self.idle) = (capacity, 0);
+        self.in_use_until = if is_empty { self.in_use_until } else { now + IN_USE_FOR };
+    }
+
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        now < self.in_use_until
+    }
+
+    pub fn rest(&mut self, now: Instant) {
+        self.rests_until = now + REST;
+    }
+
     /// The part of these zones that the next crossing is to compare.
-    pub fn rest_of(&mut self, zones: Vec<Query>) -> Vec<Query> {
+    pub fn next_zones(&mut self, now: Instant, zones: Vec<Query>) -> Vec<Query> {
+        if now < self.rests_until {
+            return Vec::new();
+        }
         self.resumes_at = self.resumes_at.filter(|_| self.idle < IDLE_MAX);
         self.idle = self.idle.saturating_add(1);
+        if self.resumes_at.is_none() && std::mem::take(&mut self.is_surveyed) {
+            self.in_flight[0] = std::mem::take(&mut self.in_flight[1]);
+        }
         let start = Slice(self.resumes_at.map_or(0, |slice| slice.0 / BUCKET * BUCKET));
         let rest = SliceRange { start, end: SliceRange::END_MAX };
         let zones = zones.into_iter().map(|zone| Query { range: zone.range.within(rest), ..zone });
@@ -79,8 +108,8 @@ impl Route {
 
     /// A crossing has compared all that it is going to.
     pub fn surveyed(&mut self, now: Instant) {
-        (self.used_at, self.limit) = (now, self.limit.max(LOAD_MIN));
-        self.in_flight[0] = std::mem::take(&mut self.in_flight[1]);
+        (self.used_at, self.capacity.limit) = (now, self.capacity.limit.max(LOAD_MIN));
+        self.is_surveyed = true;
         self.walks.retain(|_, (_, at)| now - *at < REMEMBERED_FOR);
     }
 
