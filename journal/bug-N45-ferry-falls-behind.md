@@ -1,10 +1,11 @@
 # N45: a ferry fell ever further behind a usual load
 
-- **State.** Partly fixed. It keeps up with 2,000 a second over two lines of 200 ms, but not with the peak, and nobody is `busy` for that.
-- **Found by** testing of delivery.
+- **State.** Fixed for one full node between peers of this release. Through a row, or to a peer of an earlier release, it does not keep up with the peak over long lines, and nobody is `busy` for that.
+- **Found by** testing of delivery. The search of small worlds found it with large payments (seed 153), and with scattered stamps (323).
 - **How it showed.** Over two lines with a round trip of 200 ms it carried 650 a second, so at 2,000 the delay grew by two thirds of a second each second.
-- **Cause.** One load is on its way at a time, and takes a round trip to each end. It had at most 256 KiB, and began at 64 payments in every crossing.
-- **Fix.** Loads keep their size from one crossing to the next, and grow to 768 KiB of small payments while they come promptly. A taker orders up to 4,096 from a ferry that has lately brought as many.
-- **Test.** `ferry_routes::it_keeps_up_with_two_thousand_a_second_over_long_lines`; `audit/cases/ferry_falls_behind_a_usual_load.py`. `and_with_the_peak` is expected to fail.
-- **Cost.** Eight crossings may have 7 MB on their way, where they had 2.5.
-- **What is left.** A link may have only a megabyte waiting, and a taker takes one load for each invitation. So more needs several loads on their way, and a change of the protocol. It was not tried.
+- **Cause.** One load is on its way at a time, and takes a round trip to each end. It had at most 256 KiB, and began at 64 payments in every crossing. A crossing also compared only some 500 slices, and always began at the oldest.
+- **Fix.** Loads keep their size from one crossing to the next, and grow while they come promptly. Each crossing goes on where the last ended.
+  Once a giver's loads have brought something, its crossings are *wide*: eight times the slices, and loads of up to 4 MiB (`repair/ferry/route.rs`, `load.rs`). A link counts those apart from its megabyte.
+- **Test.** In `ferry_routes.rs`, the five from `it_keeps_up_with_two_thousand_a_second_over_long_lines` on, of which `so_should_two_in_a_row` is expected to fail; `audit/cases/ferry_falls_behind_a_usual_load.py`.
+- **Cost.** Crossings may have 13 MB on their way, where they had 2.5, and a peer that does not read may have 6 MiB waiting.
+- **What is left.** A passage of an earlier release refuses a wide crossing, or leaves out part of its load, and no node knows whether one is on the way.

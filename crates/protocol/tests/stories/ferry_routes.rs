@@ -86,15 +86,21 @@ fn over_long_lines() -> Network {
     network
 }
 
-#[test]
-fn twenty_megabytes_of_large_payments_cross_long_lines_in_time() {
-    let mut network = over_long_lines();
+/// Bob accepts twenty megabytes while he is cut off. They are given 30 s.
+fn burst_of_large_ones(network: &mut Network) -> Vec<Transaction> {
     let large =
         |it: &mut Network| Transaction::new(it.now_ms(), &[], &it.transaction().id().hash.repeat(1875)).unwrap();
     network.cut_off([BOB]);
     let accepted = network.load_with(&[BOB], 110, seconds(3), large);
     network.heal();
     network.run_for(seconds(30));
+    accepted
+}
+
+#[test]
+fn large_payments_cross_long_lines_in_time() {
+    let mut network = over_long_lines();
+    let accepted = burst_of_large_ones(&mut network);
     assert!(network.holds_all(CAROL, &accepted));
 }
 
@@ -199,4 +205,15 @@ fn a_long_chain_under_one_stamp_crosses_though_its_holder_is_full_too() {
     network.pool(BOB).room = Room::Full;
     network.heal();
     time_to_hold(&mut network, &[CAROL], stamp, 40_000).unwrap();
+}
+
+/// A known issue: `journal/bug-T81-distant-peers-take-turns.md`.
+#[test]
+#[should_panic(expected = "they have not crossed")]
+fn large_payments_should_reach_all_of_five_distant_peers_in_time_too() {
+    let mut network = around_a_full_node(&[&[&[][..]][..], &[&[ALICE][..]; 5]].concat(), |_, it| it.discovers = false);
+    network.starve(ALICE, milliseconds(300));
+    network.run_for(seconds(15));
+    let accepted = burst_of_large_ones(&mut network);
+    assert!((CAROL..=5).all(|node| network.holds_all(node, &accepted)), "they have not crossed");
 }
