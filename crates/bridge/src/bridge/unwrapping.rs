@@ -19,7 +19,7 @@ impl Bridge<'_> {
     pub(super) async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool) -> Result<()> {
         let (now_ms, ttl_ms) = (self.now_ms().await?, self.lifetime.ttl_ms);
         self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
-        let mut payments = Vec::with_capacity(admitted.len());
+        let mut payments = self.spreading.take_due();
         for Admission { body, admitted_at_ms, .. } in admitted {
             let transaction = Transaction::parse(body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
