@@ -869,3 +869,4 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | The bridge's test of a partial node has only a unit test as its successor | **Weaker.** It was new, and pinned T64's cause |
 | `and_in_those_that_are_known_to_fail` | It runs all seven worlds, but any one failure satisfies it |
 | `and_if_its_clock_is_then_put_right_across_a_restart` is now a plain test | Its node is given its seed again after the restart, or it could never reach the holder. Its debts now pass through their text |
+| The judge of `true_time` no longer takes an inbound peer's time for evidence if it came beside an outbound vote | `docs/api.md` says that it is none. Seed 316739 failed by that |

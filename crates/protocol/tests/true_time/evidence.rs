@@ -40,6 +40,8 @@ pub struct Knowledge {
 
 struct Reading {
     is_outbound: bool,
+    /// It was an inbound peer's, and came while the node had an outbound vote.
+    was_ignored: bool,
     /// The error of the time that was told, and the node's skew then.
     error_ms: i64,
     moment: Moment,
@@ -83,7 +85,9 @@ impl Knowledge {
     }
 
     pub fn heard(&mut self, link: LinkId, is_outbound: bool, error_ms: i64, skew_ms: i64, true_ms: i64) {
-        self.readings.insert(link, Reading { is_outbound, error_ms, moment: self.moment(true_ms, skew_ms) });
+        let was_ignored = !is_outbound && self.readings.values().any(|it| it.is_outbound);
+        self.readings
+            .insert(link, Reading { is_outbound, was_ignored, error_ms, moment: self.moment(true_ms, skew_ms) });
         // One that is wrong for a moment may have ended something.
         self.review(true_ms, self.error_ms, skew_ms);
     }
@@ -147,7 +151,8 @@ impl Knowledge {
         }
         let are_right = !votes.is_empty() && if are_outbound { !are_most_wrong } else { !are_inbound_overruled };
         self.are_right_since_ms = are_right.then_some(self.are_right_since_ms.unwrap_or(true_ms));
-        let right = votes.iter().zip(errors_ms()).filter(|(_, error_ms)| error_ms.abs() <= RIGHT_WITHIN_MS);
+        let right =
+            votes.iter().zip(errors_ms()).filter(|(it, error_ms)| !it.was_ignored && error_ms.abs() <= RIGHT_WITHIN_MS);
         let last = right.map(|(it, _)| it.moment).max_by_key(|it| it.true_ms).filter(|it| it.counts_at(now));
         if let Some((last, _)) = last.zip(self.are_right_since_ms).filter(|(last, it)| last.true_ms >= it + TAKES_MS) {
             self.told.insert(if are_outbound { votes.len() } else { 0 }, last);
