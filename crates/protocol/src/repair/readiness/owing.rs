@@ -91,7 +91,10 @@ impl Readiness {
         let was_turned_away = witness.turned_away.is_recent() && self.is_believed(witness);
         let has_more = witness.is_binding || witness.is_flooding || witness.is_heeded;
         let is_binding = !is_open && has_more && self.is_believed(witness);
-        let undelivered = is_binding.then(|| witness.undelivered(self.present)).flatten();
+        // A node without room pulls nothing, and so is given fingerprints of everything.
+        let is_all_described =
+            was_turned_away && witness.is_described && !witness.is_flooding && !witness.record.is_mute();
+        let undelivered = (is_binding && !is_all_described).then(|| witness.undelivered(self.present)).flatten();
         let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
         let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();
         let is_described = is_open || was_turned_away || witness.is_on_trial() || is_binding || is_recorded;
