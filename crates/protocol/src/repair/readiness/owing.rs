@@ -43,8 +43,7 @@ impl Readiness {
     /// The stamps that linked peers, but one, leave unproven. A link that has died is no different before it has been closed.
     pub(super) fn unproven_by_linked(&self, except: Option<NodeKey>) -> Option<SliceRange> {
         let is_heeded = |it: &Witness| if except.is_some() { it.is_long_heeded } else { it.is_heeded };
-        let may_have_more =
-            |it: &&Witness| it.turned_away.is_recent() || it.is_flooding || is_heeded(it) || it.is_on_trial();
+        let may_have_more = |it: &&Witness| it.was_turned_away() || it.is_flooding || is_heeded(it) || it.is_on_trial();
         let linked = self.witnesses.values().filter(may_have_more);
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
         let of = |it: &Witness| match it.is_flooding && it.record.is_mute() {
@@ -60,12 +59,12 @@ impl Readiness {
 
     /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
     pub(super) fn debts_of(&self, witness: &Witness, parts_max: usize) -> Vec<Debt> {
-        if witness.is_stranger && !self.has_lapsed() && !witness.turned_away.is_recent() {
+        if witness.is_stranger && !self.has_lapsed() && !witness.was_turned_away() {
             return Vec::new();
         }
         let in_open = self.absence.as_ref().and_then(|_| witness.debt_in_open(self.end, self.fetched_at.is_some()));
         // What it was turned away with may lie in stamps that had been covered before.
-        let was_turned_away = !witness.turned_away.is_empty() && self.is_believed(witness);
+        let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
         let has_more = in_open.is_none() && !self.is_excused(witness) || was_turned_away;
         let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
         let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
@@ -88,7 +87,7 @@ impl Readiness {
     /// A `parts_max` of 0 copies none, for those who need only the two ends. What is kept must have all, or nothing proves it.
     fn unproven_of(&self, witness: &Witness, before: Slice, parts_max: usize) -> (Vec<Unproven>, Slice) {
         let is_open = self.absence.is_some() && !witness.is_covered();
-        let was_turned_away = witness.turned_away.is_recent() && self.is_believed(witness);
+        let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
         let has_more = witness.is_binding || witness.is_flooding || witness.is_heeded;
         let is_binding = !is_open && has_more && self.is_believed(witness);
         // A node without room pulls nothing, and so is given fingerprints of everything.

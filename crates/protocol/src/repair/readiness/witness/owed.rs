@@ -26,15 +26,14 @@ impl Witness {
     }
 
     pub(in crate::repair::readiness) fn debt_overdue(&self, end: Slice) -> Option<Debt> {
-        let samples = self.turned_away.samples().chain(self.record.samples(self.salt));
-        let samples = samples.take(SAMPLES_MAX).collect();
+        let samples = self.record.samples(self.salt).take(SAMPLES_MAX).collect();
         Some(Debt { samples, ..self.debt(self.record.counts(), end) }).filter(|debt| !debt.is_empty())
     }
 
     /// What it has described of the stamps that are open, or to a node without room, [in brief](Description::in_brief).
     pub(in crate::repair::readiness) fn unproven(&self, end: Slice, parts_max: usize) -> Vec<Unproven> {
         let wanted =
-            |range| self.turned_away.is_recent() || touches(&self.open.ranges, range) || self.record.has_range(range);
+            |range| self.was_turned_away() || touches(&self.open.ranges, range) || self.record.has_range(range);
         self.description.in_brief(end, parts_max, wanted)
     }
 
