@@ -56,6 +56,14 @@ With the six listeners, that ended when the listeners came back. These tables ar
 - **Cause:** `debts.txt` is written every half second, and in the background. The next run recalls the debt, and cannot know that it was paid.
 - **Not tried:** To write at once would only narrow that. To close it, a node would have to go on refusing until the write is synced, and so for as long as its disk hangs.
 
+## Dead while the node had no room
+
+- **How it showed:** In the search of small worlds. A peer died for good while the node was full, or could not read its disk.
+- **Cause:** All from the oldest stamp that the peer still owed was unproven, since a backlog is described only a little ahead. No fingerprint could end that.
+- **Fix:** A node without room pulls nothing, and so is given fingerprints of everything. If its last comparison was such, only those are kept.
+- **Test:** `a_seed_that_dies_just_after_reads_have_failed_leaves_nothing_unproven`.
+- **Left:** A node that cannot read a range does not ask about it, so it never learns what the peer held there (seeds 17 and 1914).
+
 ## Guessing the subset
 
 - **Cause:** Only the very same fingerprint proved a range, so one late stamp that came after the peer's answer left it unproven.

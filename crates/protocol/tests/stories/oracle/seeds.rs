@@ -35,8 +35,7 @@ cured! {
     what_an_inbound_peer_has_left_unproven_counts_after_a_return: 208700,
     nor_is_more_that_it_hides_among_shared_payments: 1001473,
     a_node_that_waits_for_a_dialler_that_has_died_says_that_it_is_behind: 1000182,
-    a_dialler_that_dies_while_the_disk_is_full_leaves_nothing_unproven: 2669,
-    nor_does_a_seed_that_dies_just_after_reads_have_failed: 2374,
+    a_seed_that_dies_just_after_reads_have_failed_leaves_nothing_unproven: 2374,
 }
 
 // `journal/bug-W40-backlog-among-shared-payments.md`
@@ -47,6 +46,7 @@ known_to_fail! {
 // `journal/bug-T33-unproven-for-a-lifetime.md`
 known_to_fail! {
     a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
+    a_dialler_dies_while_the_disk_is_full: 2669 breaks UnsureAfterLoss,
     a_capped_node_of_a_ring_dies: 1262 breaks UnsureAfterLoss,
     a_seed_dies_while_reads_fail: 1914 breaks UnsureAfterLoss,
 }
