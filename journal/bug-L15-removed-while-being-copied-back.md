@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed for every copy that is written in order, and for a file that is renamed into place. Open for some that are not: see "Still open".
+- **State:** fixed for a copy that is written in order, and for a file that is renamed into place. Open for some others: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -29,6 +29,7 @@
 - **Still open:** A file that has its full length, or gaps, is just what damage leaves. That has to be mended under the segment's name, where earlier releases look, and in a full pool has to give up its room, or [the repair never comes](bug-N33-repair-on-a-full-disk.md).
   The store sees the same in both, so no rule serves both. It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3.
   `nor_should_it_if_that_one_has_given_the_file_its_length_first` is expected to fail. On a file system without links, a copy in order fares the same.
+  So does one that goes on by name, if a running node still has records of that segment that the copy has yet to reach, since [those need the name](bug-L63-going-back-loses-a-rest.md). Only what the node lacks can then be lost.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
 - **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.

@@ -312,7 +312,6 @@ impl Compactor {
         let is_marked = is_its_own() && folder.begin_deletion(number).is_ok();
         (!is_marked).then(strike).transpose()?;
         folder.sync().map_err(DiskError::failed)?;
-        folder.remove_spare(number).map_err(DiskError::stalled)?;
         if is_its_own() {
             folder.remove_segment(number).map_err(DiskError::stalled)?;
         } else {

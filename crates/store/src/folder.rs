@@ -41,7 +41,6 @@ const HOLLOW_SUFFIX: &str = "-hollow.partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
 const REST_SUFFIX: &str = ".rest";
-const SPARE_SUFFIX: &str = ".spare";
 const FOREIGN_SUFFIX: &str = ".foreign";
 /// What a folder has from the start if it is a file system's root.
 const LOST_AND_FOUND: &str = "lost+found";
@@ -436,16 +435,8 @@ pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
 }
 
 fn is_own_name(name: &str) -> bool {
-    let suffixes = [
-        GAP_SUFFIX,
-        QUARANTINE_SUFFIX,
-        PARTIAL_SUFFIX,
-        REACH_SUFFIX,
-        REST_SUFFIX,
-        SPARE_SUFFIX,
-        manifest::SUFFIX,
-        runs::SUFFIX,
-    ];
+    let suffixes =
+        [GAP_SUFFIX, QUARANTINE_SUFFIX, PARTIAL_SUFFIX, REACH_SUFFIX, REST_SUFFIX, manifest::SUFFIX, runs::SUFFIX];
     let is_numbered = || name.split(['-', '.']).next().and_then(|digits| number_before("", digits)).is_some();
     // A copy that is under way may be called `.segment.partial`.
     let is_marked = || suffixes.iter().any(|it| name.ends_with(it)) && !name.contains(SEGMENT_SUFFIX);

@@ -109,6 +109,7 @@ impl Manifest {
     /// Whether a segment that has a file was struck out, as missing or as dead. Streams may have passed its place.
     ///
     /// Each is entered before the next one's file is made or the next run is recorded, so only the newest can have yet to be.
+    /// One that the pool cannot have begun has been put there, and counts too.
     pub fn was_struck(&self, segment: u64) -> bool {
         let is_entered = match &self.roll {
             Some(roll) => roll.contains(&segment),
@@ -117,7 +118,7 @@ impl Manifest {
         };
         !is_entered
             && !self.expired.contains(&segment)
-            && self.present.last().copied().max(self.last_start) > Some(segment)
+            && (self.present.last().copied().max(self.last_start) > Some(segment) || !self.may_have_begun(segment))
     }
 
     /// Whether the pool may have been writing a segment with this number when the last run ended.

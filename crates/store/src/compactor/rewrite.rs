@@ -1,5 +1,6 @@
 //! Copying what is left of a segment to a new file, and deciding what becomes of the old one.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use tidewire_transaction::Slice;
@@ -84,9 +85,7 @@ impl Compactor {
                 folder.save_dropped(number, rows.count(), &dropped)?;
             }
             self.note_cleared(folder, survivors.cleared);
-            if needs_a_spare(folder, segment) && !draft.is_joined() {
-                folder.make_draft_the_spare(number);
-            }
+            self.see_to_spares(folder, segment, &*draft, rows.count(), has_gap)?;
             // Else a crash could leave the new file with only the old count, which would look like a loss.
             folder.sync().map_err(DiskError::failed)?;
             let original = match fingerprint {
@@ -122,15 +121,34 @@ impl Compactor {
     /// It is joined to the file that has the segment's name, if that [ends early](crate::unfinished).
     fn begin_draft(&self, folder: &Folder, segment: &Segment, is_suspect: bool) -> Result<Arc<dyn File>, DiskError> {
         let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
-        let may_end_early = segment.file().is_joined() || may_be_copied_in(folder, segment);
-        let may_stay = is_suspect && may_end_early && !needs_a_spare(folder, segment);
+        let may_stay = is_suspect && (segment.file().is_joined() || may_be_copied_in(folder, segment));
         match may_stay.then(|| folder.unfinished_file(number)).flatten() {
-            Some(head) if folder.can_link(number) => {
+            Some(head) if has_all_records_of(segment, &*head) && folder.can_link(number) => {
                 let joined = Joined::begin(head.clone(), self.common_start(segment, &*head), draft, segment.checksum());
                 Ok(Arc::new(joined.inspect_err(|_| drop(folder.remove_draft())).map_err(DiskError::stalled)?))
             }
             _ => Ok(draft),
         }
+    }
+
+    /// Falls back on any that there is if the draft lacks records, and makes one if the file was moved away while it grew.
+    fn see_to_spares(
+        &self,
+        folder: &Folder,
+        segment: &Segment,
+        draft: &dyn File,
+        count: u32,
+        has_gap: bool,
+    ) -> Result<(), DiskError> {
+        let number = segment.number();
+        if has_gap && u64::from(count) < self.shared.catalog().usage(number).rows {
+            folder.fall_back_on_partials(number)?;
+            self.list_quarantine(folder, None).map_err(DiskError::stalled)?;
+        }
+        if !segment.is_sealed() && (folder.open_segment(number).is_err() || has_lost_its_name(folder, segment)) {
+            folder.keep_a_spare(number, draft);
+        }
+        Ok(())
     }
 
     /// How many bytes a file has that a rewrite of the segment begins with too.
@@ -217,10 +235,12 @@ impl Compactor {
     }
 }
 
-/// Whether its file has been moved away while it grew, now or before an earlier rewrite.
-fn needs_a_spare(folder: &Folder, segment: &Segment) -> bool {
-    let is_moved = || folder.open_segment(segment.number()).is_err() || has_lost_its_name(folder, segment);
-    folder.has_spare(segment.number()) || !segment.is_sealed() && is_moved()
+/// Else some would lie only in a `.rest`, where earlier releases do not look.
+fn has_all_records_of(segment: &Segment, file: &dyn File) -> bool {
+    let records = Scanner::new(file, segment.checksum(), 0..size_of(file).unwrap_or(0));
+    let ids: HashSet<_> = records.map(|(_, record)| *record.transaction.id()).collect();
+    let mut own = segment.scan(0..u32::MAX);
+    own.all(|(_, record)| ids.contains(record.transaction.id())) && own.check().is_ok()
 }
 
 /// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.

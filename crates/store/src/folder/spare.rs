@@ -1,41 +1,36 @@
-//! A second name for a segment that was written again because its file had been moved away while it was still growing.
+//! A second copy of a segment that was written again because its file had been moved away while it was still growing.
 //!
-//! Whoever has that file may rename it back into place, and it lacks what came later. A running store has the newer one open.
-//! A closed one would lose it with its name, if it had no other.
+//! Whoever has that file may put it back over the newer one, and it lacks what came later. The copy is a
+//! [partial](crate::partial) file like any other. Those hold nothing that the pool lacks, until their segment loses something.
 
 use std::io;
 
-use super::{DRAFT, Folder, SPARE_SUFFIX, number_before, numbered, quarantine_name, segment_name, unless_gone};
-use crate::DiskError;
+use super::{Folder, partial_name};
+use crate::partial::{Fingerprint, size_of};
+use crate::unreadable::read;
+use crate::{DiskError, File};
+
+const COPY_SIZE: u32 = 1 << 20;
 
 impl Folder {
-    /// Gives the draft the spare name of the segment that it is about to become. Not every file system can.
-    pub fn make_draft_the_spare(&self, number: u64) {
-        let _ = self.remove_spare(number).and_then(|()| self.disk.link(DRAFT, &numbered(number, SPARE_SUFFIX)));
-    }
-
-    /// Whether files can have second names here. There must be a draft, and no spare of this segment.
-    pub fn can_link(&self, number: u64) -> bool {
-        self.make_draft_the_spare(number);
-        self.has_spare(number) && self.remove_spare(number).is_ok()
-    }
-
-    pub fn has_spare(&self, number: u64) -> bool {
-        self.disk.open(&numbered(number, SPARE_SUFFIX)).is_ok()
-    }
-
-    pub fn remove_spare(&self, number: u64) -> io::Result<()> {
-        unless_gone(self.disk.remove(&numbered(number, SPARE_SUFFIX)))
-    }
-
-    /// Puts into quarantine each that no longer has its segment's name too.
-    pub fn quarantine_displaced_spares(&self) -> Result<(), DiskError> {
-        for name in self.disk.list().map_err(DiskError::stalled)? {
-            let is_displaced = |&number: &u64| !self.is_same_file(&name, &segment_name(number));
-            if let Some(number) = number_before(SPARE_SUFFIX, &name).filter(is_displaced) {
-                self.move_durably(&name, &quarantine_name(number))?;
+    /// The segment is mended even if there is no room for that. The folder is not synced.
+    pub fn keep_a_spare(&self, number: u64, file: &dyn File) {
+        let Some(fingerprint) = size_of(file).ok().and_then(|size| Fingerprint::of(file, size)) else { return };
+        let name = partial_name(number, fingerprint);
+        let copy = || {
+            let spare = self.disk.create(&name)?;
+            for offset in (0..fingerprint.size).step_by(COPY_SIZE as usize) {
+                let bytes = read(file, offset, COPY_SIZE.min(fingerprint.size - offset) as usize);
+                spare.write(offset.into(), &bytes.map_err(io::Error::other)?)?;
             }
-        }
-        Ok(())
+            spare.sync()
+        };
+        let _ = copy().or_else(|_| self.remove_set_aside(&name));
+    }
+
+    /// Puts the partial files of a segment that has lost records into quarantine, since they may have those.
+    pub fn fall_back_on_partials(&self, number: u64) -> Result<(), DiskError> {
+        let partials = self.partial_files().map_err(DiskError::stalled)?;
+        partials.iter().filter(|it| it.segment == number && !it.is_hollow).try_for_each(|it| self.quarantine_again(it))
     }
 }

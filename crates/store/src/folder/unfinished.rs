@@ -11,6 +11,7 @@ use super::{
     DRAFT, Folder, REST_SUFFIX, number_before, numbered, open_if_there, quarantine_name, segment_name, unless_gone,
 };
 use crate::foreign::Owner;
+use crate::partial::Fingerprint;
 use crate::record::Checksum;
 use crate::unfinished::{Joined, ends_early, is_sealed};
 use crate::{Disk, DiskError, File};
@@ -55,6 +56,12 @@ impl Folder {
     pub fn unfinished_file(&self, number: u64) -> Option<Arc<dyn File>> {
         let (file, checksum) = (self.disk.open(&segment_name(number)).ok()?, self.checksum(number));
         (ends_early(&*file, checksum) && Owner::of(&*file, checksum) == Owner::ThisPool).then_some(file)
+    }
+
+    /// Whether the file that has a segment's name can have a second. One that a crash leaves is only read once more.
+    pub fn can_link(&self, number: u64) -> bool {
+        let name = self.link_as_partial(number, Fingerprint { size: 0, crc: 0 });
+        name.is_some_and(|name| self.remove_set_aside(&name).is_ok())
     }
 
     /// How much of an unfinished file serves as the segment, if that is joined.
@@ -136,7 +143,7 @@ impl Folder {
         Ok(set_aside.find(|(_, name)| self.is_same_file(name, &segment_name(number))).map(|(_, name)| name))
     }
 
-    pub(super) fn is_same_file(&self, name: &str, other: &str) -> bool {
+    fn is_same_file(&self, name: &str, other: &str) -> bool {
         let inode = |name| Some(self.disk.open(name).ok()?.metadata()?.inode);
         inode(name).is_some_and(|it| Some(it) == inode(other))
     }

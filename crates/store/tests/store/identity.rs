@@ -202,8 +202,8 @@ fn nor_does_a_file_from_a_later_history_that_is_put_in_while_the_store_is_closed
 }
 
 #[test]
-fn a_file_that_was_moved_away_while_it_grew_can_be_renamed_into_place_at_any_time() {
-    for (is_closed, is_put_back) in [(false, true), (true, true), (true, false)] {
+fn a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_time() {
+    for (is_closed, is_renamed) in [(false, true), (true, true), (false, false), (true, false)] {
         let disk = SimulatedDisk::default();
         let mut store = open(&disk, START_MS);
         let mut held = fill(&mut store, START_MS, 100, 200);
@@ -220,15 +220,39 @@ fn a_file_that_was_moved_away_while_it_grew_can_be_renamed_into_place_at_any_tim
         };
         settle(&mut store);
         let running = (!is_closed).then_some(store);
-        if is_put_back {
+        if is_renamed {
             disk.create("incoming").and_then(|file| file.write(0, &moved)).unwrap();
             disk.rename("incoming", &name).unwrap();
+        } else {
+            disk.tamper(&name, |bytes| *bytes = moved);
         }
         let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
         settle(&mut store);
         assert!(admitted(&store, None).len() == 150 && !store.has_foreign_files());
-        store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
-        store.tidy().unwrap();
-        assert!(disk.list().unwrap().iter().all(|name| !name.ends_with(".spare")));
     }
+}
+
+/// Earlier releases look nowhere else.
+#[test]
+fn a_shorter_file_that_takes_the_name_of_an_open_one_leaves_no_record_outside_the_segments() {
+    let (disk, name, held) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    disk.create("incoming").and_then(|file| file.write(0, &disk.bytes(&name)[..10_000])).unwrap();
+    disk.rename("incoming", &name).unwrap();
+    store.tidy().unwrap();
+    drop(store);
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".rest")).for_each(|name| disk.remove(name).unwrap());
+    assert_holds(&open(&disk, START_MS), &held);
+}
+
+#[test]
+fn a_file_from_a_later_history_is_held_to_the_rule_whatever_its_number() {
+    let disk = SimulatedDisk::default();
+    drop(open(&disk, START_MS));
+    let backup = SimulatedDisk::holding(disk.image());
+    let held = fill(&mut open(&disk, START_MS), START_MS, 2, 200);
+    let (name, refused) = (disk.segments().pop().unwrap(), held[0].clone());
+    backup.create(&name).and_then(|file| file.write(0, &disk.bytes(&name))).unwrap();
+    let store = Store::open_with_rule(Box::new(backup), CONFIG, START_MS, Box::new(move |it| *it != refused)).unwrap();
+    assert_eq!(admitted(&store, None), held[1..]);
 }
