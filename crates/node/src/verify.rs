@@ -2,12 +2,13 @@
 
 use std::io;
 use std::path::Path;
-use tidewire_protocol::{Debt, Remembered, Stray};
+use tidewire_protocol::{Debt, Diallers, Remembered, Stray};
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use crate::list_file::{DEBTS_FILE, STRAYS_FILE};
 use crate::{
-    POOL_FOLDER, address_file, evidence_file, list_file, network_file, peering, second_copy, small_file, time_file,
+    POOL_FOLDER, address_file, diallers_file, evidence_file, list_file, network_file, peering, second_copy, small_file,
+    time_file,
 };
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
@@ -35,6 +36,7 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
         (address_file::NAME.into(), passes(address_file::NAME, &is_book)),
         (DEBTS_FILE.into(), list_file::is_whole::<Debt>(&data_dir.join(DEBTS_FILE))),
         (STRAYS_FILE.into(), list_file::is_whole::<Stray>(&data_dir.join(STRAYS_FILE))),
+        (diallers_file::NAME.into(), list_file::is_whole::<Diallers>(&data_dir.join(diallers_file::NAME))),
         (time_file::NAME.into(), time_file::is_sound(data_dir)),
     ];
     // Earlier releases wrote those with no sync, so a crash may have left zeros.

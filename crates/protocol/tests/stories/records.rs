@@ -223,6 +223,26 @@ fn and_for_those_that_have_pinned_it_or_that_it_has_pinned() {
 }
 
 #[test]
+fn and_for_one_that_had_left_before_the_listener_went_down_however_many_there_are() {
+    for (others, gone_for) in [(1, 25), (40, 25), (40, 200)] {
+        let (mut network, config) = (Network::watched(1), Config { discovers: false, ..Config::default() });
+        network.join(Config { listens: true, ..config.clone() }, &[]);
+        let (holders, others) = (1..7, 7..7 + others);
+        (1..others.end).for_each(|_| _ = network.join(config.clone(), &[ALICE]));
+        (1..others.end).for_each(|node| network.path(ALICE, node).one_way = ONE_WAY);
+        network.run_for(seconds(5));
+        network.cut_off(holders.clone().chain(others.filter(|_| gone_for > 30)));
+        network.run_for(seconds(gone_for));
+        network.kill(ALICE);
+        network.heal();
+        let theirs = Vec::from_iter(holders.flat_map(|node| network.load(&[node], 1, seconds(1))));
+        network.run_for(seconds(314 - gone_for));
+        network.revive(ALICE, true, None);
+        run_undenied(&mut network, &[ALICE], &theirs, 20);
+    }
+}
+
+#[test]
 fn but_only_until_they_are_back() {
     let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |_, _| {});
     network.restart_with_new_key(ALICE);

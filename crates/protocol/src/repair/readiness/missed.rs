@@ -17,6 +17,9 @@ use crate::links::{SILENCE_MAX, time_to_be_dialled, time_to_redial};
 use crate::wire::Pseudonym;
 
 const GONE_MAX: usize = 32;
+/// The words for how long a node's diallers may have been gone when it last ran.
+const GONE_FOR: [(&str, Duration); 3] =
+    [("linked", Duration::ZERO), ("lately", TIMEOUT.saturating_mul(2)), ("earlier", Duration::MAX)];
 
 #[derive(Default)]
 pub(super) struct Missed {
@@ -57,26 +60,26 @@ impl Wait {
 impl Missed {
     /// The node listens, and has been down for so long. It may not know who had dialled it.
     pub fn expect_diallers(&mut self, now: Instant, downtime: Duration, diallers: Option<Diallers>) {
-        let before =
-            if diallers.as_ref().is_some_and(|it| it.is_any_long_gone) { Duration::MAX } else { Duration::ZERO };
-        let wait =
-            Wait { is_outbound: false, is_eager: false, gone_for: (downtime.saturating_add(before), now), until: now };
-        match diallers {
-            Some(it) => self.gone.extend(it.all.into_iter().map(|peer| Gone { peer, wait })),
-            None => self.unknown = Some(wait),
-        }
+        let Diallers { all, has_others, gone } =
+            diallers.unwrap_or(Diallers { all: Vec::new(), has_others: true, gone: 0 });
+        let gone_for = downtime.saturating_add(GONE_FOR[gone].1);
+        let wait = Wait { is_outbound: false, is_eager: false, gone_for: (gone_for, now), until: now };
+        self.gone.extend(all.into_iter().map(|peer| Gone { peer, wait }));
+        self.unknown = has_others.then_some(wait);
         self.returned(now);
     }
 
-    /// Those that the node's next run is to wait for, if it knows them all.
-    pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Option<Diallers> {
+    /// Those that the node's next run is to wait for.
+    pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Diallers {
         let gone = self.gone.iter().filter(|it| !it.wait.is_outbound);
-        let is_any_long_gone = gone.clone().any(|it| it.wait.gone_for(now) > 2 * TIMEOUT);
-        let gone = gone.map(|it| &it.peer);
-        let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone);
+        let longest = gone.clone().map(|it| &it.wait).chain(&self.unknown).map(|it| it.gone_for(now)).max();
+        let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
         let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.own_pseudonym())));
+        let has_others = self.unknown.is_some() || all.len() > GONE_MAX;
+        // They would all be waited for as long anyway, and the list would keep changing.
+        all.retain(|_| !has_others);
         all.sort_unstable_by_key(|it| it.key);
-        (self.unknown.is_none() && all.len() <= GONE_MAX).then_some(Diallers { all, is_any_long_gone })
+        Diallers { all, has_others, gone: GONE_FOR.partition_point(|it| it.1 < longest.unwrap_or_default()) }
     }
 
     /// A link has ended, and its dialler will try again. The peer `is_awaited` if a lapse has yet to be made up with it.
@@ -133,12 +136,14 @@ impl Missed {
 
 /// All the peers that have dialled a node lately. They are kept from one run to the next.
 ///
-/// As text it is one line: each one's key, with `~pseudonym` if it has given that. The last word is `lately`, or `earlier` if
-/// some have been gone for long.
+/// As text it is one line: each one's key, with `~pseudonym` if it has given that. Then comes `others` if those are not all.
+/// The last word is `linked`, or `lately` if some have been gone for up to a minute, or `earlier`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Diallers {
     all: Vec<Identity>,
-    is_any_long_gone: bool,
+    has_others: bool,
+    /// A place in [`GONE_FOR`].
+    gone: usize,
 }
 
 /// A line that is no [`Diallers`].
@@ -151,7 +156,7 @@ impl fmt::Display for Diallers {
         for Identity { key, pseudonym, .. } in &self.all {
             write!(out, "{key}{} ", pseudonym.map_or(String::new(), |it| format!("~{}", const_hex::encode(it.0))))?;
         }
-        out.write_str(if self.is_any_long_gone { "earlier" } else { "lately" })
+        write!(out, "{}{}", if self.has_others { "others " } else { "" }, GONE_FOR[self.gone].0)
     }
 }
 
@@ -163,15 +168,13 @@ impl FromStr for Diallers {
             Some((key, hex)) => Some((key.parse().ok()?, Some(Pseudonym(const_hex::decode_to_array(hex).ok()?)))),
             None => Some((word.parse().ok()?, None)),
         };
-        let mut words = line.split_whitespace();
-        let is_any_long_gone = match words.next_back() {
-            Some("lately") => false,
-            Some("earlier") => true,
-            _ => return Err(MalformedDiallers),
-        };
-        let all = words.map(|word| dialler(word).map(|(key, pseudonym)| Identity::new(key, None, pseudonym)));
+        let mut words = line.split_whitespace().rev().peekable();
+        let gone =
+            words.next().and_then(|word| GONE_FOR.iter().position(|it| it.0 == word)).ok_or(MalformedDiallers)?;
+        let has_others = words.next_if_eq(&"others").is_some();
+        let all = words.rev().map(|word| dialler(word).map(|(key, pseudonym)| Identity::new(key, None, pseudonym)));
         let all = all.collect::<Option<Vec<_>>>().filter(|all| all.len() <= GONE_MAX).ok_or(MalformedDiallers)?;
-        Ok(Self { all, is_any_long_gone })
+        Ok(Self { all, has_others, gone })
     }
 }
 
@@ -183,7 +186,7 @@ mod tests {
     #[test]
     fn diallers_are_read_as_they_were_written_and_no_part_passes_for_all() {
         let line = format!("{} {}~{} earlier", NodeKey([1; 32]), NodeKey([2; 32]), "07".repeat(16));
-        for line in [line.as_str(), "lately"] {
+        for line in [line.as_str(), "lately", "others linked"] {
             assert_eq!(line.parse::<Diallers>().unwrap().to_string(), line);
             assert!((0..line.len()).all(|length| line[..length].parse::<Diallers>().is_err()));
         }
