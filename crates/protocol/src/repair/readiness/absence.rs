@@ -3,7 +3,7 @@
 //! 1. **The last look.** What the node missed may be new to its peers too, since a fault can keep it at its origin. So once
 //!    they are covered, all are compared with again, until their answers are fresh at one moment. If something old does
 //!    come, by a pull or by the flood, or is only announced, no answer is fresh until the rest has had time to spread.
-//!    Late stamps never stop coming. So a while after the return, and after the last backlog, one more look is *final*: the
+//!    Late stamps never stop coming. So once they have not for a while, and no backlog has come, one more look is *final*: the
 //!    node waits only for what that has shown. It is then no worse off than one that never left.
 //!    A node that only had no room, beside peers that stayed whole, has missed nothing that is new to them, and needs none.
 //! 2. **The timeout** ends that, and makes the node fit for use. It is the node's and not its peers', so coming back
@@ -41,6 +41,9 @@ pub(super) struct Absence {
     covered_at: Option<Instant>,
     /// When a backlog last came.
     backlog_at: Instant,
+    /// When something from before the return last came, and since when such have without a gap, unless there is one now.
+    arrived_at: Instant,
+    restless_since: Option<Instant>,
     /// Something that a peer has claimed has yet to come, so no look would be of use.
     has_claims: bool,
     /// The same of what was claimed well before the final look was due. Late stamps bring new claims all the time.
@@ -69,6 +72,8 @@ impl Absence {
             flood_quiet_from: now,
             covered_at: None,
             backlog_at: now,
+            arrived_at: now,
+            restless_since: None,
             gains: Gains::default(),
             has_claims: false,
             has_old_claims: false,
@@ -81,6 +86,7 @@ impl Absence {
     /// room, its time to spread runs from the return. The last look still shows whether more is coming.
     pub fn gained(&mut self, now: Instant, has_waited_for_room: bool, is_backlog: bool) {
         self.backlog_at = if is_backlog { now } else { self.backlog_at };
+        (self.arrived_at, self.restless_since) = (now, self.restless_since.or(Some(now)));
         let spreads_from =
             if has_waited_for_room && now - self.returned_at >= FLOOD_TIME { self.returned_at } else { now };
         self.pulls_quiet_from = self.pulls_quiet_from.max(spreads_from + FLOOD_TIME);
@@ -90,6 +96,7 @@ impl Absence {
     /// client's clock is behind, which can go on for hours.
     pub fn spreading(&mut self, now: Instant) {
         self.flood_quiet_from = now + ANSWER_LIFE;
+        (self.arrived_at, self.restless_since) = (now, self.restless_since.or(Some(now)));
     }
 
     /// A peer that is waited for has delivered.
@@ -105,8 +112,10 @@ impl Absence {
         has_claims: impl Fn(Instant) -> bool,
         are_peers_whole: bool,
     ) {
+        self.restless_since.take_if(|_| now - self.arrived_at > FLOOD_TIME);
         self.has_claims = has_claims(now);
-        self.has_old_claims = self.has_claims && has_claims(self.backlog_at + (QUIET_WAIT_MAX - FLOOD_TIME));
+        self.has_old_claims =
+            self.has_claims && self.patient_until().is_some_and(|until| has_claims(until - FLOOD_TIME));
         self.is_own_fault &= are_peers_whole;
         self.covered_at = self.covered_at.or(Some(now)).filter(|_| is_covered);
         self.has_timed_out |= now >= self.pulls_quiet_from.clamp(self.times_out_at, self.times_out_at + GRACE);
@@ -151,7 +160,11 @@ impl Absence {
     }
 
     fn final_from(&self) -> Option<Instant> {
-        self.covered_at.map(|at| at.max(self.backlog_at + QUIET_WAIT_MAX))
+        Some(self.covered_at?.max(self.patient_until()?))
+    }
+
+    fn patient_until(&self) -> Option<Instant> {
+        self.restless_since.map(|at| at.max(self.backlog_at) + QUIET_WAIT_MAX)
     }
 
     fn counts_from(&self) -> Option<Instant> {
