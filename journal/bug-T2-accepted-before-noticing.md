@@ -14,3 +14,9 @@
   The node accepted 3,800 in the 3 s before it said `busy`, which are 12 s of that line for a single copy. Those were the late ones, and nearly all of their time went before the first hop.
   Eight of its twelve links were closed and made again within 6 s. What it accepted once the backlog had left took under 5 s. The same seed took 8.4 s with four cores to itself.
 - **Nodes that only dial** show it too, if they are offered many times their line. In stories at 13 times a line of 30 kB/s, the slowest took 14.5 s with one peer, whether or not that had a slot left, and over 70 s with three.
+
+## The search
+
+[The search of thin lines](busy.md) begins each load at once, on links that have carried nothing. In one world in eight, over 1% of what is accepted is late because it came in the first seconds. That was one in four.
+Most are offered three to eight times an uncapped line, or have payments that each take it a second or two, and the slowest then takes up to 90 s. `busy::what_is_accepted_in_the_first_seconds_arrives_in_time` is expected to fail.
+A node with `--max-upload` knows its line, and is late only in corners.

@@ -6,4 +6,4 @@
 - **Cause:** The receipt was decided before the room for orphans was trimmed.
 - **Fix:** It is decided afterwards, by what the node then has. An orphan that it keeps still earns one, as [the API](../docs/api.md) says.
 - **Test:** `protocol: an_orphan_that_is_dropped_gets_no_receipt`, and the case `relayed_true_for_an_orphan_that_was_dropped`.
-- **Cost:** If all of a node's peers lack what its clients are spending, and have no room for more of their children, it gets no receipts, and can say `busy` until they have caught up. A second kind of receipt, for the uplink alone, would spare that.
+- **Cost:** [T75](bug-T75-busy-for-dropped-orphans.md), which is fixed.

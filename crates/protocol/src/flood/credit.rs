@@ -117,9 +117,9 @@ impl Credit {
         }
     }
 
-    /// Whether pushes are still coming from another peer than this one, whose credit has just been taken back.
-    pub fn is_draining(&self, now: Instant, links: &Links, except: LinkId) -> bool {
-        self.links.iter().filter(|(link, _)| **link != except).any(|(&link, account)| {
+    /// Whether pushes are still coming from a peer that `is_former`, whose credit has just been taken back.
+    pub fn is_draining(&self, now: Instant, links: &Links, is_former: impl Fn(LinkId) -> bool) -> bool {
+        self.links.iter().filter(|(link, _)| is_former(**link)).any(|(&link, account)| {
             let is_recent =
                 links.get(link).is_some_and(|peer| now - account.changed_at < 2 * peer.round_trip().timeout());
             account.received < account.most_granted && now - account.pushed_at < QUIET_INTERVAL && is_recent

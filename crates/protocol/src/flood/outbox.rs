@@ -67,7 +67,8 @@ struct Announced {
     indices: Vec<u16>,
     /// It has wide tags because the peer asked for them.
     is_repeat: bool,
-    is_first_hop: bool,
+    /// Only a first hop has one.
+    receipt: Option<Receipt>,
 }
 
 /// Stands for the index of what has been asked for, so that nothing is sent twice.
@@ -92,8 +93,7 @@ impl Outbox {
             }
         }
         if !indices.is_empty() {
-            let (at, is_first_hop) = (context.now, receipt.is_some());
-            let announced = Announced { at, batch: batch.clone(), indices, is_repeat: false, is_first_hop };
+            let announced = Announced { at: context.now, batch: batch.clone(), indices, is_repeat: false, receipt };
             outlet.announce(context, link, naming, announced, receipt);
         }
         Ok(())
@@ -107,6 +107,12 @@ impl Outbox {
         let entries: Vec<_> = taken.filter_map(|at| Some(batch.get(usize::from(at))?.entry)).collect();
         outlet.give(now, &entries);
         entries
+    }
+
+    /// The receipt of an announcement of which the peer has asked for everything.
+    pub fn receipt_if_taken(&mut self, link: LinkId, number: u16) -> Option<Receipt> {
+        let announced = self.links.get_mut(&link)?.find(number)?;
+        announced.receipt.filter(|_| announced.indices.iter().all(|&at| at == TAKEN))
     }
 
     /// The links on which, if the uplink is thin, TCP may have seconds of the flood queued.
@@ -133,7 +139,7 @@ impl Outbox {
     /// Gives nothing more of what was announced, unless it is this node's own and waits for a receipt.
     pub fn withdraw(&mut self) {
         let announced = self.links.values_mut().flat_map(|outlet| &mut outlet.announced);
-        announced.filter(|it| !it.is_first_hop).for_each(|it| it.indices.clear());
+        announced.filter(|it| it.receipt.is_none()).for_each(|it| it.indices.clear());
     }
 
     pub fn grant(&mut self, link: LinkId, credit: u64) {

@@ -42,6 +42,10 @@ impl Recalled {
         Self { strays, record_at: now }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.strays.is_empty()
+    }
+
     /// A peer has been found to hold all that this node does.
     pub fn reconciled(&mut self) {
         self.strays.clear();

@@ -259,3 +259,11 @@ fn a_node_that_is_stopping_gives_no_receipt_for_what_it_no_longer_admits() {
         assert!(!network.holds(ALICE, &payment) && network.status(BOB).unbroadcast == 1, "{features:?}");
     }
 }
+
+/// Carol only dials, and one of the two is her upstream peer, which never stops pushing.
+#[test]
+fn two_listeners_that_only_a_dialler_joins_both_get_their_receipts() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, config| config.listens = node != CAROL);
+    network.load(&[ALICE, BOB], 2000, seconds(8));
+    assert!([ALICE, BOB].into_iter().all(|node| network.status(node).unbroadcast < 1000));
+}

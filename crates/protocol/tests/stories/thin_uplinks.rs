@@ -125,9 +125,7 @@ fn a_node_still_says_busy_once_its_peer_has_room_again() {
     assert!(!accepted.is_empty() && network.holds_all(ALICE, &accepted), "{} were accepted", accepted.len());
 }
 
-/// A known issue, as is the next: `journal/bug-T46-thin-uplink-never-noticed.md`.
 #[test]
-#[should_panic(expected = "it refuses nothing")]
 fn and_if_that_peer_was_full_before_the_load_began() {
     let (mut network, thin) = behind_a_line(30_000, (0, 400));
     for (room, count, duration) in [(Room::Full, 0, 10), (Room::Full, 50, 20), (Room::Plenty, 50, 20)] {
@@ -138,7 +136,6 @@ fn and_if_that_peer_was_full_before_the_load_began() {
 }
 
 #[test]
-#[should_panic(expected = "it refuses nothing")]
 fn and_if_each_payment_takes_its_line_seconds() {
     let load = (1, 60_000);
     let (mut network, thin) = behind_a_line(20_000, load);
@@ -304,9 +301,7 @@ fn strangers_cannot_feign_a_thin_uplink_at_a_listener_with_one_honest_peer() {
     }
 }
 
-/// A known issue: `journal/bug-T24-busy-though-no-honest-peer-hears.md`.
 #[test]
-#[should_panic(expected = "strangers have shut it")]
 fn nor_at_one_with_none() {
     assert_eq!(turned_away_for_strangers(Network::mesh(1, |_, _| {}), 4), 0, "strangers have shut it");
 }
@@ -330,7 +325,6 @@ fn peers_that_only_a_thin_uplink_joins_get_everything_once_its_clients_stop() {
 }
 
 #[test]
-#[should_panic(expected = "one has been waiting")]
 fn and_in_ten_seconds_while_they_go_on() {
     let (.., waited_ms) = thin_between_two_peers();
     assert!(waited_ms < 10_000, "one has been waiting for {waited_ms} ms");

@@ -68,7 +68,7 @@ fn a_peer_whose_credit_was_taken_back_cannot_keep_others_from_being_asked_for_lo
         credit.pushed(bench.now(), ALICE, 1).unwrap();
         credit.confirm(ALICE, [Receipt(0)]);
         credit.flush(&mut bench.context, None, |_| 0);
-        credit.is_draining(bench.now(), &bench.links, BOB)
+        credit.is_draining(bench.now(), &bench.links, |link| link != BOB)
     };
     assert!(is_draining());
     assert!((0..50).any(|_| !is_draining()));

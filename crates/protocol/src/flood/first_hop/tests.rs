@@ -90,7 +90,7 @@ fn a_first_hop_that_is_adopted_is_told_once_of_what_went_to_others_before_its_ti
     let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
     let swallowed = submit(&bench, &mut first_hop, 400);
     let honest = (1..=5).map(LinkId).find(|link| !links_of(&swallowed).contains(link)).unwrap();
-    first_hop.hops[0] = Hop { link: honest, owes_since: None };
+    first_hop.hops[0] = Hop::new(bench.now(), honest);
     assert_eq!([(); 2].map(|()| first_hop.adopt(bench.now(), honest, FANOUT).len()), [1, 0]);
 }
 

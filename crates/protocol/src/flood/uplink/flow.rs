@@ -44,11 +44,16 @@ pub(in crate::flood) struct Flow {
 impl Flow {
     /// A batch of so many bytes has got its first receipt.
     pub fn confirmed(&mut self, now: Instant, bytes: usize, is_prompt: bool) {
-        self.left.add(now, bytes);
-        (self.left_at, self.paced_bytes) = (now, self.paced_bytes + bytes);
+        self.arrived(now, bytes);
         if !is_prompt {
             self.trickles_since.get_or_insert(now);
         }
+    }
+
+    /// So many bytes no longer wait for the line.
+    pub fn arrived(&mut self, now: Instant, bytes: usize) {
+        self.left.add(now, bytes);
+        (self.left_at, self.paced_bytes) = (now, self.paced_bytes + bytes);
     }
 
     /// A whole batch that was sent at this time has got a prompt receipt.

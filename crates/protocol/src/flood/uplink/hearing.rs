@@ -55,8 +55,9 @@ impl Hearing {
         self.silence(now).min(ANSWER_TIME_MAX)
     }
 
-    pub fn is_cut_off(&self, now: Instant, is_trickling: bool) -> bool {
-        self.silence(now) > if is_trickling { CUT_OFF_AFTER_TRICKLING } else { CUT_OFF_AFTER }
+    /// While receipts are trickling, large transactions may keep all links silent for so much longer.
+    pub fn is_cut_off(&self, now: Instant, trickling: Option<Duration>) -> bool {
+        self.silence(now) > trickling.map_or(CUT_OFF_AFTER, |longer| CUT_OFF_AFTER_TRICKLING + longer)
     }
 
     pub fn is_restarting(&self, now: Instant) -> bool {

@@ -1,0 +1,119 @@
+//! The submissions that peers have to pull, since the first hop did not get them there.
+//!
+//! Over a full line, clients have to [leave room](crate::flood::uplink) for those pulls. They need not for any others.
+//!
+//! Under the operator's cap a backlog goes to the first hop alone, for as long as that takes all that the cap leaves. Several
+//! peers would each take the same, or take turns and hold each other's orphans. A first hop that passes nothing on can thus
+//! delay the others by the time that one copy takes.
+
+use std::ops::Range;
+use std::time::Duration;
+use tidewire_transaction::Entry;
+
+use super::FirstHop;
+use super::sent::Sent;
+use super::watch::is_witness;
+use crate::context::Context;
+use crate::links::Links;
+use crate::uploads::{Class, Uploads};
+use crate::{Instant, LinkId};
+
+/// A peer that lacks more comes back for it within this time.
+const PULLED_WITHIN: Duration = Duration::from_secs(5);
+/// For how long the first hop keeps its turn after it last had to wait for the cap.
+const SOLE_FOR: Duration = Duration::from_secs(2);
+/// What a follower pulls at this age is on its way to being late.
+const LATE_FROM: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// Where it lies in the pool, among others, and how many bytes of it the first hop has yet to pull.
+    positions: Range<u64>,
+    unpulled: usize,
+    /// The last run has left one, which lies anywhere before the first submission of this.
+    pub is_inherited: bool,
+    pulled_until: Instant,
+    sole_until: Instant,
+    /// The cap is holding back some peer's pull, of whatever.
+    is_any_pull_capped: bool,
+}
+
+impl Backlog {
+    pub fn accepted(&mut self, entry: &Entry) {
+        if std::mem::take(&mut self.is_inherited) {
+            self.positions = 0..entry.position;
+        }
+    }
+
+    pub fn add(&mut self, sent: &Sent) {
+        let (old, new) = (&self.positions, sent.positions());
+        self.positions = if old.is_empty() { new } else { old.start.min(new.start)..old.end.max(new.end) };
+        self.unpulled += sent.size;
+    }
+
+    pub fn clear(&mut self) {
+        (self.positions, self.unpulled, self.is_inherited) = Default::default();
+    }
+
+    pub fn is_being_pulled(&self, now: Instant) -> bool {
+        now < self.pulled_until
+    }
+}
+
+impl FirstHop {
+    /// A peer has pulled so many bytes, of which this transaction is typical. Returns whether clients leave room for that.
+    pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, bytes: usize, typical: &Entry) -> bool {
+        let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
+        let is_elsewhere = self.followers.was_confirmed(typical.position)
+            || sent.is_some_and(|sent| sent.confirmed_at.is_some_and(|at| now - at > self.spreading_time()));
+        let is_backlog = !is_elsewhere && sent.is_none() && self.backlog.positions.contains(&typical.position);
+        if is_backlog {
+            self.backlog.pulled_until = now + PULLED_WITHIN;
+            if self.hops.first().is_some_and(|hop| hop.link == link) {
+                self.backlog.unpulled = self.backlog.unpulled.saturating_sub(bytes);
+            }
+        }
+        let is_line_full = self.uplink.is_bottleneck(now) || self.backlog.is_any_pull_capped;
+        let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link);
+        let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM) && !self.backlog.is_being_pulled(now);
+        if is_follower && is_late && links.get(link).is_some_and(|peer| is_witness(links, peer)) {
+            self.uplink.note_late(now);
+        }
+        let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
+        // A peer that is catching up takes them this way, which shows the line's pace as well as receipts would.
+        if is_first_copy && !self.uplink.has_window(now) {
+            self.uplink.flow.arrived(now, bytes);
+        }
+        let is_awaited = is_backlog || is_follower || is_first_copy;
+        if is_awaited {
+            self.uplink.ration.note_pull(now);
+            self.uplink.ration.carried(now, bytes);
+        }
+        is_awaited
+    }
+
+    /// Whether a peer's pulls are to be refused for now, since the backlog is going to the first hop.
+    pub fn puts_off(&self, now: Instant, link: LinkId) -> bool {
+        now < self.backlog.sole_until && self.hops.first().is_some_and(|hop| hop.link != link)
+    }
+
+    /// Takes note of what the node's own queue shows.
+    pub(in crate::flood) fn watch_uploads(&mut self, context: &Context, links: &Links, uploads: &Uploads) {
+        let (now, backlog) = (context.now, &mut self.backlog);
+        let awaited = || uploads.capped(Class::Repair).filter(|&link| uploads.is_awaited(link));
+        let is_awaited_capped = awaited().next().is_some();
+        backlog.is_any_pull_capped = uploads.capped(Class::Repair).next().is_some();
+        if is_awaited_capped {
+            self.uplink.ration.note_pull(now);
+        }
+        if is_awaited_capped && backlog.is_being_pulled(now) {
+            backlog.pulled_until = now + PULLED_WITHIN;
+            if backlog.unpulled > 0 && self.hops.first().is_some_and(|hop| awaited().any(|link| link == hop.link)) {
+                backlog.sole_until = now + SOLE_FOR;
+            }
+        }
+        let is_capped = is_awaited_capped || uploads.capped(Class::Flood).next().is_some();
+        self.uplink.cap.tick(now, context.config.max_upload.filter(|_| is_capped).map(|cap| cap.get() as f64));
+        self.note_arrivals(now, links, uploads);
+    }
+}

@@ -1,0 +1,108 @@
+//! The peers that may have no other way to what the node accepts.
+//!
+//! Over a full line each batch is sent once, and the other peers are to get it from that one. A peer that pulls meanwhile
+//! may not be able to. So it is told of each batch once that has had time to spread, which costs only the short IDs if it has.
+//!
+//! A stranger can pose as such a peer, and take a copy of everything. So only a few of those are followed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use super::sent::{Role, Sent};
+use super::watch::is_witness;
+use super::{Dispatch, FirstHop};
+use crate::flood::outbox::Item;
+use crate::links::Links;
+use crate::{Instant, LinkId};
+
+const STRANGERS_MAX: usize = 3;
+/// A peer that has taken nothing for so long has another way.
+const FOLLOWS_FOR: Duration = Duration::from_secs(10);
+/// A batch gets from its first hop to the node's other peers in this time and two round trips, if there is a way.
+const SPREADS_IN: Duration = Duration::from_millis(300);
+/// A new follower is told of the batches of so long. It has to pull the older.
+const TOLD_FOR: Duration = Duration::from_secs(4);
+/// So many runs of confirmed batches are remembered.
+const RUNS_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Followers {
+    /// When each last took something.
+    took_at: BTreeMap<LinkId, Instant>,
+    /// The positions in the pool of the runs of confirmed batches that have been forgotten, and whether the last goes on.
+    runs: VecDeque<Range<u64>>,
+    is_unbroken: bool,
+}
+
+impl Followers {
+    /// The oldest batch is being forgotten.
+    pub fn retire(&mut self, sent: &Sent) {
+        let (positions, is_confirmed) = (sent.positions(), sent.is_confirmed());
+        let was_unbroken = std::mem::replace(&mut self.is_unbroken, is_confirmed);
+        match self.runs.back_mut() {
+            Some(last) if !is_confirmed || positions.start < last.end => {}
+            Some(last) if was_unbroken => last.end = positions.end,
+            _ => self.runs.extend(is_confirmed.then_some(positions)),
+        }
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
+    }
+
+    pub fn was_confirmed(&self, position: u64) -> bool {
+        self.runs.get(self.runs.partition_point(|run| run.end <= position)).is_some_and(|run| run.contains(&position))
+    }
+
+    /// A peer has pulled what another has had for long enough. Returns whether it is followed.
+    pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId) -> bool {
+        let is_stranger = |link: &LinkId| links.get(*link).is_some_and(|peer| !is_witness(links, peer));
+        if !is_stranger(&link) || self.links().filter(|it| *it != link && is_stranger(it)).count() < STRANGERS_MAX {
+            self.took_at.insert(link, now);
+        }
+        self.took_at.contains_key(&link)
+    }
+
+    pub fn took(&mut self, now: Instant, link: LinkId) {
+        self.took_at.entry(link).and_modify(|at| *at = now);
+    }
+
+    fn tick(&mut self, now: Instant, links: &Links) {
+        self.took_at.retain(|&link, at| now - *at < FOLLOWS_FOR && links.get(link).is_some());
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.took_at.keys().copied()
+    }
+}
+
+impl FirstHop {
+    /// Goes through the batches that have had time to spread from their first hop. Returns what was kept from the stream
+    /// until now, and what to announce to followers.
+    pub(in crate::flood) fn spread(&mut self, now: Instant, links: &Links) -> (Vec<Item>, Vec<Dispatch>) {
+        self.followers.tick(now, links);
+        let (mut released, mut dispatches, wait) = (Vec::new(), Vec::new(), self.spreading_time());
+        // While a backlog has yet to leave, its children do not spread, and every peer would take a copy.
+        let may_copy = !(self.backlog.is_being_pulled(now) && self.is_in_order(now));
+        let key = |link: LinkId| links.get(link).map(|peer| peer.link.key);
+        for sent in &mut self.batches {
+            let Some(age) = sent.confirmed_at.map(|at| now - at) else { continue };
+            if (age >= wait || !self.uplink.is_crowded(now)) && std::mem::take(&mut sent.is_held_back) && may_copy {
+                released.extend(sent.batch.iter());
+            }
+            for link in self.followers.links().filter(|_| may_copy && (wait..wait + TOLD_FOR).contains(&age)) {
+                if sent.told.iter().all(|told| key(told.link) != key(link)) {
+                    dispatches.push(sent.tell(now, link, Role::Follower));
+                }
+            }
+        }
+        (released, dispatches)
+    }
+
+    /// Whether the node is to spare its line at a peer's expense, since that can turn to others.
+    pub fn is_sparing_with(&self, now: Instant, link: LinkId) -> bool {
+        self.uplink.is_limited(now) && !self.followers.took_at.contains_key(&link)
+    }
+
+    pub(super) fn spreading_time(&self) -> Duration {
+        SPREADS_IN + 2 * self.uplink.path()
+    }
+}

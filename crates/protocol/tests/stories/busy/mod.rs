@@ -1,0 +1,84 @@
+//! A search for nodes that accept what then comes late, or refuse what would have come in time.
+//!
+//! ```sh
+//! SEEDS=0..2000 cargo test -p tidewire-protocol --test stories busy::in_any -- --ignored --nocapture
+//! ```
+//!
+//! `SEEDS` may be a list, like `7,100..200`. A single seed is traced.
+
+mod trial;
+mod world;
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use trial::{Rule, Trial};
+use world::World;
+
+/// None of these worlds may break any of these rules.
+#[track_caller]
+fn assert_kept(rules: &[Rule], seeds: &[u64]) {
+    for world in seeds.iter().map(|&seed| World::draw(seed)) {
+        let broken = Trial::run(world, false).into_iter().find(|(rule, _)| rules.contains(rule));
+        assert!(broken.is_none(), "a rule is broken: {broken:?} in {world:?}");
+    }
+}
+
+#[test]
+fn a_capped_node_with_one_peer_says_busy_in_time() {
+    assert_kept(&[Rule::Late, Rule::LateAtFirst, Rule::Idle], &[157, 158, 114]);
+}
+
+#[test]
+fn a_backlog_leaves_though_clients_fill_the_line() {
+    assert_kept(&[Rule::Backlog, Rule::Late], &[44, 48, 49]);
+}
+
+#[test]
+fn children_that_a_peer_drops_do_not_pass_for_a_thin_line() {
+    assert_kept(&[Rule::Needless], &[150]);
+}
+
+#[test]
+fn peers_that_only_a_capped_node_joins_keep_up() {
+    assert_kept(&[Rule::Late, Rule::Idle], &[39, 66]);
+}
+
+/// A known issue: `journal/bug-N26-thin-uplink-between-peers.md`.
+#[test]
+#[should_panic(expected = "a rule is broken")]
+fn and_while_they_catch_up_on_a_backlog() {
+    assert_kept(&[Rule::Late], &[110, 182, 115]);
+}
+
+/// A known issue: `journal/bug-T2-accepted-before-noticing.md`.
+#[test]
+#[should_panic(expected = "a rule is broken")]
+fn what_is_accepted_in_the_first_seconds_arrives_in_time() {
+    assert_kept(&[Rule::LateAtFirst], &[131, 121, 88]);
+}
+
+#[test]
+#[ignore = "a search, which takes as long as it is given"]
+fn in_any_world_a_node_is_busy_just_when_it_would_be_late() {
+    let number = |text: &str| text.trim().parse::<u64>().expect("a number");
+    let range = |text: &str| {
+        text.split_once("..").map_or_else(|| number(text)..number(text) + 1, |it| number(it.0)..number(it.1))
+    };
+    let seeds = Vec::from_iter(std::env::var("SEEDS").unwrap_or("0..200".into()).split(',').flat_map(range));
+    let (next, failed) = (AtomicUsize::new(0), Mutex::new(BTreeMap::<Rule, usize>::new()));
+    let search = || {
+        while let Some(&seed) = seeds.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let world = World::draw(seed);
+            for (rule, how) in Trial::run(world, seeds.len() == 1) {
+                *failed.lock().unwrap().entry(rule).or_default() += 1;
+                println!("{rule:?}: {how} in {world:?}");
+            }
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(search))));
+    let failed = failed.into_inner().unwrap();
+    assert!(failed.is_empty(), "of {} worlds, so many break each rule: {failed:?}", seeds.len());
+}

@@ -1,0 +1,109 @@
+//! One node with a limited line, its peers and its clients, as a seed draws them.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewire_protocol::{Config, Room};
+
+use crate::network::Network;
+use crate::*;
+
+#[derive(Debug, Clone, Copy)]
+pub struct World {
+    pub seed: u64,
+    pub peers: usize,
+    pub links: Links,
+    /// Its peers have no other way to each other, so all that it accepts has to leave once for each.
+    pub is_only_way: bool,
+    pub one_way_ms: u64,
+    /// In bytes a second, and whether that is the operator's cap and not the line's own speed.
+    pub line: u32,
+    pub is_capped: bool,
+    /// What clients offer, as a multiple of what the line can deliver to all.
+    pub load: f64,
+    pub size: usize,
+    /// Each payment spends the last one of its coin.
+    pub has_chains: bool,
+    /// How the load begins, and for how many seconds that lasts.
+    pub outage: Option<(Outage, u64)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Links {
+    Outbound,
+    Inbound,
+    Both,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Outage {
+    Cut,
+    FullPeers,
+}
+
+impl World {
+    pub fn draw(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let peers = pick(random, &[1, 1, 2, 3, 4, 6]);
+        let outage = (pick(random, &[Outage::Cut, Outage::FullPeers]), random.random_range(8..25));
+        let size = pick(random, &[200, 400, 400, 400, 4000, 60_000]);
+        let line = pick(random, &[30_000, 60_000, 125_000, 200_000]);
+        // No rule could help if one payment took the line most of the time allowed.
+        let is_only_way = peers > 1 && random.random_bool(0.25) && size * peers < 2 * line as usize;
+        Self {
+            seed,
+            peers,
+            links: pick(random, &[Links::Outbound, Links::Outbound, Links::Inbound, Links::Both]),
+            is_only_way,
+            one_way_ms: pick(random, &[2, 30, 30, 100]),
+            line,
+            is_capped: random.random_bool(0.5),
+            load: pick(random, &[0.2, 0.5, 0.5, 1.1, 1.3, 1.5, 2.0, 3.0, 8.0]),
+            size,
+            has_chains: random.random_bool(0.4),
+            outage: random.random_bool(0.3).then_some(outage),
+        }
+    }
+
+    /// The bytes a second that can reach all peers.
+    pub fn capacity(&self) -> f64 {
+        f64::from(self.line) / if self.is_only_way { self.peers as f64 } else { 1.0 }
+    }
+
+    /// The node is Alice.
+    pub fn build(&self) -> Network {
+        let mut network = Network::watched(self.seed);
+        network.send_buffer = 128 << 10;
+        let (config, peers) = (Config { listens: true, discovers: false, ..Config::default() }, 1..=self.peers);
+        for (one, other) in peers.clone().flat_map(|one| (0..one).map(move |other| (one, other))) {
+            network.path(one, other).one_way = milliseconds(self.one_way_ms);
+        }
+        let max_upload = u64::from(self.line).try_into().ok().filter(|_| self.is_capped);
+        let dialled = Vec::from_iter(peers.clone().filter(|_| self.links != Links::Inbound));
+        network.join(Config { listens: self.links != Links::Outbound, max_upload, ..config.clone() }, &dialled);
+        for peer in peers {
+            let is_seed =
+                |&other: &usize| if other == ALICE { self.links != Links::Outbound } else { !self.is_only_way };
+            network.join(config.clone(), &Vec::from_iter((0..peer).filter(is_seed)));
+        }
+        network.run_for(milliseconds(5000 + self.seed % 1000));
+        if !self.is_capped {
+            network.limit_uplink(ALICE, self.line);
+        }
+        network
+    }
+
+    pub fn set_outage(&self, network: &mut Network, is_on: bool) {
+        match self.outage {
+            Some((Outage::Cut, _)) if is_on => network.cut_off([ALICE]),
+            Some((Outage::Cut, _)) => network.heal(),
+            Some((Outage::FullPeers, _)) => (1..=self.peers)
+                .for_each(|peer| network.pool(peer).room = if is_on { Room::Full } else { Room::Plenty }),
+            None => {}
+        }
+    }
+}
+
+fn pick<T: Copy>(random: &mut ChaCha8Rng, choices: &[T]) -> T {
+    *choices.choose(random).unwrap()
+}
