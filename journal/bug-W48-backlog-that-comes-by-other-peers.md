@@ -16,11 +16,11 @@
 ## The benefit of the doubt
 
 - **How it showed:** For as long as nothing of the backlog had come, and another outbound peer was whole, the holder was taken for a liar.
-- **Fix:** While the node surely lacks what an outbound peer has shown, all stamps up to the present are unproven, and stay so if that peer leaves. It loses that benefit by ending a pull in Done without sending anything,
+- **Fix:** While the node surely lacks what an outbound peer has shown, all stamps up to the present are unproven, and stay so if that peer leaves. If it leaves before its claim is overdue, its counts are a debt. It loses that benefit by ending a pull in Done without sending anything,
   or after 30 s in which nothing bears it out. It gets it back after ten minutes with nothing overdue. Other nodes are told once it has lasted 2.5 s.
-- **Test:** `and_if_those_are_whole`, and the rule `Claimed` of the search with an oracle.
+- **Test:** `and_if_those_are_whole`, `and_if_the_holder_dies_before_it_is_overdue`, and the rule `Claimed` of the search with an oracle.
 - **Cost:** One outbound liar can now stop digests and most 404s by its word: for 30 s, or until expiry if it leaves within those. Before, that took it one valid old transaction.
 
 ## Still open
 
-A holder whose link is closed within 2.5 s of its claim, or that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`). Believing that one for ever would let any liar among 32 peers stop all digests.
+The 2.5 s until a claim is overdue, as for any peer. And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`). Believing that one for ever would let any liar among 32 peers stop all digests.

@@ -100,6 +100,20 @@ fn but_a_dialler_that_has_ever_brought_it_a_payment_is_believed() {
 }
 
 #[test]
+fn one_of_two_that_refuses_and_is_restarted_has_the_time_to_come_back() {
+    let mut network = Network::new(&[&[], &[ALICE, CAROL], &[]], |_, _| {});
+    network.intercept(ALICE, refuse);
+    let hers = network.load(&[ALICE], 10, seconds(5));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_undenied(&mut network, &[BOB, CAROL], &hers, 20);
+    network.intercept(ALICE, behave);
+    network.heal();
+    run_undenied(&mut network, &[BOB, CAROL], &hers, 20);
+    assert_all_is_well(&network, &[ALICE, BOB, CAROL], &hers);
+}
+
+#[test]
 fn a_listener_without_outbound_peers_asks_its_inbound_ones() {
     let mut network = Network::line(2);
     network.intercept(BOB, |to, it| never_announce(to, it).filter(|it| !matches!(it, Message::Offer(_))));

@@ -101,7 +101,7 @@ struct Shown {
 enum Word {
     /// A minority's, to a node that has caught up.
     Claim,
-    /// The same of an outbound peer that then stays for 5 s.
+    /// The same of an outbound peer.
     Chosen,
     /// That of the only peer that it goes by, until it has another outbound one.
     Sole,

@@ -143,8 +143,7 @@ impl Judge<'_> {
         }
         let is_outvoted = |it: &&mut Shown| it.word == Word::Sole && has_outbound && !goes_by.keys().eq([&it.by]);
         it.shown.iter_mut().filter(is_outvoted).for_each(|it| it.word = Word::Claim);
-        let has_left = |it: &Shown| now - it.at < ON_ITS_WAY / 2 && !goes_by.contains_key(&it.by);
-        let is_over = |it: &&mut Shown| it.word == Word::Chosen && (has_left(it) || now - it.at > HEAL - SILENCE);
+        let is_over = |it: &&mut Shown| it.word == Word::Chosen && now - it.at > HEAL - SILENCE;
         it.shown.iter_mut().filter(is_over).for_each(|it| it.word = Word::Claim);
         it.goes_by = goes_by;
         if network.pool(node).room == Room::Full {
