@@ -24,3 +24,4 @@
 ## Still open
 
 The 2.5 s until a claim is overdue, as for any peer. And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`). Believing that one for ever would let any liar among 32 peers stop all digests.
+An inbound minority has no such benefit, since anyone can dial in anew. What it showed on a link that has ended is forgotten (`one_dialler_of_three_shows_on_one_link_and_dies_a_second_into_the_next`).

@@ -412,3 +412,36 @@ fn a_slow_handshake_does_not_lengthen_the_lease() {
     network.run_for(seconds(3));
     assert!(!network.status(BOB).caught_up);
 }
+
+/// Bob, who is one of three that dial Alice, has a child whose parent he withholds.
+#[test]
+fn a_child_is_not_denied_while_it_waits_for_a_parent_that_its_sender_has_shown() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[ALICE]], |_, _| {});
+    let parent = network.stamped(network.now_ms() - 20_000, &[]);
+    let his = [network.stamped(network.now_ms() - 19_000, &[&parent]), parent.clone()];
+    network.intercept(BOB, move |to, mut message| {
+        if let Message::Bodies { transactions, .. } = &mut message {
+            transactions.retain(|it| *it != parent);
+        }
+        never_announce(to, message)
+    });
+    his.iter().rev().for_each(|it| network.accept(BOB, it));
+    network.run_for(seconds(6));
+    assert!(network.status(ALICE).orphan_bytes > 0);
+    run_undenied(&mut network, &[ALICE], &his, 30);
+}
+
+#[test]
+fn what_a_peer_floods_on_one_link_counts_where_it_refuses_on_the_other() {
+    let mut network = Network::new(&[&[1, 2, 3], &[ALICE], &[], &[]], |_, _| {});
+    let outbound = network.status(ALICE).peers.into_iter().filter(|it| it.dialled.is_some());
+    let dialled = Vec::from_iter(outbound.map(|it| it.link));
+    let inbound = network.status(ALICE).peers.into_iter().map(|it| it.link).find(|it| !dialled.contains(it)).unwrap();
+    network.intercept(BOB, refuse);
+    let his = network.load_with(&[BOB], 2, seconds(5), |network| network.stamped(network.now_ms() - 20_000, &[]));
+    let message = Message::Bodies { reason: Reason::Pushed { receipt: None }, transactions: his[..1].to_vec() };
+    network.tell(ALICE, Input::Received { link: inbound, message });
+    assert!(network.holds(ALICE, &his[0]));
+    network.run_for(milliseconds(200));
+    run_undenied(&mut network, &[ALICE], &his, 20);
+}

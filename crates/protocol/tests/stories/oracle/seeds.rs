@@ -36,11 +36,17 @@ cured! {
     nor_is_more_that_it_hides_among_shared_payments: 1001473,
     a_node_that_waits_for_a_dialler_that_has_died_says_that_it_is_behind: 1000182,
     a_seed_that_dies_just_after_reads_have_failed_leaves_nothing_unproven: 2374,
+    a_catch_up_does_not_end_with_a_record_that_has_overflowed: 1002350,
 }
 
 // `journal/bug-W40-backlog-among-shared-payments.md`
 known_to_fail! {
     one_outbound_peer_of_three_has_fewer_and_cannot_read_them: 1000159 breaks Claimed,
+}
+
+// `journal/bug-W48-backlog-that-comes-by-other-peers.md`
+known_to_fail! {
+    one_dialler_of_three_shows_on_one_link_and_dies_a_second_into_the_next: 1003510 breaks Shown,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
