@@ -16,7 +16,7 @@
 ## The benefit of the doubt
 
 - **How it showed:** For as long as nothing of the backlog had come, and another outbound peer was whole, the holder was taken for a liar.
-- **Fix:** While the node surely lacks what an outbound peer has shown, all stamps up to the present are unproven, and stay so if that peer leaves. If it leaves before its claim is overdue, its counts are a debt. It loses that benefit by ending a pull in Done without sending anything,
+- **Fix:** While the node surely lacks what an outbound peer has shown, all stamps up to the present are unproven, and stay so if that peer leaves. If it hangs up before its claim is overdue, its counts are a debt. Doing that for links that the node drops itself left debts all over a heal. It loses that benefit by ending a pull in Done without sending anything,
   or after 30 s in which nothing bears it out. It gets it back after ten minutes with nothing overdue. Other nodes are told once it has lasted 2.5 s.
 - **Test:** `and_if_those_are_whole`, `and_if_the_holder_dies_before_it_is_overdue`, and the rule `Claimed` of the search with an oracle.
 - **Cost:** One outbound liar can now stop digests and most 404s by its word: for 30 s, or until expiry if it leaves within those. Before, that took it one valid old transaction.

@@ -78,12 +78,12 @@ impl Readiness {
         debts
     }
 
-    /// The same for one that does leave a whole node. If it has [the benefit of the doubt](super::lag), it owes even what is not yet overdue.
+    /// The same for one that does leave. If it has hung up, and has [the benefit of the doubt](super::lag), it owes even what is not yet overdue.
     /// Most of that is about to come, so it is not worth keeping against a crash.
     pub(super) fn debts_left_by(&self, now: Instant, witness: &Witness) -> Vec<Debt> {
         let mut debts = self.debts_of(witness, usize::MAX);
         let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !self.outvoted.has(witness);
-        if debts.is_empty() && self.is_whole() && is_heeded && witness.record.has_counts() {
+        if debts.is_empty() && witness.has_hung_up && is_heeded && witness.record.has_counts() {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }
         debts
