@@ -13,7 +13,7 @@ import urllib.error, urllib.parse, urllib.request
 NODES = [it if "://" in it else "http://" + it for it in os.environ.get("TIDEWIRE_API", "127.0.0.1:7401").split(",")]
 TOKEN_FILE = os.environ.get("TIDEWIRE_API_TOKEN_FILE")
 HEADERS = {"Authorization": "Bearer " + pathlib.Path(TOKEN_FILE).read_text().strip()} if TOKEN_FILE else {}
-FAILURES = OSError, http.client.HTTPException, KeyError, ValueError
+FAILURES = OSError, http.client.HTTPException, ValueError
 STARTED_AT = time.monotonic()
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -45,13 +45,6 @@ def is_final(error):
     return getattr(error, "code", None) in (400, 401, 403, 405)
 
 
-def start_at(node):
-    """`now` is when the ledger was started, by the node's clock, however late that answers."""
-    if flags.start != "now":
-        return flags.start
-    return str(max(0, json.loads(get(f"{node}/v1/status"))["time_ms"] - int(1000 * (time.monotonic() - STARTED_AT))))
-
-
 def read_page(node, timeout=15, **query):
     place, checkpoint, *bookmarks = (query.get("after") or "").split("~") + [""]
     try:
@@ -66,6 +59,24 @@ def read_page(node, timeout=15, **query):
     if page["more"]:
         kept = {it[:8]: it for it in [*bookmarks, place.partition("_")[0]] if it}
         page["next"] = "~".join([*(page["next"] + "~").split("~")[:2], *list(kept.values())[-16:]])
+    return page
+
+
+def read_first_page(node):
+    """`now` is when the ledger was started, however late a node answers. Earlier releases know only their own."""
+    if flags.start != "now":
+        return read_page(node, bodies="true", **{"from": flags.start})
+    for _ in range(2):
+        asked_at = time.monotonic()
+        try:
+            page = read_page(node, bodies="true", **{"from": f"now-{int(1000 * (asked_at - STARTED_AT))}"})
+        except urllib.error.HTTPError as refusal:
+            if refusal.code != 400:
+                raise
+            return read_page(node, bodies="true", **{"from": "now"})
+        # One that took longer may have been paused before it read the request.
+        if time.monotonic() - asked_at < 0.5:
+            break
     return page
 
 
@@ -121,7 +132,7 @@ while True:
     # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all that it has.
     wait = "5s" if is_at_end else None
     try:
-        page = read_page(NODES[0], bodies="true", after=cursor, wait=wait, **{"from": None if cursor else start_at(NODES[0])})
+        page = read_page(NODES[0], bodies="true", after=cursor, wait=wait) if cursor else read_first_page(NODES[0])
     except FAILURES as error:
         refusals = refusals + 1 if is_final(error) else 0
         if refusals == len(NODES):

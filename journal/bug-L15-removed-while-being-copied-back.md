@@ -28,7 +28,7 @@
 - **Why no way is enforced:** The node cannot refuse a copy, since whoever may write to its folder, as root does, is not asked. The runbook gives commands that take the place of nothing, and [a plain rename](bug-L53-putting-back-overwrites.md) is safe too.
 - **Still open:** A file that has its full length, or gaps, is just what damage leaves. That has to be mended under the segment's name, where earlier releases look, and in a full pool has to give up its room, or [the repair never comes](bug-N33-repair-on-a-full-disk.md).
   The store sees the same in both, so no rule serves both. It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3.
-  `nor_should_it_if_that_one_has_given_the_file_its_length_first` is expected to fail. On a file system without links, a copy in order fares the same.
+  `nor_should_it_if_that_one_has_given_the_file_its_length_first` is expected to fail. A copy in order fares the same on a file system without links, or if its original is damaged.
   So does one that goes on by name, if a running node still has records of that segment that the copy has yet to reach, since [those need the name](bug-L63-going-back-loses-a-rest.md). Only what the node lacks can then be lost.
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.

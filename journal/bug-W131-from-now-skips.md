@@ -4,6 +4,6 @@
 - **Found by:** testing of the clients.
 - **How it showed:** The first of two nodes was paused. `watch` missed 4 s of payments, and `ledger.py` 14 s.
 - **Cause:** Each try asked for `from=now` anew.
-- **Fix:** All three followers ask for the node's time, less what has passed since they began. The library does so unless its first try is answered within 0.1 s.
+- **Fix:** All three followers ask for `from=now-MS`, with the time since they began. The library and the ledger ask once more if the answer was slow.
 - **Test:** The case `from_now_skips_while_its_first_node_is_frozen`; `now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail`; the case `ledger_copes_with_what_earlier_releases_say`.
-- **Cost:** One more request. A node that was catching up meanwhile also gives what it fetched.
+- **Cost:** The API gains that form. Nodes of 0.1.0 refuse it, and are asked from their own now, as before. A node that was catching up meanwhile also gives what it fetched.

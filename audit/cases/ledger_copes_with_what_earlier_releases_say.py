@@ -19,7 +19,7 @@ def node(admissions=(), partial=False, readyz=200, page=200, delay_s=0, is_wante
         def do_GET(self):
             time.sleep(delay_s)
             lines = [LINE] if (admissions or CONTROL) and is_wanted(self.path) else []
-            members = {"admissions": lines, "next": "c", "more": False, "partial": partial, "time_ms": now()}
+            members = {"admissions": lines, "next": "c", "more": False, "partial": partial}
             body = json.dumps(members | (edit(self.path) or {})).encode()
             self.send_response(readyz if self.path == "/readyz" else 200 if CONTROL else 400 if edit(self.path) is None else page)
             self.send_header("Content-Length", len(body))
@@ -49,7 +49,7 @@ books("gateways refuse that question (H63, N60)", [node(partial=True, readyz=403
 books("a spare refuses the token (H64)", [node(partial=True), node(page=401), node([LINE])])
 books("the first is limited (H64)", [node(page=429), node([LINE])])
 # The payment was admitted a second before the ledger came to the second node.
-is_in_time = lambda path: CONTROL or "0" < path.partition("from=")[2][:13] <= str(now() - 1000)
+is_in_time = lambda path: CONTROL or int(path.partition("from=now-")[2] or 0) >= 1000
 books("the first is slow to fail (W131)", [node(page=502, delay_s=2), node([LINE], is_wanted=is_in_time)], "--from", "now")
 
 

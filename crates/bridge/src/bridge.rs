@@ -85,6 +85,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
         clock_check: ClockCheck::default(),
         is_clock_in_doubt: false,
         reading: (status.common.time_ms, status.asked),
+        ahead_ms: 0,
         connected_at_ms: status.common.time_ms,
         backlog: Backlog::default(),
         index: Index::default(),
@@ -95,6 +96,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
         report_at: Instant::now(),
         orphans: BTreeSet::new(),
         cursor: None,
+        read_count: 0,
     };
     tokio::select! {
         end = read => end,
@@ -139,6 +141,8 @@ struct Bridge<'a> {
     is_clock_in_doubt: bool,
     /// What the node's clock last read, and when it was asked.
     reading: (u64, Moment),
+    /// How far its peers then put it ahead.
+    ahead_ms: i64,
     /// By the node's clock.
     connected_at_ms: u64,
     backlog: Backlog,
@@ -154,6 +158,7 @@ struct Bridge<'a> {
     orphans: BTreeSet<TransactionId>,
     /// How far the node's admissions have been read.
     cursor: Option<String>,
+    read_count: u64,
 }
 
 impl Bridge<'_> {
@@ -220,6 +225,7 @@ impl Bridge<'_> {
         let is_partial = status.partial && status.has_caught_up();
         self.partial_since = is_partial.then_some(self.partial_since.unwrap_or(asked_at));
         self.reading = (time_ms, status.asked);
+        self.ahead_ms = status.times(&self.lifetime).ahead_ms().clamp(-(STEP_MS as i64), STEP_MS as i64);
         Ok(status)
     }
 

@@ -1,57 +1,54 @@
-//! Payments that may have reached the legacy node before a parent, and so have been dropped.
+//! Payments that may have reached the legacy node before a parent, and so have been dropped with all their descendants.
 //!
 //! An envelope may have no room to name every parent. One that it leaves out may have expired, or be yet to come. So the
-//! payment is sent at once, and again after each such parent. Its descendants are sent again once it has come back from the
-//! legacy node, which shows that it was taken.
+//! payment is sent at once. If that parent ever comes back from the legacy node, all from the payment on is listed and sent again.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use tidewire_transaction::TransactionId;
+use std::collections::HashMap;
+use tidewire_client::Admissions;
 
-use crate::index::Index;
-use crate::{Payment, PaymentId};
+use crate::PaymentId;
 
 /// How often it looks for parents that nothing waits for any more.
 const SWEEP_INTERVAL_MS: u64 = 60_000;
 
+/// A place in the node's admissions: how many had been read, and the cursor.
+pub(crate) type Place = (u64, Option<String>);
+
 #[derive(Default)]
 pub(crate) struct Early {
-    unsure: Index,
-    /// Those that are to be sent again after each payment.
-    children: HashMap<PaymentId, HashSet<PaymentId>>,
-    due: VecDeque<TransactionId>,
+    /// For each such parent, the place before its first child, and the stamp of its last.
+    awaited: HashMap<PaymentId, (Place, u64)>,
+    /// Where the next listing is to begin.
+    pub due: Option<Place>,
+    /// The one that is under way, and how far it has come.
+    pub listing: Option<(Admissions, Place)>,
     swept_ms: u64,
 }
 
 impl Early {
-    /// Notes a payment that is being sent, for the first time or not.
-    pub fn note_sent(&mut self, payment: &Payment, carrier: TransactionId, is_unknown: impl Fn(&PaymentId) -> bool) {
-        let parents = payment.parents().iter().copied();
-        let awaited: Vec<_> = match parents.clone().find(|parent| self.unsure.get(parent).is_some()) {
-            Some(unsure) => vec![unsure],
-            None => parents.filter(is_unknown).collect(),
-        };
-        if awaited.is_empty() {
-            return self.note_settled(&payment.id());
+    pub fn wait_for(&mut self, parent: PaymentId, before_child: &Place, created_ms: u64) {
+        let (_, latest_ms) = self.awaited.entry(parent).or_insert_with(|| (before_child.clone(), 0));
+        *latest_ms = created_ms.max(*latest_ms);
+    }
+
+    pub fn is_awaited(&self, id: &PaymentId) -> bool {
+        self.awaited.contains_key(id)
+    }
+
+    /// The legacy node has a payment.
+    pub fn note_sent_back(&mut self, id: &PaymentId) {
+        if let Some((place, _)) = self.awaited.remove(id) {
+            self.list_again_from(place);
         }
-        self.unsure.insert(payment.id(), carrier);
-        awaited.into_iter().for_each(|parent| _ = self.children.entry(parent).or_default().insert(payment.id()));
     }
 
-    /// The legacy node has a payment, or will have before anything that is sent from now on.
-    pub fn note_settled(&mut self, id: &PaymentId) {
-        self.unsure.remove(id);
-        let children = self.children.remove(id).unwrap_or_default();
-        self.due.extend(children.iter().filter_map(|child| self.unsure.get(child)));
-    }
-
-    pub fn next_due(&mut self) -> Option<TransactionId> {
-        self.due.pop_front()
+    pub fn list_again_from(&mut self, place: Place) {
+        self.due = self.due.take().into_iter().chain([place]).min_by_key(|(count, _)| *count);
     }
 
     pub fn forget_before(&mut self, oldest_ms: u64) {
-        self.unsure.forget_before(oldest_ms);
         if oldest_ms.abs_diff(self.swept_ms) >= SWEEP_INTERVAL_MS {
-            self.children.retain(|_, children| children.iter().any(|child| self.unsure.get(child).is_some()));
+            self.awaited.retain(|_, (_, latest_ms)| *latest_ms >= oldest_ms);
             self.swept_ms = oldest_ms;
         }
     }

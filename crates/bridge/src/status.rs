@@ -107,6 +107,11 @@ impl Times {
         }
     }
 
+    /// How far the node's clock is likely to be ahead.
+    pub fn ahead_ms(&self) -> i64 {
+        self.node_ms.wrapping_sub(self.likeliest_ms) as i64
+    }
+
     /// Whether the node takes such a stamp.
     pub fn allow(&self, created_ms: u64) -> bool {
         created_ms.abs_diff(self.node_ms) <= self.error_max_ms

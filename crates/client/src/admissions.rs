@@ -52,6 +52,8 @@ pub enum Start {
     Now,
     /// With what it has admitted since this time by its own clock, in milliseconds since 1970.
     At(u64),
+    /// With what it has admitted in the last so many milliseconds. Earlier releases refuse that.
+    Ago(u64),
 }
 
 impl AdmissionsQuery {
@@ -65,6 +67,7 @@ impl AdmissionsQuery {
         match self.from {
             Start::Beginning => {}
             Start::Now => path += "&from=now",
+            Start::Ago(ago_ms) => path += &format!("&from=now-{ago_ms}"),
             Start::At(time_ms) => path += &format!("&from={time_ms}"),
         }
         if let Some(cursor) = &self.after {

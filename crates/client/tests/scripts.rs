@@ -269,22 +269,40 @@ async fn a_follower_leaves_a_node_that_says_that_it_is_behind_though_its_address
 
 #[tokio::test]
 async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail() {
-    let (asked, made_ms) = (Arc::new(AtomicUsize::new(0)), now_ms());
-    let from_ms = asked.clone();
     let failing = node(|_, _| {
         std::thread::sleep(Duration::from_millis(300));
         reply(502, "")
     });
-    let sound = node(move |request, _| {
-        let Some((_, rest)) = request.split_once("from=") else { return status(now_ms(), "0") };
-        from_ms.store(rest.split(['&', ' ']).next().unwrap().parse().unwrap_or(usize::MAX), SeqCst);
-        stream(&[payment(0)])
+    // Behind a load balancer the status may be of another clock, and a gateway may keep it private.
+    let sound = node(|request, _| {
+        let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
+        if ago_ms >= Some(300_u64) { stream(&[payment(0)]) } else { reply(403, "") }
     });
-    let network = Network::new([failing.await, sound.await]);
-    let mut follower = network.follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
-    let latest_ms = now_ms() + 1;
+    let network = Network::new([failing.await, sound.await]).with_patience(Duration::ZERO);
+    network.follow(FollowOptions { from: Start::Now, ..FollowOptions::default() }).next().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_earlier_release_is_asked_from_its_own_now() {
+    let old = node(|request, _| if request.contains("from=now-") { reply(400, "") } else { stream(&[payment(0)]) });
+    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
+    tokio::time::sleep(Duration::from_millis(150)).await;
     follower.next().await.unwrap();
-    assert!((made_ms - 60_000..=latest_ms).contains(&(asked.load(SeqCst) as u64)));
+}
+
+#[tokio::test]
+async fn behind_a_gateway_a_follower_learns_from_the_status_that_an_earlier_release_is_cut_off() {
+    let gateway = |not_ready: &'static str, payments: Vec<Transaction>| {
+        node(move |request, _| match request {
+            _ if request.contains("/readyz") => reply(403, ""),
+            _ if request.contains("/v1/status") => reply(200, format!(r#"{{"not_ready":{not_ready}}}"#)),
+            _ => [&stream(&payments)[..], b"{\"cursor\":\"c\"}\n"].concat(),
+        })
+    };
+    let nodes = [gateway(r#""it has no peer""#, vec![]).await, gateway("null", vec![payment(0)]).await];
+    // Silence alone would take 25 s.
+    let mut follower = Network::new(nodes).follow(FollowOptions::default());
+    assert!(timeout(Duration::from_secs(24), follower.next()).await.unwrap().is_ok());
 }
 
 #[tokio::test]
@@ -293,6 +311,7 @@ async fn a_gateway_that_refuses_to_say_whether_its_node_is_ready_does_not_end_a_
     let count = asked.clone();
     let gateway = node(move |request, _| match request.contains("/readyz") {
         true => (count.fetch_add(1, SeqCst), reply(403, "")).1,
+        false if request.contains("/v1/status") => reply(403, ""),
         false => [&stream(&[])[..], b"{\"cursor\":\"c\"}\n"].concat(),
     });
     let mut follower = Network::new([gateway.await]).follow(FollowOptions::default());

@@ -27,8 +27,8 @@ const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
 const UNKNOWN: &str = "not recorded";
 const POOL: &str = "pool";
-/// Follows the tag of a pool that has had other settings.
-const CHANGED: &str = "-changed";
+/// Follows the tag of a pool that has had other settings, in the name of an empty file. Earlier releases would drop it from theirs.
+const ADOPTED_SUFFIX: &str = ".adopted";
 const TTL: &str = "ttl";
 const MAX_CLOCK_ERROR: &str = "max-clock-error";
 
@@ -125,6 +125,10 @@ fn path(config: &Config) -> PathBuf {
     config.data_dir.join(NAME)
 }
 
+fn adopted_path(config: &Config, store: &Store) -> PathBuf {
+    config.data_dir.join(tag_of(store) + ADOPTED_SUFFIX)
+}
+
 fn settings(config: &Config) -> [(&'static str, String); 4] {
     let time = |time_ms| humantime::format_duration(Duration::from_millis(time_ms)).to_string();
     [
@@ -139,12 +143,14 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
 fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
     let text_of = |label: &String| label.replace(',', "\n").replace(['=', '_'], " ");
     let mut records: Vec<_> = store.labels()?.iter().map(text_of).collect();
+    let unknown = || settings(config).map(|(setting, _)| format!("{setting} {UNKNOWN}"));
+    if records.is_empty() && adopted_path(config, store).exists() {
+        records.extend(unknown());
+    }
     match recorded(config)?.filter(|text| records.is_empty() || !is_damaged(text)) {
         Some(text) => match value_of(POOL, &text) {
             Some(_) if !records.is_empty() => {}
-            Some(tag) if tag != tag_of(store) => {
-                records.extend(settings(config).map(|(setting, _)| format!("{setting} {UNKNOWN}")));
-            }
+            Some(tag) if tag != tag_of(store) => records.extend(unknown()),
             _ => records.push(text),
         },
         None if records.is_empty() => {
@@ -181,12 +187,12 @@ fn record_or_undo(config: &Config, store: &Store, changes: &Changes) -> io::Resu
 
 fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     let label = settings(config).map(|(setting, value)| format!("{setting}={}", value.replace(' ', "_"))).join(",");
-    // First, since the file that names a pool leaves the word to its label.
+    if changes.0.iter().any(|change| change.was != UNKNOWN) {
+        small_file::replace(&adopted_path(config, store), "")?;
+    }
+    // Before the file, since one that names a pool leaves the word to its label.
     store.set_labels(&[label])?;
-    let changed = tag_of(store) + CHANGED;
-    let has_changed = changes.0.iter().any(|change| change.was != UNKNOWN)
-        || recorded(config).ok().flatten().is_some_and(|text| value_of(POOL, &text) == Some(&changed));
-    let lines = settings(config).into_iter().chain([(POOL, if has_changed { changed } else { tag_of(store) })]);
+    let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]);
     let text: String = lines.map(|(setting, value)| format!("{setting} {value}\n")).collect();
     let (path, sealed) = (path(config), second_copy::sealed(&text));
     if !small_file::read(&path).is_ok_and(|recorded| recorded.as_ref() == Some(&sealed)) {

@@ -4,7 +4,7 @@
 //! its length. One rule makes all of those harmless: **such a file keeps its name, its length and its last bytes.**
 //!
 //! The store only gives it a second name, under which it is [watched](crate::partial). What is intact at its start still
-//! serves as the segment, and the rest of that, which is mostly just the index, lies in a file beside it.
+//! serves as the segment, and the rest of that, its index, lies in a file beside it.
 
 use std::io;
 use std::sync::Arc;

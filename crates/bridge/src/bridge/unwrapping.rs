@@ -2,25 +2,28 @@
 
 use anyhow::{Context, Result};
 use std::time::Duration;
-use tidewire_client::Admission;
+use tidewire_client::{Admission, AdmissionsQuery};
 use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::Instant;
 
 use super::{ANSWER_TIMEOUT, Bridge, within};
+use crate::Payment;
+use crate::early::Place;
 use crate::envelope::{is_full, lasts, nearest_step};
 use crate::spreading::SPREADING_TIME;
-use crate::{Payment, PaymentId};
 
-const LEGACY_FLOOD_MS: u64 = 10_000;
-/// In one round, since each is a request.
-const RESENT_MAX: usize = 200;
+const LEGACY_FLOOD_MS: i64 = 10_000;
+/// How long a round reads what is [listed again](crate::early).
+const RELISTING_TIME: Duration = Duration::from_millis(250);
 
 impl Bridge<'_> {
     /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
     pub(super) async fn carry_to_legacy(&mut self, admitted: Vec<Admission>, is_partial: bool) -> Result<()> {
         let (now_ms, ttl_ms) = (self.now_ms().await?, self.lifetime.ttl_ms);
-        self.cursor = admitted.last().map(|last| last.cursor.to_string()).or(self.cursor.take());
         let mut payments = self.spreading.take_due();
-        for Admission { body, admitted_at_ms, .. } in admitted {
+        for Admission { body, admitted_at_ms, cursor, .. } in admitted {
+            let before = (self.read_count, self.cursor.replace(cursor.into()));
+            self.read_count += 1;
             let transaction = Transaction::parse(body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
             if is_partial && self.lacks_an_ancestor(&transaction, &payment, now_ms).await? {
@@ -33,21 +36,23 @@ impl Bridge<'_> {
             }
             let created_ms = transaction.id().created_ms;
             self.backlog.note(created_ms, admitted_at_ms, &self.lifetime);
+            self.note_unknown_parents(&payment, &transaction, &before);
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
             let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;
-            if payment.is_recent(now_ms, ttl_ms) || is_remembered {
+            if payment.is_recent(now_ms, ttl_ms) || is_remembered || self.early.is_awaited(&payment.id()) {
                 // Another bridge, which it may reach some seconds from now, would give it a later stamp.
-                let is_late = nearest_step(&payment, now_ms + LEGACY_FLOOD_MS) > created_ms;
+                let is_late =
+                    nearest_step(&payment, now_ms.saturating_add_signed(LEGACY_FLOOD_MS - self.ahead_ms)) > created_ms;
                 let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms));
                 let wait = if is_late { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
-                self.add_for_legacy(payment, &transaction, wait, &mut payments).await?;
+                let line = self.with_ancestors(payment).await?;
+                payments.extend(line.into_iter().filter_map(|payment| self.spreading.add(payment, wait)));
                 continue;
             }
             // What is about to expire has had its time to cross, and is not worth a word.
             let is_misdated = !payment.is_recent(created_ms, ttl_ms) || created_ms.abs_diff(now_ms) < ttl_ms / 2;
             if is_misdated {
                 self.misdated.insert(payment.id(), *transaction.id());
-                self.early.note_settled(&payment.id());
             }
             if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
                 self.passed_over += 1;
@@ -56,35 +61,48 @@ impl Bridge<'_> {
         self.legacy.send(&payments).await
     }
 
-    /// Sends again those that had come too [early](crate::early), if what they lacked has been sent since, and those that
-    /// have had their time to [spread](crate::spreading).
-    pub(super) async fn send_what_is_due(&mut self) -> Result<()> {
-        let mut payments = self.spreading.take_due();
-        for _ in 0..RESENT_MAX {
-            let Some(carrier) = self.early.next_due() else { break };
-            // One that damage has taken is listed again when it is back.
-            let Ok(Some(envelope)) = within(ANSWER_TIMEOUT, self.node.transaction(&carrier)).await? else { continue };
-            if let Some(payment) = Payment::carried_by(&envelope) {
-                self.add_for_legacy(payment, &envelope, Duration::ZERO, &mut payments).await?;
-            }
+    /// The node has admitted a payment's parents before it, but for those that its envelope had no room to name.
+    fn note_unknown_parents(&mut self, payment: &Payment, envelope: &Transaction, before: &Place) {
+        if is_full(envelope) && !self.index.is_sent(&payment.id()) {
+            let unknown = payment.parents().iter().filter(|id| self.index.get(id).or(self.misdated.get(id)).is_none());
+            unknown.for_each(|parent| self.early.wait_for(*parent, before, envelope.id().created_ms));
         }
-        self.legacy.send(&payments).await
     }
 
-    /// The node has admitted a payment's parents before it, but for those that its envelope had no room to name.
-    async fn add_for_legacy(
-        &mut self,
-        payment: Payment,
-        envelope: &Transaction,
-        wait: Duration,
-        payments: &mut Vec<Payment>,
-    ) -> Result<()> {
-        let may_lack_some = is_full(envelope) && !self.index.is_sent(&payment.id());
-        let is_unknown = |id: &PaymentId| may_lack_some && self.index.get(id).or(self.misdated.get(id)).is_none();
-        self.early.note_sent(&payment, *envelope.id(), is_unknown);
-        let line = self.with_ancestors(payment).await?;
-        payments.extend(line.into_iter().filter_map(|payment| self.spreading.add(payment, wait)));
+    /// Sends those that have had their time to [spread](crate::spreading), and some of what is [listed again](crate::early).
+    ///
+    /// That is done only when a listing ends in the round in which it began, so that nothing else was sent meanwhile.
+    pub(super) async fn send_what_is_due(&mut self) -> Result<()> {
+        self.legacy.send(&self.spreading.take_due()).await?;
+        let is_new = self.early.listing.is_none();
+        if let Some(place) = self.early.due.take_if(|_| is_new) {
+            let query = AdmissionsQuery { after: place.1.clone(), partial: true, ..self.query(false) };
+            match within(ANSWER_TIMEOUT, self.node.admissions(&query)).await? {
+                Ok(listing) => self.early.listing = Some((listing, place)),
+                Err(_) => self.early.list_again_from(place),
+            }
+        }
+        let began_at = Instant::now();
+        while let Some((mut listing, place)) = self.early.listing.take_if(|_| began_at.elapsed() < RELISTING_TIME) {
+            match within(ANSWER_TIMEOUT, listing.next()).await? {
+                Ok(Some(admitted)) => {
+                    let cursor = admitted.last().map(|last| last.cursor.to_string()).or(place.1);
+                    self.early.listing = Some((listing, (place.0, cursor)));
+                    self.send_again(admitted).await?;
+                }
+                Ok(None) if is_new => {}
+                _ => self.early.list_again_from(place),
+            }
+        }
         Ok(())
+    }
+
+    async fn send_again(&mut self, admitted: Vec<Admission>) -> Result<()> {
+        let transactions = admitted.into_iter().filter_map(|admission| Transaction::parse(admission.body?).ok());
+        let carried = transactions.filter_map(|transaction| Payment::carried_by(&transaction));
+        let sent_before = carried.filter(|payment| self.misdated.get(&payment.id()).is_none());
+        let payments: Vec<_> = sent_before.filter_map(|payment| self.spreading.add(payment, Duration::ZERO)).collect();
+        self.legacy.send(&payments).await
     }
 
     /// A payment, behind any misdated ancestors. A legacy node takes no child without them.

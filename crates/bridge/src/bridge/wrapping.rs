@@ -91,7 +91,7 @@ impl Bridge<'_> {
             && let Some(payment) = self.waiting.pop_front()
         {
             let id = payment.id();
-            self.early.note_settled(&id);
+            self.early.note_sent_back(&id);
             if !payment.is_recent(times.node_ms, self.lifetime.ttl_ms) {
                 passed_over += 1;
             } else if self.carrier(&id, times.node_ms).is_some() {

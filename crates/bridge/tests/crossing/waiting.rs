@@ -48,7 +48,8 @@ fn wrap(payment: &Payment, parents: &[Transaction]) -> Transaction {
 #[tokio::test]
 async fn one_that_comes_before_a_parent_that_it_could_not_name_reaches_the_legacy_node_with_its_descendants() {
     let ((node, _folder), parent) = (start_node(&Arc::default()), payment(b"parent"));
-    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
+    // To fetch them one by one would never catch up.
+    let crossing = Crossing::start(&node, |request, _| request.starts_with("GET /v1/transactions/"), &[]).await;
     let child = Payment::new(now_ms(), &[parent.id()], &[0; 65_470]).unwrap();
     let grandchild = Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap();
     let early = wrap(&child, &[wrap(&parent, &[])]);

@@ -372,7 +372,7 @@ impl Reader {
             _ => return Ok(None),
         };
         for (number, other) in network.round_from(self.node).skip(1) {
-            if let Ok(Readiness::Ready) = within(ANSWER_TIMEOUT, other.client.readiness()).await
+            if let Ok(Readiness::Ready) = within(ANSWER_TIMEOUT, readiness(&other.client)).await
                 && let Some((stream, first)) = begin(self.open(number)).await
             {
                 followed.warn(&Setback::NotReady(reason));

@@ -6,8 +6,10 @@ use tokio::time::Instant;
 use super::tries::{ANSWER_TIMEOUT, within};
 use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Readiness, Start};
 
-/// A request that is answered so soon has the same "now" as its caller.
+/// A request that is made so soon has the same "now" as its caller.
 const JUST_NOW: Duration = Duration::from_millis(100);
+/// A node that takes longer may have been paused before it read the request.
+const SLOW_ANSWER: Duration = Duration::from_millis(500);
 
 /// A node's number, a stream from it, and the first that this has brought.
 pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
@@ -48,20 +50,26 @@ pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
 
 /// Opens a stream of what has been admitted since a moment. A node takes `from=now` for the moment at which it gets that.
 pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Error> {
-    if since.elapsed() < JUST_NOW {
-        let stream = client.admissions(&query).await?;
-        if since.elapsed() < JUST_NOW {
-            return Ok(stream);
+    let open = async || {
+        let ago = since.elapsed();
+        let from = if ago < JUST_NOW { Start::Now } else { Start::Ago(ago.as_millis() as u64) };
+        match client.admissions(&AdmissionsQuery { from, ..query.clone() }).await {
+            Err(Error::Refused { status: 400, .. }) if from != Start::Now => client.admissions(&query).await,
+            opened => opened,
         }
-    }
-    let time_ms = client.status().await?.time_ms.saturating_sub(since.elapsed().as_millis() as u64);
-    client.admissions(&AdmissionsQuery { from: Start::At(time_ms), ..query }).await
+    };
+    let (asked_at, stream) = (Instant::now(), open().await?);
+    if asked_at.elapsed() < SLOW_ANSWER { Ok(stream) } else { open().await }
 }
 
-/// A gateway that refuses the question says nothing against the node, whose stream speaks for it.
+/// A gateway may refuse the question. If it refuses the status too, that says nothing against the node.
 pub(super) async fn readiness(client: &Client) -> Result<Readiness, Error> {
-    match client.readiness().await {
-        Err(Error::Refused { status: 300..500, .. }) => Ok(Readiness::Ready),
-        answer => answer,
-    }
+    let reason = match client.readiness().await {
+        Err(Error::Refused { status: 300..500, .. }) => match client.status_json().await {
+            Err(Error::Refused { status: 300..500, .. }) => None,
+            status => status?["not_ready"].as_str().map(String::from),
+        },
+        answer => return answer,
+    };
+    Ok(reason.map_or(Readiness::Ready, Readiness::NotReady))
 }

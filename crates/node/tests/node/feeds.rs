@@ -58,6 +58,17 @@ pub fn ids_of(transactions: &[Transaction]) -> Vec<String> {
 }
 
 #[test]
+fn a_page_can_start_so_long_ago() {
+    let (node, paid) = (TestNode::start(|_| {}), payment(100));
+    node.accept(&paid);
+    std::thread::sleep(Duration::from_millis(5));
+    let count = |ago_ms| {
+        node.json("GET", &format!("/v1/admissions/page?from=now-{ago_ms}"), b"")["admissions"].as_array().unwrap().len()
+    };
+    assert_eq!([0, 600_000, u64::MAX].map(count), [0, 1, 1]);
+}
+
+#[test]
 fn a_stream_starts_now_or_at_a_time_of_admission_whatever_the_stamps() {
     let node = TestNode::start(|_| {});
     let stamped = |ahead_ms| Transaction::new(node.faults.unix_ms().saturating_add_signed(ahead_ms), &[], b"").unwrap();

@@ -94,6 +94,8 @@ fn a_backup_of_an_earlier_release_does_not_take_settings_that_were_adopted_since
     let folder = tempfile::tempdir().unwrap();
     let (config, other) = filled(folder.path());
     tidewire_node::adopt(&other).unwrap();
+    // As an earlier release leaves it.
+    fs::write(folder.path().join("network"), "network kestrel\nttl 3h\nmax-clock-error 2m\nrule (none)\n").unwrap();
     Node::start(other.clone()).unwrap();
     remove_label(&folder.path().join("pool"));
     assert!(is_refused(&other));

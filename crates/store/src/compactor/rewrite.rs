@@ -1,6 +1,5 @@
 //! Copying what is left of a segment to a new file, and deciding what becomes of the old one.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use tidewire_transaction::Slice;
@@ -122,9 +121,10 @@ impl Compactor {
     fn begin_draft(&self, folder: &Folder, segment: &Segment, is_suspect: bool) -> Result<Arc<dyn File>, DiskError> {
         let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
         let may_stay = is_suspect && (segment.file().is_joined() || may_be_copied_in(folder, segment));
-        match may_stay.then(|| folder.unfinished_file(number)).flatten() {
-            Some(head) if has_all_records_of(segment, &*head) && folder.can_link(number) => {
-                let joined = Joined::begin(head.clone(), self.common_start(segment, &*head), draft, segment.checksum());
+        let head = may_stay.then(|| folder.unfinished_file(number)).flatten();
+        match head.and_then(|head| Some((self.end_of_survivors(segment, &*head)?, head))) {
+            Some((end, head)) if folder.can_link(number) => {
+                let joined = Joined::begin(head, end, draft, segment.checksum());
                 Ok(Arc::new(joined.inspect_err(|_| drop(folder.remove_draft())).map_err(DiskError::stalled)?))
             }
             _ => Ok(draft),
@@ -151,19 +151,18 @@ impl Compactor {
         Ok(())
     }
 
-    /// How many bytes a file has that a rewrite of the segment begins with too.
-    fn common_start(&self, segment: &Segment, file: &dyn File) -> u32 {
-        let (mut end, theirs) = (0, Scanner::new(file, segment.checksum(), 0..segment.records_end()));
-        for ((offset, own), (their_offset, theirs)) in segment.scan(0..u32::MAX).zip(theirs) {
-            let is_same = (offset, their_offset, own.position) == (end, end, theirs.position)
-                && own.transaction == theirs.transaction;
-            let is_repeat = self.shared.is_held_before(segment.number(), own.transaction.id()) != Ok(false);
-            if !is_same || is_repeat || segment.dropped.contains(&own) {
-                break;
-            }
-            end += own.size();
+    /// `None` unless a file begins with just the records that a rewrite would write. Any others would take their room twice,
+    /// or lie only in a `.rest`, where earlier releases do not look.
+    fn end_of_survivors(&self, segment: &Segment, file: &dyn File) -> Option<u32> {
+        let (mut end, mut own) = (0, segment.scan(0..u32::MAX));
+        let mut theirs = Scanner::new(file, segment.checksum(), 0..segment.records_end());
+        for (_, record) in own.by_ref().take_while(|(_, record)| !segment.dropped.contains(record)) {
+            let (offset, other) = theirs.next()?;
+            let is_same = (offset, other.position) == (end, record.position) && other.transaction == record.transaction;
+            let is_repeat = self.shared.is_held_before(segment.number(), record.transaction.id()) != Ok(false);
+            end += (is_same && !is_repeat).then(|| record.size())?;
         }
-        end
+        own.check().ok().map(|()| end)
     }
 
     /// Gives the draft the segment's name.
@@ -233,14 +232,6 @@ impl Compactor {
         write(&rows, &buffer).map_err(DiskError::stalled)?;
         Ok(Survivors { rows, dropped, is_older_form, cleared })
     }
-}
-
-/// Else some would lie only in a `.rest`, where earlier releases do not look.
-fn has_all_records_of(segment: &Segment, file: &dyn File) -> bool {
-    let records = Scanner::new(file, segment.checksum(), 0..size_of(file).unwrap_or(0));
-    let ids: HashSet<_> = records.map(|(_, record)| *record.transaction.id()).collect();
-    let mut own = segment.scan(0..u32::MAX);
-    own.all(|(_, record)| ids.contains(record.transaction.id())) && own.check().is_ok()
 }
 
 /// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.

@@ -586,6 +586,17 @@ fn nor_should_it_if_the_file_system_has_neither_holes_nor_leases() {
     assert!(disk.size() as u64 <= CONFIG.max_size, "the pool is beyond its size");
 }
 
+#[test]
+fn nor_does_a_segment_that_is_both_damaged_and_cut_short() {
+    let (disk, ..) = full_and_injured(|bytes| {
+        bytes[100] ^= 1;
+        bytes.truncate(90_000);
+    });
+    let mut store = open(&disk, START_MS);
+    mend(&mut store);
+    assert!(disk.size() as u64 <= CONFIG.max_size && store.room() == Room::Plenty);
+}
+
 /// The pool is far from its size, and nothing is being written that could show the disk to be full.
 fn injured_on_a_nearly_full_disk(faults: Faults) -> SimulatedDisk {
     let disk = SimulatedDisk::default();
