@@ -45,8 +45,8 @@
 - **Attacked:** A crowd of older peers showed [N36](bug-N36-older-peers-keep-a-taker-busy.md), whose fix makes this slower. Two real nodes of 0.1.0 behind a full one took 15,737 payments, and all crossed: chains, large ones, late stamps, and through three kills and a pause. Neither logged a breach, and `hostile_network` passed 94 more seeds.
   In stories, up to 12 liars posed as 0.1.0, and stalled or sent orphans. The full node kept none, and a taker at most 8.5 MB, as from newer liars.
 - **Where it failed:** In the slices in which the taker had as many or more. With a minute of load on both sides, 87 to 100% did not cross. The oldest of those went on differing, and hid the rest.
-- **Fix of that:** Every slice in which the counts differ is ordered, each crossing goes on where the last ended, and the holder's newest slices are ordered whatever their counts.
-  `nor_should_it_be_if_that_has_no_more_than_the_other_side` and `ferry_stops::so_does_one_of_an_older_release` fail without it. It costs a full node with such peers one more order a second.
+- **Fix of that:** Every slice in which the counts differ is ordered, and so are those beside it. Each crossing goes on where the last ended, and the holder's newest slices are ordered whatever their counts.
+  `nor_should_it_be_if_that_has_no_more_than_the_other_side`, `ferry_stops::so_does_one_of_an_older_release` and the next fail without it. From a real node of 0.1.0, 16,000 mixed payments crossed one full node in 8 s, and two in 60 s. It costs a full node with such peers one more order a second.
 
 ## What has yet to cross
 
@@ -63,7 +63,7 @@
 
 - **The full node is of 0.1.0, and nothing new comes on the node's own side.** No fix is possible. It then looks like any listener that has all its downstream peers.
 - **The node that lacks it is of 0.1.0.** It denies whatever it lacks once it has first caught up, and no peer can stop that. A ferry could still bring it the payment, by offering what it does not hold and passing on its pulls. That was not built.
-- **The holder is of 0.1.0, and has just as many as the taker** in a range that is not its newest, or was not when they were paired. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
+- **The holder is of 0.1.0, and has just as many as the taker** in every part of a range that is not its newest. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
 - **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.
   A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
 - The time until a first crossing. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.

@@ -1,5 +1,7 @@
 //! What only a full node holds, or one of an older release, which take nothing back.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::Room;
 use tidewire_protocol::wire::Features;
 use tidewire_transaction::Transaction;
@@ -81,6 +83,20 @@ fn so_does_one_of_an_older_release() {
         }
     });
     let his = fewer_in_every_slice(&mut network);
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, &his));
+}
+
+#[test]
+fn also_where_it_has_just_as_many_by_chance() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        if node == BOB {
+            without_ferries(node, config);
+        }
+    });
+    let (mut random, now_ms) = (ChaCha8Rng::seed_from_u64(1), network.now_ms());
+    let mut late = |it: &mut Network| it.stamped(now_ms - random.random_range(0..60_000), &[]);
+    let [his, _] = [BOB, CAROL].map(|node| network.load_with(&[node], 1000, milliseconds(300), &mut late));
     network.run_for(seconds(30));
     assert!(network.holds_all(CAROL, &his));
 }

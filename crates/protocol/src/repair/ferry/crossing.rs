@@ -128,9 +128,11 @@ impl Crossing {
         for (query, answers) in self.queries.iter().zip(givers.iter().zip(takers)) {
             match answers {
                 (Parts::Ranges(givers), Parts::Ranges(takers)) => {
+                    // Equal counts prove nothing beside others that differ.
+                    let is_mixed = givers.iter().zip(takers).any(|(it, other)| it.count > 0 && it.count != other.count);
                     let each = query.parts().zip(givers.iter().zip(takers));
                     for (range, (giver, taker)) in each.filter(|(_, (giver, _))| giver.count > 0) {
-                        let differs = giver.count != taker.count || self.kind != Kind::Older && giver != taker;
+                        let differs = if self.kind == Kind::Older { is_mixed } else { giver != taker };
                         parts.extend(differs.then_some(Query { range, ..*query }));
                         newest = Some(Query { range, ..*query });
                     }
