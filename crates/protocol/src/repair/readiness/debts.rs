@@ -39,7 +39,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// with `@place@place` if it has given any, the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
-/// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that [does not count yet](super::outvoted) has
+/// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
 /// `ahead:lead:lapse` in place of `claimed`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {

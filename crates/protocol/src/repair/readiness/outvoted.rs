@@ -20,7 +20,7 @@ pub(super) struct Outvoted {
     debts: VecDeque<Debt>,
 }
 
-/// How far a peer's clock was ahead of the node's.
+/// Half of how far a peer's clock was ahead of the node's, less what that has been set forward since.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Lead {
     pub ms: u64,
@@ -61,13 +61,17 @@ impl Readiness {
         debts.push_back(Debt { lead: Some(lead), ..Debt::of_anything(witness) });
     }
 
-    /// The wall clock may have been set forward from one time to another. That bears out those to whose time it has come at
-    /// least halfway.
-    pub fn clock_set_forward(&mut self, from_ms: u64, to_ms: u64) {
-        let is_right = |debt: &Debt| debt.lead.is_some_and(|lead| to_ms.saturating_sub(from_ms) >= lead.ms / 2);
-        let (right, others): (VecDeque<_>, _) = self.outvoted.debts(from_ms).partition(is_right);
+    /// The wall clock may have been set forward from one time to another. That bears out those to whose time it has now come
+    /// halfway, in however many steps. Returns whether there are any.
+    pub fn clock_set_forward(&mut self, from_ms: u64, to_ms: u64) -> bool {
+        let step_ms = to_ms.saturating_sub(from_ms);
+        let after = |Lead { ms, lapses_ms }| Lead { ms: ms - step_ms, lapses_ms: lapses_ms.saturating_add(step_ms) };
+        let stepped = |debt: Debt| Debt { lead: debt.lead.filter(|lead| lead.ms > step_ms).map(after), ..debt };
+        let (right, others): (VecDeque<_>, _) =
+            self.outvoted.debts(from_ms).map(stepped).partition(|it| it.lead.is_none());
         self.outvoted.debts = others;
-        right.into_iter().for_each(|debt| self.debts.add(Debt { lead: None, ..debt }));
+        right.iter().for_each(|debt| self.debts.add(debt.clone()));
+        !right.is_empty()
     }
 }
 
