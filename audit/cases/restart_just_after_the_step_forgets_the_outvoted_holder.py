@@ -1,4 +1,4 @@
-"""W152: It keeps the new time, and not that the debt now counts.
+"""W152: A node is restarted just after its clock is put right. It keeps the new time, and not that an outvoted holder's debt now counts.
 
 A node and two of its three outbound peers are ten minutes behind. The third is right, alone holds some payments that it cannot read just now, and dies.
 The clocks are put right, and the node is restarted by SIGTERM 0.15 s later, as `chronyc makestep && systemctl restart tidewire` would.
