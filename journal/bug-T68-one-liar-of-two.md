@@ -9,4 +9,5 @@
 - **Test:** `protocol: one_of_two_that_refuses_for_good_should_not_stop_404s_for_good`. It checks too that the node is ready meanwhile.
 - **Cost:** None.
 - **Left:** One that has begun to deliver, and withholds the rest. To give up on it after 30 s is just W79. A ban ends it, but for what it has shown.
+  `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` is expected to fail.
 - **Not tried:** Dialling another in its place. A node with only two outbound peers mostly knows of no third, and with more, a mute one is outvoted.

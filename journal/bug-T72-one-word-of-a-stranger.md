@@ -8,5 +8,5 @@
   its word stops denials only for as long as it stays. It leaves no debt, and no number of them makes the node unready.
 - **Test:** `protocol: strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole`, and the case `one_word_of_a_stranger_who_leaves`.
 - **Cost:** An honest new dialler that shows its payments, and dies before the first has come, is taken for one. Those are denied, as they are if it dies a round trip sooner, and as they were at `9969ad98`.
-- **Left:** One that has brought a payment, or was there when the node caught up, is believed, and so can still leave a debt by a lie. `but_a_dialler_that_has_ever_brought_it_a_payment_is_believed` shows that.
+- **Left:** One that has brought a payment, or was there when the node caught up, is believed, and so can still leave a debt by a lie. `its_lie_should_not_outlast_it_by_minutes` is expected to fail.
   An honest dialler that shows its payments and dies looks just the same. Give a seed an outbound peer, or [forgive its debts](../docs/runbook.md#a-node-is-not-ready).

@@ -99,6 +99,32 @@ fn but_a_dialler_that_has_ever_brought_it_a_payment_is_believed() {
     assert!(!network.is_whole(ALICE));
 }
 
+/// A known issue: `journal/bug-T72-one-word-of-a-stranger.md`.
+#[test]
+#[should_panic(expected = "she gives no 404")]
+fn its_lie_should_not_outlast_it_by_minutes() {
+    let mut network = claimed_by_newcomers(1, milliseconds(400), |it, node| drop(it.load(&[node], 1, seconds(1))));
+    network.run_for(seconds(120));
+    assert!(network.status(ALICE).caught_up, "it keeps her out of service");
+    assert!(network.is_whole(ALICE), "she gives no 404");
+}
+
+/// A known issue: `journal/bug-T68-one-liar-of-two.md`.
+#[test]
+#[should_panic(expected = "he gives no 404")]
+fn nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {
+    let mut network = Network::new(&[&[], &[ALICE, CAROL, 3], &[], &[]], |_, _| {});
+    network.load(&[CAROL], 10, seconds(2));
+    network.restart(BOB);
+    network.run_for(seconds(20));
+    let old = network.stamped(network.now_ms() - 60_000, &[]);
+    network.salvage(ALICE, &old);
+    network.lie(ALICE, 1);
+    network.run_for(seconds(120));
+    assert!(network.holds(BOB, &old) && network.status(BOB).caught_up, "she keeps him out of service");
+    assert!(network.is_whole(BOB), "he gives no 404");
+}
+
 #[test]
 fn one_of_two_that_refuses_and_is_restarted_has_the_time_to_come_back() {
     let mut network = Network::new(&[&[], &[ALICE, CAROL], &[]], |_, _| {});
