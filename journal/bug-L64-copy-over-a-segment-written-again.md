@@ -5,5 +5,5 @@
 - **How it showed:** The growing segment was moved away, and the node wrote it again with 50 more OKs. A `cp` of the moved file into place lost those.
 - **Cause:** The newer file had their only copy. A second name for it, which was the first fix, served against `mv`, but `cp` writes through both.
 - **Fix:** Such a segment gets a second copy, as a partial file. A segment that loses records has its partial files read again.
-- **Test:** The case `copy_in_order_destroys_later_oks`; `a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_time`.
+- **Test:** The cases `copy_in_order_destroys_later_oks` and `spare_does_not_outlast_a_copied_folder`; `a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_time`.
 - **Cost:** That segment's room twice. A pool that is short of room gives the copy up, and is then safe only with [the runbook's commands](../docs/runbook.md#damage).

@@ -114,7 +114,10 @@ impl Checkpoints {
         let own = self.own();
         let count = own.oldest_first.partition_point(|checkpoint| checkpoint.end.position <= cursor.position);
         let is_news = |it: &&Arc<Checkpoint>| passed.checkpoint.as_ref().is_none_or(|old| !old.is_like(it));
-        let latest = own.oldest_first.range(..count).next_back().filter(is_news);
+        // One from before the follower began would make it answerable for what had expired by then.
+        let began_ms = passed.checkpoint().filter(|it| it.is_of_nothing()).map_or(0, Checkpoint::taken_at_ms);
+        let is_timely = |it: &&Arc<Checkpoint>| count == own.oldest_first.len() || !it.is_older_than(began_ms);
+        let latest = own.oldest_first.range(..count).next_back().filter(is_news).filter(is_timely);
         let better = latest.filter(|it| it.end.position() >= passed.good_from && cursor.is_straight()).cloned();
         let upsets = own.upsets;
         drop(own);

@@ -326,6 +326,26 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
 }
 
 #[tokio::test]
+async fn also_if_the_legacy_node_grants_only_one_link_at_a_time() {
+    let (lost, (listener, legacy)) = (payment(b"lost"), listen().await);
+    let envelope = Transaction::new(lost.time_ms(), &[], lost.bytes()).unwrap();
+    let ((node, folder), pool) = (start_holding(std::slice::from_ref(&envelope)).await, [lost.clone()]);
+    tokio::spawn(async move {
+        while let Ok((mut reader, mut writer)) = legacy::link(listener.accept().await.unwrap().0) {
+            let _ = writer.send(&pool).await;
+            tokio::select! {
+                () = async { while reader.receive().await.is_ok() {} } => {}
+                () = async { while listener.accept().await.is_ok() {} } => {}
+            }
+        }
+    });
+    let crossing = Crossing::start_between(&node, |_, _| false, legacy).await;
+    crossing.let_it_work().await;
+    destroy(&envelope, &folder, &crossing.client()).await;
+    crossing.carrier_of(&lost).await;
+}
+
+#[tokio::test]
 async fn a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again() {
     carry_through_recurring_damage(|_, _| false, || {}).await;
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewire_store::{Checkpoint, Config, Passed, Progress, Store, Unread};
+use tidewire_store::{Admission, Checkpoint, Config, Passed, Progress, Store, Unread};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use crate::simulated::SimulatedDisk;
@@ -179,4 +179,17 @@ fn the_pool_tells_exactly_behind_which_places_something_has_expired() {
             assert_tells(&store);
         }
     }
+}
+
+#[test]
+fn a_new_follower_is_not_dated_by_a_checkpoint_from_before_it_began() {
+    let mut store = open(&SimulatedDisk::default(), START_MS);
+    let checkpoints = store.reader().checkpoints();
+    for at_ms in [START_MS, START_MS + 5_000] {
+        fill(&mut store, at_ms, 1, 400);
+        checkpoints.take(at_ms).unwrap();
+    }
+    let mut passed = Passed::nothing(Checkpoint::of_nothing(START_MS + 7_000).into());
+    let is_of_nothing = |line: &Admission| checkpoints.pass(&mut passed, line.cursor).unwrap().is_of_nothing();
+    assert!(admissions(&store, None).iter().map(is_of_nothing).eq([true, false]));
 }
