@@ -49,7 +49,7 @@ With the six listeners, that ended when the listeners came back. These tables ar
 
 ## Killed just after a debt was paid
 
-`nor_if_that_comes_at_once` showed this. It passes since denials there begin a little later, when the list has been written. The cause is still there.
+`nor_should_it_be_if_that_comes_at_once` is expected to fail.
 
 - **How it showed:** In the audit's `balanced`. Then two real nodes were killed on their first digest, and both had the debt on their disks. They refused digests for all of 40 s while the balancer led elsewhere, and for 3 s more once it led to the debtor.
   With a balancer that led to all three listeners, it took 16 s.

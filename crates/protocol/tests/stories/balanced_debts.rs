@@ -1,7 +1,7 @@
 //! A listener that shares a debtor's address, behind a load balancer, does not settle its debt.
 
-use tidewire_protocol::wire::Features;
-use tidewire_protocol::{Config, MemoryPool, Pool};
+use tidewire_protocol::wire::{Features, Place};
+use tidewire_protocol::{Config, Debt, MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery};
@@ -79,7 +79,18 @@ fn what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_lead
 
 #[test]
 fn a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it() {
-    let (mut network, hers) = owed_with_places();
+    assert_settled_with_an_empty_folder(owed_with_places());
+}
+
+/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`. Carol cannot tell this from the story of
+/// [`nor_one_with_a_new_folder_once_the_address_has_led_to_several`], and a wrong answer would be worse.
+#[test]
+#[should_panic(expected = "network.is_whole(CAROL)")]
+fn so_it_should_if_it_does_not_say_where_it_runs() {
+    assert_settled_with_an_empty_folder(owed_by(Features::ALL));
+}
+
+fn assert_settled_with_an_empty_folder((mut network, hers): (Network, Vec<Transaction>)) {
     lead_to_bob(&mut network);
     run_without_404(&mut network, CAROL, &hers, 10);
     *network.pool(ALICE) = MemoryPool::default();
@@ -190,6 +201,31 @@ fn nor_should_it_if_the_listeners_do_not_say_where_they_run() {
 }
 
 #[test]
+fn nor_one_whose_volume_has_got_the_number_of_the_debtors() {
+    let (mut network, hers) = owed_with_places();
+    network.restart_with(BOB, |config| config.place = machine_of(ALICE).map(|it| Place { host: 9, ..it }));
+    lead_to_bob(&mut network);
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+#[test]
+fn a_debtor_with_an_address_of_its_own_settles_it_in_a_new_container_with_a_new_volume() {
+    let (mut network, _) = owed_with_places();
+    network.restart_with(ALICE, |config| config.place = config.place.map(|it| Place { host: 9, path: 9, ..it }));
+    replace_folder(&mut network, ALICE);
+    network.run_for(seconds(15));
+    assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
+}
+
+#[test]
+fn places_are_kept_in_words_that_earlier_releases_pass_over() {
+    let (mut network, _) = owed_with_places();
+    let debt = network.pool(CAROL).recorded_debts()[0].to_string();
+    assert!(debt.contains(" claimed ") && debt.split(' ').rev().take(3).all(|it| it.starts_with("0/")), "{debt}");
+    assert_eq!(debt.parse::<Debt>().unwrap().to_string(), debt);
+}
+
+#[test]
 fn nor_a_clone_of_the_debtor() {
     let (mut network, hers) = owed_with_places();
     let (secret, folder) = (network.pool(ALICE).keep_secret([0; 32]), network.pool(ALICE).keep_folder(0, 0));
@@ -220,15 +256,29 @@ fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_h
 
 #[test]
 fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused() {
+    assert_settled_though_wiped_in_a_pause(owed_with_places);
+}
+
+/// A known issue: `journal/bug-T47-wiped-during-a-pause.md`.
+#[test]
+#[should_panic(expected = "it is not settled")]
+fn and_so_it_should_then_if_it_does_not_say_where_it_runs() {
+    assert_settled_though_wiped_in_a_pause(|| owed_by(Features::ALL));
+}
+
+fn assert_settled_though_wiped_in_a_pause(owed: fn() -> (Network, Vec<Transaction>)) {
     // At some of these moments an answer is on its way.
     for moment_ms in (0..1000).step_by(53) {
-        let (mut network, _) = owed_with_places();
+        let (mut network, _) = owed();
         network.run_for(milliseconds(moment_ms));
         network.pause(CAROL);
         replace_folder(&mut network, ALICE);
         network.run_for(seconds(8));
         network.resume(CAROL);
         network.run_for(seconds(30));
-        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(), "at {moment_ms} ms");
+        assert!(
+            network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(),
+            "it is not settled at {moment_ms} ms"
+        );
     }
 }

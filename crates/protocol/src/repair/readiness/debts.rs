@@ -16,6 +16,7 @@ use super::absence::TIMEOUT;
 use super::identity::{Identity, Listener};
 use super::outline::Outlined;
 use super::outvoted::Lead;
+use super::place::PLACE_WORD;
 use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
 use super::unproven::{Unproven, hull};
@@ -35,12 +36,12 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
-/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`
-/// with `@place@place` if it has given any, the slice at which
+/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`,
+/// the slice at which
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
-/// `ahead:lead:lapse` in place of `claimed`.
+/// `ahead:lead:lapse` in place of `claimed`. Last come the numbers of the debtor's places.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,
@@ -316,11 +317,12 @@ impl fmt::Display for Debt {
         let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         let kind = self.lead.map_or(kind.into(), |lead| lead.to_string());
-        write!(out, "{key} {name} {kind}{} {}", self.debtor.places_as_text(), self.end.0)?;
+        write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
         self.outline.iter().try_for_each(|part| write!(out, " {part}"))?;
-        self.unproven.iter().try_for_each(|part| write!(out, " {part}"))
+        self.unproven.iter().try_for_each(|part| write!(out, " {part}"))?;
+        out.write_str(&self.debtor.places_as_text())
     }
 }
 
@@ -347,9 +349,10 @@ impl FromStr for Debt {
                 None => (Some(name.parse().ok()?), None),
             };
             let (kind, end) = (words.next()?, slice(words.next()?)?);
-            let (kind, places) = kind.split_once('@').unwrap_or((kind, ""));
             let (is_borne_out, lead) = (kind == "delivered", Lead::parse(kind));
             let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
+            let (places, samples): (Vec<_>, Vec<_>) =
+                samples.into_iter().partition(|word| word.starts_with(PLACE_WORD));
             let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
             let (unproven, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('?'));
             let unproven = unproven.into_iter().map(Unproven::parse).collect::<Option<_>>()?;
@@ -358,7 +361,7 @@ impl FromStr for Debt {
             let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
-            debtor.recall_places(places);
+            debtor.recall_places(&places);
             Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, lead })
         };
         read().ok_or(MalformedDebt)

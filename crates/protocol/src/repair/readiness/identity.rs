@@ -149,7 +149,7 @@ impl Identity {
         let has_same_pseudonym = || self.own_pseudonym().is_some_and(|it| Some(it) == other.own_pseudonym());
         self.key == other.key
             || self.has_address_of(other) && !self.is_other_listener_than(other)
-            || Place::are_same(self.place_dialling, other.place_dialling).unwrap_or_else(has_same_pseudonym)
+            || Place::are_same(self.place_dialling, other.place_dialling, true).unwrap_or_else(has_same_pseudonym)
     }
 
     /// Its pseudonym, unless that is another's too.
@@ -180,7 +180,9 @@ impl Identity {
     fn is_other_listener_than(&self, other: &Self) -> bool {
         let has_overlapped = self.run.zip(other.run).is_some_and(|(one, other)| one.overlaps(other));
         let is_other = || has_overlapped || self.listener.is_other_than(other.listener);
-        Place::are_same(self.place_dialled, other.place_dialled).map_or_else(is_other, |is_same| !is_same)
+        let have_same_folder = self.listener.name == other.listener.name;
+        Place::are_same(self.place_dialled, other.place_dialled, have_same_folder)
+            .map_or_else(is_other, |is_same| !is_same)
     }
 
     /// A link with it has come up.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 
-use super::{Debt, Readiness, Witness};
+use super::{Debt, Readiness};
 use crate::LinkId;
 
 const PEERS_MAX: usize = 16;
@@ -32,10 +32,6 @@ impl Outvoted {
     /// Takes those that wait for a step out of the last run's debts.
     pub fn recall(debts: &mut Vec<Debt>) -> Self {
         Self { debts: debts.extract_if(.., |debt| debt.lead.is_some()).collect() }
-    }
-
-    pub fn has(&self, witness: &Witness) -> bool {
-        self.debts.iter().any(|debt| debt.is_of(witness))
     }
 
     /// Those that have not lapsed by then.

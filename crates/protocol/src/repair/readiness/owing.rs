@@ -82,7 +82,7 @@ impl Readiness {
     /// Most of that is about to come, so it is not worth keeping against a crash.
     pub(super) fn debts_left_by(&self, now: Instant, witness: &Witness) -> Vec<Debt> {
         let mut debts = self.debts_of(witness, usize::MAX);
-        let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !self.outvoted.has(witness);
+        let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
         if debts.is_empty() && witness.has_hung_up && is_heeded && witness.record.has_counts() {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }

@@ -20,27 +20,33 @@ impl Place {
         Self { host: hash(self.host), boot: hash(self.boot), path: hash(self.path) }
     }
 
-    /// `None` if one is not known, or a reboot lies between.
-    pub(super) fn are_same(one: Option<Self>, other: Option<Self>) -> Option<bool> {
+    /// `None` if that leaves it to the folders. On one machine a node may get a new volume, and a volume's number may be used again.
+    pub(super) fn are_same(one: Option<Self>, other: Option<Self>, have_same_folder: bool) -> Option<bool> {
         let (one, other) = one.zip(other)?;
-        if one.boot == other.boot { Some(one.path == other.path) } else { (one.host != other.host).then_some(false) }
+        let is_other =
+            if one.boot == other.boot { one.path != other.path && have_same_folder } else { one.host != other.host };
+        if one == other { Some(true) } else { is_other.then_some(false) }
     }
 }
 
+/// How a number of a place begins in a debt. Earlier releases take that for a sample that has long expired.
+pub(super) const PLACE_WORD: &str = "0/0/";
+
 impl Identity {
-    /// As `@host.boot.path` for each of the two, where one that is not known is left empty. Nothing if neither is.
+    /// As ` 0/0/number/index` for each number of the two that is known.
     pub fn places_as_text(&self) -> String {
-        let text = |Place { host, boot, path }| format!("{host:x}.{boot:x}.{path:x}");
-        let [dialled, dialling] = [self.place_dialled, self.place_dialling].map(|it| it.map_or(String::new(), text));
-        format!("@{dialled}@{dialling}").trim_end_matches('@').to_owned()
+        let places = [self.place_dialled, self.place_dialling].into_iter().zip([0, 3]);
+        let numbers = places.filter_map(|(it, first)| Some([it?.host, it?.boot, it?.path].into_iter().zip(first..)));
+        numbers.flatten().map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}")).collect()
     }
 
-    /// The reverse, without the first `@`.
-    pub fn recall_places(&mut self, text: &str) {
-        let mut places = text.split('@').map(|text| {
-            let mut numbers = text.splitn(3, '.').map(|hex| u64::from_str_radix(hex, 16).ok());
-            Some(Place { host: numbers.next()??, boot: numbers.next()??, path: numbers.next()?? })
-        });
-        (self.place_dialled, self.place_dialling) = (places.next().flatten(), places.next().flatten());
+    /// The reverse.
+    pub fn recall_places(&mut self, words: &[&str]) {
+        let number = |index: u8| {
+            let suffix = format!("/{index}");
+            words.iter().find_map(|word| word.strip_prefix(PLACE_WORD)?.strip_suffix(&suffix)?.parse().ok())
+        };
+        let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
+        (self.place_dialled, self.place_dialling) = (place(0), place(3));
     }
 }

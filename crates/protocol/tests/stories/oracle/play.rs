@@ -10,7 +10,7 @@ use tidewire_protocol::{Config, Instant, MemoryPool, Message, Room, Verdict};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use super::judge::{Failures, Judge, LOOK, Life, Rule};
-use super::world::{Fault, Ingredient, Load, Parents, Stamps, World};
+use super::world::{Fault, Ingredient, Load, PLOTS_FROM, Parents, Stamps, World};
 use crate::milliseconds;
 use crate::network::{Network, address_of, machine_of};
 
@@ -44,9 +44,12 @@ pub fn play(world: &World, until: Option<Rule>, is_traced: bool) -> Failures {
 
 fn set_up(world: &World) -> (Network, Lifetime) {
     let (mut network, mut lifetime, mut round_trip) = (Network::watched(world.seed), Lifetime::default(), 0);
+    // Without them nodes are known by their folders, as after a reboot. Nothing then tells a clone.
+    let has_places = world.seed >= PLOTS_FROM || world.seed % 4 != 3;
     // One more than the world has, and apart from it, keeps time going while all others are down.
     for node in 0..=world.size {
-        let mut config = Config { discovers: false, place: machine_of(node), ..Config::default() };
+        let mut config =
+            Config { discovers: false, place: machine_of(node).filter(|_| has_places), ..Config::default() };
         let mut dead_seeds = 0;
         for ingredient in &world.ingredients {
             match *ingredient {
