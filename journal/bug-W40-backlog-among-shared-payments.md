@@ -16,7 +16,7 @@
 - **Cause:** The first few look just like late stamps. To stop denying at each would let one old transaction a second from a stranger take every node's digests away.
 - **Fix:** A peer that has fewer in every slice is not whole, and says so. Each old stamp that is pulled from such a trusted peer leaves all up to the present unproven for 8 s, by when it is on trial.
 - **Test:** `nor_in_the_first_seconds_of_that`.
-- **Cost:** Among late stamps, a node may refuse for 8 s beside a peer that is catching up.
+- **Cost:** Among late stamps, a node may refuse for up to 8 s beside a peer that is catching up, until that is whole.
 - **Failed attempt:** Putting it on trial at once. The comparisons made two stories of thin lines late.
 
 ## Still open
