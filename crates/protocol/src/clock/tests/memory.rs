@@ -150,6 +150,18 @@ fn so_does_one_that_comes_with_a_later_reboot() {
     }
 }
 
+/// The clock may be wrong about the downtime.
+#[test]
+fn also_after_a_boot_at_which_the_clock_was_over_a_lifetime_ahead() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    bench.clock.accepted();
+    for error_ms in [HOUR_MS, -60_000] {
+        bench.error_ms = error_ms;
+        bench.restart(1000, true);
+    }
+    assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
+}
+
 /// Their word had not settled, so the reckoning still lagged.
 #[test]
 fn and_one_from_a_time_that_peers_had_just_told() {
