@@ -16,7 +16,8 @@
   Also, a node visits its debtors as soon as no backlog is coming, since one debt of a stand-in that had made way held up all nodes for 30 s.
 - **Test:** `protocol: late_stamps.rs` and `a_slice_that_never_stops_gaining_is_covered_all_the_same`; `sim: late_stamps.rs`; the case `restart_among_late_stamps_waits_out_the_timeout`.
 - **Cost:** The offers. In the simulator, 30 nodes with 14 links and a quarter of the stamps late are ready 14 to 18 s after a start together, where they never were. One that restarts alone takes 10 to 14 s, where it took over 30.
-- **Undone:** A final look 6 s after every return. In `churn.toml` with right clocks and a fault every 2 s, one node in a thousand was then ready without a payment that another fault had just let go of.
+- **Undone:** Offering only old stamps. A payment that was stamped ahead, and whose time had just come, was then denied three to five links from its holder, in 11 of 57 random starts (`nor_any_that_was_stamped_ahead`).
+  A final look 6 s after every return. In `churn.toml` with right clocks and a fault every 2 s, one node in a thousand was then ready without a payment that another fault had just let go of.
   Following only what is open, in a comparison for the sake of a cover, saved 3% of the fingerprints.
 - **Not tried:** Covering each peer anew at each step of its doubt. That is as sound, and needs no offers, but takes five covers of every link.
 - **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](bug-H32-all-wait-for-a-peer-that-was-behind.md).

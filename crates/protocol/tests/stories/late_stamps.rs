@@ -1,6 +1,7 @@
 //! Catching up ends, though clients whose clocks are wrong keep some old slice or other from ever agreeing.
 
 use crate::network::Network;
+use crate::unproven::answers_404;
 use crate::*;
 
 impl Network {
@@ -61,6 +62,28 @@ fn yet_none_of_them_denies_one_payment_that_is_slow_to_leave_its_holder_five_lin
         }
         // A node that was unfed compares anew, which takes some seconds for each link of the line.
         assert!(network.tenths_until_all_are_whole_among_late_stamps(6) <= 150, "after {held_up_for}");
+    }
+}
+
+/// Whenever the doubt falls, the time of one has just come, and it looks like the flood's usual misses.
+#[test]
+fn nor_any_that_was_stamped_ahead() {
+    for held_up_for in [30, 60, 100] {
+        let mut network = Network::new(&[&[], &[0], &[1], &[2, 4], &[], &[4]], |_, _| {});
+        let nodes = Vec::from_iter(0..6);
+        (0..30).for_each(|_| network.load_among_late_stamps(&nodes));
+        let hers = Vec::from_iter((0..40).map(|at| network.stamped(network.now_ms() + 700 * at, &[])));
+        hers.iter().for_each(|it| network.salvage(ALICE, it));
+        network.limit_uplink(ALICE, 150);
+        nodes.iter().for_each(|&node| network.restart(node));
+        for step in 0..350 {
+            if step == held_up_for {
+                network.set_uplink(ALICE, 10_000_000);
+            }
+            network.load_among_late_stamps(&nodes[1..]);
+            assert!(!nodes.iter().any(|&node| answers_404(&network, node, &hers)), "at step {step} of {held_up_for}");
+        }
+        network.assert_everywhere(&hers);
     }
 }
 

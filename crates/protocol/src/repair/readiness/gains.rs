@@ -24,8 +24,9 @@ pub(super) struct Gains {
 }
 
 impl Gains {
-    fn add(&mut self, now: Instant, link: LinkId, slice: Slice) {
-        self.rate.add(now, 1);
+    /// One whose stamp `is_recent` is most likely a miss of the flood, but may have been accepted long before its time.
+    fn add(&mut self, now: Instant, link: LinkId, slice: Slice, is_recent: bool) {
+        self.rate.add(now, usize::from(!is_recent));
         if !self.are_many(now) {
             self.slices.entry(slice).or_insert(Some(link)).take_if(|first| *first != link);
         }
@@ -43,9 +44,7 @@ impl Readiness {
         let has_waited_for_room = self.was_full && self.are_outbound_whole();
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         let Some(absence) = &mut self.absence else { return };
-        if is_missed || lag::is_old(slice, self.present) {
-            absence.gains.add(now, link, slice);
-        }
+        absence.gains.add(now, link, slice, !is_missed && !lag::is_old(slice, self.present));
         // The flood's misses never stop coming, so only more than those may make the node begin again.
         let is_much = absence.gains.are_many(now) || witness.record.lacks_count(now);
         if is_missed {
