@@ -23,3 +23,7 @@
 
 Nothing shows such payments before the first has come (`one_outbound_peer_of_three_has_fewer_and_cannot_read_them`). Among late stamps all hashes differ all the time, so that alone cannot stop denials.
 A peer of 0.1.0, or one that takes itself for whole, is believed only after 3 to 7 s, as before.
+
+Nor does anything show them while they come by the flood or as orphans, once the few counts that did differ are met. In 4,000 worlds with a plot, about ten denied such a backlog of one of several peers, most behind a line of 5 kB/s.
+Two are tests: `one_of_three_has_fewer_and_floods_them_over_a_thin_line` and `one_dialler_of_three_has_fewer_and_sends_only_orphans`.
+Not tried: entering in the record a range whose hash differs while no late stamps are in flight, until the comparison has come down to its slices.

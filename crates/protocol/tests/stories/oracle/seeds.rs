@@ -42,6 +42,13 @@ cured! {
 // `journal/bug-W40-backlog-among-shared-payments.md`
 known_to_fail! {
     one_outbound_peer_of_three_has_fewer_and_cannot_read_them: 1000159 breaks Claimed,
+    one_of_three_has_fewer_and_floods_them_over_a_thin_line: 1012308 breaks Shown,
+    one_dialler_of_three_has_fewer_and_sends_only_orphans: 1011527 breaks Shown,
+}
+
+// `journal/bug-W154-last-payment-before-a-cut.md`
+known_to_fail! {
+    a_full_nodes_only_seed_accepts_one_just_before_a_cut: 1011564 breaks Shown,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
