@@ -7,5 +7,5 @@
 - **Cause:** A peer promises only what it has just read, and a stop takes 5 s at most.
 - **Tried:** Promising the rest unread, which was L24. To read on after the stop, for a second one, would have every restart make 32 peers read 20 GB, and leave minutes for damage to go unseen.
   [Setting the pool aside](../docs/runbook.md#without-that-proof) needs no proof, and costs its room for two hours.
-- **Test:** `nor_should_a_pool_be_too_large_to_be_vouched_for` is expected to fail.
+- **Test:** The case `large_pool_gets_no_all_clear` is expected to fail.
 - **Cost:** None.

@@ -274,9 +274,14 @@ async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail
         reply(502, "")
     });
     // Behind a load balancer the status may be of another clock, and a gateway may keep it private.
-    let sound = node(|request, _| {
+    let began = std::time::Instant::now();
+    let sound = node(move |request, _| {
         let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
-        if ago_ms >= Some(300_u64) { stream(&[payment(0)]) } else { reply(403, "") }
+        if ago_ms.is_some_and(|it| (300..=began.elapsed().as_millis()).contains(&it)) {
+            stream(&[payment(0)])
+        } else {
+            reply(403, "")
+        }
     });
     let network = Network::new([failing.await, sound.await]).with_patience(Duration::ZERO);
     network.follow(FollowOptions { from: Start::Now, ..FollowOptions::default() }).next().await.unwrap();

@@ -83,6 +83,7 @@ mod tests {
     fn a_reading_that_has_hung_does_not_stand_for_minutes() {
         assert_eq!(standing_after(Duration::from_millis(50)), Duration::from_millis(450));
         assert_eq!(standing_after(Duration::from_secs(60)), Duration::from_secs(5));
+        assert_eq!(rest_after(Duration::from_secs(600)), Duration::from_secs(60));
     }
 
     #[test]

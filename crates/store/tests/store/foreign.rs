@@ -193,14 +193,6 @@ fn a_read_that_takes_its_time_does_not_hold_up_the_others() {
     assert!(!reading.join().unwrap());
 }
 
-/// A known issue: `journal/bug-T77-large-pool-gets-no-all-clear.md`.
-#[test]
-#[should_panic(expected = "it is not vouched for")]
-fn nor_should_a_pool_be_too_large_to_be_vouched_for() {
-    let store = open(&closed_pool(true).0, START_MS);
-    assert!(store.newest_records().prove_intact_within(std::time::Duration::from_nanos(1)), "it is not vouched for");
-}
-
 #[test]
 fn so_does_reading_those_of_a_large_pool() {
     assert!(!large_with_old_damage().newest_records().are_intact(), "the damage has not been found");

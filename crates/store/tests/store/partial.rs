@@ -15,6 +15,8 @@ use crate::verify::findings;
 
 /// In the middle of a record.
 const HALF: usize = 50 * RECORD_SIZE + 100;
+/// What a pool counts for each segment beyond its bytes, and a little more.
+const SEGMENT_RESERVE: usize = 4_200;
 
 /// A segment's file that is being put back under its own name.
 struct Copying {
@@ -321,6 +323,33 @@ fn it_goes_then_if_the_file_system_has_no_holes() {
     assert!(partial_files(&disk).is_empty());
 }
 
+/// A full pool beside a closed file that ends early and cannot serve as the segment: it is damaged, or has no place in the log.
+fn filled_up_beside_a_short_one(faults: Faults, is_struck: bool) -> (SimulatedDisk, Store, usize) {
+    let copy = Copying::begin(true, is_struck);
+    copy.disk.set_faults(faults);
+    copy.write(0..HALF);
+    copy.disk.tamper(&copy.name, |bytes| bytes[50] ^= u8::from(!is_struck));
+    let mut store = open(&copy.disk, START_MS);
+    copy.pause(&mut store);
+    assert_eq!(copy.partial_files().len(), 1);
+    let (inode, disk) = (copy.disk.inode(&copy.partial_files()[0]), copy.abandon());
+    fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
+    (0..2).for_each(|_| store.tidy().unwrap());
+    (disk, store, inode)
+}
+
+#[test]
+fn so_does_one_that_is_cut_short_and_cannot_serve_as_the_segment() {
+    for is_struck in [false, true] {
+        let (disk, store, inode) = filled_up_beside_a_short_one(Faults::default(), is_struck);
+        let name = partial_files(&disk).pop().filter(|name| disk.inode(name) == inode).unwrap();
+        assert!(disk.open(&name).unwrap().metadata().unwrap().allocated < 4_096);
+        assert!(store.reader().stats().disk_bytes >= disk.size() as u64 && !store.may_have_more());
+    }
+    let (disk, ..) = filled_up_beside_a_short_one(Faults { has_no_holes: true, ..Faults::default() }, false);
+    assert!(partial_files(&disk).is_empty());
+}
+
 #[test]
 fn one_that_ends_early_is_left_as_it_is_and_needs_no_room_to_be_given_up() {
     let copy = Copying::begin(true, false);
@@ -329,7 +358,10 @@ fn one_that_ends_early_is_left_as_it_is_and_needs_no_room_to_be_given_up() {
     copy.pause(&mut store);
     assert!(copy.disk.bytes(&copy.name) == copy.whole[..HALF] && findings(&copy.disk) == (50, vec![]));
     let (taken, counted) = (copy.disk.size(), store.reader().stats().disk_bytes as usize);
-    assert!(taken < before + 4_096 && (taken..taken + HALF).contains(&counted), "{before}, {taken}, {counted}");
+    assert!(
+        taken < before + 4_096 && (taken..taken + 2 * SEGMENT_RESERVE).contains(&counted),
+        "{before}, {taken}, {counted}"
+    );
 }
 
 #[test]

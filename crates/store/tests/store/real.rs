@@ -61,7 +61,7 @@ fn the_system_tells_whether_a_file_is_open_elsewhere_and_opening_it_meanwhile_en
 #[test]
 #[cfg(target_os = "linux")]
 fn a_partial_file_keeps_its_room_for_a_writer_but_not_for_a_reader() {
-    use std::os::unix::fs::MetadataExt;
+    use std::os::unix::fs::{FileExt, MetadataExt};
     use tidewire_store::{Room, Shortage};
 
     const SIZE: u64 = 100_000;
@@ -74,8 +74,8 @@ fn a_partial_file_keeps_its_room_for_a_writer_but_not_for_a_reader() {
     let mut paths = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
     let segment = paths.find(|path| fs::metadata(path).unwrap().len() > SIZE).unwrap();
     let (reader, writer) = (fs::File::open(&segment).unwrap(), fs::File::options().write(true).open(segment).unwrap());
-    // One that ends early would still serve as the segment.
-    writer.set_len(SIZE).and_then(|()| writer.set_len(2 * SIZE)).unwrap();
+    // One that only ends early would still serve as the segment.
+    writer.set_len(SIZE).and_then(|()| writer.write_all_at(b"rot", 100)).unwrap();
 
     let store = open();
     let has_given_way = || {
