@@ -127,3 +127,20 @@ fn so_should_what_it_was_only_handed() {
     network.run_for(seconds(60));
     assert!(network.holds(0, &payment), "it has not crossed");
 }
+
+/// Bob drops most of what the flood brings him out of order, and so sends no receipt. Alice is full, and has a cap.
+#[test]
+fn a_full_node_does_not_keep_announcing_what_its_peer_is_waiting_to_pull() {
+    let mut network = Network::line_with(2, |node, it| it.max_upload = [300_000, 0][node].try_into().ok());
+    network.run_for(seconds(15));
+    let mut accepted: Vec<Transaction> = Vec::new();
+    for fill in 0..160 {
+        let parents = Vec::from_iter(accepted.iter().rev().take(64).map(|it| *it.id()));
+        accepted.push(Transaction::new(network.now_ms(), &parents, &[fill; 60_000]).unwrap());
+        network.accept(ALICE, accepted.last().unwrap());
+    }
+    network.pool(ALICE).room = Room::Full;
+    // Her cap needs 32 s for the flood's copies, and as long for the repair's.
+    network.run_for(seconds(95));
+    assert!(network.holds_all(BOB, &accepted));
+}
