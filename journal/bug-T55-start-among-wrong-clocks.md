@@ -13,6 +13,7 @@
   2. Only a backlog raises the doubt again. A node offers the few slices that it has gained, and a lesser doubt counts once those have come (`readiness/gains.rs`). So a payment still goes five links, and a peer is covered twice.
   3. Once old stamps have kept coming for 6 s, and no backlog has, one look is final. By then a peer to which a backlog trickles has found that overdue, and says so.
 
+  A node that has been unfed compares at once when its peer is fed again. Among late stamps it waited up to 3 s for that, at each link of a line.
   Also, a node visits its debtors as soon as no backlog is coming, since one debt of a stand-in that had made way held up all nodes for 30 s.
 - **Test:** `protocol: late_stamps.rs` and `a_slice_that_never_stops_gaining_is_covered_all_the_same`; `sim: late_stamps.rs`; the case `restart_among_late_stamps_waits_out_the_timeout`.
 - **Cost:** The offers. In the simulator, 30 nodes with 14 links and a quarter of the stamps late are ready 14 to 18 s after a start together, where they never were. One that restarts alone takes 10 to 14 s, where it took over 30.

@@ -3,6 +3,7 @@
 - **State:** open. No answer is wrong, and all arrives in 2 to 6 s. So it was on `9969ad98` too.
 - **Found by:** the testing of the core.
 - **How it showed:** With no fault. Two listeners were joined only by a node that dials both, and the first took 1,000 tx/s. With all stamps 1.5 s ahead, the second was ready in none of 600 looks. With a tenth up to 100 s off, it was in 45.
+  Thirty payments a second will do, if their stamps are up to 2.8 s off either way.
 - **Cause:** A node that only dials floods nothing on, so the listener is always some seconds behind. With right clocks those are the flood's seconds, which nobody is asked about. Any other stamps are shown to it,
   and it then really lacks what its only peer holds. In stories, four signs of a backlog each end its proof: a large surplus, a history that has doubled, old stamps that pour in, and a record that is overdue.
 - **Fix:** None was tried. Each of those signs is needed in a heal. The cure would be for a node that only dials to flood on to a peer that pulls most of its traffic. Until then, give the listener a listener as its seed.

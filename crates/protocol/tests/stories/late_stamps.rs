@@ -60,8 +60,7 @@ fn yet_none_of_them_denies_one_payment_that_is_slow_to_leave_its_holder_five_lin
             network.load_among_late_stamps(&nodes[1..]);
             assert!(!nodes.iter().any(|&node| network.denies_any(node, &only)), "at step {step} of {held_up_for}");
         }
-        // A node that was unfed compares anew, which takes some seconds for each link of the line.
-        assert!(network.tenths_until_all_are_whole_among_late_stamps(6) <= 150, "after {held_up_for}");
+        assert!(nodes.iter().all(|&node| network.is_whole(node)));
     }
 }
 

@@ -50,6 +50,8 @@ pub(in crate::repair) struct Record {
     round_trip: Duration,
     /// From when a comparison of all stamps counts [anew](Self::begin_anew), and when the first such ended.
     anew: (Instant, Option<Instant>),
+    /// None has been begun for that.
+    pub(super) is_due_anew: bool,
     /// Where the ranges end that did not fit since the stamps were last opened. Only another cover can make up for those.
     pub(super) lost_before: Option<Slice>,
 }
@@ -177,7 +179,7 @@ impl Record {
 
     /// It may be about to gain what it has not shown yet.
     pub(super) fn begin_anew(&mut self, now: Instant) {
-        self.anew = (now, None);
+        (self.anew, self.is_due_anew) = ((now, None), true);
     }
 
     /// A comparison of all stamps that began then has ended, and no part was refused.
