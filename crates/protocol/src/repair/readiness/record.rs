@@ -38,7 +38,8 @@ pub(in crate::repair) struct Record {
     claims: VecDeque<Claim>,
     lacks_claim: bool,
     /// The first count of the flood's slices that has yet to be met. It is never overdue, and only part of a debt.
-    in_flood: Option<(SliceRange, u64)>,
+    /// A node without room meets none, so it keeps the last too.
+    in_flood: [Option<(SliceRange, u64)>; 2],
     /// Those that only a pull can settle, until the repair takes them.
     pub to_pull: Vec<(Slice, SliceFingerprint)>,
     /// When the oldest question was sent that it has not answered in full since.
@@ -129,8 +130,9 @@ impl Record {
     }
 
     /// The same for the flood's own slices. A later answer will show them again, unless the peer leaves first.
-    pub fn shown_in_flood(&mut self, shown: (SliceRange, u64)) {
-        self.in_flood.get_or_insert(shown);
+    pub fn shown_in_flood(&mut self, shown: (SliceRange, u64), is_full: bool) {
+        self.in_flood[0].get_or_insert(shown);
+        self.in_flood[1] = is_full.then_some(shown).or(self.in_flood[1]);
     }
 
     /// It differs in a slice that the flood has left, and has nothing in flight there. Most such slices lack nothing, so
@@ -226,7 +228,9 @@ impl Record {
         let alive_from = holdings.span().start;
         let mut is_met = |it: &mut Entry| it.range.start < alive_from || holdings.count(it.range) >= it.count;
         while self.entries.pop_front_if(&mut is_met).is_some() {}
-        self.in_flood.take_if(|&mut (range, count)| range.start < alive_from || holdings.count(range) >= count);
+        for shown in &mut self.in_flood {
+            shown.take_if(|&mut (range, count)| range.start < alive_from || holdings.count(range) >= count);
+        }
         let is_worth_it = self.lacks_claim || !is_behind && !self.lacks_count(now);
         // On a long path a claim is given two round trips before it is pulled, and may take two pulls.
         let due_after = OVERDUE + 4 * self.round_trip;
@@ -302,7 +306,7 @@ impl Record {
     }
 
     pub(super) fn counts(&self) -> Shown {
-        self.entries.iter().map(|it| (it.range, it.count)).chain(self.in_flood).collect()
+        self.entries.iter().map(|it| (it.range, it.count)).chain(self.in_flood.into_iter().flatten()).collect()
     }
 
     pub(super) fn lacks_claim(&self) -> bool {

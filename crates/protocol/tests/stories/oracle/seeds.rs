@@ -35,6 +35,8 @@ cured! {
     what_an_inbound_peer_has_left_unproven_counts_after_a_return: 208700,
     nor_is_more_that_it_hides_among_shared_payments: 1001473,
     a_node_that_waits_for_a_dialler_that_has_died_says_that_it_is_behind: 1000182,
+    what_a_full_nodes_seed_accepts_just_before_a_cut_is_owed: 1011564,
+    and_just_before_it_dies: 306192,
     a_seed_that_dies_just_after_reads_have_failed_leaves_nothing_unproven: 2374,
     a_catch_up_does_not_end_with_a_record_that_has_overflowed: 1002350,
 }
@@ -46,9 +48,10 @@ known_to_fail! {
     one_dialler_of_three_has_fewer_and_sends_only_orphans: 1011527 breaks Shown,
 }
 
-// `journal/bug-W154-last-payment-before-a-cut.md`
+// `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
-    a_full_nodes_only_seed_accepts_one_just_before_a_cut: 1011564 breaks Shown,
+    a_large_payment_is_slow_to_leave_a_dialler_beyond_a_full_node: 303990 breaks Behind,
+    one_seed_of_two_has_fewer_sends_orphans_and_is_paused: 306972 breaks Shown,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
