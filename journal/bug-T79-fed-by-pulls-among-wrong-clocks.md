@@ -6,6 +6,8 @@
   Thirty payments a second will do, if their stamps are up to 2.8 s off either way.
 - **Cause:** A node that only dials floods nothing on, so the listener is always some seconds behind. With right clocks those are the flood's seconds, which nobody is asked about. Any other stamps are shown to it,
   and it then really lacks what its only peer holds. In stories, four signs of a backlog each end its proof: a large surplus, a history that has doubled, old stamps that pour in, and a record that is overdue.
-- **Fix:** None was tried. Each of those signs is needed in a heal. The cure would be for a node that only dials to flood on to a peer that pulls most of its traffic. Until then, give the listener a listener as its seed.
-- **Test:** `protocol: a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead` and the case `listener_behind_a_dialler_is_never_ready` are expected to fail.
+- **Fix:** None. Each of those signs is needed in a heal. The cure would be for a node that only dials to flood on to a peer that pulls most of its traffic. Until then, give the listener a listener as its seed.
+- **Test:** `protocol: a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead`, `or_a_little_off_either_way_at_a_low_rate`, and the case `listener_behind_a_dialler_is_never_ready` are expected to fail.
 - **Cost:** None.
+- **Failed attempt:** Pulling a slice while the present passes through it, if it was claimed before that. At 30 tx/s with stamps up to 2.8 s off, the listener was then ready in 181 of 400 looks in place of 3.
+  At 100 tx/s it was in 25, and at 1,000 in one. That was not worth racing the flood for.

@@ -87,10 +87,10 @@ fn nor_any_that_was_stamped_ahead() {
 }
 
 /// Carol only dials, and so floods nothing on. Returns in how many of 100 looks Bob is whole.
-fn whole_looks_behind_a_dialler(lead_ms: u64) -> usize {
+fn whole_looks_behind_a_dialler(rate: u32, stamp: impl Fn(u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
     let is_whole_after = |step: &usize| {
-        network.load_with(&[ALICE], 1000, milliseconds(100), |it| it.stamped(it.now_ms() + lead_ms, &[]));
+        network.load_with(&[ALICE], rate, milliseconds(100), |it| it.stamped(stamp(it.now_ms()), &[]));
         *step >= 100 && network.is_whole(BOB)
     };
     (0..200).filter(is_whole_after).count()
@@ -100,6 +100,13 @@ fn whole_looks_behind_a_dialler(lead_ms: u64) -> usize {
 #[test]
 #[should_panic(expected = "he refuses")]
 fn a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead() {
-    assert_eq!(whole_looks_behind_a_dialler(0), 100);
-    assert!(whole_looks_behind_a_dialler(1500) > 50, "he refuses");
+    assert_eq!(whole_looks_behind_a_dialler(1000, |now_ms| now_ms), 100);
+    assert!(whole_looks_behind_a_dialler(1000, |now_ms| now_ms + 1500) > 50, "he refuses");
+}
+
+#[test]
+#[should_panic(expected = "he refuses")]
+fn or_a_little_off_either_way_at_a_low_rate() {
+    assert_eq!(whole_looks_behind_a_dialler(30, |now_ms| now_ms), 100);
+    assert!(whole_looks_behind_a_dialler(30, |now_ms| now_ms - 2800 + now_ms * 7919 % 5600) > 50, "he refuses");
 }
