@@ -56,7 +56,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [orphans](orphans.md) | Limiting the memory for orphans, so that no one link can fill it |
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
-| [readiness](readiness.md), [wiped-nodes](wiped-nodes.md), [one-record-for-each-peer](one-record-for-each-peer.md) | When a node may say that it has caught up |
+| [readiness](readiness.md), [wiped-nodes](wiped-nodes.md), [one-record-for-each-peer](one-record-for-each-peer.md), [where-a-node-runs](where-a-node-runs.md) | When a node may say that it has caught up |
 | [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [discovery](discovery.md), [referrals](referrals.md), [partitions](partitions.md) | Finding peers, finding the last free slots, and finding peers again |
 

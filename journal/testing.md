@@ -27,7 +27,23 @@ Many finds came with the fix that was attacked. Each bug's file says whether it 
 | `408cbd72` | L55, L56, W126, N56, T71, W119 to W121, T63 to T65 | 22 | L57, L58; N57; H62, H63; T73 | 20 random histories of putting files back. A bridge with a wrong clock and restarts carried 18,000 payments once each |
 | `e54a63ac` | N52 to N55, T52, T61, T67, T69, T70, W114 | 24 | T74 to T76 | |
 
-Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57, L58, H63 and T73 have not been attacked.** Finds are not falling yet: the last attacks still found losses.
+Those who made the fixes found W106, W123, W125, T66 and T68. L57, L58, H63 and T73 were attacked next.
+
+## `c1d0e577`: new bugs, and attacks on the fixes that were left
+
+| Part | Minutes | Finds | What held |
+|---|---|---|---|
+| The core | 55 | W127, W128, W140, W143; T79, T80 | About 1,100 random worlds with every kind of fault lost nothing, though many were judged by their summaries alone. Loss of power was not tried |
+| Clients and connectors, with 20 minutes on H63 and T73 | 52 | W131, W132, W137, W138; N58 to N61; H64, and H62 far below its limit; T78 | Seven runs of 14 to 19 followers, and seven of two bridges. 43,000 forged requests |
+| The operator's tools, with L50, L51, L57, L58, W115 to W117, T60, H59 and H60 | 56 | L60 in two forms, L61; W129, W139, W141, W144; H67 | 40 loaded runs of the runbook, a rolling upgrade at the peak, and 950 kills. L51, W115 to W117, T60, H59 and H60 |
+
+None of the three losses comes without a wrong clock and another fault. The searches and reading also found L59, L62, W130, W133 to W136, W142, W145 to W147, H65, H66 and T81.
+
+| Commit | The fixes of | Minutes | Finds | What held |
+|---|---|---|---|---|
+| `63661273` | Denials, and the end of a catch-up | 32 | W142, W149 to W152; H69 | W126 to W128, W133, T66, and 170 random worlds. W40, W136, T27 and T47 were only read |
+| `63661273` | The store, the operator's tools and the clocks | 32 | L63 to L66, and L59 and W144 in other forms; N63 | L24, W69, W130, W139. Of W129 and H67 only the cases were run |
+| `63661273` | Clients and the bridge | 32 | W148, W153, and W137 and N58 in other forms; N62, N64; H68; T82 | 460,000 payments over two bridges, and four runs of followers. Of H62, H65, N59, N60, T78 and W132 only the cases were run |
 
 ## Checks
 
@@ -46,8 +62,18 @@ Those who made the fixes found W106, W123, W125, T66 and T68. **The fixes of L57
 | `48525f6c` | The 94 known cases | As on `408cbd72` |
 | `48525f6c` | The record of clients' answers (seed 690593) | 52 kept, and **D5 broken** at one starved node (T4) |
 | About `1f410fcc` | The audit's `restored` | **Broke** "a node says `not_ready` only for a cause", on crowded cores. Not traced, and not run again |
+| `48525f6c` | 300 random worlds | 289 passed, 8 had not settled, 2 were starved, and **380182 failed** (H66) |
+| `c1d0e577` | `.ci/run` | Passed |
 | Up to `b4b030e3` | The search `true_time` | One of 23,000 seeds failed, by a fault of its judge. On `9969ad98` it finds L37, L39, L40 and L45, but was not seen to find L38, L41 or L42 |
 | Up to `2b8069e8` | The search of small worlds | Seven known seeds fail (W125, T33). Of some hundred fresh ones, 153, 323 and 100983 were late past a full node, and 100152 never came to deny again |
+| `0b831476` | 80 real nodes on a quiet machine, in turn with 0.1.0 | **Failed** (T37): 41.4 s. 0.1.0 took 36.4 s, on memory that had not been used yet |
+| `ffa4a676` | The same, with a trace in the build | **Collapsed** (T37): not healed after 48 s, and 28% `busy`. [Four variants](bug-T37-long-heal-collapses.md#on-a-quiet-machine) |
+| `a21c845d` | The same, twice | **Failed** (T37): 32.7 and 38.0 s, with no `busy` |
+| `a21c845d` | 150 real nodes that start among wrong clocks, on a quiet machine | Passed: 1.6 s at p99, and no `busy`. Listeners had 29.6 B of overhead with 32 links, and 23.3 with 8 |
+| `5c0034d7` | `true_time`, 10,000 fresh seeds | **Two failed:** 315066 is L62, and 316739 was a fault of the judge. With L61's fix taken out, 5,000 seeds did not find that bug |
+| `a21c845d` | `true_time`, 20,000 fresh seeds | Passed |
+| `458e4d21` | `.ci/run` | **Failed**, by two links in the documentation |
+| `865dcf53` | `.ci/run`, on crowded cores | CI2 |
 
 Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
 
