@@ -45,7 +45,8 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [mesh](mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](windows.md) | How many requests may be open with one peer |
-| [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [saying-busy](saying-busy.md), [thin-uplinks](thin-uplinks.md), [busy](busy.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [full-node-as-carrier](full-node-as-carrier.md) | Whether a full node could only carry its peers' repair |
 | [bursts](bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [catching-up](catching-up.md) | Comparing counts, and seldom, in a heal |
 | [suppliers](suppliers.md) | How much of a backlog a comparison lists, and with which peer |

@@ -150,6 +150,22 @@ fn so_does_one_that_comes_with_a_later_reboot() {
     }
 }
 
+/// L65. A clock that is only just too far ahead is not refuted, but the reckoning lags it for good.
+#[test]
+fn the_first_ok_after_each_reboot_has_to_wait_for_its_record_and_no_other() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    for _ in 0..2 {
+        assert_eq!([bench.clock.accepted().1, bench.clock.accepted().1], [true, false]);
+        bench.restart(30_000, true);
+    }
+    bench.clock.accepted();
+    bench.set_peers(&[-15_000], &[]);
+    for _ in 0..20 {
+        bench.run(1);
+        assert!(!bench.clock.accepted().1);
+    }
+}
+
 /// The clock may be wrong about the downtime.
 #[test]
 fn also_after_a_boot_at_which_the_clock_was_over_a_lifetime_ahead() {
