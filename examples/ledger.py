@@ -66,18 +66,18 @@ def read_first_page(node):
     """`now` is when the ledger was started, however late a node answers. Earlier releases know only their own."""
     if flags.start != "now":
         return read_page(node, bodies="true", **{"from": flags.start})
-    for _ in range(2):
-        asked_at = time.monotonic()
+    while True:
+        # The request may be on its way for a while too. To start too early only repeats.
+        ago = (asked_at := time.monotonic()) - STARTED_AT
+        margin = min(ago, 15) if ago >= 0.5 else 0
         try:
-            page = read_page(node, bodies="true", **{"from": f"now-{int(1000 * (asked_at - STARTED_AT))}"})
+            page = read_page(node, bodies="true", **{"from": f"now-{int(1000 * (ago + margin))}"})
         except urllib.error.HTTPError as refusal:
             if refusal.code != 400:
                 raise
             return read_page(node, bodies="true", **{"from": "now"})
-        # One that took longer may have been paused before it read the request.
-        if time.monotonic() - asked_at < 0.5:
-            break
-    return page
+        if time.monotonic() - asked_at <= max(margin, 0.5):
+            return page
 
 
 def lack(node, page):

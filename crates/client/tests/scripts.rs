@@ -277,7 +277,7 @@ async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail
     let began = std::time::Instant::now();
     let sound = node(move |request, _| {
         let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
-        if ago_ms.is_some_and(|it| (300..=began.elapsed().as_millis()).contains(&it)) {
+        if ago_ms.is_some_and(|it| (300..=2 * began.elapsed().as_millis()).contains(&it)) {
             stream(&[payment(0)])
         } else {
             reply(403, "")
@@ -285,6 +285,23 @@ async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail
     });
     let network = Network::new([failing.await, sound.await]).with_patience(Duration::ZERO);
     network.follow(FollowOptions { from: Start::Now, ..FollowOptions::default() }).next().await.unwrap();
+}
+
+#[tokio::test]
+async fn or_each_request_is_slow_to_reach_it() {
+    let (began, asked) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
+    let skipped_ms = asked.clone();
+    let distant = node(move |request, _| {
+        std::thread::sleep(Duration::from_millis(1100));
+        let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
+        skipped_ms.store((began.elapsed().as_millis() as usize).saturating_sub(ago_ms.unwrap_or(0)), SeqCst);
+        stream(&[payment(0)])
+    });
+    let mut follower =
+        Network::new([distant.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
+    let made_ms = began.elapsed().as_millis() as usize + 2;
+    follower.next().await.unwrap();
+    assert!(asked.load(SeqCst) <= made_ms);
 }
 
 #[tokio::test]

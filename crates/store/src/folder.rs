@@ -37,6 +37,7 @@ const GAP_SUFFIX: &str = ".gap";
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 const PARTIAL_SUFFIX: &str = ".partial";
+const SPARE_SUFFIX: &str = "-spare.partial";
 const HOLLOW_SUFFIX: &str = "-hollow.partial";
 /// Follows the whole name of a file in quarantine.
 const REACH_SUFFIX: &str = ".reach";
@@ -429,7 +430,13 @@ pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
         let segment = number_before("", parts.next()?)?;
         let mut numbers = parts.skip(1).map(|digits| u32::from_str_radix(digits, 16).ok());
         let fingerprint = Fingerprint { size: numbers.next()??, crc: numbers.next()?? };
-        Some(PartialName { is_hollow: name.ends_with(HOLLOW_SUFFIX), name, segment, fingerprint })
+        Some(PartialName {
+            is_hollow: name.ends_with(HOLLOW_SUFFIX),
+            is_spare: name.ends_with(SPARE_SUFFIX),
+            name,
+            segment,
+            fingerprint,
+        })
     };
     Ok(disk.list()?.into_iter().filter_map(parse).collect())
 }

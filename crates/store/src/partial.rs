@@ -94,6 +94,8 @@ pub(crate) struct PartialName {
     pub fingerprint: Fingerprint,
     /// Whether it has had records of this pool's, which it may no longer show.
     pub is_hollow: bool,
+    /// Whether the store has made it as a second copy, which it never hollows or removes for its room.
+    pub is_spare: bool,
 }
 
 /// The compactor's watch over the partial files.
@@ -227,6 +229,9 @@ fn give_up_room(
     need: Need,
     is_closed: bool,
 ) -> io::Result<()> {
+    if partial.is_spare {
+        return folder.shrink_spare(partial);
+    }
     // One that is unfinished is never removed, and gives up only records that no segment uses.
     let is_unfinished = folder.is_unfinished(&partial.name, partial.segment);
     if is_unfinished && folder.seam(partial.segment).is_some() {
@@ -271,7 +276,7 @@ pub(crate) fn count_room(folder: &Folder, shared: &Shared) -> io::Result<()> {
             .min(partial.fingerprint.size.into())
             .saturating_sub(seam.unwrap_or(0))
     };
-    let bytes = folder.partial_files()?.iter().map(room_of).sum();
+    let bytes = folder.partial_files()?.iter().filter(|it| !folder.is_second_name(it)).map(room_of).sum();
     shared.catalog().set_partial_bytes(bytes);
     Ok(())
 }

@@ -9,7 +9,7 @@ use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Readiness, St
 /// A request that is made so soon has the same "now" as its caller.
 const JUST_NOW: Duration = Duration::from_millis(100);
 /// A node that takes longer may have been paused before it read the request.
-const SLOW_ANSWER: Duration = Duration::from_millis(500);
+const SLOW_ANSWER: Duration = Duration::from_secs(1);
 
 /// A node's number, a stream from it, and the first that this has brought.
 pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
@@ -50,16 +50,17 @@ pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
 
 /// Opens a stream of what has been admitted since a moment. A node takes `from=now` for the moment at which it gets that.
 pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Error> {
-    let open = async || {
-        let ago = since.elapsed();
-        let from = if ago < JUST_NOW { Start::Now } else { Start::Ago(ago.as_millis() as u64) };
+    loop {
+        // The request may be on its way for a while too. To start too early only repeats.
+        let (asked_at, ago) = (Instant::now(), since.elapsed());
+        let margin = if ago < SLOW_ANSWER { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
+        let from = if ago < JUST_NOW { Start::Now } else { Start::Ago((ago + margin).as_millis() as u64) };
         match client.admissions(&AdmissionsQuery { from, ..query.clone() }).await {
-            Err(Error::Refused { status: 400, .. }) if from != Start::Now => client.admissions(&query).await,
-            opened => opened,
+            Err(Error::Refused { status: 400, .. }) if from != Start::Now => return client.admissions(&query).await,
+            Ok(_) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => {}
+            opened => return opened,
         }
-    };
-    let (asked_at, stream) = (Instant::now(), open().await?);
-    if asked_at.elapsed() < SLOW_ANSWER { Ok(stream) } else { open().await }
+    }
 }
 
 /// A gateway may refuse the question. If it refuses the status too, that says nothing against the node.

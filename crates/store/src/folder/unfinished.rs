@@ -143,7 +143,7 @@ impl Folder {
         Ok(set_aside.find(|(_, name)| self.is_same_file(name, &segment_name(number))).map(|(_, name)| name))
     }
 
-    fn is_same_file(&self, name: &str, other: &str) -> bool {
+    pub(super) fn is_same_file(&self, name: &str, other: &str) -> bool {
         let inode = |name| Some(self.disk.open(name).ok()?.metadata()?.inode);
         inode(name).is_some_and(|it| Some(it) == inode(other))
     }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidewire_store::{Disk, DiskError, Store};
+use tidewire_store::{Disk, DiskError, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::closed_pool;
@@ -230,6 +230,26 @@ fn a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_ti
         settle(&mut store);
         assert!(admitted(&store, None).len() == 150 && !store.has_foreign_files());
     }
+}
+
+#[test]
+fn so_it_can_if_the_pool_has_been_short_of_room_meanwhile() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 100, 200);
+    sync(&store).unwrap();
+    let name = disk.segments().remove(0);
+    let moved = disk.try_remove(&name).unwrap();
+    let later = fill(&mut store, START_MS + 640, 50, 200);
+    sync(&store).unwrap();
+    store.expire_before(floor_at(START_MS));
+    crate::partial::fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
+    (0..3).for_each(|_| store.tidy().unwrap());
+    drop(store);
+    disk.create("incoming").and_then(|file| file.write(0, &moved)).unwrap();
+    disk.rename("incoming", &name).unwrap();
+    let restarted = open(&disk, START_MS);
+    assert!(later.iter().all(|it| restarted.contains(it.id()) == Ok(true)));
 }
 
 /// Earlier releases look nowhere else.
