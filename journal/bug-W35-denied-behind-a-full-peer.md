@@ -52,8 +52,8 @@
 
 - **How it showed:** Beside a whole outbound peer, a node denied the rest of a backlog that crossed at under 100 a second, as under a cap. And all that lay beyond a full node of 0.1.0.
 - **Fix:** Once a trusted peer has ferried it anything new, the stamps from that invitation on are unproven for 20 s, and it tells its peers so (`repair/readiness/uncrossed.rs`).
-  All stamps are while such a peer of 0.1.0 reports no slots, and has nothing of the last seconds where the node has something.
-- **Test:** `protocol: uncrossed.rs`, whose first two fail without it. The other two show that a stranger, and full nodes whose peers have other ways, leave nothing unproven.
+  All stamps are while such a peer of 0.1.0 reports no slots, and has nothing of the last seconds where the node has something, [for 3 s on end](bug-T84-old-seed-passes-for-full.md).
+- **Test:** `protocol: uncrossed.rs`, whose first two fail without it. The others show that a stranger, a sound peer of 0.1.0, and full nodes whose peers have other ways, leave nothing unproven.
 - **Cost:** 503s for the newest stamps while a node is fed through a ferry, and for 20 s after. Beside a full node of 0.1.0, for all stamps until it has room, whether or not anybody lies beyond it.
 - **Not done:** To deny nothing beside any full peer that is not bypassed. A few small pools would then stop all denials in a large network that lacks nothing.
 
@@ -61,7 +61,7 @@
 
 `nor_if_the_full_node_is_of_an_older_release`, `nor_if_the_one_that_lacks_it_is` and `so_should_they_a_row_of_eighteen` are expected to fail.
 
-- **The full node is of 0.1.0, and nothing new comes on the node's own side.** No fix is possible. It then looks like any listener that has all its downstream peers.
+- **The full node is of 0.1.0, and next to nothing new comes on the node's own side.** No fix is possible. It then looks like any listener that has all its downstream peers.
 - **The node that lacks it is of 0.1.0.** It denies whatever it lacks once it has first caught up, and no peer can stop that. A ferry could still bring it the payment, by offering what it does not hold and passing on its pulls. That was not built.
 - **The holder is of 0.1.0, and has just as many as the taker** in every part of a range that is not its newest. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
 - **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.

@@ -64,6 +64,23 @@ fn nor_is_what_lies_beyond_a_full_node_of_the_first_release_while_that_is_seen_t
     assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
 }
 
+/// Each payment is three seconds late, so Bob may ask about it while it is still on its way to Alice.
+#[test]
+fn one_that_merely_has_all_its_downstream_peers_leaves_no_stamp_unproven() {
+    let mut network = Network::line_with(2, |node, config| {
+        if node == ALICE {
+            (config.features, config.max_downstream) = (Features(Features::PUSH.0 | Features::DIAL_BACK.0), 1);
+        }
+    });
+    network.run_for(seconds(15));
+    for round in 0..100 {
+        let late = network.stamped(network.now_ms() - 3000, &[]);
+        network.accept(BOB, &late);
+        network.run_for(milliseconds(3110));
+        assert!(denies_all(&network, BOB), "in round {round}");
+    }
+}
+
 #[test]
 fn a_stranger_that_plays_a_ferry_leaves_no_stamp_unproven() {
     let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
