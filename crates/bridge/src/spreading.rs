@@ -26,7 +26,7 @@ pub(crate) struct Spreading {
 impl Spreading {
     /// Keeps a payment for so long, and until its parents have gone. Gives it back if it need not wait.
     pub fn add(&mut self, payment: Payment, time: Duration) -> Option<Payment> {
-        let own = (!time.is_zero()).then(|| Instant::now() + time);
+        let own = (!time.is_zero()).then(|| Instant::now() + time).max(self.due_at.get(&payment.id()).copied());
         let Some(due_at) = payment.parents().iter().filter_map(|id| self.due_at.get(id).copied()).chain(own).max()
         else {
             return Some(payment);
@@ -49,5 +49,16 @@ impl Spreading {
             due.push(payment);
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_is_listed_again_meanwhile_still_waits() {
+        let (mut spreading, payment) = (Spreading::default(), Payment::new(0, &[], b"late").unwrap());
+        assert!([SPREADING_TIME, Duration::ZERO].iter().all(|&time| spreading.add(payment.clone(), time).is_none()));
     }
 }

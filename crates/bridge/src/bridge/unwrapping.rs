@@ -100,7 +100,9 @@ impl Bridge<'_> {
     async fn send_again(&mut self, admitted: Vec<Admission>) -> Result<()> {
         let transactions = admitted.into_iter().filter_map(|admission| Transaction::parse(admission.body?).ok());
         let carried = transactions.filter_map(|transaction| Payment::carried_by(&transaction));
-        let sent_before = carried.filter(|payment| self.misdated.get(&payment.id()).is_none());
+        // The listing may get ahead of the bridge's own.
+        let sent_before =
+            carried.filter(|it| self.index.get(&it.id()).is_some() && self.misdated.get(&it.id()).is_none());
         let payments: Vec<_> = sent_before.filter_map(|payment| self.spreading.add(payment, Duration::ZERO)).collect();
         self.legacy.send(&payments).await
     }
