@@ -20,3 +20,7 @@
 
 For a while, listeners sent one more small message on each new link. The search's seed 10013, two nodes with pauses and a cut, then had 17% of its answers `busy` without cause, and `a_small_network_is_not_busy_without_cause` failed.
 It passes again since that message takes the place of another. So its timing has changed, and nothing that it showed has been fixed. The cause was not looked for, and may not be this bug's.
+
+## Since then
+
+[The new rule for the uplink](busy.md) does not reach this, which is admission's: the test's seeds have 48%, 15% and 26% of `busy`, and had 51%, 12% and 27% just before. Nothing more has been tried.

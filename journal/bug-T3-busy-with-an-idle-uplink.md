@@ -12,3 +12,8 @@
 - **Attacked:** at 3,500 payments a second in four kinds of network, with hold-ups, cuts, bursts, restarts and pauses of 0.4 to 4 s. Only a pause of every peer, or a restart of the only one, made the node `busy`.
   But it then stayed so for 10 s, of which 6 with everything delivered: peers had dropped announcements, and a batch of 140 kB was given the 9 s that the thinnest line needs. Now it is announced again once a probe finds its link empty, and that takes 5 s (`large_batches_that_peers_have_dropped_do_not_hold_the_window_shut`).
   That rule misfired under `--max-upload`, which was [T31](bug-T31-capped-bodies-pass-for-dropped.md).
+
+## Since only what waits for the line is counted
+
+[That](busy.md) cured two of the test's four seeds, and took a third from 17% to 4%. The fourth went from 3% to 17%, and has not been traced. One slow link no longer passes for a thin uplink while there is another to try.
+In the search of thin lines, one world in eighteen still refuses over 1% of half its line or less. Most have just had a cut or full peers, and several peers then each take a copy of the last seconds. Nothing has been tried for that.

@@ -46,6 +46,9 @@
   A later run, at a fiftieth of a core, took **17.9 s**. After 20 s of mostly `busy`, the node stopped blaming its uplink for 7 s, and accepted about 3,900. Their first hop took up to 17.8 s, and the rest of the way under 3.
   With that window it asks for [more at a time](bug-T23-late-behind-its-own-queue.md), and its answers then queued for up to 5 s. Not asking for more while it is starved was no better in four runs.
   Turning clients away while it is starved and a receipt is overdue gave 2 to 5 s in four, but would also make a slow node that is cut off `busy`.
+- **Since [the new rule for the uplink](busy.md),** six runs of one starved node took 7, 9, 11, 15, 15 and **28 s**. In two traces the window came 3 to 4 s after the node was starved, with 0.4 and 1.4 MB queued, and stayed.
+  The queue then drained at 5 to 150 kB/s. An announced batch passes through the node's backlog of input once more than a pushed one, peers ask for 64 at a time, and closing links had it all announced again.
+  Nothing has been tried since. The node could refuse as soon as it is starved, is heard, and has 192 kB overdue, since a cut no longer looks like that. It must not make a [crowded heal](bug-T37-long-heal-collapses.md) `busy`.
 
 ## What that rule does on crowded processors
 

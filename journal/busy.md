@@ -9,11 +9,11 @@
 
 | Of 400 worlds, those in which | Before | After |
 |---|---|---|
-| what is accepted after the first 20 s is late | 69 | 33 |
-| what is accepted in those is | 92 | 50 |
-| a backlog does not leave in 30 s and four times what the line needs | 10 | 2 |
-| over 1% are refused, of half the line or less | 46 | 24 |
-| under a third of the line is put to use | 27 | 10 |
+| what is accepted after the first 20 s is late | 69 | 36 |
+| what is accepted in those is | 92 | 52 |
+| a backlog does not leave in 30 s and four times what the line needs | 10 | 3 |
+| over 1% are refused, of half the line or less | 46 | 22 |
+| under a third of the line is put to use | 27 | 12 |
 
 What is left is [N26](bug-N26-thin-uplink-between-peers.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md).
 

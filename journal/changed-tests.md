@@ -863,7 +863,7 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker.** The rest is T68's expected failure |
 | `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. That expiry ends the first is not tested, and the second no longer shows that the pause is the cause |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` | Still an expected failure, now for **fresh** and not for its sketches. It passed for some commits in between |
-| `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37 |
+| `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37. The old limit is back as an expected failure, [T83](bug-T83-starved-node-does-not-sweep.md) |
 | `a_repeat_of_what_has_come_during_the_handover...` is replaced | It asserted L48. Its successor no longer tests a repeat |
 | `settings_that_an_earlier_release_has_adopted...` asks for `adopt` again | The cost of L46 |
 | The bridge's test of a partial node has only a unit test as its successor | **Weaker.** It was new, and pinned T64's cause |
