@@ -9,13 +9,13 @@
 
 | Of 400 worlds, those in which | Before | After |
 |---|---|---|
-| what is accepted after the first 20 s is late | 69 | 36 |
-| what is accepted in those is | 92 | 52 |
+| what is accepted after the first 20 s is late | 70 | 32 |
+| what is accepted in those is | 92 | 50 |
 | a backlog does not leave in 30 s and four times what the line needs | 10 | 3 |
-| over 1% are refused, of half the line or less | 46 | 22 |
-| under a third of the line is put to use | 27 | 12 |
+| over 1% are refused, of half the line or less | 46 | 23 |
+| under a third of the line is put to use | 29 | 11 |
 
-What is left is [N26](bug-N26-thin-uplink-between-peers.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md).
+What is left is [N41](bug-N41-cap-strands-children.md), [N26](bug-N26-thin-uplink-between-peers.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md).
 
 ## What was tried
 

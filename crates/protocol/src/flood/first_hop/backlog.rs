@@ -69,14 +69,15 @@ impl FirstHop {
         let is_backlog = !is_elsewhere && sent.is_none() && self.backlog.positions.contains(&typical.position);
         if is_backlog {
             self.backlog.pulled_until = now + PULLED_WITHIN;
-            if self.hops.first().is_some_and(|hop| hop.link == link) {
+            if self.leads_to_hop(links, link) {
                 self.backlog.unpulled = self.backlog.unpulled.saturating_sub(bytes);
             }
         }
         let is_line_full = self.uplink.is_bottleneck(now) || self.backlog.is_any_pull_capped;
         let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link);
         let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM) && !self.backlog.is_being_pulled(now);
-        if is_follower && is_late && links.get(link).is_some_and(|peer| is_witness(links, peer)) {
+        let is_trusted = links.get(link).is_some_and(|peer| is_witness(links, peer));
+        if is_follower && is_late && is_trusted {
             self.uplink.note_late(now);
         }
         let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
@@ -89,26 +90,35 @@ impl FirstHop {
             self.uplink.ration.note_pull(now);
             self.uplink.ration.carried(now, bytes);
         }
-        is_awaited
+        // A peer pulls the oldest first, and asks for no more while the cap holds that back.
+        is_awaited || is_trusted && (is_elsewhere || typical.position < self.backlog.positions.end)
     }
 
     /// Whether a peer's pulls are to be refused for now, since the backlog is going to the first hop.
-    pub fn puts_off(&self, now: Instant, link: LinkId) -> bool {
-        now < self.backlog.sole_until && self.hops.first().is_some_and(|hop| hop.link != link)
+    pub fn puts_off(&self, now: Instant, links: &Links, link: LinkId) -> bool {
+        now < self.backlog.sole_until && !self.hops.is_empty() && !self.leads_to_hop(links, link)
+    }
+
+    /// A peer with a link each way may pull over either.
+    fn leads_to_hop(&self, links: &Links, link: LinkId) -> bool {
+        let key = |link| links.get(link).map(|peer| peer.link.key);
+        self.hops.first().is_some_and(|hop| key(hop.link) == key(link))
     }
 
     /// Takes note of what the node's own queue shows.
     pub(in crate::flood) fn watch_uploads(&mut self, context: &Context, links: &Links, uploads: &Uploads) {
-        let (now, backlog) = (context.now, &mut self.backlog);
+        let now = context.now;
         let awaited = || uploads.capped(Class::Repair).filter(|&link| uploads.is_awaited(link));
         let is_awaited_capped = awaited().next().is_some();
+        let is_hop_capped = awaited().any(|link| self.leads_to_hop(links, link));
+        let backlog = &mut self.backlog;
         backlog.is_any_pull_capped = uploads.capped(Class::Repair).next().is_some();
         if is_awaited_capped {
             self.uplink.ration.note_pull(now);
         }
         if is_awaited_capped && backlog.is_being_pulled(now) {
             backlog.pulled_until = now + PULLED_WITHIN;
-            if backlog.unpulled > 0 && self.hops.first().is_some_and(|hop| awaited().any(|link| link == hop.link)) {
+            if backlog.unpulled > 0 && is_hop_capped {
                 backlog.sole_until = now + SOLE_FOR;
             }
         }

@@ -35,6 +35,19 @@ fn a_backlog_leaves_though_clients_fill_the_line() {
     assert_kept(&[Rule::Backlog, Rule::Late], &[44, 48, 49]);
 }
 
+/// Its peers first pull what others had confirmed before they filled.
+#[test]
+fn and_though_an_older_pull_stands_in_its_way() {
+    assert_kept(&[Rule::Backlog], &[35]);
+}
+
+/// A known issue: `journal/bug-N41-cap-strands-children.md`.
+#[test]
+#[should_panic(expected = "a rule is broken")]
+fn and_though_it_is_a_chain_that_several_peers_lack() {
+    assert_kept(&[Rule::Backlog], &[260, 1197, 989]);
+}
+
 #[test]
 fn children_that_a_peer_drops_do_not_pass_for_a_thin_line() {
     assert_kept(&[Rule::Needless], &[150]);
