@@ -46,7 +46,7 @@
   In stories, up to 12 liars posed as 0.1.0, and stalled or sent orphans. The full node kept none, and a taker at most 8.5 MB, as from newer liars.
 - **Where it failed:** In the slices in which the taker had as many or more. With a minute of load on both sides, 87 to 100% did not cross. The oldest of those went on differing, and hid the rest.
 - **Fix of that:** Every slice in which the counts differ is ordered, and so are those beside it. Each crossing goes on where the last ended, and the holder's newest slices are ordered whatever their counts.
-  `nor_should_it_be_if_that_has_no_more_than_the_other_side`, `ferry_stops::so_does_one_of_an_older_release` and the next fail without it. From a real node of 0.1.0, 16,000 mixed payments crossed one full node in 8 s, and two in 60 s. It costs a full node with such peers one more order a second.
+  `nor_should_it_be_if_that_has_no_more_than_the_other_side`, `ferry_stops::so_does_one_of_an_older_release` and the next two fail without it, as does the case `lone_payment_of_an_old_holder_never_crosses`, which an attack on this fix found. From a real node of 0.1.0, 16,000 mixed payments crossed one full node in 8 s, and two in 60 s. It costs a full node with such peers one more order a second.
 
 ## What has yet to cross
 

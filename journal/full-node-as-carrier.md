@@ -12,7 +12,7 @@ Each end kept a peer for the tunnel, which the repair could look up but which wa
 |---|---|---|
 | The stories of chains, large slices, the peak and long lines | Pass | Pass, with none of the ferry's walks or loads |
 | [T81](bug-T81-distant-peers-take-turns.md), its seed 100983, and what is left of [T34](bug-T34-ferry-unsettles-sound-peers.md) | Fail | Pass |
-| Small worlds whose best linked node is full | About one in 300 is late | None of 400 |
+| Small worlds whose best linked node is full | Up to one in 100 is late | None of 400 |
 
 It is the better way through one full node, since all pairs are served at once, and each has several pulls on their way.
 

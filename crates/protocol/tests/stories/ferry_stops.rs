@@ -101,6 +101,22 @@ fn also_where_it_has_just_as_many_by_chance() {
     assert!(network.holds_all(CAROL, &his));
 }
 
+#[test]
+fn also_in_the_only_second_of_many_in_which_it_has_any() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        if node == BOB {
+            without_ferries(node, config);
+        }
+    });
+    let start = network.now_ms() - 50_000;
+    let hers = Vec::from_iter((0..48).map(|at| network.stamped(start + 1024 * at, &[])));
+    let his = [10_300, 30_300].map(|at| network.stamped(start + at, &[]));
+    hers.iter().for_each(|it| network.accept(CAROL, it));
+    his.iter().for_each(|it| network.accept(BOB, it));
+    network.run_for(seconds(30));
+    assert!(network.holds_all(CAROL, &his));
+}
+
 /// All but the first node are full, and the second is of a release that names no stops.
 fn behind_an_earlier_release() -> Network {
     let mut network = row_of(2, |node, it| it.features = it.features.without([Features(0), Features::ROWS][node % 2]));

@@ -129,7 +129,7 @@ impl Crossing {
             match answers {
                 (Parts::Ranges(givers), Parts::Ranges(takers)) => {
                     // Equal counts prove nothing beside others that differ.
-                    let is_mixed = givers.iter().zip(takers).any(|(it, other)| it.count > 0 && it.count != other.count);
+                    let is_mixed = givers.iter().zip(takers).any(|(it, other)| it.count != other.count);
                     let each = query.parts().zip(givers.iter().zip(takers));
                     for (range, (giver, taker)) in each.filter(|(_, (giver, _))| giver.count > 0) {
                         let differs = if self.kind == Kind::Older { is_mixed } else { giver != taker };
