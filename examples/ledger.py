@@ -62,8 +62,22 @@ def read_page(node, timeout=15, **query):
     return page
 
 
+def read_first_page_of_earlier_release(node):
+    """Unless it answers at once, it must be told a time by its own clock. A gateway may keep that private."""
+    page = read_page(node, bodies="true", **{"from": "now"})
+    if time.monotonic() - STARTED_AT < 0.1:
+        return page
+    try:
+        time_ms = json.loads(get(f"{node}/v1/status"))["time_ms"]
+    except urllib.error.HTTPError as refusal:
+        if refusal.code >= 408:
+            raise
+        return page
+    return read_page(node, bodies="true", **{"from": max(1, time_ms - int(1000 * (time.monotonic() - STARTED_AT)))})
+
+
 def read_first_page(node):
-    """`now` is when the ledger was started, however late a node answers. Earlier releases know only their own."""
+    """`now` is when the ledger was started, however late a node answers."""
     if flags.start != "now":
         return read_page(node, bodies="true", **{"from": flags.start})
     while True:
@@ -75,7 +89,7 @@ def read_first_page(node):
         except urllib.error.HTTPError as refusal:
             if refusal.code != 400:
                 raise
-            return read_page(node, bodies="true", **{"from": "now"})
+            return read_first_page_of_earlier_release(node)
         if time.monotonic() - asked_at <= max(margin, 0.5):
             return page
 

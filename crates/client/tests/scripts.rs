@@ -305,11 +305,49 @@ async fn or_each_request_is_slow_to_reach_it() {
 }
 
 #[tokio::test]
-async fn an_earlier_release_is_asked_from_its_own_now() {
-    let old = node(|request, _| if request.contains("from=now-") { reply(400, "") } else { stream(&[payment(0)]) });
+async fn an_earlier_release_is_asked_from_its_own_time_less_what_has_passed() {
+    let began = std::time::Instant::now();
+    let old = node(move |request, _| {
+        let from = request.split_once("from=").and_then(|(_, rest)| rest.split(['&', ' ']).next());
+        let is_the_start = |time_ms| (150..=began.elapsed().as_millis()).contains(&(1_000_000 - time_ms));
+        match from {
+            None => status(1_000_000, "null"),
+            Some(from) if from.starts_with("now-") => reply(400, ""),
+            Some(from) if from.parse::<u128>().is_ok_and(is_the_start) => stream(&[payment(0)]),
+            Some(_) => stream(&[payment(1)]),
+        }
+    });
+    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());
+}
+
+#[tokio::test]
+async fn or_from_its_own_now_if_its_status_is_refused() {
+    let old = node(|request, _| match request {
+        _ if request.contains("/v1/status") => reply(403, ""),
+        _ if request.contains("from=now-") => reply(400, ""),
+        _ => stream(&[payment(0)]),
+    });
     let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
     tokio::time::sleep(Duration::from_millis(150)).await;
     follower.next().await.unwrap();
+}
+
+#[tokio::test]
+async fn but_a_stream_that_was_slow_to_open_is_not_dropped_for_a_later_now() {
+    let is_paused = AtomicBool::new(true);
+    let old = node(move |request, _| match request {
+        _ if request.contains("/v1/status") => reply(403, ""),
+        _ if request.contains("from=now-") => reply(400, ""),
+        _ if is_paused.swap(false, SeqCst) => {
+            std::thread::sleep(Duration::from_millis(1100));
+            stream(&[payment(0)])
+        }
+        _ => stream(&[payment(1)]),
+    });
+    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
+    assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());
 }
 
 #[tokio::test]

@@ -236,7 +236,7 @@ impl Reader {
     /// What comes from one node within a moment, which may be nothing, or else from a better one.
     async fn read(&mut self, number: usize) -> Result<Option<Vec<Arrival>>, Setback> {
         if self.stream.is_none() {
-            let stream = within(ANSWER_TIMEOUT, self.open(number)).await?;
+            let stream = self.open(number).await?;
             self.adopt(number, stream);
         }
         loop {
@@ -270,19 +270,22 @@ impl Reader {
         if self.query.key.is_some() { QUIET_FOR_KEY } else { QUIET }
     }
 
-    fn open(&self, number: usize) -> impl Future<Output = Result<Admissions, Error>> + use<> {
+    fn open(&self, number: usize) -> impl Future<Output = Result<Admissions, Setback>> + use<> {
         let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
         let (client, made_at) = (self.network.shared.nodes[number].client.clone(), self.made_at);
         async move {
             if query.after.is_none() && query.from == Start::Now {
                 return open_since(&client, query, made_at).await;
             }
-            match (client.admissions(&query).await, query.after.as_deref().and_then(without_bookmarks)) {
-                (Err(Error::Refused { status: 400, .. }), after @ Some(_)) => {
-                    client.admissions(&AdmissionsQuery { after, ..query }).await
+            let opening = async {
+                match (client.admissions(&query).await, query.after.as_deref().and_then(without_bookmarks)) {
+                    (Err(Error::Refused { status: 400, .. }), after @ Some(_)) => {
+                        client.admissions(&AdmissionsQuery { after, ..query }).await
+                    }
+                    (opened, _) => opened,
                 }
-                (opened, _) => opened,
-            }
+            };
+            within(ANSWER_TIMEOUT, opening).await
         }
     }
 

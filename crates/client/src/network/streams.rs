@@ -1,9 +1,9 @@
 //! Opening the streams among which a follower chooses.
 
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::tries::{ANSWER_TIMEOUT, within};
+use super::tries::{ANSWER_TIMEOUT, Setback, within};
 use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Readiness, Start};
 
 /// A request that is made so soon has the same "now" as its caller.
@@ -16,19 +16,19 @@ pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
 
 /// A stream, with the first that it brings. If its node lacks anything, that is a heartbeat which says so.
 pub(super) async fn begin(
-    opening: impl Future<Output = Result<Admissions, Error>>,
+    opening: impl Future<Output = Result<Admissions, Setback>>,
 ) -> Option<(Admissions, Vec<Admission>)> {
     let beginning = async {
-        let mut stream = opening.await?;
-        let first = stream.next().await?.ok_or_else(ended)?;
-        Ok((stream, first))
+        let mut stream = opening.await.ok()?;
+        let first = stream.next().await.ok()??;
+        Some((stream, first))
     };
-    within(ANSWER_TIMEOUT, beginning).await.ok()
+    timeout(ANSWER_TIMEOUT, beginning).await.ok()?
 }
 
 pub(super) async fn first_that(
     is_wanted: impl Fn(&Admissions) -> bool,
-    openings: Vec<(usize, impl Future<Output = Result<Admissions, Error>>)>,
+    openings: Vec<(usize, impl Future<Output = Result<Admissions, Setback>>)>,
 ) -> Option<Candidate> {
     for (number, opening) in openings {
         if let Some((stream, first)) = begin(opening).await.filter(|(stream, _)| is_wanted(stream)) {
@@ -49,17 +49,28 @@ pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
 }
 
 /// Opens a stream of what has been admitted since a moment. A node takes `from=now` for the moment at which it gets that.
-pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Error> {
+pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Setback> {
+    let open = async |from| within(ANSWER_TIMEOUT, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
+    let mut first = None;
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
         let margin = if ago < SLOW_ANSWER { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
         let from = if ago < JUST_NOW { Start::Now } else { Start::Ago((ago + margin).as_millis() as u64) };
-        match client.admissions(&AdmissionsQuery { from, ..query.clone() }).await {
-            Err(Error::Refused { status: 400, .. }) if from != Start::Now => return client.admissions(&query).await,
-            Ok(_) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => {}
+        match open(from).await {
+            Err(Setback::Failed(Error::Refused { status: 400, .. })) if from != Start::Now => break,
+            Ok(slow) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => first = first.or(Some(slow)),
             opened => return opened,
         }
+    }
+    // An earlier release must be told a time by its own clock. If a gateway keeps that private, the earliest `now` is best.
+    match within(ANSWER_TIMEOUT, client.status()).await {
+        Ok(status) => open(Start::At(status.time_ms.saturating_sub(since.elapsed().as_millis() as u64))).await,
+        Err(Setback::Failed(Error::Refused { status: 300..408, .. })) => match first {
+            Some(first) => Ok(first),
+            None => open(Start::Now).await,
+        },
+        Err(setback) => Err(setback),
     }
 }
 
