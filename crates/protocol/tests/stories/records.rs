@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tidewire_protocol::wire::{Features, Fingerprint, Parts, Reason, SliceFingerprint};
-use tidewire_protocol::{Config, Input, Message, Policy, Room, SliceRange};
+use tidewire_protocol::{Config, Input, Message, Policy, Pool, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
@@ -216,6 +216,20 @@ fn a_listener_waits_for_those_that_had_dialled_it_though_they_have_backed_off() 
         run_undenied(&mut network, &[0, 1, 2, 3], &theirs, 30);
         assert_all_is_well(&network, &[0, 1, 2, 3], &theirs);
     }
+}
+
+/// W158. Its list would otherwise still say that they are linked, beside a time that shows no downtime.
+#[test]
+fn and_though_it_has_had_a_false_start() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, _| {});
+    network.run_for(seconds(5));
+    let (pool, linked) = (network.pool(ALICE).clone(), network.pool(ALICE).recorded_diallers());
+    network.cut_off([ALICE]);
+    network.run_for(seconds(400));
+    *network.pool(ALICE) = pool;
+    network.restart(ALICE);
+    network.run_for(milliseconds(150));
+    assert_ne!(network.pool(ALICE).recorded_diallers(), linked);
 }
 
 /// After a blackout the diallers start first, and none of their four seeds answers.

@@ -387,3 +387,18 @@ fn a_capped_node_sends_no_history_ahead_of_what_it_has_just_accepted() {
         assert!(waiting.first().is_none_or(|it| network.now_ms() - it.id().created_ms <= 10_000), "at {tenth}");
     }
 }
+
+/// Her cap needs 32 s for it, which is longer than her peer remembers what it has been announced.
+#[test]
+fn a_batch_that_takes_long_to_leave_is_not_announced_again_for_ever() {
+    for (joins_after, ahead_ms) in [(2, 0), (6, 0), (2, 100_000), (6, 100_000)] {
+        let mut network = Network::new(&[&[]], |_, config| config.max_upload = 100_000.try_into().ok());
+        let stamp = network.now_ms() + ahead_ms;
+        let accepted = Vec::from_iter((0..200).map(|at| Transaction::new(stamp + 10 * at, &[], &[0; 16_000]).unwrap()));
+        accepted.iter().for_each(|payment| network.accept(ALICE, payment));
+        network.run_for(seconds(joins_after));
+        let bob = network.join(dialler(), &[ALICE]);
+        network.run_for(seconds(62));
+        assert!(network.holds_all(bob, &accepted), "after {joins_after} s, and {ahead_ms} ms ahead");
+    }
+}

@@ -166,6 +166,19 @@ fn the_first_ok_after_each_reboot_has_to_wait_for_its_record_and_no_other() {
     }
 }
 
+#[test]
+fn a_reboot_makes_up_no_word_for_the_time_that_it_comes_up_with() {
+    let mut bench = Bench::start(HOUR_MS, None);
+    bench.set_peers(&[0, 0, 0], &[]);
+    bench.run(15);
+    bench.error_ms = HOUR_MS / 2;
+    bench.restart(1000, true);
+    bench.error_ms = 0;
+    bench.set_peers(&[0], &[]);
+    bench.run(15);
+    assert_eq!(bench.clock.refusal(), None);
+}
+
 /// The clock may be wrong about the downtime.
 #[test]
 fn also_after_a_boot_at_which_the_clock_was_over_a_lifetime_ahead() {
