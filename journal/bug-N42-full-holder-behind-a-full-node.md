@@ -8,5 +8,5 @@
 - **Fix.** The node that begins a crossing names the full node at which it stops, each in turn, and lets every other one go through (`repair/ferry/stops.rs`).
   Such a crossing orders every slice that differs, and goes on where the last one ended (`route.rs`).
 - **Test.** `ferry_routes::what_a_full_node_has_accepted_gets_past_a_full_neighbour` and the next; `ferry_stops.rs`, of which `so_should_what_it_was_only_handed` is expected to fail; `audit/cases/full_holder_behind_a_full_node_is_never_ferried.py`.
-- **Cost.** One message, behind feature 65,536. Half of the crossings into a row stop on the way. Among many full nodes that are linked with each other, the way to each depth is drawn at random.
+- **Cost.** One message, behind feature 16,384. Half of the crossings into a row stop on the way. Among many full nodes that are linked with each other, the way to each depth is drawn at random.
 - **Failed attempt.** Each node decided for itself when to give, by pauses that grew. That led to [N53](bug-N53-strays-cut-a-row.md) and [T74](bug-T74-own-turns-cut-a-row.md), and could serve only a node's own submissions.

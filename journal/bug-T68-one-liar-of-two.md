@@ -11,3 +11,4 @@
 - **Left:** One that has begun to deliver, and withholds the rest. To give up on it after 30 s is just W79. A ban ends it, but for what it has shown.
   `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` is expected to fail.
 - **Not tried:** Dialling another in its place. A node with only two outbound peers mostly knows of no third, and with more, a mute one is outvoted.
+- **Wider since [W48's fix](bug-W48-backlog-that-comes-by-other-peers.md),** as its cost. Any one outbound peer's claim leaves older stamps unproven for 30 s, or until they expire if it leaves meanwhile. The node hears the same from the only holder of a backlog.
