@@ -13,7 +13,7 @@ time.sleep(3)
 
 
 class Balanced:
-    """Gives each request for the status to the node that is ahead, and the rest to the other."""
+    """Gives each request for the status to the node that is ahead, and the rest to the other. Each takes over a second."""
 
     request = b""
     connect = classmethod(lambda it, timeout: (ahead if "status" in str(it.request) else core).connect(timeout))
@@ -21,7 +21,7 @@ class Balanced:
 
 def pass_on(line):
     Balanced.request = line
-    time.sleep(0.6)
+    time.sleep(1.1)
 
 
 balancer = Gateway(Balanced, pass_on)
