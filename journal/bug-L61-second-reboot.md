@@ -6,4 +6,5 @@
 - **Cause:** After a reboot, only evidence that had differed from the wall clock was kept. The same dropped a time that peers had told in the last 10 s.
 - **Fix:** What had agreed with the clock still shows how early it cannot be. A downtime that only the wall clock tells of does not age that, or one boot with a clock far ahead would drop it, as the attack on this fix showed.
 - **Test:** The case `second_reboot_forgets_the_promise`, and `protocol: so_does_one_that_comes_with_a_later_reboot` and the two tests after it. All failed before. The search `true_time` now judges this too.
+- **Attacked again:** An adjustment of a few ms after the OK undid that last part, and could make a right clock `busy`. The comparison now allows for what clocks may differ (the case `tiny_step_back_undoes_the_promise`).
 - **Cost:** That of L50, also across a second reboot.

@@ -86,10 +86,21 @@ fn claimed_by_newcomers(count: usize, stay: Duration, prepare: impl Fn(&mut Netw
     network
 }
 
+/// A known issue: `journal/bug-T72-one-word-of-a-stranger.md`.
 #[test]
+#[should_panic(expected = "network.is_whole(node)")]
 fn strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole() {
     for (count, stay) in [(1, milliseconds(400)), (1, seconds(4)), (3, seconds(9))] {
         assert_all_is_well(&claimed_by_newcomers(count, stay, |_, _| {}), &[ALICE, BOB], &[]);
+    }
+}
+
+/// W161. An honest dialler that dies before its first delivery looks just the same.
+#[test]
+fn what_they_have_shown_is_owed_if_they_are_no_minority_but_it_stays_ready() {
+    for (count, stay) in [(1, milliseconds(400)), (1, seconds(4)), (3, seconds(9))] {
+        let network = claimed_by_newcomers(count, stay, |_, _| {});
+        assert!(!network.is_whole(ALICE) && network.status(ALICE).caught_up);
     }
 }
 

@@ -184,6 +184,8 @@ fn a_reboot_makes_up_no_word_for_the_time_that_it_comes_up_with() {
 fn also_after_a_boot_at_which_the_clock_was_over_a_lifetime_ahead() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
     bench.clock.accepted();
+    bench.error_ms = -20;
+    bench.run(1);
     for error_ms in [HOUR_MS, -60_000] {
         bench.error_ms = error_ms;
         bench.restart(1000, true);

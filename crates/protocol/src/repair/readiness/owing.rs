@@ -59,9 +59,6 @@ impl Readiness {
 
     /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
     pub(super) fn debts_of(&self, witness: &Witness, parts_max: usize) -> Vec<Debt> {
-        if witness.is_stranger && !self.has_lapsed() && !witness.was_turned_away() {
-            return Vec::new();
-        }
         let in_open = self.absence.as_ref().and_then(|_| witness.debt_in_open(self.end, self.fetched_at.is_some()));
         // What it was turned away with may lie in stamps that had been covered before.
         let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
