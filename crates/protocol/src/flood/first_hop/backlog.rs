@@ -10,9 +10,9 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Entry;
 
-use super::FirstHop;
 use super::sent::Sent;
 use super::watch::is_witness;
+use super::{FirstHop, QUEUED_FOR};
 use crate::context::Context;
 use crate::links::Links;
 use crate::uploads::{Class, Uploads};
@@ -22,6 +22,8 @@ use crate::{Instant, LinkId};
 const PULLED_WITHIN: Duration = Duration::from_secs(5);
 /// For how long the first hop keeps its turn after it last had to wait for the cap.
 const SOLE_FOR: Duration = Duration::from_secs(2);
+/// A load is light if a copy for every peer takes less than this share of the cap.
+const LIGHT_SHARE: f64 = 0.25;
 /// What a follower pulls at this age is on its way to being late.
 const LATE_FROM: Duration = Duration::from_secs(5);
 
@@ -34,6 +36,8 @@ pub(super) struct Backlog {
     pub is_inherited: bool,
     pulled_until: Instant,
     sole_until: Instant,
+    /// Until then, what is accepted may descend from it.
+    children_until: Instant,
     /// The cap is holding back some peer's pull, of whatever.
     is_any_pull_capped: bool,
 }
@@ -55,12 +59,22 @@ impl Backlog {
         (self.positions, self.unpulled, self.is_inherited) = Default::default();
     }
 
+    /// Whether what is accepted may have to wait for it at every peer.
+    pub fn may_have_children(&self, now: Instant) -> bool {
+        now < self.children_until
+    }
+
     pub fn is_being_pulled(&self, now: Instant) -> bool {
         now < self.pulled_until
     }
 }
 
 impl FirstHop {
+    /// A client has submitted a transaction that has parents.
+    pub fn child_submitted(&mut self, now: Instant) {
+        self.backlog.children_until = now + QUEUED_FOR;
+    }
+
     /// A peer has pulled so many bytes, of which this transaction is typical. Returns whether clients leave room for that.
     pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, bytes: usize, typical: &Entry) -> bool {
         let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
@@ -122,7 +136,11 @@ impl FirstHop {
                 backlog.sole_until = now + SOLE_FOR;
             }
         }
-        let is_capped = is_awaited_capped || uploads.capped(Class::Flood).next().is_some();
+        // Sparing copies of a light load would gain the backlog next to nothing.
+        let copies = self.uplink.load(now) * links.iter().count() as f64;
+        let is_heavy = context.config.max_upload.is_some_and(|cap| copies > LIGHT_SHARE * cap.get() as f64);
+        let is_capped = is_awaited_capped && (is_heavy || !backlog.is_being_pulled(now) || self.uplink.has_window(now))
+            || uploads.capped(Class::Flood).next().is_some();
         self.uplink.cap.tick(now, context.config.max_upload.filter(|_| is_capped).map(|cap| cap.get() as f64));
         self.note_arrivals(now, links, uploads);
     }

@@ -81,7 +81,9 @@ impl FirstHop {
         self.followers.tick(now, links);
         let (mut released, mut dispatches, wait) = (Vec::new(), Vec::new(), self.spreading_time());
         // While a backlog has yet to leave, its children do not spread, and every peer would take a copy.
-        let may_copy = !(self.backlog.is_being_pulled(now) && self.is_in_order(now));
+        // Nor is there room for copies of anything else if clients fill the line.
+        let is_short = self.backlog.may_have_children(now) || self.uplink.has_window(now);
+        let may_copy = !(self.backlog.is_being_pulled(now) && is_short && self.is_in_order(now));
         let key = |link: LinkId| links.get(link).map(|peer| peer.link.key);
         for sent in &mut self.batches {
             let Some(age) = sent.confirmed_at.map(|at| now - at) else { continue };

@@ -34,6 +34,8 @@ pub(in crate::flood) struct Ration {
     /// The bytes of all copies that have lately reached peers, and how many that is a second when the line is full.
     carried: Rate,
     line: f64,
+    /// A cap that is not always full, of which clients can save as much more for their bursts.
+    pub for_bursts: f64,
     /// The bytes that have lately reached a first hop, and followers, and so how many copies leave of each.
     firsts: Rate,
     repeats: Rate,
@@ -49,7 +51,18 @@ impl Default for Ration {
     fn default() -> Self {
         let (carried, [firsts, repeats]) = (Rate::new(MEASURED_OVER), [Rate::new(2 * MEASURED_OVER); 2]);
         let (pulled_at, late_until, paid_at) = Default::default();
-        Self { carried, line: 0.0, firsts, repeats, copies: 1.0, pulled_at, late_until, balance: None, paid_at }
+        Self {
+            carried,
+            line: 0.0,
+            for_bursts: 0.0,
+            firsts,
+            repeats,
+            copies: 1.0,
+            pulled_at,
+            late_until,
+            balance: None,
+            paid_at,
+        }
     }
 }
 
@@ -101,13 +114,19 @@ impl Ration {
         let within = if is_flowing { PULLED_WITHIN } else { QUEUED_PULLS_WITHIN };
         let is_pulled = self.pulled_at.is_some_and(|at| now - at < within) || self.copies > COPIES_FROM;
         let share = (now < self.late_until).then_some(SHARE_BESIDE_LATE).or(is_pulled.then_some(SHARE_BESIDE_PULLS));
-        let (least, most) = (-OWED_SECONDS * self.line - 1.0, SAVED_SECONDS * self.line);
-        let pay = |share: f64| (self.balance.unwrap_or(most) + share * self.line * elapsed).clamp(least, most);
+        let (least, most) = (-OWED_SECONDS * self.line - 1.0, SAVED_SECONDS * (self.line + self.for_bursts));
+        let pay = |share: f64| {
+            (self.balance.unwrap_or(SAVED_SECONDS * self.line) + share * self.line * elapsed).clamp(least, most)
+        };
         self.balance = share.filter(|_| applies).map(pay);
     }
 
     pub fn is_line_in_use(&self, now: Instant) -> bool {
         self.carried.per_second(now) > SHARE_BESIDE_PULLS * self.line
+    }
+
+    pub fn applies(&self) -> bool {
+        self.balance.is_some()
     }
 
     pub fn is_used_up(&self) -> bool {

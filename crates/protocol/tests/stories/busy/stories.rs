@@ -1,0 +1,61 @@
+//! Loads that the search does not draw, at a node with a cap.
+
+use tidewire_protocol::Verdict;
+use tidewire_transaction::Transaction;
+
+use crate::network::Network;
+use crate::overload::payment;
+use crate::*;
+
+/// Alice has a cap of 200 kB/s.
+fn capped(seeds: &[&[usize]], listens: impl Fn(usize) -> bool) -> Network {
+    Network::new(seeds, |node, config| {
+        config.listens = listens(node);
+        config.max_upload = 200_000.try_into().ok().filter(|_| node == ALICE);
+    })
+}
+
+/// Gives her a batch, and lets so many seconds pass. Returns how many she has refused.
+fn refused(network: &mut Network, count: usize, pause: u64) -> usize {
+    let is_refused = |_: &usize| {
+        let payment = payment(network);
+        let ticket = network.submit(ALICE, &payment);
+        network.verdict(ticket) != Some(Verdict::Held)
+    };
+    let refused = (0..count).filter(is_refused).count();
+    network.run_for(seconds(pause));
+    refused
+}
+
+fn accept_large(network: &mut Network, count: u32) {
+    let large = |serial: u32| Transaction::new(network.now_ms() + u64::from(serial), &[], &[7; 16_000]).unwrap();
+    let all = Vec::from_iter((0..count).map(large));
+    all.iter().for_each(|it| network.accept(ALICE, it));
+}
+
+#[test]
+fn a_light_load_reaches_every_dialler_while_a_backlog_leaves() {
+    let mut network = capped(&[&[], &[ALICE], &[ALICE], &[ALICE]], |node| node == ALICE);
+    network.cut_off([ALICE]);
+    accept_large(&mut network, 400);
+    network.run_for(seconds(15));
+    network.heal();
+    network.run_for(seconds(12));
+    let live = network.offer(ALICE, 10, seconds(5));
+    network.run_for(seconds(5));
+    assert!(live.len() == 50 && (1..4).all(|node| network.holds_all(node, &live)));
+}
+
+#[test]
+fn small_bursts_for_two_peers_are_not_rationed() {
+    let mut network = capped(&[&[BOB, CAROL], &[], &[]], |node| node != ALICE);
+    assert_eq!([(); 15].map(|()| refused(&mut network, 400, 4)), [0; 15]);
+}
+
+#[test]
+fn a_window_lapses_though_each_batch_of_a_light_load_overruns_it() {
+    let mut network = capped(&[&[BOB], &[]], |node| node != ALICE);
+    network.offer(ALICE, 4000, seconds(8));
+    let refusals = Vec::from_iter((0..20).map(|_| refused(&mut network, 400, 2)));
+    assert_eq!(refusals[10..], [0; 10]);
+}
