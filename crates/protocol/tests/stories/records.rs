@@ -239,7 +239,7 @@ fn and_though_it_has_had_a_false_start() {
     network.run_for(seconds(400));
     *network.pool(ALICE) = pool;
     network.restart(ALICE);
-    network.run_for(milliseconds(150));
+    network.tell(ALICE, Input::Tick);
     assert_ne!(network.pool(ALICE).recorded_diallers(), linked);
 }
 
