@@ -1,6 +1,6 @@
 # T55: a large network that starts among wrong clocks does not become ready
 
-- **State:** fixed. The 150 real nodes then took 1.6 s at p99, with no `busy`. Overhead at listeners was 29.6 B with 32 links, and 23.3 B with 8.
+- **State:** open again: see the last line.
 - **Found by:** the testing of crowds.
 - **How it showed:** With no fault. 150 real nodes with 32 links started under 1,200 tx/s, with a tenth of the clients' clocks up to 50 s off. They were still comparing a minute later, at four times the CPU of 0.1.0. On 16 cores p99 was 61 s.
   With 5% of late stamps, one restart kept a line of three unready for 30 to 33 s, as it did in 0.1.0.
@@ -22,3 +22,4 @@
   Following only what is open, in a comparison for the sake of a cover, saved 3% of the fingerprints.
 - **Not tried:** Covering each peer anew at each step of its doubt. That is as sound, and needs no offers, but takes five covers of every link.
 - **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](bug-H32-all-wait-for-a-peer-that-was-behind.md).
+- **On 150 real nodes,** one run each: `a21c845d` passed, with 1.6 s at p99. `203d670a` **collapsed**, with 44 s and 66% `busy`, on a machine whose processors were held up now and then. With 8 links it passed. That has not been traced. `22499550`, which offers and pulls more, is the first suspect. No test in CI shows it.

@@ -870,3 +870,11 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | `and_in_those_that_are_known_to_fail` | It runs all seven worlds, but any one failure satisfies it |
 | `and_if_its_clock_is_then_put_right_across_a_restart` is now a plain test | Its node is given its seed again after the restart, or it could never reach the holder. Its debts now pass through their text |
 | The judge of `true_time` no longer takes an inbound peer's time for evidence if it came beside an outbound vote | `docs/api.md` says that it is none. Seed 316739 failed by that |
+| T72's story and its case are expected to fail again | Its fix gave wrong 404s (W161), and was undone |
+| Four tests of partial files give the cut file its length back | L15 no longer copies a cut file. That hid N63, and cut forms were added again |
+| The test of a segment's spare lost one case, and its check that the spare is removed | **Weaker** |
+| The test of `--from now` lost its lower bound, and the ledger's stand-in for an earlier release knows `now-MS` | **Weaker.** W157's tests cover the second |
+| The oracle's worlds mostly have places, the pinned seeds 202535, 3 and 7 none | A changed workload. Seed 2669 had passed by luck, and is known to fail again |
+| `stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past` was removed | **Not replaced.** Its scenario passes on real nodes |
+| `yet_none_of_them_denies...` was given 15 s more after it had failed | Undone, and the node was mended |
+| The seven tests of `legacy_pool.rs`, and the scrub's case | Rightly replaced |

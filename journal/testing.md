@@ -44,6 +44,12 @@ None of the three losses comes without a wrong clock and another fault. The sear
 | `63661273` | Denials, and the end of a catch-up | 32 | W142, W149 to W152; H69 | W126 to W128, W133, T66, and 170 random worlds. W40, W136, T27 and T47 were only read |
 | `63661273` | The store, the operator's tools and the clocks | 32 | L63 to L66, and L59 and W144 in other forms; N63 | L24, W69, W130, W139. Of W129 and H67 only the cases were run |
 | `63661273` | Clients and the bridge | 32 | W148, W153, and W137 and N58 in other forms; N62, N64; H68; T82 | 460,000 payments over two bridges, and four runs of followers. Of H62, H65, N59, N60, T78 and W132 only the cases were run |
+| `865dcf53` | Caps and `busy` | 31 | T85 to T87 | T40, T75, T76, T80, and receipts |
+| `865dcf53` | Full nodes, and later denials | 30 | W158, and W35 in another form; T84, T89 | 140 worlds with a ferry. T68, W141, W143 and W145 to W147 were only read |
+| `865dcf53` | The repairs after the first attacks | 31 | L67, and L64 and L65 in other forms; W156, W157, W159, and W131 and W137 in other forms; T88 | 1.5 million OKs through kills, pauses and copies |
+| `67f388bf`, `203d670a` | The last changes to readiness and the clocks | 30 | L68, and L61 in another form; W161, W162 | Of W150, W151 and H69 only the cases were run |
+
+**Not attacked:** L67, W154, W157, W158, N64 to N66, T84 to T88, and the last forms of L64, W131, W137 and W153. Finds are not falling yet, and most now come from the fixes themselves.
 
 ## Checks
 
@@ -73,7 +79,14 @@ None of the three losses comes without a wrong clock and another fault. The sear
 | `5c0034d7` | `true_time`, 10,000 fresh seeds | **Two failed:** 315066 is L62, and 316739 was a fault of the judge. With L61's fix taken out, 5,000 seeds did not find that bug |
 | `a21c845d` | `true_time`, 20,000 fresh seeds | Passed |
 | `458e4d21` | `.ci/run` | **Failed**, by two links in the documentation |
-| `865dcf53` | `.ci/run`, on crowded cores | CI2 |
+| `865dcf53` | `.ci/run`, on crowded cores | **Failed** in one story of late stamps, which `34e2db63` mended |
+| `865dcf53` | The 94 known cases | 92 kept, W99 as above, and **W85 failed** (N66) |
+| Several | The search of small worlds, about 26,000 fresh seeds in all, on changing builds | About one in 600 fails, and one in 2,000 answers wrongly (W155). Of 4,000 of the wider kind, 11 answered wrongly (mostly W40) |
+| Several | The audit's `crammed` and `disks`, once each | **Both failed**, by a needless 503 of 12 s and a digest after 3.7 s. Not traced. `full_disks_share_a_slice` cannot be set up |
+| `203d670a` | `.ci/run` | Passed, in 17 minutes |
+| `203d670a` | The record of clients' answers (seed 831541642) | 52 kept, none broken, A7 and R4 not tested. **`storm` did not finish**, since the recorder cannot cope with the store's hard links. A mended copy kept all |
+| `203d670a` | The 94 known cases | 92 kept, W99 as above, and **L45 failed**, as in 6 of 16 more runs. With the timeouts of its stand-in for a fast clock corrected, none of 16 did. The node had hidden living payments, which was not traced |
+| `203d670a` | The two crowds, one run each | **Both failed:** T55 with 44 s at p99 and 66% `busy`, and T37 with 46.9 s |
 
 Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
 
@@ -90,12 +103,17 @@ What the fixes cost is availability. One wrong clock can stop a network of two o
 A node refuses 404s while all its outbound peers catch up, and for 3 to 18 s after a restart. A heal with chains can make it `busy` (T75). A stopping node relays nothing more.
 Feature 2,048, `diallers.txt`, the pool's label, the form of `expiry` and the bookmarks in cursors are new.
 
+Since `c1d0e577`, and not measured again in time or bytes: a stop beside a large pool gets no all-clear (T77). One outbound liar can stop old 404s (T68). A listener waits up to 11.5 s for a dialler, and a first OK for four syncs.
+Late payments leave a bridge 15 s later, and it wants a second legacy link. A ferry's loads grow to 4 MiB. Place lets a peer know a dialler again without its `secret`. Features 4,096 to 16,384 and `from=now-MS` are new.
+
 ## Leads
 
+- The documents still promise less than at `9969ad98` about a ferry's 4 MiB, Place, a bridge's second link, and cursors after going back. A stamp that is too new can get `busy`, which the contract allows only for one that is too old.
+- Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.
 - World 272313: one 404 from a node that was frozen with its clocks three times in a row, and awake for only milliseconds in between. It passed twice more, here and on `9969ad98`.
 - A peer that refuses and then dies leaves no debt. The judge of `true_time` excuses a denial while orphans wait.
 - Over 64 MiB that come while a reading of older segments stands may never be read back before a promise.
-- W69 remains for a node with no evidence whose clock is put right while it is down. After a halt, a dead link still votes for up to 10 s.
+- After a halt, a dead link still votes for up to 10 s.
 - A lone node with a full pool once stayed `busy` for longer than a lifetime. A full node with 32 peers may outgrow its 64 debts.
 - `ledger.py --sponsored` crashes on books that already hold a doubled payment, and once warned falsely of expiry.
 - A backup of an earlier release that is restored after `adopt` runs under the other settings. `adopt` refuses a longer `ttl` while expired records are on the disk.

@@ -2,7 +2,7 @@
 
 from harness import *
 
-EARLIER = os.environ.get("TIDEWIRE_OLD", "/work/team/base/old/tidewire")
+EARLIER = os.environ["TIDEWIRE_OLD"]
 is_cut = False
 middle = Node("middle", "--no-discovery", "--max-pool-size", "16MiB", listens=True).start()
 whole = Node("whole", "--no-discovery", listens=True).start()
