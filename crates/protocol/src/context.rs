@@ -79,6 +79,12 @@ impl Context {
         self.output(Output::Send { link, message });
     }
 
+    /// Takes back what has yet to be handed to the driver for a link that has ended.
+    pub fn unsend(&mut self, ended: LinkId) {
+        self.outputs
+            .retain(|it| !matches!(it, Output::Send { link, .. } | Output::Serve { link, .. } if *link == ended));
+    }
+
     /// The repair may use only the upper half of the cap's balance, so it gets just what the flood leaves.
     pub fn may_upload(&mut self, class: Class) -> bool {
         let reserve = if class == Class::Flood { 0.0 } else { 0.5 };

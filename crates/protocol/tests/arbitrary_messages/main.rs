@@ -5,7 +5,7 @@ mod trial;
 use proptest::prelude::*;
 use tidewire_protocol::Event;
 
-use trial::Trial;
+use trial::{START_MS, Trial};
 
 /// Raise this with each new kind of message, or the older ones are tried less often.
 const STEPS: usize = 1950;
@@ -16,6 +16,17 @@ proptest! {
     #[test]
     fn nothing_panics_the_relay_or_leaves_a_client_unanswered(seed: u64) {
         run(seed).finish();
+    }
+}
+
+/// H70. The news of the close is also the first sight of the step, of which all peers are told.
+#[test]
+fn nothing_is_sent_on_a_link_that_closes_just_after_the_clock_is_stepped() {
+    for seed in 0..20 {
+        let mut trial = Trial::new(seed);
+        (0..100).for_each(|_| trial.step());
+        trial.set_clock(START_MS + 86_400_000);
+        trial.finish();
     }
 }
 

@@ -20,7 +20,7 @@ use tidewire_protocol::wire::*;
 use tidewire_protocol::*;
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
-const START_MS: u64 = 1_800_000_000_000;
+pub const START_MS: u64 = 1_800_000_000_000;
 
 pub struct Trial {
     pub relay: Relay<MemoryPool>,
@@ -97,6 +97,11 @@ impl Trial {
         self.peers.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.hang_up(link));
         (0..100).for_each(|_| self.pass(100));
         assert_eq!(self.unanswered, BTreeSet::new());
+    }
+
+    /// Steps the wall clock. The relay sees that with its next input.
+    pub fn set_clock(&mut self, unix_ms: u64) {
+        self.now.unix_ms = unix_ms;
     }
 
     pub fn step(&mut self) {
@@ -195,7 +200,10 @@ impl Trial {
         let (unix_ms, far_ms) = (self.now.unix_ms, self.pick([3000, 60_000, 86_400_000]));
         match self.random.random_range(0..10) {
             0 => self.pass(far_ms),
-            1 => self.now.unix_ms = self.pick([0, START_MS, unix_ms.saturating_sub(far_ms), unix_ms + far_ms]),
+            1 => {
+                let stepped_ms = self.pick([0, START_MS, unix_ms.saturating_sub(far_ms), unix_ms + far_ms]);
+                self.set_clock(stepped_ms);
+            }
             2..6 => self.relay.pool_mut().room = self.pick([Room::Plenty, Room::Plenty, Room::PeersOnly, Room::Full]),
             _ => {
                 let id = *self.transaction().id();
