@@ -859,9 +859,9 @@ Each was read by somebody who had not made it. Only those that were found weaker
 |---|---|
 | Ten tests of the clock are expected to fail, unchanged | They are the cost of the rule (T13, W106, L42). Each has a sibling that passes. One `expected` text matches any seed |
 | The judge of `true_time`, in `ac6e47d3`, `428bf791` and `681fd130` | **Weaker** than its first form. It no longer judges denying, accepting or order once a node has jumped ahead with the peers that are left (T58's cost), and has two more allowances of time |
-| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up |
-| `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker.** The rest is T68's expected failure |
-| `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. That expiry ends the first is not tested, and the second no longer shows that the pause is the cause |
+| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up. It is back unchanged, as [T90](bug-T90-holder-waits-for-its-copiers.md)'s expected failure |
+| `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker** at first. The old form is back unchanged under another name, and passes |
+| `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. The first is back unchanged, as an expected failure of T68. That expiry ends it is not tested, and the second no longer shows that the pause is the cause |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` | Still an expected failure, now for **fresh** and not for its sketches. It passed for some commits in between |
 | `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37. The old limit is back as an expected failure, [T83](bug-T83-starved-node-does-not-sweep.md) |
 | `a_repeat_of_what_has_come_during_the_handover...` is replaced | It asserted L48. Its successor no longer tests a repeat |
@@ -875,6 +875,6 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | The test of a segment's spare lost one case, and its check that the spare is removed | **Weaker** |
 | The test of `--from now` lost its lower bound, and the ledger's stand-in for an earlier release knows `now-MS` | **Weaker.** W157's tests cover the second |
 | The oracle's worlds mostly have places, the pinned seeds 202535, 3 and 7 none | A changed workload. Seed 2669 had passed by luck, and is known to fail again |
-| `stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past` was removed | **Not replaced.** Its scenario passes on real nodes |
+| `stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past` was removed | It is back unchanged, and passes |
 | `yet_none_of_them_denies...` was given 15 s more after it had failed | Undone, and the node was mended |
 | The seven tests of `legacy_pool.rs`, and the scrub's case | Rightly replaced |

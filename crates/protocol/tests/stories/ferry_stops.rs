@@ -117,6 +117,27 @@ fn also_in_the_only_second_of_many_in_which_it_has_any() {
     assert!(network.holds_all(CAROL, &his));
 }
 
+/// Whenever Carol is invited, the present has moved on to some more of Bob's, which she leaves to the flood.
+#[test]
+fn stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        if node == BOB {
+            without_ferries(node, config);
+        }
+    });
+    network.set_clock_error(CAROL, 8000);
+    let mut lead_ms = 0;
+    let mut ahead = |it: &mut Network| {
+        lead_ms = (lead_ms + 7001) % 100_000;
+        it.stamped(it.now_ms() + lead_ms, &[])
+    };
+    network.load_with(&[BOB], 1000, seconds(20), &mut ahead);
+    let late = network.stamped(network.now_ms() - 60_000, &[]);
+    network.accept(BOB, &late);
+    network.load_with(&[BOB], 1000, seconds(30), &mut ahead);
+    assert!(network.holds(CAROL, &late));
+}
+
 /// All but the first node are full, and the second is of a release that names no stops.
 fn behind_an_earlier_release() -> Network {
     let mut network = row_of(2, |node, it| it.features = it.features.without([Features(0), Features::ROWS][node % 2]));
