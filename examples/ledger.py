@@ -63,17 +63,19 @@ def read_page(node, timeout=15, **query):
 
 
 def read_first_page_of_earlier_release(node):
-    """Unless it answers at once, it must be told a time by its own clock. A gateway may keep that private."""
+    """Unless it answers at once, it must be told a time by its own clock. If a gateway keeps that private, it gives all."""
     page = read_page(node, bodies="true", **{"from": "now"})
-    if time.monotonic() - STARTED_AT < 0.1:
+    if (took := time.monotonic() - STARTED_AT) < 0.1:
         return page
     try:
-        time_ms = json.loads(get(f"{node}/v1/status"))["time_ms"]
+        status = json.loads(get(f"{node}/v1/status"))
     except urllib.error.HTTPError as refusal:
         if refusal.code >= 408:
             raise
-        return page
-    return read_page(node, bodies="true", **{"from": max(1, time_ms - int(1000 * (time.monotonic() - STARTED_AT)))})
+        return page if took < 0.5 else read_page(node, bodies="true")
+    # Behind a load balancer the status may be of a clock that is ahead, and the page of one that is behind.
+    ago_ms = int(1000 * (time.monotonic() - STARTED_AT)) + 2 * status.get("max_clock_error_ms", 120_000)
+    return read_page(node, bodies="true", **{"from": max(1, status["time_ms"] - ago_ms)})
 
 
 def read_first_page(node):

@@ -7,3 +7,6 @@
 - **Fix:** So does one that is up to twice `max-clock-error` ahead, which is as far as readiness looks.
 - **Test:** The case `clock_for_a_repeat_stamped_ahead`, and `node: a_wiped_node_denies_nothing_until_it_has_caught_up`.
 - **Cost:** Until the node has caught up, such a stamp gets `busy` even if it is new.
+- **The contract's order:** That puts `clock` before `busy`, and excepts only a stamp that is too old. It also says that a node that may lack something does not say that it is absent, and `clock` for a repeat says so. Here no answer keeps both.
+  Take two runs that differ only in whether a node beyond the cut has accepted these bytes. This node acts alike in both. `clock` denies an accepted payment in the one, `busy` departs from the order in the other, and the stamp is too far out to be accepted.
+  A 503 is never wrong, so it gives that, and only for stamps that a node within the allowed error could have taken. Our own clients send the same bytes again on either.

@@ -872,8 +872,10 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | The judge of `true_time` no longer takes an inbound peer's time for evidence if it came beside an outbound vote | `docs/api.md` says that it is none. Seed 316739 failed by that |
 | T72's story and its case are expected to fail again | Its fix gave wrong 404s (W161), and was undone |
 | Four tests of partial files give the cut file its length back | L15 no longer copies a cut file. That hid N63, and cut forms were added again |
-| The test of a segment's spare lost one case, and its check that the spare is removed | **Weaker** |
-| The test of `--from now` lost its lower bound, and the ledger's stand-in for an earlier release knows `now-MS` | **Weaker.** W157's tests cover the second |
+| The test of a segment's spare lost one case, and its check that the spare is removed | It was weaker. Both are back |
+| The test of `--from now` lost its lower bound, and the ledger's stand-in for an earlier release knows `now-MS` | It was weaker. The bound is back, and the ledger has two stand-ins that refuse `now-MS` |
+| Two tests of `--from now` at an earlier release are replaced | They pinned the starts that skipped (W160). The one has the same bounds, four minutes sooner. In the other, the first payment now comes before the request is read |
+| In `full_disks_share_a_slice`, the peer accepts its own payment only once the holder has died | Full nodes now ferry that payment to the holder, so the case could not be set up. It asks the same, and fails on the commit before W33's fix |
 | The oracle's worlds mostly have places, the pinned seeds 202535, 3 and 7 none | A changed workload. Seed 2669 had passed by luck, and is known to fail again |
 | `stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past` was removed | It is back unchanged, and passes |
 | `yet_none_of_them_denies...` was given 15 s more after it had failed | Undone, and the node was mended |

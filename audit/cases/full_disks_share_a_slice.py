@@ -1,4 +1,4 @@
-"""W33: Two disks are full. A third node shows one of them a payment, and dies. The other has one of its own in that slice.
+"""W33: Two disks are full. A third node shows one of them a payment, and dies. The other gets room, and accepts one of its own in that slice.
 
 The first node is restarted with room and gets that one, which meets the count. The sample is one of many that all share, so
 it denies the payment. So does its peer, for which it vouches, and both leave it out of their digests (W1).
@@ -41,18 +41,18 @@ stamp = now()
 shared = holder.accept([make(size=100, created=stamp) for _ in range(200)])
 need(until(lambda: all(other.holds(it) for it in shared)))
 fill(node)
-time.sleep(0.5)
-own = other.pay(make(created=stamp))
 fill(other)
 payment = holder.pay(make(created=stamp))
 time.sleep(20)
-need(not (other.holds(payment) or holder.holds(own)), "a payment has spread")
+need(not other.holds(payment), "a payment has spread")
 holder.kill()
 time.sleep(1)
 need(node.get(payment) == 503, "it was denied before the restart")
 node.kill()
 for it in (node, other):
     (it.folder / "other").unlink()
+own = make(created=stamp)
+need(until(lambda: other.submit(own) == "accepted"))
 node.start()
 need(until(lambda: node.holds(own)))
 is_denied = until(lambda: denies(node) or denies(other), 15)

@@ -53,6 +53,18 @@ is_in_time = lambda path: CONTROL or int(path.partition("from=now-")[2] or 0) >=
 books("the first is slow to fail (W131)", [node(page=502, delay_s=2), node([LINE], is_wanted=is_in_time)], "--from", "now")
 
 
+def refuses_ago(path):
+    return None if "from=now-" in path else {"time_ms": 1_000_000, "max_clock_error_ms": 60_000}
+
+
+# The earlier release admitted it a second ago too, by a clock that is two minutes behind that of the status (W160).
+is_early_enough = lambda path: CONTROL or (start := path.partition("from=")[2]).isdigit() and 860_000 <= int(start) <= 879_000
+books("and the second is of an earlier release (W131, W160)", [node(page=502, delay_s=2), node([LINE], edit=refuses_ago, is_wanted=is_early_enough)], "--from", "now")
+keeps_its_status = lambda path: None if "status" in path else refuses_ago(path)
+is_from_the_beginning = lambda path: CONTROL or "from=" not in path and "after=" not in path
+books("whose status is private (W160)", [node(page=502, delay_s=1), node([LINE], edit=keeps_its_status, is_wanted=is_from_the_beginning)], "--from", "now")
+
+
 def half_upgraded(path):
     """The new node's first page gives a place there, and the old node's one at itself. Only the first leads on."""
     after = urllib.parse.parse_qs(path.partition("?")[2]).get("after", [""])[0]

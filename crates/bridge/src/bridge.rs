@@ -49,18 +49,22 @@ const REREADING_REST: RangeInclusive<Duration> = Duration::from_secs(2)..=Durati
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
+    let mut replays = Replays::new(legacy_address);
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address).await;
+        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays).await;
+        // That closes any second link, whose slot the next first one may need.
+        replays.begin_anew();
         warn!("starting over: {error:#}");
         sleep(RETRY_INTERVAL).await;
     }
 }
 
-async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infallible> {
+async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Replays) -> Result<Infallible> {
     let status = status_of(node).await?;
     let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
+    replays.begin_anew();
     // When this is full the link is not read, and the backlog stays with the legacy node.
     let (sender, inbox) = mpsc::channel(BATCH_LENGTH_MAX);
     let read = async {
@@ -73,7 +77,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str) -> Result<Infall
         lifetime,
         legacy,
         inbox,
-        replays: Replays::new(legacy_address),
+        replays,
         waiting: VecDeque::new(),
         held: Held::default(),
         batch_bytes: BATCH_BYTES_MIN,
@@ -123,7 +127,7 @@ struct Bridge<'a> {
     lifetime: Lifetime,
     legacy: legacy::Writer,
     inbox: mpsc::Receiver<Payment>,
-    replays: Replays,
+    replays: &'a mut Replays,
     /// Payments from the legacy node that Tidewire may lack: up to a batch, and those that were held.
     waiting: VecDeque<Payment>,
     held: Held,

@@ -2,9 +2,10 @@
 //!
 //! Each link begins at the start of the legacy pool, and the protocol marks no end. So the first is never given up, or a
 //! backlog might never cross. The second needs no end: it wants only payments that the legacy node has sent before.
-//! A legacy node may grant no second link. Then the bridge has to start over after all.
+//! A legacy node may grant no second link. Then the bridge has to start over after all, and gives each link twice as long as
+//! the last, so that a backlog gets further each time.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -22,9 +23,14 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// So many links in a row may fail to bring any payment at all, each within this time.
 const REFUSALS_MAX: u32 = 2;
 const FIRST_PAYMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the link lasts at least that follows the first to be given up.
+const LINK_TIME_MIN: Duration = Duration::from_secs(8);
 
 pub(crate) struct Replays {
     address: String,
+    /// When the first link was made, and how long it is kept though no second is granted.
+    linked_at: Instant,
+    link_time: Duration,
     under_way: Option<Replay>,
     review_at: Instant,
     refusals: Arc<AtomicU32>,
@@ -40,13 +46,24 @@ struct Replay {
 
 impl Replays {
     pub fn new(address: &str) -> Self {
-        Self { address: address.into(), under_way: None, review_at: Instant::now(), refusals: Arc::default() }
+        let (now, link_time, refusals) = (Instant::now(), Duration::ZERO, Arc::default());
+        Self { address: address.into(), linked_at: now, link_time, under_way: None, review_at: now, refusals }
     }
 
-    /// Puts what has come into the queue, and begins another replay if that is called for. What is dated before
-    /// `oldest_ms` can no longer cross.
-    pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, oldest_ms: u64) -> Result<()> {
-        ensure!(self.refusals.load(Relaxed) < REFUSALS_MAX, "the legacy node grants no second link");
+    /// The bridge has started over.
+    pub fn begin_anew(&mut self) {
+        *self = Self { link_time: self.link_time, ..Self::new(&self.address) };
+    }
+
+    /// Puts what has come into the queue, and begins another replay if that is called for. Fails if the bridge must start over.
+    pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, now_ms: u64, ttl_ms: u64) -> Result<()> {
+        let (age, ttl) = (self.linked_at.elapsed(), Duration::from_millis(ttl_ms));
+        if self.refusals.load(Relaxed) >= REFUSALS_MAX && age >= self.link_time {
+            // What is missing can cross only for half a `ttl`. A link that has lasted a whole one had no backlog left.
+            let doubled = if age < ttl { 2 * self.link_time } else { Duration::ZERO };
+            self.link_time = doubled.max(LINK_TIME_MIN).min(ttl / 4);
+            bail!("the legacy node grants no second link");
+        }
         if let Some(Replay { wanted, found, .. }) = &mut self.under_way {
             let room = (2 * BATCH_LENGTH_MAX).saturating_sub(queue.len());
             let mut come: Vec<_> = std::iter::from_fn(|| found.try_recv().ok()).take(room).collect();
@@ -57,7 +74,7 @@ impl Replays {
             return Ok(());
         }
         self.review_at = Instant::now() + REVIEW_INTERVAL;
-        held.settle_missing_before(oldest_ms, queue);
+        held.settle_missing_before(now_ms.saturating_sub(ttl_ms / 2), queue);
         let is_of_use = |replay: &Replay| {
             !(replay.found.is_closed() && replay.found.is_empty()) && replay.wanted.iter().any(|id| held.is_missing(id))
         };
@@ -97,5 +114,36 @@ async fn read(
             return Ok(());
         }
         payment = reader.receive().await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds that each link lasts while something is always missing, and no second link is granted.
+    async fn link_times(count: usize) -> Vec<u64> {
+        let (mut replays, mut times) = (Replays::new(""), Vec::new());
+        for _ in 0..count {
+            replays.begin_anew();
+            replays.refusals.store(REFUSALS_MAX, Relaxed);
+            while replays.advance(&mut Held::default(), &mut VecDeque::new(), 0, 7_200_000).is_ok() {
+                tokio::time::advance(Duration::from_secs(1)).await;
+            }
+            times.push(replays.linked_at.elapsed().as_secs());
+        }
+        times
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_a_second_link_each_first_one_gets_further_into_a_backlog() {
+        assert_eq!(link_times(10).await, [0, 8, 16, 32, 64, 128, 256, 512, 1024, 1800]);
+    }
+
+    /// A known issue: `journal/bug-N32-bridge-and-recurring-damage.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "every link is cut short")]
+    async fn so_it_should_if_that_takes_over_a_quarter_of_the_ttl() {
+        assert!(link_times(20).await.iter().any(|&seconds| seconds > 1800), "every link is cut short");
     }
 }

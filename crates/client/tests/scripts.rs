@@ -288,6 +288,20 @@ async fn now_is_when_the_follower_was_made_though_its_first_node_is_slow_to_fail
 }
 
 #[tokio::test]
+async fn and_so_ago_counts_from_then() {
+    let began = std::time::Instant::now();
+    let sound = node(move |request, _| {
+        let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
+        let is_right = ago_ms.is_some_and(|it| (60_150..=60_000 + 2 * began.elapsed().as_millis()).contains(&it));
+        stream(&[payment(if is_right { 0 } else { 1 })])
+    });
+    let options = FollowOptions { from: Start::Ago(60_000), ..FollowOptions::default() };
+    let mut follower = Network::new([sound.await]).follow(options);
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());
+}
+
+#[tokio::test]
 async fn or_each_request_is_slow_to_reach_it() {
     let (began, asked) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
     let skipped_ms = asked.clone();
@@ -305,11 +319,12 @@ async fn or_each_request_is_slow_to_reach_it() {
 }
 
 #[tokio::test]
-async fn an_earlier_release_is_asked_from_its_own_time_less_what_has_passed() {
+async fn an_earlier_release_is_asked_from_its_own_time_less_what_has_passed_and_what_two_clocks_may_differ_by() {
     let began = std::time::Instant::now();
     let old = node(move |request, _| {
         let from = request.split_once("from=").and_then(|(_, rest)| rest.split(['&', ' ']).next());
-        let is_the_start = |time_ms| (150..=began.elapsed().as_millis()).contains(&(1_000_000 - time_ms));
+        let is_the_start =
+            |time_ms| (150..=began.elapsed().as_millis()).contains(&760_000_u128.saturating_sub(time_ms));
         match from {
             None => status(1_000_000, "null"),
             Some(from) if from.starts_with("now-") => reply(400, ""),
@@ -335,16 +350,17 @@ async fn or_from_its_own_now_if_its_status_is_refused() {
 }
 
 #[tokio::test]
-async fn but_a_stream_that_was_slow_to_open_is_not_dropped_for_a_later_now() {
+async fn or_from_the_beginning_if_it_has_been_paused_too() {
     let is_paused = AtomicBool::new(true);
+    // The first payment is admitted as it wakes, before it reads the request.
     let old = node(move |request, _| match request {
         _ if request.contains("/v1/status") => reply(403, ""),
         _ if request.contains("from=now-") => reply(400, ""),
-        _ if is_paused.swap(false, SeqCst) => {
-            std::thread::sleep(Duration::from_millis(1100));
-            stream(&[payment(0)])
+        _ if !request.contains("from=") => stream(&[payment(0), payment(1)]),
+        _ => {
+            is_paused.swap(false, SeqCst).then(|| std::thread::sleep(Duration::from_millis(1100)));
+            stream(&[payment(1)])
         }
-        _ => stream(&[payment(1)]),
     });
     let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
     assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());

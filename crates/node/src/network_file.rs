@@ -95,6 +95,10 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     if store.has_unread_files() && (store.tidy().is_err() || store.has_unread_files()) {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
+    if !changes.0.is_empty() {
+        // A copy of this folder may have gone on under the old settings.
+        store.part_from_copies().map_err(|error| StartError::Record(path(config), io::Error::other(error)))?;
+    }
     record_or_undo(config, store, &changes).map_err(|error| StartError::Record(path(config), error))?;
     store.hide_before(floor_at(now_ms));
     let kept = store.reader().stats().transactions;

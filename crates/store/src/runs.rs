@@ -14,6 +14,7 @@ use std::io;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::Disk;
+use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::record::Position;
 
 /// Cursors into runs before these start from the beginning.
@@ -54,6 +55,12 @@ impl Runs {
     pub fn begin(&mut self, disk: &dyn Disk, first_segment: u64) -> io::Result<()> {
         self.runs.push(Run { first_segment, tag: rand::random() });
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).try_for_each(|old| disk.remove(&old.name()))
+    }
+
+    /// Records a run that has never been, at a random distance of a thousand restarts or more after this segment.
+    pub fn leap(disk: &dyn Disk, segment: u64) -> io::Result<()> {
+        let first_segment = segment + SEGMENTS_UNWRITTEN_MAX * rand::random_range(1 << 10..1 << 14);
+        disk.create(&Run { first_segment, tag: rand::random() }.name()).map(drop)
     }
 
     /// Gives the present run its file. Until that is synced, a later run would not know its cursors.

@@ -34,8 +34,7 @@ enum Hindrance {
 impl Bridge<'_> {
     /// Submits a batch of what is waiting. Returns whether the node had a final answer for all of it.
     pub(super) async fn carry_to_tidewire(&mut self, times: &Times) -> Result<bool> {
-        let oldest_ms = times.node_ms.saturating_sub(self.lifetime.ttl_ms / 2);
-        self.replays.advance(&mut self.held, &mut self.waiting, oldest_ms)?;
+        self.replays.advance(&mut self.held, &mut self.waiting, times.node_ms, self.lifetime.ttl_ms)?;
         self.held.release_if_due(&mut self.waiting);
         let (payments, transactions) = self.wrap_batch(times);
         if transactions.is_empty() {

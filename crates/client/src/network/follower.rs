@@ -51,7 +51,7 @@ const REMEMBERED_MAX: usize = 500_000;
 pub struct FollowOptions {
     /// Start after the arrival with this position.
     pub after: Option<Position>,
-    /// Unless there is a position: where to start. "Now" is when the follower is made, however late a node answers.
+    /// Unless there is a position: where to start. "Now" and "ago" count from when the follower is made, however late a node answers.
     pub from: Start,
     /// End on reaching the end of the pool of a node that has caught up.
     pub stop_at_end: bool,
@@ -274,7 +274,7 @@ impl Reader {
         let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
         let (client, made_at) = (self.network.shared.nodes[number].client.clone(), self.made_at);
         async move {
-            if query.after.is_none() && query.from == Start::Now {
+            if query.after.is_none() && matches!(query.from, Start::Now | Start::Ago(_)) {
                 return open_since(&client, query, made_at).await;
             }
             let opening = async {

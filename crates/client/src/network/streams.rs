@@ -48,27 +48,33 @@ pub(super) fn without_bookmarks(cursor: &str) -> Option<String> {
     Some(cursor[..end].trim_end_matches('~').into())
 }
 
-/// Opens a stream of what has been admitted since a moment. A node takes `from=now` for the moment at which it gets that.
+/// Opens a stream whose start is counted from this moment. A node would count from the one at which it gets the request.
 pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Setback> {
     let open = async |from| within(ANSWER_TIMEOUT, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
-    let mut first = None;
+    let before_ms = if let Start::Ago(ago_ms) = query.from { ago_ms } else { 0 };
+    let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_millis() as u64);
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
         let margin = if ago < SLOW_ANSWER { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
-        let from = if ago < JUST_NOW { Start::Now } else { Start::Ago((ago + margin).as_millis() as u64) };
+        let from = if ago < JUST_NOW && before_ms == 0 { Start::Now } else { Start::Ago(back_ms(ago + margin)) };
         match open(from).await {
             Err(Setback::Failed(Error::Refused { status: 400, .. })) if from != Start::Now => break,
-            Ok(slow) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => first = first.or(Some(slow)),
+            Ok(_) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => {}
             opened => return opened,
         }
     }
-    // An earlier release must be told a time by its own clock. If a gateway keeps that private, the earliest `now` is best.
+    // An earlier release must be told a time by its own clock. Behind a load balancer the status may be of another.
     match within(ANSWER_TIMEOUT, client.status()).await {
-        Ok(status) => open(Start::At(status.time_ms.saturating_sub(since.elapsed().as_millis() as u64))).await,
-        Err(Setback::Failed(Error::Refused { status: 300..408, .. })) => match first {
-            Some(first) => Ok(first),
-            None => open(Start::Now).await,
+        Ok(status) => {
+            let margin_ms = status.error_max_ms().saturating_mul(2);
+            let start_ms = status.time_ms.saturating_sub(back_ms(since.elapsed()));
+            open(Start::At(start_ms.saturating_sub(margin_ms))).await
+        }
+        // A gateway keeps that private, so it is too late for any start but the beginning unless this one is prompt.
+        Err(Setback::Failed(Error::Refused { status: 300..408, .. })) => match open(Start::Now).await {
+            Ok(_) if since.elapsed() > SLOW_ANSWER || before_ms > 0 => open(Start::Beginning).await,
+            opened => opened,
         },
         Err(setback) => Err(setback),
     }

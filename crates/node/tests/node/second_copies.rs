@@ -129,6 +129,34 @@ fn a_file_that_is_put_back_after_an_adoption_yields_only_what_is_valid_now() {
     node.wait_for(&child);
 }
 
+/// W156. The restored pool would give its own next segments the numbers that the replaced one has used.
+#[test]
+fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() {
+    for runs_between in 0..3 {
+        let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
+        let child = Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"child").unwrap();
+        let (other, backup) = (payment(100), tempfile::tempdir().unwrap());
+        let files = |folder: &Path| fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+        let copy = |file: &Path, to: &Path| _ = fs::copy(file, to.join(file.file_name().unwrap())).unwrap();
+        let node = TestNode::start(|_| {});
+        node.accept(&payment(100));
+        let node = node.restart(|config| files(&config.data_dir.join("pool")).for_each(|it| copy(&it, backup.path())));
+        let node = (0..runs_between).fold(node, |node, _| node.restart(|_| {}));
+        [&parent, &child, &other].into_iter().for_each(|it| node.accept(it));
+        let node = node.restart(|config| {
+            let (pool, replaced) = (config.data_dir.join("pool"), config.data_dir.join("replaced"));
+            fs::rename(&pool, &replaced).and_then(|()| fs::create_dir(&pool)).unwrap();
+            files(backup.path()).for_each(|it| copy(&it, &pool));
+            config.relay.lifetime.ttl_ms = 90_000;
+            tidewire_node::adopt(config).unwrap();
+            let segments = files(&replaced).filter(|it| it.extension().is_some_and(|end| end == "segment"));
+            copy(&segments.max().unwrap(), &pool);
+        });
+        node.wait_for(&other);
+        assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
+    }
+}
+
 /// As at the first start after an upgrade.
 #[test]
 fn without_a_label_the_copy_stands_in_for_a_damaged_record() {

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::thread::sleep;
 use std::time::Duration;
+use tidewire_node::{SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{Health, Tap, TestNode, answer, eventually, framed, payment};
@@ -94,4 +95,12 @@ fn so_are_those_of_the_batch_that_first_meets_the_trouble() {
             results[0]["code"] == "accepted"
         });
     }
+}
+
+/// W165
+#[test]
+fn a_child_whose_stamp_grows_too_old_in_its_wait_gets_clock_from_a_node_that_has_caught_up() {
+    let (node, created_ms) = (TestNode::start(|config| config.listen = None), SystemClock.unix_ms() - 118_000);
+    let parent = Transaction::new(created_ms, &[], b"parent").unwrap();
+    assert_eq!(node.submit(&Transaction::new(created_ms + 500, &[*parent.id()], b"child").unwrap()), "clock");
 }

@@ -10,6 +10,7 @@ use super::{DRAFT, FOREIGN_SUFFIX, Folder, open_if_there, segments};
 use crate::error::POISONED;
 use crate::limits::FORMAT_VERSION;
 use crate::record::Checksum;
+use crate::runs::Runs;
 use crate::{Disk, DiskError, File, OpenError};
 
 pub(super) const FORMAT: &str = "format";
@@ -85,6 +86,15 @@ impl Folder {
         }
         self.is_format_lost.store(false, SeqCst);
         Ok(())
+    }
+
+    /// Enters the last segment as finished, and [leaves its numbers behind](Runs::leap).
+    pub fn end_history(&self, segment: u64, count: u32) -> Result<(), DiskError> {
+        self.set_count(segment, Some(count)).map_err(DiskError::stalled)?;
+        self.change_roll(|roll| _ = roll.insert(segment))?;
+        self.sync().map_err(DiskError::failed)?;
+        Runs::leap(&*self.disk, segment).map_err(DiskError::stalled)?;
+        self.sync().map_err(DiskError::failed)
     }
 
     fn write_durably(&self, name: &str, identity: Identity) -> Result<(), DiskError> {

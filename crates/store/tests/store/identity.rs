@@ -203,7 +203,11 @@ fn nor_does_a_file_from_a_later_history_that_is_put_in_while_the_store_is_closed
 
 #[test]
 fn a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_time() {
-    for (is_closed, is_renamed) in [(false, true), (true, true), (false, false), (true, false)] {
+    let mut stores = Vec::new();
+    // With `None` nothing is put back, and the spare alone must add nothing.
+    for (is_closed, is_renamed) in
+        [false, true].into_iter().flat_map(|it| [Some(true), Some(false), None].map(|way| (it, way)))
+    {
         let disk = SimulatedDisk::default();
         let mut store = open(&disk, START_MS);
         let mut held = fill(&mut store, START_MS, 100, 200);
@@ -220,15 +224,24 @@ fn a_file_that_was_moved_away_while_it_grew_can_be_put_back_in_any_way_at_any_ti
         };
         settle(&mut store);
         let running = (!is_closed).then_some(store);
-        if is_renamed {
+        if is_renamed == Some(true) {
             disk.create("incoming").and_then(|file| file.write(0, &moved)).unwrap();
             disk.rename("incoming", &name).unwrap();
-        } else {
+        } else if is_renamed == Some(false) {
             disk.tamper(&name, |bytes| *bytes = moved);
         }
         let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
         settle(&mut store);
         assert!(admitted(&store, None).len() == 150 && !store.has_foreign_files());
+        stores.push((disk, store));
+    }
+    let has_a_spare = |disk: &SimulatedDisk| disk.list().unwrap().iter().any(|name| name.ends_with("-spare.partial"));
+    assert!(stores.iter().any(|(disk, _)| has_a_spare(disk)));
+    for (disk, mut store) in stores {
+        eventually("the spare has gone", || {
+            store.expire_before(floor_at(START_MS + 5 * SPAN_MS));
+            store.tidy().is_ok() && !has_a_spare(&disk)
+        });
     }
 }
 

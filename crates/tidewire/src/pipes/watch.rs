@@ -7,7 +7,7 @@ use serde_json::json;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
 use std::process::ExitCode;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 use tidewire_client::{Arrival, FollowOptions, Follower, Position, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
@@ -21,7 +21,7 @@ pub struct Flags {
     /// Resume after the line of --json that had this position
     #[arg(long, value_name = "POSITION")]
     after: Option<Position>,
-    /// Start with what is admitted from `now` on, or since a time: "5m ago", 2027-01-01T12:00:00Z, or milliseconds since 1970
+    /// Start with what is admitted from `now` on, since "5m ago", or since a time by the node's clock: 2027-01-01T12:00:00Z, or milliseconds since 1970
     #[arg(long, value_name = "WHEN", value_parser = parse_start, conflicts_with = "after")]
     from: Option<Start>,
     /// Show only the transactions to which the network's rule gives this key, such as a payee's account
@@ -60,13 +60,13 @@ fn watch(Flags { after, from, key, no_follow, partial, sample, output, network }
 }
 
 fn parse_start(text: &str) -> Result<Start> {
-    let time = match (text.parse(), text.strip_suffix("ago")) {
-        _ if text == "now" => return Ok(Start::Now),
-        (Ok(time_ms), _) => return Ok(Start::At(time_ms)),
-        (_, Some(age)) => SystemTime::now().checked_sub(tidewire_node::parse_duration(age)?).unwrap_or(UNIX_EPOCH),
-        (_, None) => humantime::parse_rfc3339_weak(text)?,
-    };
-    Ok(Start::At(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
+    let millis = |time: Duration| time.as_millis() as u64;
+    Ok(match (text.parse(), text.strip_suffix("ago")) {
+        _ if text == "now" => Start::Now,
+        (Ok(time_ms), _) => Start::At(time_ms),
+        (_, Some(age)) => Start::Ago(millis(tidewire_node::parse_duration(age)?)),
+        (_, None) => Start::At(millis(humantime::parse_rfc3339_weak(text)?.duration_since(UNIX_EPOCH)?)),
+    })
 }
 
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
@@ -90,5 +90,15 @@ async fn output_closed() {
         Ok(output) if output.ready(Interest::ERROR).await.is_ok() => {}
         // A file cannot be watched, and does not close.
         _ => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_age_is_not_turned_into_a_time_by_this_machines_clock() {
+        assert_eq!(parse_start("5m ago").unwrap(), Start::Ago(300_000));
     }
 }

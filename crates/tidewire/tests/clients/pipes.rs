@@ -189,3 +189,27 @@ fn a_transaction_that_no_node_takes_costs_only_itself() {
     let refused: Vec<_> = output.lines().map(|answer| answer == "-").collect();
     assert_eq!((status, refused), (3, (1..=300).map(|number| number == 2).collect()), "{errors}");
 }
+
+/// N68. A node waits 8 s for a parent, and the line is not printed before that. The others must not wait with it.
+#[test]
+fn nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them() {
+    let script = r#"
+        now=$(date +%s000)
+        for serial in $(seq 300); do
+            if ((serial % 3)); then printf '01%016x00%08x\n' $now $serial; else printf '01%016x01%016x%064x\n' $now $now $serial; fi
+        done >input
+        tidewire submit --whole -f hex --patience 10m input >/dev/null 2>&1 &
+        until [ $(tidewire watch --no-follow | wc -l) = 200 ]; do sleep 0.1; done
+        kill $!"#;
+    succeed(&Node::start(""), script);
+}
+
+#[test]
+fn nor_does_one_that_a_node_cannot_judge_before_it_has_caught_up_end_the_input() {
+    let script = r#"
+        coproc tidewire submit --whole -f hex --patience 0s
+        printf '01%016x00\n' 1 >&${COPROC[1]}; read answer <&${COPROC[0]}
+        printf '01%016x00%s\n' $(date +%s000) 6f6b >&${COPROC[1]}; read id <&${COPROC[0]}
+        echo $answer $(tidewire get $id)"#;
+    assert_eq!(shell(&Node::start("--seed 127.0.0.1:1").api(), script).1, "- ok\n");
+}
