@@ -4,7 +4,8 @@
 //! interrupted, and every cache is cold. So the thread works in *beats*. When it runs out of work it naps until the next
 //! beat, and the packets wait in their sockets. That costs a message half a beat. Clients and backlogs do not wait.
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A third of the interval between announcements, so that napping does not stretch that.
@@ -16,6 +17,7 @@ const HURRY_FOR: Duration = Duration::from_millis(50);
 
 pub(crate) struct Pace {
     state: Mutex<State>,
+    /// It gives the kernel a length of time. That of `std` gives a deadline, which is far off if the process is shown a later time.
     bell: Condvar,
 }
 
@@ -41,32 +43,28 @@ impl Pace {
 
     /// Ends the nap, from another thread that has just left some work.
     pub fn interrupt(&self) {
-        self.state().is_wanted = true;
+        self.state.lock().is_wanted = true;
         self.bell.notify_one();
     }
 
     /// Skips the next few naps. A backlog moves only as fast as buffers are emptied, and a link that waits for another
     /// thread only as fast as that is heard from.
     pub fn hurry(&self) {
-        self.state().hurries_until = Instant::now() + HURRY_FOR;
+        self.state.lock().hurries_until = Instant::now() + HURRY_FOR;
     }
 
     fn nap(&self) {
-        let (mut state, now) = (self.state(), Instant::now());
+        let (mut state, now) = (self.state.lock(), Instant::now());
         if state.usual_wait < USUAL_WAIT_MAX && state.hurries_until <= now {
             let rest = (state.woke_at + BEAT).saturating_duration_since(now);
-            state = self.bell.wait_timeout_while(state, rest, |state| !state.is_wanted).expect("panics abort").0;
+            self.bell.wait_while_for(&mut state, |state| !state.is_wanted, rest);
         }
         (state.rested_at, state.is_wanted) = (Instant::now(), false);
     }
 
     fn wake(&self) {
-        let (mut state, now) = (self.state(), Instant::now());
+        let (mut state, now) = (self.state.lock(), Instant::now());
         let wait = (now - state.rested_at).min(2 * BEAT);
         (state.woke_at, state.usual_wait) = (now, (7 * state.usual_wait + wait) / 8);
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("panics abort")
     }
 }

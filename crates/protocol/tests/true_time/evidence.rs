@@ -29,6 +29,8 @@ pub struct Knowledge {
     is_own_a_floor: bool,
     /// When it last accepted by a right clock, unless most of its peers have been wrong since.
     promised_ms: Option<i64>,
+    /// When its peers last showed it the time before a reboot, unless a wrong one has had a vote since.
+    shown_ms: Option<i64>,
     /// Its clock has been behind. A step back may then just undo a wrong step forward.
     was_behind: bool,
     /// It may have begun to reckon, from an OK or from what peers bore out.
@@ -73,15 +75,16 @@ impl Knowledge {
         self.was_told() || self.own.is_some() && !self.is_own_a_floor
     }
 
-    /// Whether its clock shows a time well before one by which it has accepted lately, whatever has been rebooted since.
-    pub fn is_behind_a_promise(&self, true_ms: i64, error_ms: i64) -> bool {
-        self.promised_ms
-            .is_some_and(|then_ms| true_ms - then_ms < TTL_MS && true_ms + error_ms < then_ms - AHEAD_MAX_MS)
+    /// Whether its clock shows a time well before one that it has lately accepted by or been shown, whatever has been
+    /// rebooted since.
+    pub fn is_behind_its_past(&self, true_ms: i64, error_ms: i64) -> bool {
+        let last_ms = self.promised_ms.max(self.shown_ms);
+        last_ms.is_some_and(|then_ms| true_ms - then_ms < TTL_MS && true_ms + error_ms < then_ms - AHEAD_MAX_MS)
     }
 
     /// Whether it has reason to doubt a later time, at least.
     pub fn may_doubt_a_later_time(&self) -> bool {
-        self.was_told() || self.own.is_some() || !self.left.is_empty()
+        self.was_told() || self.own.is_some() || !self.left.is_empty() || self.shown_ms.is_some()
     }
 
     pub fn heard(&mut self, link: LinkId, is_outbound: bool, error_ms: i64, skew_ms: i64, true_ms: i64) {
@@ -114,6 +117,7 @@ impl Knowledge {
     pub fn rebooted(&mut self, error_ms: i64) {
         self.restarted();
         self.is_own_a_floor = true;
+        self.shown_ms = self.shown_ms.max(self.told.values().map(|it| it.true_ms).max());
         if error_ms != self.error_ms || error_ms.abs() <= AHEAD_MAX_MS + 2 * RIGHT_WITHIN_MS {
             self.told.clear();
             self.left.clear();
@@ -160,6 +164,7 @@ impl Knowledge {
 
         self.has_past |= wrong > 0 || !votes.is_empty() && error_ms.abs() > RIGHT_WITHIN_MS;
         self.promised_ms.take_if(|_| are_most_wrong);
+        self.shown_ms.take_if(|then_ms| wrong > 0 || true_ms - *then_ms >= TTL_MS);
         self.was_behind |= error_ms < -RIGHT_WITHIN_MS;
         self.own = self.own.filter(|own| own.counts_at(now) && !are_most_wrong);
         if error_ms.abs() <= RIGHT_WITHIN_MS {

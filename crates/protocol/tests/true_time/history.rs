@@ -8,6 +8,8 @@ use std::fmt;
 const ERRORS_MS: [i64; 6] = [-10_800_000, -100_000, -20_000, 20_000, 100_000, 10_800_000];
 /// Around the time that a link takes to die, and around a lifetime.
 const DURATIONS_MS: [i64; 8] = [1000, 2000, 5000, 14_000, 14_000, 20_000, 36_000, 50_000];
+/// Whom each node dials.
+const SMALL_NETWORKS: [&[&[usize]]; 4] = [&[&[]], &[&[1], &[]], &[&[], &[0]], &[&[1, 2], &[], &[1]]];
 
 #[derive(Clone)]
 pub struct History {
@@ -39,6 +41,10 @@ pub enum Fault {
     /// These nodes hear nothing from the others.
     Cut(Vec<usize>),
     Heal,
+    /// The machine of a node is down for so long, and comes up with its wall clock so far ahead.
+    Boot(usize, i64, i64),
+    /// Whether the wallets pay from now on.
+    Paying(bool),
 }
 
 impl History {
@@ -55,6 +61,34 @@ impl History {
             faults.push((draw_fault(random, count, usual_ms), *DURATIONS_MS.choose(random).unwrap()));
         }
         Self { seed, seeds, errors_ms, faults }
+    }
+
+    /// One node is booted again and again, each time with any clock. Its peers are right, but mostly out of its reach.
+    pub fn draw_boots(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let seeds = *SMALL_NETWORKS.choose(random).unwrap();
+        let usual_ms = *ERRORS_MS.choose(random).unwrap();
+        let mut errors_ms = vec![0; seeds.len()];
+        errors_ms[0] = draw_error(random, usual_ms, 0.3);
+        // Half of the histories have a long downtime first, which leaves the reckoning far behind.
+        let mut faults = vec![(Fault::Heal, 5000)];
+        faults.extend(random.random_bool(0.5).then_some((Fault::Boot(0, 150_000, errors_ms[0]), 156_000)));
+        faults.extend([(Fault::Cut(vec![0]), 0), (Fault::Paying(random.random_bool(0.3)), 0)]);
+        for _ in 0..random.random_range(2..7) {
+            let (error_ms, then_ms) =
+                (draw_error(random, usual_ms, 0.8), *[1000, 1000, 2500, 6000].choose(random).unwrap());
+            let down_ms = *[500, 500, 500, 5000, 14_000].choose(random).unwrap();
+            faults.push(match random.random_range(0..14) {
+                0..7 => (Fault::Boot(0, down_ms, error_ms), down_ms + then_ms),
+                7..10 => (Fault::Step(vec![0], error_ms), then_ms),
+                10 => (Fault::Restart(0, down_ms), down_ms + then_ms),
+                11 => (Fault::Paying(random.random()), then_ms),
+                12 => (Fault::Heal, then_ms),
+                _ => (Fault::Cut(vec![0]), then_ms),
+            });
+        }
+        faults.push((Fault::Paying(true), 4000));
+        Self { seed, seeds: seeds.iter().map(|it| it.to_vec()).collect(), errors_ms, faults }
     }
 
     /// Leaves out each fault, link and wrong clock that it is as bad without.

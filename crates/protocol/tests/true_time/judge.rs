@@ -37,7 +37,7 @@ impl Judge {
         let lasts = time_left_ms(world, payment.id()) >= TTL_MS - SLACK_MS;
         let Machine { knowledge, error_ms, .. } = &world.machines[node];
         check(
-            !knowledge.is_behind_a_promise(world.true_ms, *error_ms),
+            !knowledge.is_behind_its_past(world.true_ms, *error_ms),
             "it accepts by a clock that is set back",
             world,
             node,

@@ -28,6 +28,7 @@ pub struct World {
     /// Those that a cut has swallowed something of.
     pub dead_links: BTreeSet<LinkId>,
     apart: Vec<usize>,
+    is_paying: bool,
     random: ChaCha8Rng,
     judge: Judge,
 }
@@ -90,7 +91,7 @@ impl World {
         };
         let machines = history.errors_ms.iter().enumerate().map(machine).collect();
         let (links, dead_links, apart, judge) = Default::default();
-        let mut world = Self { true_ms: START_MS, machines, links, dead_links, apart, random, judge };
+        let mut world = Self { true_ms: START_MS, machines, links, dead_links, apart, is_paying: true, random, judge };
         (0..history.seeds.len()).for_each(|node| world.give_seeds(node));
         world
     }
@@ -105,6 +106,11 @@ impl World {
             Fault::Drift(node, gain_ms) => self.machines[node].gain_ms = gain_ms,
             Fault::Cut(ref nodes) => self.apart.clone_from(nodes),
             Fault::Heal => self.apart.clear(),
+            Fault::Paying(is_paying) => self.is_paying = is_paying,
+            Fault::Boot(node, lasting_ms, error_ms) => {
+                self.strike(&Fault::Reboot(node, lasting_ms));
+                self.machines[node].error_ms = error_ms;
+            }
             Fault::Halt(node, lasting_ms)
             | Fault::Pause(node, lasting_ms)
             | Fault::Restart(node, lasting_ms)
@@ -136,7 +142,7 @@ impl World {
             let mut judge = std::mem::take(&mut self.judge);
             for node in 0..self.machines.len() {
                 if self.true_ms % JUDGED_EVERY_MS == 0 && self.machines[node].outage.is_none() {
-                    if self.true_ms % PAID_EVERY_MS == 0 {
+                    if self.is_paying && self.true_ms % PAID_EVERY_MS == 0 {
                         self.pay(&mut judge, node)?;
                     }
                     judge.inspect(self, node)?;

@@ -218,3 +218,87 @@ fn what_a_clock_hid_after_a_reboot_comes_back_if_that_was_further_ahead_than_is_
         assert_eq!(bench.errors().0, 0);
     }
 }
+
+/// L68 and L70. The step back is noticed first, or the node has accepted nothing and goes by its peer's word.
+#[test]
+fn no_boot_with_any_clock_makes_a_node_forget_how_early_it_cannot_be() {
+    for (has_peer, step_ms) in [(false, -15_000), (true, 0), (true, -HOUR_MS)] {
+        for boots_ms in [&[HOUR_MS][..], &[0], &[-HOUR_MS, 0], &[110_000, -15_000, HOUR_MS]] {
+            let mut bench = Bench::start(0, Some(-2 * HOUR_MS));
+            if has_peer {
+                bench.set_peers(&[0], &[])
+            } else {
+                _ = bench.clock.accepted()
+            }
+            bench.error_ms = step_ms;
+            bench.run(3);
+            for &error_ms in boots_ms.iter().chain(&[-90_000]) {
+                bench.error_ms = error_ms;
+                bench.restart(1000, true);
+                bench.run(15);
+            }
+            assert!(bench.clock.refusal().is_some(), "{has_peer}, {step_ms}, {boots_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_an_ok_after_a_boot_that_was_behind_and_has_been_put_right() {
+    let mut bench = Bench::start(0, Some(-HOUR_MS));
+    bench.clock.accepted();
+    for _ in 0..2 {
+        bench.error_ms = -60_000;
+        bench.restart(1000, true);
+        assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
+        bench.error_ms = 0;
+        bench.run(1);
+        bench.clock.accepted();
+    }
+}
+
+/// As on a machine without a battery, whose time service sets the clock once it is up.
+#[test]
+fn what_peers_said_before_a_long_downtime_does_not_refute_a_clock_that_came_up_behind_and_is_put_right() {
+    let mut bench = Bench::start(0, Some(0));
+    bench.set_peers(&[0; 3], &[]);
+    bench.run(15);
+    bench.error_ms = -2 * HOUR_MS;
+    bench.restart(HOUR_MS as u64, true);
+    bench.error_ms = 0;
+    bench.run(1);
+    assert_eq!(bench.clock.refusal(), None);
+}
+
+/// L70. Its reckoning is as far ahead, since it had accepted before it met a peer.
+#[test]
+fn deleting_waits_for_an_earlier_word_whatever_clock_the_node_is_booted_with() {
+    for error_ms in [HOUR_MS / 2, HOUR_MS, 2 * HOUR_MS] {
+        let mut bench = Bench::start(0, None);
+        bench.set_peers(&[0], &[]);
+        bench.run(2);
+        bench.clock.reckoned = Some(bench.clock.wall + HOUR_MS);
+        bench.error_ms = HOUR_MS;
+        bench.run(15);
+        bench.error_ms = error_ms;
+        bench.restart(1000, true);
+        assert!(bench.errors().1 <= 0, "{error_ms}: {:?}", bench.errors());
+    }
+}
+
+/// L69. To the node it is its peers that fall behind.
+#[test]
+fn two_clocks_that_gain_delete_nothing_early_while_the_node_is_stalled_or_cut_off() {
+    for step_ms in [500, 80_000] {
+        let mut bench = Bench::start(0, Some(0));
+        for second in 0..100 {
+            bench.set_peers(&[-500 * second; 3], &[]);
+            bench.run(1);
+        }
+        bench.set_peers(&[], &[]);
+        (0..80_000 / step_ms).for_each(|_| bench.step(step_ms));
+        bench.set_peers(&[-90_000; 3], &[]);
+        bench.run(2);
+        let (hiding, deleting) = bench.errors();
+        assert!(hiding == -90_000 && (-91_000..=hiding).contains(&deleting), "{hiding} and {deleting}");
+    }
+}

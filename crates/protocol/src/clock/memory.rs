@@ -1,0 +1,91 @@
+//! What a clock leaves to the next run, and takes over from the last.
+//!
+//! Within one boot the machine's uptime tells how long the node was down, and all is carried forward by that. After a reboot
+//! only the wall clock tells, and it may be wrong. **So nothing lapses by that.** Each time that was known still shows how early
+//! it cannot be. Besides, what differed from the wall clock is taken to differ as much, unless that has gone back.
+
+use std::time::Duration;
+
+use super::poll::Word;
+use super::{Clock, DRIFT_DIVISOR, Evidence, JITTER_MS, Stance, Testimony, Witness, longest_life, offset};
+use crate::Instant;
+
+impl Clock {
+    /// What the next run should know.
+    pub fn evidence(&self) -> Evidence {
+        let testimony = |witness, clock, lapses_at: Instant| Testimony {
+            witness,
+            time_ms: self.read(clock),
+            lasts_ms: (lapses_at - self.now.instant).as_millis() as u64,
+        };
+        let own = self.settings.iter().map(|&(clock, lapses_at)| testimony(Witness::Own, clock, lapses_at));
+        let promise = self.promise.map(|(clock, lapses_at)| testimony(Witness::Promise, clock, lapses_at));
+        let said = |it: &Word| testimony(Witness::Peers(it.voters, it.stance), it.clock, it.lapses_at);
+        Evidence {
+            wall_ms: self.now.unix_ms,
+            certain_ms: self.certain_ms,
+            expiry_ms: self.expiry_ms,
+            passed_over_ms: 0,
+            testimonies: own.chain(promise).chain(self.poll.words().iter().map(said)).collect(),
+            age_ms: None,
+        }
+    }
+
+    pub(super) fn recall(&mut self, Evidence { wall_ms, testimonies, age_ms, .. }: &Evidence) {
+        if let Some(age_ms) = *age_ms {
+            testimonies.iter().for_each(|it| self.carry_forward(it, age_ms));
+        } else {
+            let (now, tolerance) = (self.now, self.tolerance);
+            let then = offset(*wall_ms, now.instant);
+            testimonies
+                .iter()
+                .for_each(|it| self.keep_as_floor(it, tolerance.is_ahead(then, offset(it.time_ms, now.instant))));
+            let differed = |it: &&Testimony| match it.witness {
+                Witness::Promise => tolerance.is_behind(then, offset(it.time_ms, now.instant)),
+                Witness::Peers(_, Stance::Floor) => false,
+                _ => !tolerance.agrees(then, offset(it.time_ms, now.instant)),
+            };
+            if self.wall >= then - self.step_min_ms() {
+                let passed_ms = now.unix_ms.saturating_sub(*wall_ms);
+                testimonies.iter().filter(differed).for_each(|it| self.carry_forward(it, passed_ms));
+            }
+        }
+        self.settings.sort_unstable();
+    }
+
+    /// Takes it over as if no time had passed. If it `was_earlier` than the wall clock's, deleting still waits for it.
+    fn keep_as_floor(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, was_earlier: bool) {
+        let (clock, lapses_at) = (offset(time_ms, self.now.instant), self.lapse_in(lasts_ms));
+        match witness {
+            Witness::Own => {}
+            Witness::Promise => self.promise = Some((clock, lapses_at)),
+            Witness::Peers(voters, stance) => {
+                let holds_back = stance == Stance::Left || was_earlier && stance != Stance::Floor;
+                let stance = if holds_back { Stance::Left } else { Stance::Floor };
+                self.poll.add(Word { clock, voters, stance, lapses_at });
+            }
+        }
+    }
+
+    fn carry_forward(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, passed_ms: u64) {
+        let Some(left_ms) = lasts_ms.checked_sub(passed_ms) else { return };
+        let (clock, lapses_at) = (offset(time_ms.saturating_add(passed_ms), self.now.instant), self.lapse_in(left_ms));
+        let is_step = self.wall - clock > self.step_min_ms() + (passed_ms / DRIFT_DIVISOR) as i64;
+        match witness {
+            Witness::Own if is_step && self.reckoned.is_some() => self.settings.push((clock, lapses_at)),
+            Witness::Own => {}
+            // There is only one, so it takes the place of its floor for as long as that would have counted.
+            Witness::Promise => self.promise = Some((clock, self.promise.map_or(lapses_at, |floor| floor.1))),
+            Witness::Peers(voters, stance) => self.poll.add(Word { clock, voters, stance, lapses_at }),
+        }
+    }
+
+    /// A smaller difference between two runs' clocks is no step.
+    fn step_min_ms(&self) -> i64 {
+        self.tolerance.error_ms.max(2 * JITTER_MS)
+    }
+
+    fn lapse_in(&self, lasts_ms: u64) -> Instant {
+        self.now.instant + Duration::from_millis(lasts_ms).min(longest_life(&self.lifetime))
+    }
+}
