@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use tidewire_protocol::{Debt, Diallers, Remembered, Stray};
+use tidewire_protocol::{Debt, Remembered, Stray};
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use crate::list_file::{DEBTS_FILE, STRAYS_FILE};
@@ -36,7 +36,7 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
         (address_file::NAME.into(), passes(address_file::NAME, &is_book)),
         (DEBTS_FILE.into(), list_file::is_whole::<Debt>(&data_dir.join(DEBTS_FILE))),
         (STRAYS_FILE.into(), list_file::is_whole::<Stray>(&data_dir.join(STRAYS_FILE))),
-        (diallers_file::NAME.into(), list_file::is_whole::<Diallers>(&data_dir.join(diallers_file::NAME))),
+        (diallers_file::NAME.into(), list_file::is_whole::<diallers_file::Dated>(&data_dir.join(diallers_file::NAME))),
         (time_file::NAME.into(), time_file::is_sound(data_dir)),
     ];
     // Earlier releases wrote those with no sync, so a crash may have left zeros.

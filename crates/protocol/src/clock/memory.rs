@@ -26,12 +26,15 @@ impl Clock {
             certain_ms: self.certain_ms,
             expiry_ms: self.expiry_ms,
             passed_over_ms: 0,
+            gained_ms: self.gained_ms,
             testimonies: own.chain(promise).chain(self.poll.words().iter().map(said)).collect(),
             age_ms: None,
         }
     }
 
-    pub(super) fn recall(&mut self, Evidence { wall_ms, testimonies, age_ms, .. }: &Evidence) {
+    pub(super) fn recall(&mut self, evidence: &Evidence) {
+        let Evidence { wall_ms, testimonies, age_ms, .. } = evidence;
+        self.gained_ms = evidence.gained_ms.saturating_add(evidence.gain_until(self.now.unix_ms));
         if let Some(age_ms) = *age_ms {
             testimonies.iter().for_each(|it| self.carry_forward(it, age_ms));
         } else {

@@ -41,7 +41,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
-/// `ahead:lead:lapse` in place of `claimed`. Last come the numbers of the debtor's places.
+/// `ahead:lead:lapse:gain` in place of `claimed`. Last come the numbers of the debtor's places.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,

@@ -73,6 +73,8 @@ impl Missed {
     pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Diallers {
         let gone = self.gone.iter().filter(|it| !it.wait.is_outbound);
         let longest = gone.clone().map(|it| &it.wait).chain(&self.unknown).map(|it| it.gone_for(now)).max();
+        // Those that seem linked after a pause may have given up at its start.
+        let longest = longest.max((now < self.pause.1).then_some(self.pause.0));
         let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
         let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.own_pseudonym())));
         let has_others = self.unknown.is_some() || all.len() > GONE_MAX;

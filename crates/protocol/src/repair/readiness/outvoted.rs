@@ -26,6 +26,8 @@ pub(crate) struct Lead {
     pub ms: u64,
     /// By the node's clock as it was set then, when all that the peer held will have expired.
     pub lapses_ms: u64,
+    /// How far that clock had been set forward by then, in all. So a record shows which steps it has missed.
+    pub gained_ms: u64,
 }
 
 impl Outvoted {
@@ -57,14 +59,18 @@ impl Readiness {
         debts.push_back(Debt { lead: Some(lead), ..Debt::of_anything(witness) });
     }
 
-    /// The wall clock may have been set forward from one time to another. That bears out those to whose time it has now come
-    /// halfway, in however many steps. Returns whether there are any.
-    pub fn clock_set_forward(&mut self, from_ms: u64, to_ms: u64) -> bool {
-        let step_ms = to_ms.saturating_sub(from_ms);
-        let after = |Lead { ms, lapses_ms }| Lead { ms: ms - step_ms, lapses_ms: lapses_ms.saturating_add(step_ms) };
-        let stepped = |debt: Debt| Debt { lead: debt.lead.filter(|lead| lead.ms > step_ms).map(after), ..debt };
+    /// The wall clock may have been set forward by a step, to this time, and by so much in all. That bears out those to whose time
+    /// it has now come halfway, in however many steps. Returns whether there are any.
+    pub fn clock_set_forward(&mut self, step_ms: u64, unix_ms: u64, gained_ms: u64) -> bool {
+        let stepped = |debt: Debt| {
+            let lead = debt.lead?;
+            let step_ms = step_ms.max(gained_ms.saturating_sub(lead.gained_ms));
+            let (ms, lapses_ms) = (lead.ms.saturating_sub(step_ms), lead.lapses_ms.saturating_add(step_ms));
+            (unix_ms < lapses_ms)
+                .then_some(Debt { lead: (ms > 0).then_some(Lead { ms, lapses_ms, gained_ms }), ..debt })
+        };
         let (right, others): (VecDeque<_>, _) =
-            self.outvoted.debts(from_ms).map(stepped).partition(|it| it.lead.is_none());
+            self.outvoted.debts.drain(..).filter_map(stepped).partition(|it| it.lead.is_none());
         self.outvoted.debts = others;
         right.iter().for_each(|debt| self.debts.add(debt.clone()));
         !right.is_empty()
@@ -74,13 +80,13 @@ impl Readiness {
 impl Lead {
     /// The reverse of its `Display`.
     pub fn parse(word: &str) -> Option<Self> {
-        let (ms, lapses_ms) = word.strip_prefix("ahead:")?.split_once(':')?;
-        Some(Self { ms: ms.parse().ok()?, lapses_ms: lapses_ms.parse().ok()? })
+        let mut numbers = word.strip_prefix("ahead:")?.splitn(3, ':').map(|number| number.parse().ok());
+        Some(Self { ms: numbers.next()??, lapses_ms: numbers.next()??, gained_ms: numbers.next().unwrap_or(Some(0))? })
     }
 }
 
 impl fmt::Display for Lead {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "ahead:{}:{}", self.ms, self.lapses_ms)
+        write!(out, "ahead:{}:{}:{}", self.ms, self.lapses_ms, self.gained_ms)
     }
 }
