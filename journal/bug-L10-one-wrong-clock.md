@@ -25,5 +25,6 @@
 - **Attacked again:** The proof holds for a clock that was wrong from the start, or across a reboot. But one second clock was not used: [L16](bug-L16-clock-set-back-during-a-downtime.md).
 - **Since [W44](bug-W44-clock-set-ahead-during-a-downtime.md):** a lone node that is restarted without a reboot goes on serving the payment until peers confirm the new time. It still reaches none of them. Both tests now reboot.
 - **One more attempt** has narrowed it. The first point does not hold for a time at which this program did not exist, and a machine that has lost its clock mostly starts in 1970 or 2000.
-  A start before 2020 now counts as a clock that was set back, so the node is `busy` (`node: a_new_folder_refutes_a_clock_from_before_the_program_was_written`).
+  A start before 2020 now counts as a clock that was set back, so the node is `busy`. Peers that shared that time still confirmed it, and a step back to it went unnoticed before the first OK. Now no such time is ever accepted by
+  (the case `nodes_that_all_start_in_1970_accept`, and `protocol: a_clock_from_before_the_program_was_written_is_refuted_whoever_shares_it`).
 - **It has a second form**, with the same proof: a machine that is paused with its clocks, from when it resumes until a peer has told it the time. It reads just what a node does whose links have been cut, and that must accept. See [L37](bug-L37-paused-machine.md).

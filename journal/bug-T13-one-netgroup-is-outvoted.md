@@ -23,3 +23,5 @@
   These tests are therefore expected to fail too, and each has a sibling that passes: `it_takes_most_outbound_peers_to_refute_a_clock_and_all_inbound_ones_count_as_one`,
   `a_confirmed_clock_is_refuted_only_by_a_majority_of_those_who_confirmed_it`, `the_links_into_one_netgroup_share_one_vote`, and five of the stories in `clocks.rs`.
 - **On real nodes:** One of three listeners restarts ten minutes ahead. The other two are `busy` at once, and still a minute after it has been killed. They hear just what two wrong nodes would whose right peer has left. The case `one_wrong_clock_of_three_stops_the_others_after_it_is_gone` is expected to fail, and passed before the rule.
+- **Can it end sooner once the wrong peer has left?** Only if its time cannot be right: one before 2020 now counts for 10 s. If it said that it was later, the node may be the one that is behind, and no stamp that it takes would last.
+  If half said that it was somewhat earlier, the node accepts already. If most did, or by over a `ttl`, what it accepted might not spread, and it is promised to be `busy`.

@@ -6,5 +6,6 @@
 - **Cause:** Inbound peers cannot outvote outbound ones.
 - **Tried:** Nothing was built. The listener hears the same if it shares a wrong clock with its diallers, and the seed was put right before it stopped. What it accepted would then be lost, which is worse.
   It ends with any outbound peer that confirms the clock, or [by hand](../docs/runbook.md#a-wrong-clock).
+- **Narrowed:** A time before 2020 cannot be right, and counts for only 10 s after it was last said. For any other, an earlier end is a loss in the second history.
 - **Test:** The case `departed_seed_stops_a_listener` is expected to fail.
 - **Cost:** None.

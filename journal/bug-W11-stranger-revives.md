@@ -14,8 +14,10 @@
 - **What is left, and why:** After a reboot, or where `/proc` does not show the uptime, take two histories. In one the node was down for three hours, and its inbound peers lie that it was a minute.
   In the other it was down for a minute, its clock came back three hours ahead, and they are honest. Its folder, its clocks and its peers' messages are the same in both.
   In the second it may neither hide nor delete what it accepted, and must serve what it holds, so a 503 is no way out: it would keep a valid payment from its payee for as long as
-  the clock stayed wrong. So it serves in the first too, for one lifetime at most. `a_stranger_that_is_a_nodes_only_peer_revives_nothing` is expected to fail. One seed or pin that answers prevents it.
+  the clock stayed wrong. So it serves in the first too, for one lifetime at most. `nor_does_one_whose_time_could_be_right` is expected to fail. One seed or pin that answers prevents it.
 - **The uptime, attacked:** A container can have an uptime of its own under the same boot ID. A folder that was moved into one, with a clock that was ahead as well, lost an unexpired payment (real nodes, `unshare --time`).
   The offset of a time namespace is now taken off, and an uptime that is not the kernel's own file is not used. Two tests in `downtime.rs` show both, on a stand-in for `/proc`. Clones of a running virtual machine still look like one boot. See also [L16](bug-L16-clock-set-back-during-a-downtime.md).
   The proof above holds.
 - **Since [N47](bug-N47-dialler-in-1970.md)** one honest inbound peer ends it, unless most lie, and tell a time that the folder allows ([W115](bug-W115-one-dialler-discredits-five.md)). What is left is just the two histories above. No rule can tell them apart, since the node reads the same in both and they demand opposite answers for the same request.
+- **Narrowed:** The second history does not exist if the lie is a time before 2020, as in the report. That now brings back nothing (`a_stranger_that_is_a_nodes_only_peer_revives_nothing`, which was expected to fail).
+  For any later time it does, even one before the node's reckoning, since that may have been ahead from the start.

@@ -1,6 +1,6 @@
 # W158: a false start wiped out a listener's downtime, so it did not wait for its diallers
 
-- **State:** fixed, but for a kill between the two saves, which is [W159](bug-W159-kill-between-two-saves.md).
+- **State:** fixed. A kill between the two saves was [W159](bug-W159-kill-between-two-saves.md).
 - **Found by:** the attack on the fix of [W142](bug-W142-downtime-taken-for-none.md).
 - **How it showed:** A listener was down for five minutes, ran for under half a second, and was started again. It then denied for up to 9 s what a dialler held.
 - **Cause:** The time was saved at the first tick, and the list of diallers only half a second later.

@@ -91,7 +91,8 @@ and then cut off would stay refuted by its own backlog.
 
 `crates/protocol/tests/true_time` runs up to five whole relays through steps, drift, halts, pauses, restarts, reboots and cuts, and knows the true time.
 It works out from the messages and the faults whether a node had evidence, and demands that no OK lives under a `ttl`, nothing is deleted early, no child comes first and nothing alive is denied.
-CI runs 40 seeds. It has found two bugs in the one rule before that was released: a tie forgot the time that agreed with the clock, and after a pause a peer's step back went unheard.
+A second search boots one node again and again, each time with any clock, and found [L68](bug-L68-step-back-and-a-boot-ahead.md) and [L70](bug-L70-boot-drops-a-word.md).
+CI runs 40 seeds of the first, and 200 of the second. The first has found two bugs in the one rule before that was released: a tie forgot the time that agreed with the clock, and after a pause a peer's step back went unheard.
 
 On `9969ad98`, 150 of 564 seeds fail. Among the shrunk histories are those of L37, L39, L40 and L45. Those of L38, L41 and L42 were not seen, since a history ends at its first failure, and that is mostly a tie.
 It imitates the folder, has no netgroups and no liars, and excuses a listener as soon as most of its diallers are wrong, so it did not find [L49](bug-L49-listener-left-with-a-wrong-dialler.md).

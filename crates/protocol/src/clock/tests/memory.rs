@@ -302,3 +302,50 @@ fn two_clocks_that_gain_delete_nothing_early_while_the_node_is_stalled_or_cut_of
         assert!(hiding == -90_000 && (-91_000..=hiding).contains(&deleting), "{hiding} and {deleting}");
     }
 }
+
+/// The first setting is behind the reckoning, so a step back cannot be a return to that.
+#[test]
+fn an_ok_by_a_clock_that_came_up_behind_and_was_put_right_is_a_promise_too() {
+    let mut bench = Bench::start(-2 * HOUR_MS, Some(-HOUR_MS));
+    bench.error_ms = 0;
+    bench.run(1);
+    bench.clock.accepted();
+    bench.error_ms = -60_000;
+    bench.restart(1000, true);
+    assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
+}
+
+/// How far a clock in 1970 is out.
+const LOST_MS: i64 = 5000 - START_MS as i64;
+
+/// L10.
+#[test]
+fn a_clock_from_before_the_program_was_written_is_refuted_whoever_shares_it() {
+    for (first_error_ms, peers) in [(LOST_MS, &[][..]), (LOST_MS, &[LOST_MS; 3]), (0, &[])] {
+        let mut bench = Bench::start(first_error_ms, None);
+        bench.error_ms = LOST_MS;
+        bench.set_peers(peers, &[]);
+        for _ in 0..2 * LONGEST_LIFE_S {
+            bench.run(1);
+            assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
+        }
+        bench.error_ms = 0;
+        bench.set_peers(&[], &[]);
+        bench.run(11);
+        assert_eq!(bench.clock.refutation(), None);
+    }
+}
+
+/// W106, T13 and T59.
+#[test]
+fn peers_with_such_a_clock_keep_nothing_in_view_and_stop_a_node_only_while_they_are_there() {
+    for (outbound, inbound) in [(&[LOST_MS][..], &[0, 0][..]), (&[LOST_MS, 0], &[]), (&[], &[LOST_MS])] {
+        let mut bench = Bench::start(0, Some(0));
+        bench.set_peers(outbound, inbound);
+        bench.run(60);
+        assert_eq!((bench.errors().0, bench.clock.refutation()), (0, Some(Busy::ClockAstray)));
+        bench.set_peers(&[], &[]);
+        bench.run(11);
+        assert_eq!((bench.errors(), bench.clock.refutation()), ((0, 0), None));
+    }
+}
