@@ -4,6 +4,8 @@
 - **Found by:** the attack on the fixes for the clients.
 - **How it showed:** A node with an empty folder started 3 h behind, and was put right. Its followers had missed nothing, and said that payments may have expired unread.
 - **Cause:** Such a node has no other time to date their checkpoints by, so the step looks like an absence.
-- **Fix:** None was tried. It would take a date by the steady clock in each cursor, which no other node could judge.
+- **Fix:** Two were thought through, and each would lose a warning that is due. To date checkpoints by what peers say lets wrong peers date them in the future.
+  To add the correction to those that were dated before it forgives a follower that came back meanwhile from a long absence, which the wrong clock hid. This very warning is the only one that it gets.
+  It would take a mark in each cursor that its follower began after the clock went wrong, which earlier releases would refuse.
 - **Test:** The case `overdue_after_a_clock_that_was_behind` is expected to fail.
 - **Cost:** None.

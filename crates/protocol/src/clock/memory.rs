@@ -45,7 +45,7 @@ impl Clock {
                 .for_each(|it| self.keep_as_floor(it, tolerance.is_ahead(then, offset(it.time_ms, now.instant))));
             let differed = |it: &&Testimony| match it.witness {
                 Witness::Promise => tolerance.is_behind(then, offset(it.time_ms, now.instant)),
-                Witness::Peers(_, Stance::Floor) => false,
+                Witness::Peers(_, Stance::Floor | Stance::Left) => false,
                 _ => !tolerance.agrees(then, offset(it.time_ms, now.instant)),
             };
             if self.wall >= then - self.step_min_ms() {

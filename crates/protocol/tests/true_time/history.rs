@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use std::fmt;
 
 const ERRORS_MS: [i64; 6] = [-10_800_000, -100_000, -20_000, 20_000, 100_000, 10_800_000];
+const LOST_MS: i64 = -1_799_000_000_000;
 /// Around the time that a link takes to die, and around a lifetime.
 const DURATIONS_MS: [i64; 8] = [1000, 2000, 5000, 14_000, 14_000, 20_000, 36_000, 50_000];
 /// Whom each node dials.
@@ -89,6 +90,16 @@ impl History {
         }
         faults.push((Fault::Paying(true), 4000));
         Self { seed, seeds: seeds.iter().map(|it| it.to_vec()).collect(), errors_ms, faults }
+    }
+
+    /// The clocks that would be furthest behind show 1970, as on a machine that has lost its clock.
+    pub fn with_lost_clocks(mut self) -> Self {
+        let drawn = self.faults.iter_mut().filter_map(|(fault, _)| match fault {
+            Fault::Step(_, error_ms) | Fault::Boot(_, _, error_ms) => Some(error_ms),
+            _ => None,
+        });
+        drawn.chain(&mut self.errors_ms).filter(|it| **it == ERRORS_MS[0]).for_each(|it| *it = LOST_MS);
+        self
     }
 
     /// Leaves out each fault, link and wrong clock that it is as bad without.

@@ -29,6 +29,11 @@ fn nor_does_one_that_is_booted_again_and_again_with_any_clock() {
     search(History::draw_boots, BOOTS_OF_CI);
 }
 
+#[test]
+fn nor_among_clocks_that_show_1970() {
+    search(|seed| [History::draw, History::draw_boots][seed as usize % 2](seed).with_lost_clocks(), SEEDS_OF_CI);
+}
+
 fn search(draw: fn(u64) -> History, seeds_of_ci: Range<u64>) {
     let parse = |text: String| text.split_once("..").map(|(from, to)| from.parse().unwrap()..to.parse().unwrap());
     let seeds = std::env::var("SEEDS").ok().and_then(parse).unwrap_or(seeds_of_ci);

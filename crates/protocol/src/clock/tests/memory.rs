@@ -349,3 +349,16 @@ fn peers_with_such_a_clock_keep_nothing_in_view_and_stop_a_node_only_while_they_
         assert_eq!((bench.errors(), bench.clock.refutation()), ((0, 0), None));
     }
 }
+
+/// Or a clock that is behind would be believed 10 s after they have left.
+#[test]
+fn nor_do_they_end_any_evidence() {
+    for (recorded_error_ms, outbound, inbound) in [(Some(0), &[][..], &[][..]), (None, &[0], &[]), (None, &[], &[0])] {
+        let mut bench = Bench::start(-HOUR_MS, recorded_error_ms);
+        for (outbound, inbound) in [(outbound, inbound), (&[LOST_MS; 3], &[]), (&[], &[])] {
+            bench.set_peers(outbound, inbound);
+            bench.run(15);
+        }
+        assert!(bench.clock.refusal().is_some(), "{outbound:?} and {inbound:?}");
+    }
+}
