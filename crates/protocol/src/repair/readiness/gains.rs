@@ -4,8 +4,11 @@
 //! so on for as long as the flood misses any late stamp. So it does that only for a backlog. Otherwise it offers the slices
 //! before it says less, and a lesser doubt counts only once what was offered before it has come. Each step of the doubt thus
 //! still carries all that is held one link further, but a peer is covered just twice, whatever keeps arriving.
+//!
+//! They are offered only then. A pull also brings what the flood is about to, which is a gain too. So offers that left at once
+//! would feed on each other, and become a second flood, on every link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewire_transaction::Slice;
 
 use super::witness::{DOUBT_MAX, Witness};
@@ -13,12 +16,14 @@ use super::{Readiness, lag};
 use crate::measure::Rate;
 use crate::{Instant, LinkId};
 
-/// So many in a second are a backlog. Offers of fewer fit among the claims that a peer keeps.
+/// So many in a second are a backlog.
 const MANY_FROM: f64 = 100.0;
+/// So many slices are offered without waiting, so that they fit among the claims that a peer keeps.
+const UNOFFERED_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Gains {
-    /// Those that have yet to be offered, each with the peer that needs no offer, if one has brought all.
+    /// Those since the last tick, each with the peer that needs no offer, if one has brought all.
     slices: BTreeMap<Slice, Option<LinkId>>,
     rate: Rate,
 }
@@ -65,18 +70,31 @@ impl Readiness {
         }
     }
 
-    /// The slices that are to be offered to each peer now. One that is whole waits for no doubt, and one that has been told
+    /// Notes which peers are to be offered the last tick's. One that is whole waits for no doubt, and one that has been told
     /// the greatest will cover the node anew.
-    pub fn take_offers(&mut self) -> Vec<(LinkId, Vec<Slice>)> {
-        let Some(absence) = self.absence.as_mut().filter(|it| !it.gains.slices.is_empty()) else { return Vec::new() };
-        let slices = std::mem::take(&mut absence.gains.slices);
-        let waiting = self.witnesses.iter().filter(|(_, it)| it.doubt > 0 && it.told.is_some_and(|it| it < DOUBT_MAX));
-        let new_to = |link| slices.iter().filter(move |(_, from)| **from != Some(link)).map(|(&slice, _)| slice);
-        waiting.map(|(&link, _)| (link, new_to(link).collect())).collect()
+    pub(super) fn share_out_gains(&mut self) {
+        let slices = self.absence.as_mut().map(|it| std::mem::take(&mut it.gains.slices)).unwrap_or_default();
+        for (&link, witness) in &mut self.witnesses {
+            if witness.told.is_none_or(|it| it == DOUBT_MAX) {
+                witness.unoffered.clear();
+            } else if witness.doubt > 0 {
+                witness
+                    .unoffered
+                    .extend(slices.iter().filter(|(_, from)| **from != Some(link)).map(|(&slice, _)| slice));
+            }
+        }
     }
 
-    pub(super) fn has_gains_to_offer(&self) -> bool {
-        self.absence.as_ref().is_some_and(|it| !it.gains.slices.is_empty())
+    /// The slices that are to be offered to a peer now.
+    pub fn take_offer(&mut self, now: Instant, link: LinkId) -> BTreeSet<Slice> {
+        let is_due =
+            |it: &Witness| it.unoffered.len() >= UNOFFERED_MAX || it.told > Some(self.own_doubt_for(now, link));
+        let is_due = self.witnesses.get(&link).is_some_and(|it| !it.unoffered.is_empty() && is_due(it));
+        self.witnesses.get_mut(&link).filter(|_| is_due).map(|it| std::mem::take(&mut it.unoffered)).unwrap_or_default()
+    }
+
+    pub(super) fn has_gains_for(&self, witness: &Witness) -> bool {
+        !witness.unoffered.is_empty() || self.absence.as_ref().is_some_and(|it| !it.gains.slices.is_empty())
     }
 
     /// Whether what a peer offers has to come before its lesser doubt counts.
