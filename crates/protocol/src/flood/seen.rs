@@ -42,8 +42,12 @@ pub(super) struct Holder(u64);
 const UNNAMED: u64 = 1 << 63;
 /// Set there once any peer has announced or pushed a transaction that had already come.
 const FLOODED: u64 = 1 << 62;
+/// Set there if a client has submitted it.
+const SUBMITTED: u64 = 1 << 61;
 
 impl Holder {
+    pub const CLIENT: Self = Self(SUBMITTED);
+
     pub fn unnamed(self) -> Self {
         Self(self.0 | UNNAMED)
     }
@@ -132,6 +136,13 @@ impl Seen {
         self.collisions(short_id).any(|at| self.records[at].long_id == long_id)
     }
 
+    /// Whether a transaction has just come, and not from a client.
+    pub fn is_from_peer(&self, id: &TransactionId) -> bool {
+        let (short_id, long_id) = (self.naming.short_id(id), self.naming.long_id(id));
+        self.collisions(short_id)
+            .any(|at| self.records[at].long_id == long_id && self.records[at].holders & SUBMITTED == 0)
+    }
+
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
     pub fn is_crowded(&self, slice: Slice) -> bool {
         self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM)
@@ -163,7 +174,7 @@ impl Seen {
                 self.holders[bit] = Some(link);
                 self.records.iter_mut().for_each(|record| record.holders &= !(1 << bit));
             }
-            None if self.holders.len() < FLOODED.ilog2() as usize => self.holders.push(Some(link)),
+            None if self.holders.len() < SUBMITTED.ilog2() as usize => self.holders.push(Some(link)),
             None => {}
         }
     }

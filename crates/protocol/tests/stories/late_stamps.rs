@@ -1,5 +1,7 @@
 //! Catching up ends, though clients whose clocks are wrong keep some old slice or other from ever agreeing.
 
+use tidewire_protocol::{Event, Message};
+
 use crate::network::Network;
 use crate::unproven::answers_404;
 use crate::*;
@@ -86,7 +88,7 @@ fn nor_any_that_was_stamped_ahead() {
     }
 }
 
-/// Carol only dials, and so floods nothing on. Returns in how many of 100 looks Bob is whole.
+/// Carol only dials, and is all that joins the other two. Returns in how many of 100 looks Bob is whole.
 fn whole_looks_behind_a_dialler(rate: u32, stamp: impl Fn(u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
     let is_whole_after = |step: &usize| {
@@ -96,17 +98,46 @@ fn whole_looks_behind_a_dialler(rate: u32, stamp: impl Fn(u64) -> u64) -> usize 
     (0..200).filter(is_whole_after).count()
 }
 
-/// A known issue: `journal/bug-T79-fed-by-pulls-among-wrong-clocks.md`.
 #[test]
-#[should_panic(expected = "he refuses")]
 fn a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead() {
     assert_eq!(whole_looks_behind_a_dialler(1000, |now_ms| now_ms), 100);
     assert!(whole_looks_behind_a_dialler(1000, |now_ms| now_ms + 1500) > 50, "he refuses");
 }
 
 #[test]
-#[should_panic(expected = "he refuses")]
 fn or_a_little_off_either_way_at_a_low_rate() {
     assert_eq!(whole_looks_behind_a_dialler(30, |now_ms| now_ms), 100);
     assert!(whole_looks_behind_a_dialler(30, |now_ms| now_ms - 2800 + now_ms * 7919 % 5600) > 50, "he refuses");
+}
+
+#[test]
+fn so_are_all_three_if_both_listeners_take_payments() {
+    for at_bob in [10, 50, 90] {
+        let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
+        let are_whole_after = |step: &u64| {
+            for (node, rate) in [(ALICE, 200 - 2 * at_bob), (BOB, 2 * at_bob)] {
+                network.load_with(&[node], 2 * rate, milliseconds(50), |it| it.stamped(it.now_ms() + 1500, &[]));
+            }
+            *step >= 200 && [ALICE, BOB, CAROL].iter().all(|&node| network.is_whole(node))
+        };
+        assert_eq!((0..300).filter(are_whole_after).count(), 100, "with {at_bob}% at Bob");
+    }
+}
+
+#[test]
+fn the_dialler_stops_flooding_on_once_the_listeners_have_met() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
+    network.load(&[ALICE], 200, seconds(8));
+    let repaired = network.events(BOB, Event::Repaired);
+    network.load(&[ALICE], 200, seconds(4));
+    assert_eq!(network.events(BOB, Event::Repaired), repaired);
+    network.give_seed(BOB, network::address_of(ALICE));
+    network.load(&[ALICE], 200, seconds(12));
+    network.intercept(CAROL, |_, message| {
+        assert!(!matches!(message, Message::Announce(_)), "she still announces");
+        Some(message)
+    });
+    let all = network.load(&[ALICE], 200, seconds(2));
+    network.run_for(seconds(1));
+    network.assert_everywhere(&all);
 }

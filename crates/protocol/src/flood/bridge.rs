@@ -1,0 +1,133 @@
+//! When a node that only dials floods on after all.
+//!
+//! It may be all that joins two listeners. Each would then get the other's traffic by the repair, seconds late, and would
+//! seldom have proof that it lacks nothing. So once a peer has kept pulling much of what other peers have just brought, the
+//! node is a *bridge* to it. It subscribes to that peer too, and announces to all its upstream peers as a listener does.
+//! That lasts for as long as the peer takes as much, which it does not if anyone else is sooner.
+//!
+//! A peer can stage this. But it is one that the node chose, and it gains only what it could have pulled.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewire_transaction::TransactionId;
+
+use super::{Flood, Sender};
+use crate::context::Context;
+use crate::links::Links;
+use crate::measure::Rate;
+use crate::pace::Pace;
+use crate::wire::Backpressure;
+use crate::{Instant, LinkId, Message};
+
+/// A peer depends on the node while it takes more than so many a second, and this share of what all other peers bring.
+const TAKEN_MIN: f64 = 1.0;
+const TAKEN_SHARE: f64 = 0.25;
+const MEMORY: Duration = Duration::from_secs(2);
+/// One large pull is not enough.
+const OPENS_AFTER: Duration = Duration::from_millis(1500);
+/// After a peer has refused or ended the subscription.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Bridges(BTreeMap<LinkId, Taker>);
+
+struct Taker {
+    brought: Rate,
+    taken: Rate,
+    depends_since: Option<Instant>,
+    is_open: bool,
+    /// For the sake of the bridge alone.
+    is_subscribed: bool,
+    subscribes_from: Instant,
+}
+
+impl Default for Taker {
+    fn default() -> Self {
+        let ([brought, taken], (depends_since, is_open, is_subscribed, subscribes_from)) =
+            ([Rate::new(MEMORY); 2], Default::default());
+        Self { brought, taken, depends_since, is_open, is_subscribed, subscribes_from }
+    }
+}
+
+impl Bridges {
+    /// A peer has asked for so many that were announced.
+    pub fn requested(&mut self, now: Instant, link: LinkId, count: usize) {
+        self.0.get_mut(&link).filter(|it| it.is_open).into_iter().for_each(|it| it.taken.add(now, count));
+    }
+
+    pub fn unsubscribed(&mut self, now: Instant, link: LinkId) {
+        self.0.entry(link).and_modify(|it| (it.is_subscribed, it.subscribes_from) = (false, now + RETRY_AFTER));
+    }
+
+    /// Returns the peers whose subscriptions are to change, each with whether it is to have one.
+    fn review(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        can_spare: bool,
+        is_upstream: impl Fn(LinkId) -> bool,
+    ) -> Vec<(LinkId, bool)> {
+        let (mut changes, all): (_, f64) = (Vec::new(), self.0.values().map(|it| it.brought.per_second(now)).sum());
+        self.0.retain(|&link, it| {
+            let Some(peer) = links.get(link).filter(|peer| peer.is_outbound()) else { return false };
+            // One that is overloaded pulls because it cannot keep up with any flood.
+            let has_room = it.is_open || peer.backpressure == Backpressure::default();
+            let by_others = all - it.brought.per_second(now);
+            let depends = can_spare && has_room && it.taken.per_second(now) > TAKEN_MIN + TAKEN_SHARE * by_others;
+            it.depends_since = it.depends_since.or(Some(now)).filter(|_| depends);
+            it.is_open = it.depends_since.is_some_and(|at| now - at >= OPENS_AFTER);
+            let is_wanted = it.is_open && !is_upstream(link) && now >= it.subscribes_from;
+            if std::mem::replace(&mut it.is_subscribed, is_wanted) != is_wanted {
+                changes.push((link, is_wanted));
+            }
+            true
+        });
+        changes
+    }
+
+    /// The peers to which the node is a bridge.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.0.iter().filter(|(_, it)| it.is_open).map(|(&link, _)| link)
+    }
+
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.0.get(&link).is_some_and(|it| it.is_open)
+    }
+}
+
+impl Flood {
+    /// Whether the node passes on what its peers bring.
+    pub fn passes_on(&self, context: &Context) -> bool {
+        context.config.listens || self.bridges.links().next().is_some()
+    }
+
+    /// A peer has brought something that is no old history.
+    pub fn brought(&mut self, context: &Context, link: LinkId) {
+        if !context.config.listens {
+            self.bridges.0.entry(link).or_default().brought.add(context.now, 1);
+        }
+    }
+
+    /// A peer has pulled so many, of which this is one.
+    pub fn pulled(&mut self, context: &Context, link: LinkId, count: usize, typical: &TransactionId) {
+        if !context.config.listens && self.seen.is_from_peer(typical) {
+            self.bridges.0.entry(link).or_default().taken.add(context.now, count);
+        }
+    }
+
+    pub(super) fn review_bridges(&mut self, Sender { context, links, .. }: &mut Sender, pace: Pace) {
+        let can_spare = !self.first_hop.uplink.is_limited(context.now) && pace != Pace::Behind;
+        for (link, is_wanted) in self.bridges.review(context.now, links, can_spare, |it| self.upstream.contains(it)) {
+            if is_wanted {
+                context.send(link, Message::Subscribe { insists: true });
+                self.seen.track(link);
+            } else {
+                self.unsubscribe(context, link);
+            }
+        }
+    }
+
+    pub(super) fn subscribed_to(&self) -> impl Iterator<Item = LinkId> {
+        self.upstream.links().chain(self.bridges.links().filter(|&link| !self.upstream.contains(link)))
+    }
+}
