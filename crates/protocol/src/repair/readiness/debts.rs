@@ -27,6 +27,8 @@ use crate::{Address, Instant, NodeKey, Pool, SliceRange};
 
 /// Those of outbound peers are kept first, and then those that were borne out.
 const DEBTS_MAX: usize = 64;
+/// Beyond those, a debtor and one range are kept of so many. That is more than a listener has peers by default.
+const DEBTORS_MAX: usize = 256;
 /// Long enough for a peer to restart, and for the link to be made again.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
 /// The debtor of what is not known to be any one peer's. It never comes back.
@@ -110,6 +112,11 @@ impl Debt {
         !self.shown.is_empty() || !self.samples.is_empty()
     }
 
+    /// Whether only its debtor can prove anything of it.
+    fn is_brief(&self) -> bool {
+        matches!(self.unproven[..], [range] if range.count().is_none())
+    }
+
     pub(super) fn is_of(&self, witness: &Witness) -> bool {
         ![NOBODY, STRANGERS].contains(&self.debtor.key) && witness.identity.is(&self.debtor)
     }
@@ -148,13 +155,40 @@ impl Debts {
         debts.iter().for_each(|debt| self.add(debt.clone()));
     }
 
-    /// Keeps what is unproven of it. If there are too many, the oldest two are joined, those of inbound peers first.
+    /// Keeps what is unproven of it. If there are too many, the oldest keeps only its debtor, who can still settle it.
     fn add_met(&mut self, debt: Debt) {
         let (shown, samples, outline) = Default::default();
-        self.met.extend(debt.unproven().map(|_| Debt { shown, samples, outline, ..debt }));
-        if self.met.len() <= DEBTS_MAX {
-            return;
+        match debt.unproven() {
+            Some(range) if debt.is_brief() => self.add_brief(debt, range),
+            Some(_) => self.met.push(Debt { shown, samples, outline, ..debt }),
+            None => {}
         }
+        let detailed = || self.met.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
+        if detailed().count() > DEBTS_MAX
+            && let Some((oldest, _)) = detailed().min_by_key(|(_, debt)| debt.is_believed(true))
+        {
+            let oldest = self.met.remove(oldest);
+            oldest.unproven().into_iter().for_each(|range| self.add_brief(oldest.clone(), range));
+        }
+        if self.met.len() > DEBTORS_MAX {
+            self.join_oldest();
+        }
+    }
+
+    /// Each run and each link leaves its own, so those of one debtor become one.
+    fn add_brief(&mut self, debt: Debt, range: SliceRange) {
+        let (Identity { key, dialled, pseudonym, .. }, lead) = (&debt.debtor, debt.lead);
+        let is_twin = |it: &mut Debt| {
+            let debtor = (&it.debtor.key, &it.debtor.dialled, &it.debtor.pseudonym);
+            it.is_brief() && debtor == (key, dialled, pseudonym) && it.lead == lead
+        };
+        let twins = Vec::from_iter(self.met.extract_if(.., is_twin));
+        let range = hull(twins.iter().filter_map(Debt::unproven).chain([range])).unwrap_or(range);
+        self.met.push(Debt { debtor: debt.debtor, lead, ..Debt::of_unknown(NOBODY, range) });
+    }
+
+    /// No peer can settle what that leaves, so those of inbound peers go first.
+    fn join_oldest(&mut self) {
         let are_strangers = self.met.iter().filter(|debt| !debt.is_believed(true)).count() >= 2;
         let oldest = self.met.extract_if(.., |debt| debt.is_believed(true) != are_strangers).take(2);
         if let Some(both) = hull(oldest.filter_map(|debt| debt.unproven())) {
@@ -379,11 +413,25 @@ mod tests {
     #[test]
     fn no_number_of_departures_pushes_out_what_is_unproven_or_lends_it_weight() {
         for (name, is_believed) in [("-", false), ("192.0.2.1:7400", true)] {
-            let debt = |at: u8| format!("{} {name} claimed 900 {at}?{}", NodeKey([at; 32]), at + 1).parse().unwrap();
-            let debts = Debts::new((0..200).map(debt).collect());
-            assert_eq!(debts.unproven(Slice(900)), Some(SliceRange { start: Slice(0), end: Slice(200) }));
-            assert!(debts.met.len() <= DEBTS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
+            let debt = |at: u64| format!("{at:064x} {name} claimed 9000 {at}?{}", at + 1).parse().unwrap();
+            let debts = Debts::new((0..2000).map(debt).collect());
+            assert_eq!(debts.unproven(Slice(9000)), Some(SliceRange { start: Slice(0), end: Slice(2000) }));
+            assert!(debts.met.len() <= DEBTORS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
         }
+    }
+
+    /// T91.
+    #[test]
+    fn each_of_a_listeners_peers_can_settle_its_own_after_any_number_of_runs() {
+        let debt = |at: u64| format!("{:064x} - claimed 9000 {at}?{}?5?1?1?2?9", at % 150, at + 1).parse().unwrap();
+        let debts = Debts::new((0..3000).map(debt).collect());
+        assert_eq!(debts.met.iter().filter(|it| !it.is_brief()).count(), DEBTS_MAX);
+        for at in 0..150 {
+            let own = debts.met.iter().filter(|it| it.debtor.key.to_string() == format!("{at:064x}"));
+            let stamps = SliceRange { start: Slice(at), end: Slice(2851 + at) };
+            assert_eq!(hull(own.filter_map(Debt::unproven)), Some(stamps));
+        }
+        assert!(debts.met.iter().all(|it| it.debtor.key != STRANGERS));
     }
 
     #[test]
