@@ -1,6 +1,6 @@
 # T55: a large network that starts among wrong clocks does not become ready
 
-- **State:** open again: see the last line.
+- **State:** fixed, twice. [The second time](#the-second-time) is below.
 - **Found by:** the testing of crowds.
 - **How it showed:** With no fault. 150 real nodes with 32 links started under 1,200 tx/s, with a tenth of the clients' clocks up to 50 s off. They were still comparing a minute later, at four times the CPU of 0.1.0. On 16 cores p99 was 61 s.
   With 5% of late stamps, one restart kept a line of three unready for 30 to 33 s, as it did in 0.1.0.
@@ -22,4 +22,20 @@
   Following only what is open, in a comparison for the sake of a cover, saved 3% of the fingerprints.
 - **Not tried:** Covering each peer anew at each step of its doubt. That is as sound, and needs no offers, but takes five covers of every link.
 - **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](bug-H32-all-wait-for-a-peer-that-was-behind.md).
-- **On 150 real nodes,** one run each: `a21c845d` passed, with 1.6 s at p99. `203d670a` **collapsed**, with 44 s and 66% `busy`, on a machine whose processors were held up now and then. With 8 links it passed. That has not been traced. `22499550`, which offers and pulls more, is the first suspect. No test in CI shows it.
+- **On 150 real nodes,** one run each: `a21c845d` passed, with 1.6 s at p99. `203d670a` **collapsed**, with 44 s and 66% `busy`, on a machine whose processors were held up now and then. With 8 links it passed.
+
+## The second time
+
+- **Traced** in the simulator, on 56 nodes with 32 links that all restart under that load. With all the processor time that they wanted, none was ready for 35 s.
+  Nodes that have become ready before the load begins show nothing of it, which may be why some runs passed.
+- **Cause:** The repair raced the flood for the present.
+  1. A pull of a slice that the flood is still filling brings what is in flight. That was a gain, which was offered at once to all peers, who pulled it and offered it in turn: 25,000 offered slices a second.
+  2. Sweeps began that. To a node whose clock is off, the present is a part of history, and only comparisons knew better.
+  3. Each comparison of such a node shows a second of slices that are half filled. All were pulled on speculation, from each peer in turn: 11,000 a second. Offers waited behind those for up to 8 s.
+- **Fix:**
+  1. Gains are offered only just before the doubt falls, so at most five times to a peer that nothing sets back.
+  2. Sweeps too take a peer's present to be in flight.
+  3. Such a slice is not pulled on speculation, and a claim ends once a later answer has covered its slice.
+- **Measured** there: 55 of the 56 are ready after 15 s. They make a ninth as many pulls, and in the end use half the processor time.
+- **Test:** `sim: nor_do_they_race_the_flood_meanwhile`, which took 8,600 pulls without the fix and 2,600 with it.
+- **Cost:** If clocks differ, a miss that a count does not show may be found only by the next comparison or sweep.

@@ -2,7 +2,7 @@
 //!
 //! It may be all that joins two listeners. Each would then get the other's traffic by the repair, seconds late, and would
 //! seldom have proof that it lacks nothing. So once a peer has kept pulling much of what other peers have just brought, the
-//! node is a *bridge* to it. It subscribes to that peer too, and announces to all its upstream peers as a listener does.
+//! node is a *conduit* to it. It subscribes to that peer too, and announces to all its upstream peers as a listener does.
 //! That lasts for as long as the peer takes as much, which it does not if anyone else is sooner.
 //!
 //! A peer can stage this. But it is one that the node chose, and it gains only what it could have pulled.
@@ -29,14 +29,14 @@ const OPENS_AFTER: Duration = Duration::from_millis(1500);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Bridges(BTreeMap<LinkId, Taker>);
+pub(super) struct Conduits(BTreeMap<LinkId, Taker>);
 
 struct Taker {
     brought: Rate,
     taken: Rate,
     depends_since: Option<Instant>,
     is_open: bool,
-    /// For the sake of the bridge alone.
+    /// For the sake of the conduit alone.
     is_subscribed: bool,
     subscribes_from: Instant,
 }
@@ -49,7 +49,7 @@ impl Default for Taker {
     }
 }
 
-impl Bridges {
+impl Conduits {
     /// A peer has asked for so many that were announced.
     pub fn requested(&mut self, now: Instant, link: LinkId, count: usize) {
         self.0.get_mut(&link).filter(|it| it.is_open).into_iter().for_each(|it| it.taken.add(now, count));
@@ -85,7 +85,7 @@ impl Bridges {
         changes
     }
 
-    /// The peers to which the node is a bridge.
+    /// The peers to which the node is a conduit.
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
         self.0.iter().filter(|(_, it)| it.is_open).map(|(&link, _)| link)
     }
@@ -98,26 +98,26 @@ impl Bridges {
 impl Flood {
     /// Whether the node passes on what its peers bring.
     pub fn passes_on(&self, context: &Context) -> bool {
-        context.config.listens || self.bridges.links().next().is_some()
+        context.config.listens || self.conduits.links().next().is_some()
     }
 
     /// A peer has brought something that is no old history.
     pub fn brought(&mut self, context: &Context, link: LinkId) {
         if !context.config.listens {
-            self.bridges.0.entry(link).or_default().brought.add(context.now, 1);
+            self.conduits.0.entry(link).or_default().brought.add(context.now, 1);
         }
     }
 
     /// A peer has pulled so many, of which this is one.
     pub fn pulled(&mut self, context: &Context, link: LinkId, count: usize, typical: &TransactionId) {
         if !context.config.listens && self.seen.is_from_peer(typical) {
-            self.bridges.0.entry(link).or_default().taken.add(context.now, count);
+            self.conduits.0.entry(link).or_default().taken.add(context.now, count);
         }
     }
 
-    pub(super) fn review_bridges(&mut self, Sender { context, links, .. }: &mut Sender, pace: Pace) {
+    pub(super) fn review_conduits(&mut self, Sender { context, links, .. }: &mut Sender, pace: Pace) {
         let can_spare = !self.first_hop.uplink.is_limited(context.now) && pace != Pace::Behind;
-        for (link, is_wanted) in self.bridges.review(context.now, links, can_spare, |it| self.upstream.contains(it)) {
+        for (link, is_wanted) in self.conduits.review(context.now, links, can_spare, |it| self.upstream.contains(it)) {
             if is_wanted {
                 context.send(link, Message::Subscribe { insists: true });
                 self.seen.track(link);
@@ -128,6 +128,6 @@ impl Flood {
     }
 
     pub(super) fn subscribed_to(&self) -> impl Iterator<Item = LinkId> {
-        self.upstream.links().chain(self.bridges.links().filter(|&link| !self.upstream.contains(link)))
+        self.upstream.links().chain(self.conduits.links().filter(|&link| !self.upstream.contains(link)))
     }
 }
