@@ -29,6 +29,8 @@ pub(crate) struct Status {
     pub damage_found: u64,
     pub partial: bool,
     not_ready: Option<String>,
+    #[serde(default)]
+    unbroadcast: u64,
     inbound_clock_ahead_ms: Option<i64>,
     #[serde(skip, default = "Moment::now")]
     pub asked: Moment,
@@ -63,6 +65,11 @@ impl Status {
     /// Earlier releases never say `caught_up` of a network of one. But they name a lost parent only if all else is well.
     pub fn has_caught_up(&self) -> bool {
         self.common.caught_up || self.not_ready.as_ref().is_none_or(|reason| reason.contains("lost a parent"))
+    }
+
+    /// Whether its clients' payments may have got no further than the node, however long ago it admitted them.
+    pub fn is_holding_payments_up(&self) -> bool {
+        self.unbroadcast > 0 && !self.has_caught_up()
     }
 
     /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a

@@ -11,9 +11,11 @@
 use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tidewire_protocol::NetworkName;
-use tidewire_store::{Admission, Progress, Store};
+use tidewire_store::{Admission, Progress, Rule, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tracing::warn;
 
@@ -29,6 +31,7 @@ const UNKNOWN: &str = "not recorded";
 const POOL: &str = "pool";
 /// Follows the tag of a pool that has had other settings, in the name of an empty file. Earlier releases would drop it from theirs.
 const ADOPTED_SUFFIX: &str = ".adopted";
+const RULE: &str = "rule";
 const TTL: &str = "ttl";
 const MAX_CLOCK_ERROR: &str = "max-clock-error";
 
@@ -70,8 +73,10 @@ pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
 /// Records new settings, provided that peers that have them would take all that the pool then holds.
 ///
 /// The clock may be ahead, so it leaves out only what has expired by the folder's own time too.
-pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<Adoption, StartError> {
-    let changes = changes(config, store).map_err(|error| StartError::Record(path(config), error))?;
+pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adoption, StartError> {
+    let changes = changes(config, &store).map_err(|error| StartError::Record(path(config), error))?;
+    let (rule, has_put_off) = rule_for_adoption(config, &changes);
+    let store = &mut store.salvage_by(rule).map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
     let (found, lifetime) = (store.reader().stats().transactions, config.relay.lifetime);
     let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
     let sure_ms = TimeFile::load(&config.data_dir, &lifetime, now_ms).time_ms.map(|time_ms| time_ms.min(now_ms));
@@ -92,7 +97,10 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
         }
     }
     // The compactor may only just have set a file aside, and not yet have read it.
-    if store.has_unread_files() && (store.tidy().is_err() || store.has_unread_files()) {
+    if store.has_unread_files()
+        && (store.tidy().is_err() || store.has_unread_files())
+        && !has_put_off.load(Ordering::Relaxed)
+    {
         return Err(StartError::Unread(config.data_dir.clone()));
     }
     if !changes.0.is_empty() {
@@ -105,13 +113,40 @@ pub(crate) fn adopt(config: &Config, store: &mut Store, now_ms: u64) -> Result<A
     Ok(Adoption { changes, kept, expired: found.saturating_sub(kept) })
 }
 
+/// What may be taken out of quarantine.
+pub(crate) fn rule_for_salvage(config: &Config) -> Rule {
+    let config = config.clone();
+    Box::new(move |transaction| check(&config, transaction).is_ok())
+}
+
+/// An adoption can still fail, so it salvages only what is valid under the recorded settings too. The flag tells whether
+/// that has left anything for the next start.
+fn rule_for_adoption(config: &Config, changes: &Changes) -> (Rule, Arc<AtomicBool>) {
+    let (is_valid, mut recorded, mut can_judge) = (rule_for_salvage(config), config.relay.lifetime, true);
+    for Change { setting, was, .. } in changes.0.iter().filter(|change| change.was != UNKNOWN) {
+        match (*setting, crate::parse_duration(was).map(|time| time.as_millis() as u64)) {
+            (TTL, Ok(time_ms)) => recorded.ttl_ms = time_ms,
+            (MAX_CLOCK_ERROR, Ok(time_ms)) => recorded.max_clock_error_ms = time_ms,
+            _ => can_judge &= *setting != RULE || was == NO_RULE,
+        }
+    }
+    let has_put_off = Arc::new(AtomicBool::new(false));
+    let flag = has_put_off.clone();
+    let rule = move |transaction: &Transaction| {
+        let (is_valid, was_valid) = (is_valid(transaction), can_judge && recorded.check(transaction).is_ok());
+        flag.fetch_or(is_valid && !was_valid, Ordering::Relaxed);
+        is_valid && was_valid
+    };
+    (Box::new(rule), has_put_off)
+}
+
 /// Whether the file's text is not as any release writes it.
 pub(crate) fn is_damaged(text: &str) -> bool {
     // 0.1.0 writes no checksum.
     !second_copy::is_sealed(text) && !text.starts_with("network ")
 }
 
-pub(crate) fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
+fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
 }
@@ -139,7 +174,7 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
         ("network", config.relay.network.to_string()),
         (TTL, time(config.relay.lifetime.ttl_ms)),
         (MAX_CLOCK_ERROR, time(config.relay.lifetime.max_clock_error_ms)),
-        ("rule", config.validator.as_ref().map_or(NO_RULE, |validator| validator.name()).into()),
+        (RULE, config.validator.as_ref().map_or(NO_RULE, |validator| validator.name()).into()),
     ]
 }
 

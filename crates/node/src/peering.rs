@@ -29,6 +29,8 @@ pub(crate) struct Peering {
 #[derive(Default)]
 struct Lists {
     seeds: Vec<PeerAddress>,
+    /// The pins of the settings, when those were last read.
+    configured: Vec<PeerAddress>,
     pins: BTreeMap<Address, Pin>,
     /// When each ends, in milliseconds since 1970. One that has stays until its room is needed, as the clock may be wrong.
     bans: BTreeMap<BanTarget, u64>,
@@ -75,21 +77,24 @@ impl Peering {
         let all = added.chain(config.pinned.iter().map(|peer| (peer, true)));
         let pin = |(peer, is_from_settings): (&PeerAddress, _)| Pin { peer: peer.clone(), is_from_settings };
         let mut all: Vec<_> = all.map(pin).collect();
-        // Of those with one address the last stands, and that must be one with a key if there is any.
-        all.sort_by_key(|pin| pin.peer.key.is_some());
+        // Of those with one address the last stands: one with a key if there is any, and then the operator's later word.
+        let is_news = |pin: &Pin| pin.is_from_settings && !lists.configured.contains(&pin.peer);
+        all.sort_by_key(|pin| (pin.peer.key.is_some(), is_news(pin), !pin.is_from_settings));
         let pins: BTreeMap<_, _> = all.into_iter().map(|pin| (pin.peer.address.clone(), pin)).collect();
         if pins.len() > PINS_MAX {
             return Err(TooMany::Pins);
         }
-        (lists.seeds, lists.pins) = (config.seeds.clone(), pins);
+        (lists.seeds, lists.configured, lists.pins) = (config.seeds.clone(), config.pinned.clone(), pins);
         Ok(())
     }
 
-    pub fn pin(&self, peer: PeerAddress) -> Result<(), TooMany> {
+    /// One without a key keeps the key that its address is pinned with.
+    pub fn pin(&self, mut peer: PeerAddress) -> Result<(), TooMany> {
         let pins = &mut self.change().pins;
         if pins.len() >= PINS_MAX && !pins.contains_key(&peer.address) {
             return Err(TooMany::Pins);
         }
+        peer.key = peer.key.or(pins.get(&peer.address).and_then(|pin| pin.peer.key));
         pins.insert(peer.address.clone(), Pin { peer, is_from_settings: false });
         Ok(())
     }
@@ -228,6 +233,23 @@ mod tests {
             peering.configure(&Config { pinned, ..Config::local(Path::new("")) }).unwrap();
             assert!(peering.pinned() == [keyed.clone()]);
         }
+    }
+
+    #[test]
+    fn of_two_keys_for_an_address_the_one_that_was_given_later_stands() {
+        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
+        let [old, new, newest]: [PeerAddress; 3] =
+            ["11", "22", "33"].map(|it| format!("{}@192.0.2.1:7400", it.repeat(32)).parse().unwrap());
+        let reload = |pin: &PeerAddress| {
+            peering.configure(&Config { pinned: vec![pin.clone()], ..Config::local(Path::new("")) }).unwrap();
+            peering.pinned().remove(0)
+        };
+        reload(&old);
+        peering.pin("192.0.2.1:7400".parse().unwrap()).unwrap();
+        assert!(peering.pinned() == [old.clone()]);
+        peering.pin(new.clone()).unwrap();
+        assert!(reload(&old) == new);
+        assert!(reload(&newest) == newest);
     }
 
     #[test]

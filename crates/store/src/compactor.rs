@@ -86,16 +86,20 @@ impl BadSectors {
 }
 
 impl Compactor {
-    pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, rule: Rule) -> Self {
+    pub fn new(shared: Arc<Shared>, folder: Arc<Folder>) -> Self {
         Self {
             shared,
             folder: folder.into(),
             ancestry_check: AncestryCheck::new().into(),
-            quarantine: Quarantine::new(rule).into(),
+            quarantine: Quarantine::new().into(),
             partials: Mutex::default(),
             scrub_period: OnceLock::new(),
             patience: OnceLock::new(),
         }
+    }
+
+    pub fn salvage_by(&self, rule: Rule) {
+        self.quarantine.lock().expect(POISONED).rule = rule;
     }
 
     pub fn run(&self) {

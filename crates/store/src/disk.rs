@@ -124,7 +124,10 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+        let open = |writes| OpenOptions::new().read(true).write(writes).open(self.path.join(name));
+        // What is on a disk that has turned read-only can still be served, and checked.
+        let is_read_only = |error: &io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
+        Ok(Arc::new(open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) })?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

@@ -30,7 +30,8 @@ pub type Rule = Box<dyn Fn(&Transaction) -> bool + Send>;
 
 pub(crate) struct Quarantine {
     files: Vec<Quarantined>,
-    rule: Rule,
+    /// It allows nothing until the owner has given one.
+    pub rule: Rule,
 }
 
 struct Quarantined {
@@ -79,8 +80,8 @@ pub(crate) struct Salvage {
 }
 
 impl Quarantine {
-    pub fn new(rule: Rule) -> Self {
-        Self { files: Vec::new(), rule }
+    pub fn new() -> Self {
+        Self { files: Vec::new(), rule: Box::new(|_| false) }
     }
 
     /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.

@@ -44,6 +44,7 @@ impl Bridge<'_> {
                 let is_late =
                     nearest_step(&payment, now_ms.saturating_add_signed(LEGACY_FLOOD_MS - self.ahead_ms)) > created_ms;
                 let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms));
+                let spread_for = self.held_up_at.map_or(spread_for, |at| at.elapsed().min(spread_for));
                 let wait = if is_late { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
                 let line = self.with_ancestors(payment).await?;
                 payments.extend(line.into_iter().filter_map(|payment| self.spreading.add(payment, wait)));

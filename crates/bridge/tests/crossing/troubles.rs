@@ -40,9 +40,14 @@ impl WallClock for Behind {
 
 /// A lone node with a new folder.
 pub fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
+    start_node_with_seeds(clock, &[])
+}
+
+pub fn start_node_with_seeds(clock: &Arc<Clock>, seeds: &[&str]) -> (Node, TempDir) {
+    let seeds = seeds.iter().map(|seed| seed.parse().unwrap()).collect();
     let folder = tempfile::tempdir().unwrap();
     let disk = Box::new(Directory::lock(&folder.path().join(POOL_FOLDER)).unwrap());
-    let config = Config { listen: None, ..Config::local(folder.path()) };
+    let config = Config { listen: None, seeds, ..Config::local(folder.path()) };
     (Node::start_on(config, disk, clock.clone()).unwrap(), folder)
 }
 
@@ -238,7 +243,7 @@ async fn reaches_a_ledger(node: &Node, payment: &Payment) {
     tokio::time::timeout(DEADLINE, follow).await.expect("the payment has not reached a ledger");
 }
 
-fn client_of(node: &Node) -> Client {
+pub fn client_of(node: &Node) -> Client {
     Client::new(&node.api_address().to_string()).unwrap()
 }
 

@@ -1,12 +1,13 @@
 //! Payments that cannot cross at once, in either direction.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use tidewire_bridge::{Payment, envelope, legacy};
 use tidewire_client::Answer;
 use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::networks::{now_ms, read_until_all, until};
-use crate::troubles::{Clock, Crossing, payment, start_node};
+use crate::troubles::{Clock, Crossing, client_of, payment, start_node, start_node_with_seeds};
 
 /// Each of the chain has no room to name its parent, and so waits for the answer to that. At one a second it would be too late.
 #[tokio::test]
@@ -86,4 +87,21 @@ async fn one_that_another_bridge_would_stamp_later_goes_to_the_legacy_node_only_
     submit(&crossing, &[carrier.clone(), wrap(&child, &[carrier]), wrap(&stranger, &[])]).await;
     let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
     assert!(read_until_all(reader, std::slice::from_ref(&child)).await == [stranger, late, child]);
+}
+
+#[tokio::test]
+async fn the_time_for_which_its_node_was_cut_off_does_not_count_as_that() {
+    let (clock, late) = (Arc::<Clock>::default(), Payment::new(now_ms() - 65_000, &[], b"late").unwrap());
+    let (node, _folder) = start_node_with_seeds(&clock, &["127.0.0.1:1"]);
+    let (stranger, carrier) = (payment(b"stranger"), Transaction::new(late.time_ms(), &[], late.bytes()).unwrap());
+    for envelope in [carrier, wrap(&stranger, &[])].map(|it| [it]) {
+        let is_accepted = async || {
+            matches!(client_of(&node).submit_batch(&envelope).await.ok()?[0], Answer::Accepted { .. }).then_some(())
+        };
+        until("it is accepted", is_accepted).await;
+    }
+    clock.ahead_ms.store(20_000, SeqCst);
+    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
+    let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    assert!(read_until_all(reader, std::slice::from_ref(&late)).await == [stranger, late]);
 }

@@ -63,6 +63,17 @@ fn a_ban_that_a_wrong_clock_ended_is_back_once_that_is_put_right() {
 }
 
 #[test]
+fn one_that_is_made_while_the_clock_is_known_to_be_behind_outlasts_its_correction() {
+    const LAG_MS: u64 = 48 * 3_600_000;
+    let peer = TestNode::start_ahead(LAG_MS, |_| {});
+    let node = peer.start_dialler(None);
+    eventually("it knows", || status(&node)["clock_ahead_ms"].as_i64().is_some_and(|ahead_ms| ahead_ms < -3_600_000));
+    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
+    let until_ms = node.json("GET", "/v1/admin/bans", b"")[0]["until_ms"].as_u64().unwrap();
+    assert!(until_ms > status(&peer)["time_ms"].as_u64().unwrap() + 3_000_000);
+}
+
+#[test]
 fn a_ban_that_is_lifted_while_the_clock_is_wrong_stays_lifted() {
     let node = TestNode::start(|_| {});
     assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);

@@ -295,3 +295,15 @@ fn so_is_one_that_was_away_for_less_if_something_ahead_of_it_has_expired_and_no_
     assert_eq!(Lines::open(&later, &listing).take(1)[0]["overdue"], true);
     assert_eq!(later.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
 }
+
+/// Another node would take all that it had admitted by the checkpoint's time for read.
+#[test]
+fn a_checkpoint_is_dated_no_later_than_when_its_node_had_last_caught_up() {
+    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
+    let started_ms = SystemClock.unix_ms();
+    node.accept(&payment(100));
+    std::thread::sleep(Duration::from_millis(300));
+    let page = node.json("GET", "/v1/admissions/page?partial=true", b"");
+    let (_, checkpoint) = page["next"].as_str().unwrap().split_once('~').unwrap();
+    assert!(checkpoint.parse::<tidewire_store::Checkpoint>().unwrap().taken_at_ms() <= started_ms);
+}

@@ -129,6 +129,30 @@ fn a_file_that_is_put_back_after_an_adoption_yields_only_what_is_valid_now() {
     node.wait_for(&child);
 }
 
+#[test]
+fn nor_does_a_start_that_is_refused_or_an_adoption_that_fails_take_more_of_it() {
+    let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
+    let child = Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"child").unwrap();
+    let node = TestNode::start(|_| {});
+    [&parent, &child, &payment(100)].into_iter().for_each(|it| node.accept(it));
+    let node = node.restart(|config| {
+        let mut paths = fs::read_dir(config.data_dir.join("pool")).unwrap().map(|file| file.unwrap().path());
+        let segment = paths.find(|it| it.extension().is_some_and(|end| end == "segment")).unwrap();
+        let (away, before) = (config.data_dir.join("away"), config.clone());
+        fs::rename(&segment, &away).unwrap();
+        config.relay.lifetime.ttl_ms = 90_000;
+        tidewire_node::adopt(config).unwrap();
+        fs::rename(away, segment).unwrap();
+        assert!(tidewire_node::Node::start(before.clone()).is_err());
+
+        let obstacle = config.data_dir.join("network.new");
+        fs::create_dir(&obstacle).unwrap();
+        assert!(tidewire_node::adopt(&before).is_err());
+        fs::remove_dir(obstacle).unwrap();
+    });
+    assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
+}
+
 /// W156. The restored pool would give its own next segments the numbers that the replaced one has used.
 #[test]
 fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() {

@@ -1,0 +1,43 @@
+"""W169: if the site that was cut off has a bridge of its own, its payments still come back through the other bridge as second transactions.
+
+A site has a node and a bridge, and loses its line for 75 s: the link to Tidewire and the one to its legacy node. Its wallet makes 200 punctual payments,
+stamped by the rule. All clocks are right, and the other bridge, its node and the legacy network are sound throughout. The case fails if over 5% become two transactions.
+The legacy link is back 2 s before the other. With --together both may be at once, and it is a race between their next dials.
+With --control the site has no bridge, which is the case that W137's fix covers. `bridge` and `bridge-node` must be beside $TIDEWIRE.
+"""
+
+import base64, collections
+
+from harness import *
+
+BRIDGE, BRIDGE_NODE = (pathlib.Path(BINARY).with_name(name) for name in ("bridge", "bridge-node"))
+cut, legacy = set(), [free_address(), free_address()]
+start = lambda name, *seeds, **options: Node(name, *seeds, "--no-discovery", program=BRIDGE_NODE, **options).start()
+core = start("core", listens=True)
+other = start("other", core, listens=True)
+lines = [Proxy(lambda address=address: None if address in cut else address) for address in (core.address, legacy[0])]
+site = start("site", lines[0])
+need(until(lambda: all(it.is_ready() for it in NODES)))
+spawn(BRIDGE, "stand-in", "--listen", legacy[0], stderr=subprocess.DEVNULL)
+spawn(BRIDGE, "stand-in", "--listen", legacy[1], "--peer", legacy[0], stderr=subprocess.DEVNULL)
+need(until(lambda: all(map(is_listening, legacy))))
+for node, address in [(core, legacy[0]) if CONTROL else (site, lines[1].address), (other, legacy[1])]:
+    spawn(BRIDGE, "run", "--api", node.api, "--legacy", address, stderr=subprocess.DEVNULL)
+time.sleep(2)
+cut, paid = {core.address, legacy[0]}, []
+for line in lines:
+    line.close()
+for _ in range(200):
+    paid.append(site.pay(make(created=(time_ms := now()), payload=struct.pack(">QB", time_ms, 0) + os.urandom(50))))
+    time.sleep(0.01)
+time.sleep(float(os.environ.get("CUT_S", 75)) - 2)
+cut, healed_at = {core.address}, time.time()
+time.sleep(0 if "--together" in sys.argv else 2)
+cut = set()
+need(until(lambda: all(map(other.holds, paid)), 90, 0.2), "the cut did not heal")
+say(f"the other bridge's node had the first envelopes {time.time() - healed_at:.1f} s after the heal")
+time.sleep(20)
+listing = other.ask("/v1/admissions?follow=false&bodies=true&partial=true")[1].splitlines()
+doubled = sum(it > 1 for it in collections.Counter(base64.b64decode(json.loads(it)["body"])[10:] for it in listing).values())
+say(f"{doubled} of {len(paid)} became two transactions")
+sys.exit(doubled > 10)
