@@ -1,16 +1,24 @@
-# W155: the search with an oracle still finds wrong answers behind very slow lines
+# W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** open. Each was shrunk, and none was traced to its end.
+- **State:** fixed, but for a link that comes up just before a node is ready.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
-- **How it shows:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
+- **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
+- **Cause, and fix:** Six rules were broken.
 
-  | Seed | |
-  |---|---|
-  | 303990 | A node whose only outbound peer is full denies a payment that its own dialler has been sending for 10 s |
-  | 306972 | One of two seeds has fewer than the node, sends only orphans, and is paused. That is [W40](bug-W40-backlog-among-shared-payments.md)'s kind |
-  | 303976 | A node two links behind one that had been full denies one payment, 14 s before it expires |
-  | 307489 | A node behind a capped peer is ready in the middle of a backlog, and denies nothing |
-- **Cause:** Not known. The first two fail on `c1d0e577` too.
-- **Fix:** None was tried.
-- **Test:** `protocol: a_large_payment_is_slow_to_leave_a_dialler_beyond_a_full_node` and `one_seed_of_two_has_fewer_sends_orphans_and_is_paused` are expected to fail.
-- **Cost:** None.
+  | Seeds | Cause | Now |
+  |---|---|---|
+  | 306972, 309021, 700878, 1701376 | A peer differed, and its next answer waited behind its own backlog. No count showed more, or others met it | Those stamps are [unresolved](bug-W40-backlog-among-shared-payments.md#a-range-whose-hash-differs) |
+  | 600302 | A peer that left during a catch-up owed nothing of what it had shown in the flood's slices | It owes those counts too |
+  | 1500031 | A range that had become the flood's while its answer was on the way was not entered at all | It is entered as the flood's |
+  | 303976, 1700611 | A catch-up ceased to be unfed at its peer's word, since it ends with a last look. One that has timed out has none | That stays unfed until it has compared. A peer that has been written off is not waited for |
+  | 303990 | The node went by the word of a full peer's source, which was stuck behind one message for 10 s | A source from which no whole message has come for 2 s is no way round |
+  | 500955, 600012, 1501916, 1700266 | The timeout made a node ready in the middle of a backlog, since that came by way of another peer than its holder | While no peer vouches, such a delivery puts it off too |
+
+  307489 and 309257 had been cured by other fixes.
+- **Test:** Each is in `protocol: oracle/seeds.rs`, and failed before.
+- **Cost:** While no peer vouches, late stamps that fall where an outbound peer withholds something put off the timeout, for as long as such stamps are accepted.
+
+## Still open
+
+Seed 700444. A node's catch-up is over, and it waits up to 2 s for being unfed to fade. A link that comes up then is treated as one of a node that is ready, which it is a moment later.
+To begin the catch-up again for it was not tried: in a large network that starts together, links keep coming.

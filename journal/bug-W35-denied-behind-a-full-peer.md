@@ -68,3 +68,10 @@
   A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
 - The time until a first crossing. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
   A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.
+
+## Why no rule closes those
+
+- **Where the node that denies is of 0.1.0,** its own code decides. A ferry for it would shorten the denial, and could not prevent it.
+- **In all other forms** the node has a whole outbound peer, and until something crosses, the full one sends it the same bytes whether or not a payment lies beyond it.
+  So the only sound rule is to deny nothing for as long as any outbound peer is full, or says so. But a liar can say that for ever, and one among 32 peers would then stop all of a node's digests. That is the choice of [W48](bug-W48-backlog-that-comes-by-other-peers.md#still-open).
+  A time limit, as there, does not help: a payment can be accepted beyond the full peer at any moment, and nothing tells the node when.

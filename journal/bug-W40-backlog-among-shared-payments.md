@@ -1,6 +1,6 @@
 # W40: a node denied a backlog that it was being sent, if that lay among shared payments
 
-- **State:** fixed from the first delivery on, if the peer knows that it is behind.
+- **State:** fixed, but for the first seconds, and among late stamps.
 - **How it showed:** A whole node linked with a slow peer that had fewer in every slice, of which one in 200 was its own. It answered 404 for those during all the 30 s in which they were coming.
 - **Cause:** Only a count or a sample showed a backlog, and neither did here.
 - **Fix:** If pulls from a new outbound peer bring old stamps 2.5 s apart or more, that peer is put *on trial*: the node covers it as after an absence, and what it has described is unproven until then.
@@ -19,11 +19,18 @@
 - **Cost:** Among late stamps, a node may refuse for up to 8 s beside a peer that is catching up, until that is whole.
 - **Failed attempt:** Putting it on trial at once. The comparisons made two stories of thin lines late.
 
+## A range whose hash differs
+
+- **How it showed:** Nothing showed such payments before the first had come, nor while they came by the flood or as orphans. In 4,000 worlds with a plot, about ten denied such a backlog of one of several peers, most behind a line of 5 kB/s.
+- **Cause:** Only slices show them, and the answers that lead there waited behind the backlog itself. A wide range that did show more left the record once others had met its count.
+- **Fix:** A range in which a hash differs is unproven once the comparison has taken over 2.5 s and four round trips, and so is all that a peer has claimed once a pull has (`readiness/unresolved.rs`).
+  That also covers claims that do not fit in a record, since the pulls keep more.
+- **Test:** `protocol: slow_peers.rs`, and the seeds 306972, 309021, 1011527, 1012308 and 1701376.
+- **Cost:** A node refuses 404s in those stamps, and digests, beside a peer that is both behind and slow. That lasts up to 30 s, and 30 s more if it leaves.
+  If it was sending old stamps when it left, they stay unproven until it is back.
+- **Not done:** Entering every range that differs until all of it has been followed. A full peer differs everywhere for hours, and all its peers would refuse as long.
+
 ## Still open
 
-Nothing shows such payments before the first has come (`one_outbound_peer_of_three_has_fewer_and_cannot_read_them`). Among late stamps all hashes differ all the time, so that alone cannot stop denials.
-A peer of 0.1.0, or one that takes itself for whole, is believed only after 3 to 7 s, as before.
-
-Nor does anything show them while they come by the flood or as orphans, once the few counts that did differ are met. In 4,000 worlds with a plot, about ten denied such a backlog of one of several peers, most behind a line of 5 kB/s.
-Two are tests: `one_of_three_has_fewer_and_floods_them_over_a_thin_line` and `one_dialler_of_three_has_fewer_and_sends_only_orphans`.
-Not tried: entering in the record a range whose hash differs while no late stamps are in flight, until the comparison has come down to its slices.
+The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md).
+And while late stamps are in flight, all hashes differ all the time and are not compared, so only the pulls tell.

@@ -40,3 +40,10 @@ That is all that the node sees of a listener with an address of its own after a 
 Two listeners of 0.1.0 are not told apart, unless a newer one has shown that the address is shared. Nor are two that were cloned from one folder, once one of them or the node has restarted: remove `secret` from a clone.
 Seeds that each lead to one listener avoid all of it.
 A folder's age goes by when `secret` was made or last written. So one whose `secret` has been touched or written again seems new too, once its listener restarts. The audit's imitated loss of power did that by mistake, and both takers of `balanced` then denied a backlog.
+
+## Why no fix is possible
+
+Take two runs that are the same until the debtor goes. In one it is wiped, and comes back at its address. In the other a new listener of the same name is put behind that address, while the debtor is only out of reach.
+With no `key-file`, the two draw their keys and folder names alike, so the node receives the same bytes in both for as long as the balancer chooses. It must therefore answer alike.
+In the first it must come to give digests, since a wipe may cost only time. In the second it must not. More that a listener says of its machine, such as a hardware address, only moves the line,
+since a wiped node may have a new one and a new node may have the old. A `key-file` for each listener, or a seed for each, makes the runs differ.

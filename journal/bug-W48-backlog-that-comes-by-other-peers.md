@@ -21,7 +21,19 @@
 - **Test:** `and_if_those_are_whole`, `and_if_the_holder_dies_before_it_is_overdue`, and the rule `Claimed` of the search with an oracle.
 - **Cost:** One outbound liar can now stop digests and most 404s by its word: for 30 s, or until expiry if it leaves within those. Before, that took it one valid old transaction.
 
+## Three corners
+
+| It was denied | Now | Test |
+|---|---|---|
+| In the 2.5 s until a claim was overdue | Over 16 more that a new link shows in a range beyond the newest zone are unproven at once, unless late stamps are in flight | `and_from_the_first_answer_on_if_it_is_more_than_a_few` |
+| Once a holder whose reads failed had ended a pull in Done, and so passed for a liar | A peer that says that it doubts keeps the benefit | `nor_if_it_cannot_read_them` |
+| When one dialler of several had begun to deliver, and died before its counts were overdue | Those are a debt, if the node has no outbound peer | Seed 1003510 |
+
+A liar gains 2.5 s by the first, and nothing by the others that withholding did not give it. On old links too, the first made a node refuse that only pulls its late stamps.
+
 ## Still open
 
-The 2.5 s until a claim is overdue, as for any peer. And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`). Believing that one for ever would let any liar among 32 peers stop all digests.
-An inbound minority has no such benefit, since anyone can dial in anew. What it showed on a link that has ended is forgotten (`one_dialler_of_three_shows_on_one_link_and_dies_a_second_into_the_next`).
+The first 2.5 s of a few payments, or among late stamps: that is how a payment looks that is on its way.
+
+And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`, and seed 1000159). No rule can keep both promises there. A liar can send the very same bytes for as long as it likes,
+so a node that believed this one for ever would let any liar among 32 peers stop all its digests.

@@ -9,3 +9,5 @@
 - **Cost:** Such a dialler that is back under a new key has to deliver all that it owed.
 - **A clone that links later** looks just like a restart, so a dialler now says [where it runs](where-a-node-runs.md). See `protocol: a_clone_that_links_after_the_debtor_has_died_settles_nothing_on_another_machine_or_volume`, and the case `clone_that_starts_later_settles_a_debt`.
 - **Still open:** Where [that does not tell](where-a-node-runs.md#what-it-does-not-tell), as in `nor_should_one_on_a_machine_of_the_same_name`. Remove `secret` from a copy of a folder.
+- **Why no fix is possible:** A copy of a folder that is started on a machine of the same name, after the original has died, is byte for byte what the original is after a reboot that took its last writes, or after its backup was restored.
+  The listener receives the same in both, so it answers alike. After the reboot it must come to give digests, and beside the clone it must not. Only the operator knows which it was.

@@ -88,6 +88,28 @@ fn nor_any_that_was_stamped_ahead() {
     }
 }
 
+/// They come too fast to be offered, and only the last, whose time is passing, are left when the doubt falls.
+#[test]
+fn nor_any_of_a_backlog_that_was_stamped_ahead() {
+    for (thin, held_up_for) in [(1, 15), (2, 22), (3, 8)] {
+        let mut network = Network::new(&[&[], &[0, 2], &[], &[2], &[3], &[4]], |_, _| {});
+        let nodes = Vec::from_iter(0..6);
+        (0..30).for_each(|_| network.load_among_late_stamps(&nodes[thin + 1..]));
+        let hers = Vec::from_iter((0..900).map(|at| network.stamped(network.now_ms() + 31 * at, &[])));
+        hers.iter().for_each(|it| network.salvage(ALICE, it));
+        network.limit_uplink(thin, 6000);
+        nodes.iter().for_each(|&node| network.restart(node));
+        for step in 0..200 {
+            if step == held_up_for {
+                network.set_uplink(thin, 10_000_000);
+            }
+            network.load_among_late_stamps(&nodes[thin + 1..]);
+            assert!(!nodes.iter().any(|&node| answers_404(&network, node, &hers)), "at step {step} of {held_up_for}");
+        }
+        assert!(nodes.iter().all(|&node| network.is_whole(node)));
+    }
+}
+
 /// Carol only dials, and is all that joins the other two. Returns in how many of 100 looks Bob is whole.
 fn whole_looks_behind_a_dialler(rate: u32, stamp: impl Fn(u64) -> u64) -> usize {
     let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);

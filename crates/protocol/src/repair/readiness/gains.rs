@@ -56,18 +56,26 @@ impl Readiness {
             absence.gained(now, has_waited_for_room, is_much);
             self.fetched_at = Some(now);
         }
-        // A peer that is being filled itself has more than when it was covered.
-        if is_missed && is_much && witness.is_doubting() && witness.is_covered() {
+        // A peer that is being filled itself has more than when it was covered. And a gain that is not offered must raise the
+        // doubt, whatever its stamp, or those that have covered the node would never wait for it.
+        let is_unoffered = absence.gains.are_many(now) && slice < self.end && witness.holds_up(false) < DOUBT_MAX;
+        if witness.is_doubting() && (is_unoffered || is_missed && is_much && witness.is_covered()) {
             witness.reopen(now, self.end);
         }
-        if !witness.note_delivery(slice, is_much) && !witness.record.awaits(now, slice) {
-            return;
-        }
+        let is_owed = witness.note_delivery(slice, is_much) || witness.record.awaits(now, slice);
         // Anyone may dial in and bring a valid transaction now and then.
         let may_renew = witness.is_outbound() || is_backlog && !absence.has_timed_out();
-        if may_renew || !self.witnesses.values().any(Witness::vouches) {
-            absence.renew(now);
+        if is_owed && (may_renew || !self.is_vouched()) || self.is_awaited_from_another(now, slice) {
+            self.absence.iter_mut().for_each(|absence| absence.renew(now));
         }
+    }
+
+    /// Whether a catch-up has long waited for more in a slice from an outbound peer, and none vouches. A holder with a thin
+    /// line sends each transaction to few peers, so that all may come by way of those.
+    pub(super) fn is_awaited_from_another(&self, now: Instant, slice: Slice) -> bool {
+        let is_chosen = |key| self.witnesses.values().any(|it| it.is_outbound() && it.identity.key == key);
+        let awaits = |it: &Witness| it.is_open(slice) && it.record.awaits(now, slice) && is_chosen(it.identity.key);
+        self.absence.is_some() && !self.is_vouched() && self.witnesses.values().any(awaits)
     }
 
     /// Notes which peers are to be offered the last tick's. One that is whole waits for no doubt, and one that has been told

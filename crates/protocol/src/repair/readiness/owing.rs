@@ -54,7 +54,11 @@ impl Readiness {
         // Peers are told once that is on trial. Among late stamps it is mostly a false alarm.
         let may_hide = except.is_none() && self.witnesses.values().any(|it| it.may_hide);
         let hidden = may_hide.then_some(SliceRange { end: self.present, ..stamps });
-        unproven::hull(linked.flat_map(of).map(|it| it.range.within(stamps)).chain(hidden))
+        let others = self.witnesses.values().filter(|it| Some(it.identity.key) != except);
+        let unresolved = others.filter_map(|it| it.record.unresolved.unproven(except.is_some()));
+        unproven::hull(
+            linked.flat_map(of).map(|it| it.range).chain(unresolved).map(|it| it.within(stamps)).chain(hidden),
+        )
     }
 
     /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
@@ -65,7 +69,8 @@ impl Readiness {
         let has_more = in_open.is_none() && !self.is_excused(witness) || was_turned_away;
         let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
         let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
-        let (unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
+        let (mut unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
+        unproven.extend(witness.record.unresolved.owed().filter(|_| self.absence.is_none()).map(Unproven::all_of));
         match debts.iter_mut().find(|debt| debt.end == end) {
             Some(debt) => debt.unproven = unproven,
             None if unproven.is_empty() => {}
@@ -75,12 +80,13 @@ impl Readiness {
         debts
     }
 
-    /// The same for one that does leave. If it has hung up, and has [the benefit of the doubt](super::lag), it owes even what is not yet overdue.
-    /// Most of that is about to come, so it is not worth keeping against a crash.
+    /// The same for one that does leave. If it has hung up, and has [the benefit of the doubt](super::lag) or has begun to deliver,
+    /// it owes even what is not yet overdue. Most of that is about to come, so it is not worth keeping against a crash.
     pub(super) fn debts_left_by(&self, now: Instant, witness: &Witness) -> Vec<Debt> {
         let mut debts = self.debts_of(witness, usize::MAX);
         let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
-        if debts.is_empty() && witness.has_hung_up && is_heeded && witness.record.has_counts() {
+        let is_borne_out = witness.is_trusted(self.has_outbound()) && witness.lag.is_delivering(now);
+        if debts.is_empty() && witness.has_hung_up && (is_heeded || is_borne_out) && witness.record.has_counts() {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }
         debts

@@ -9,6 +9,7 @@ use tidewire_transaction::Slice;
 
 use super::sample::Sample;
 use super::unproven::Unproven;
+use super::unresolved::Unresolved;
 use super::{LEASE, Shown};
 use crate::holdings::{self, Holdings};
 use crate::repair::cover::touches;
@@ -42,6 +43,7 @@ pub(in crate::repair) struct Record {
     in_flood: [Option<(SliceRange, u64)>; 2],
     /// Those that only a pull can settle, until the repair takes them.
     pub to_pull: Vec<(Slice, SliceFingerprint)>,
+    pub unresolved: Unresolved,
     /// When the oldest question was sent that it has not answered in full since.
     asked_at: Option<Instant>,
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
@@ -191,7 +193,11 @@ impl Record {
 
     /// Whether there has been one since, and all has come that it had shown by the end of that.
     pub(super) fn is_settled_anew(&self) -> bool {
-        self.anew.1.is_some_and(|at| !self.has_any_from(at) && self.claims.front().is_none_or(|it| it.made_at > at))
+        self.anew.1.is_some_and(|at| self.is_settled_until(at))
+    }
+
+    fn is_settled_until(&self, time: Instant) -> bool {
+        !self.has_any_from(time) && self.claims.front().is_none_or(|it| it.made_at > time)
     }
 
     /// Its clock is so far away that no question reaches the stamps that it is taking.
@@ -213,6 +219,7 @@ impl Record {
         if !ranges.is_empty() {
             self.entries.retain(|it| it.shown_at > as_of || is_left(it.range));
             self.claims.retain(|it| it.made_at > as_of || is_left(SliceRange::of_slice(it.slice)));
+            self.unresolved.proven(as_of, is_left);
         }
     }
 
@@ -220,6 +227,8 @@ impl Record {
     pub(super) fn covered(&mut self, as_of: Instant) {
         self.entries.retain(|it| it.shown_at > as_of);
         self.claims.retain(|it| it.made_at > as_of);
+        self.unresolved.proven(as_of, |_| false);
+        self.unresolved.settle();
     }
 
     pub(super) fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, salt: Salt, view: View) {
@@ -253,6 +262,9 @@ impl Record {
             }
         }
         self.lacks_claim = self.claims.front().is_some_and(|it| is_due(it.made_at));
+        if self.unresolved.late_until(now, self.round_trip).is_some_and(|at| self.is_settled_until(at)) {
+            self.unresolved.settle();
+        }
     }
 
     /// Whether it may hold something that should have come by now.
@@ -292,6 +304,10 @@ impl Record {
         self.is_mute() && self.asked_at.is_some_and(|at| now - at > time)
     }
 
+    pub(super) fn is_written_off(&self) -> bool {
+        self.is_written_off
+    }
+
     pub(super) fn write_off(&mut self) {
         self.is_written_off = true;
     }
@@ -306,7 +322,11 @@ impl Record {
     }
 
     pub(super) fn counts(&self) -> Shown {
-        self.entries.iter().map(|it| (it.range, it.count)).chain(self.in_flood.into_iter().flatten()).collect()
+        self.entries.iter().map(|it| (it.range, it.count)).chain(self.counts_in_flood()).collect()
+    }
+
+    pub(super) fn counts_in_flood(&self) -> impl Iterator<Item = (SliceRange, u64)> {
+        self.in_flood.into_iter().flatten()
     }
 
     pub(super) fn lacks_claim(&self) -> bool {

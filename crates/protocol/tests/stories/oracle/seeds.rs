@@ -39,24 +39,34 @@ cured! {
     and_just_before_it_dies: 306192,
     a_seed_that_dies_just_after_reads_have_failed_leaves_nothing_unproven: 2374,
     a_catch_up_does_not_end_with_a_record_that_has_overflowed: 1002350,
-}
-
-// `journal/bug-W40-backlog-among-shared-payments.md`
-known_to_fail! {
-    one_outbound_peer_of_three_has_fewer_and_cannot_read_them: 1000159 breaks Claimed,
-    one_of_three_has_fewer_and_floods_them_over_a_thin_line: 1012308 breaks Shown,
-    one_dialler_of_three_has_fewer_and_sends_only_orphans: 1011527 breaks Shown,
-}
-
-// `journal/bug-W155-more-worlds-that-fail.md`
-known_to_fail! {
-    a_large_payment_is_slow_to_leave_a_dialler_beyond_a_full_node: 303990 breaks Behind,
-    one_seed_of_two_has_fewer_sends_orphans_and_is_paused: 306972 breaks Shown,
+    one_of_three_has_fewer_and_floods_them_over_a_thin_line: 1012308,
+    one_dialler_of_three_has_fewer_and_sends_only_orphans: 1011527,
+    one_seed_of_two_has_fewer_sends_orphans_and_is_paused: 306972,
+    one_seed_of_two_has_fewer_and_its_answers_wait_behind_a_large_payment: 309021,
+    a_count_of_a_wide_range_is_met_by_others_before_its_slices_have_come: 1701376,
+    a_pull_of_a_slice_that_keeps_gaining_waits_behind_a_cap: 700878,
+    what_a_dialler_shows_of_the_floods_slices_during_a_catch_up_is_owed: 600302,
+    and_so_is_what_has_become_the_floods_since_it_was_asked_for: 1500031,
+    a_catch_up_that_has_timed_out_stays_unfed_until_it_has_compared: 1700611,
+    and_so_do_the_nodes_behind_it: 303976,
+    a_large_payment_is_slow_to_leave_a_dialler_beyond_a_full_node: 303990,
+    one_dialler_of_three_shows_on_one_link_and_dies_a_second_into_the_next: 1003510,
+    a_backlog_that_is_flooded_by_way_of_a_dialler_puts_off_the_timeout: 600012,
+    and_so_does_one_that_is_pulled_from_it: 500955,
+    or_that_its_holder_has_shown_on_another_link: 1501916,
+    or_that_it_holds_after_a_blackout: 1700266,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
 known_to_fail! {
-    one_dialler_of_three_shows_on_one_link_and_dies_a_second_into_the_next: 1003510 breaks Shown,
+    one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159 breaks Claimed,
+}
+
+/// A known issue: `journal/bug-W155-more-worlds-that-fail.md`.
+#[test]
+#[should_panic(expected = "breaks a promise")]
+fn a_link_comes_up_just_before_a_node_is_ready() {
+    super::passes(700444);
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`

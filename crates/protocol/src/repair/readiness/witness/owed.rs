@@ -12,8 +12,8 @@ use crate::repair::readiness::{Debt, Shown};
 impl Witness {
     /// What it has shown of the stamps that are open, which end at `end`.
     pub(in crate::repair::readiness) fn debt_in_open(&self, end: Slice, is_borne_out: bool) -> Option<Debt> {
-        let mut shown: Shown =
-            self.shown.iter().copied().filter(|&(range, _)| touches(&self.open.ranges, range)).collect();
+        let shown = self.record.counts_in_flood().chain(self.shown.iter().copied());
+        let mut shown: Shown = shown.filter(|&(range, _)| touches(&self.open.ranges, range)).take(SHOWN_MAX).collect();
         if self.has_delivered && self.is_unheard() {
             shown.truncate(SHOWN_MAX - 1);
             shown.push((SliceRange { start: Slice(0), end }, u64::MAX));

@@ -1,0 +1,57 @@
+//! What the node and its peers tell each other, so that [readiness](super::readiness) can know them again.
+
+use std::time::Duration;
+
+use super::Repair;
+use crate::context::Context;
+use crate::links::{Links, Peer};
+use crate::wire::{Features, Folder, Place, Pseudonym};
+use crate::{Instant, LinkId, Message};
+
+impl Repair {
+    /// A peer has said what it calls itself.
+    pub fn named(&mut self, now: Instant, links: &Links, link: LinkId, pseudonym: Pseudonym) {
+        self.readiness.named(now, link, pseudonym, links.get(link).and_then(|peer| peer.link.ip));
+    }
+
+    /// A peer has said where it runs.
+    pub fn peer_place(&mut self, now: Instant, link: LinkId, place: Place) {
+        self.readiness.peer_place(now, link, place);
+    }
+
+    /// It must go before all else by which a peer may know the node again, since it can refute that.
+    pub(super) fn tell_place(&self, context: &mut Context, link: LinkId, peer: &Peer) {
+        if let Some(place) = context.config.place.filter(|_| peer.features.has(Features::PLACE)) {
+            context.send(link, Message::Place(place.as_told_to(peer.link.dialled.as_ref())));
+        }
+    }
+
+    /// Tells a listener that the node has dialled what it calls itself there.
+    pub(super) fn tell_pseudonym(&self, context: &mut Context, link: LinkId, peer: &Peer) {
+        if let Some(address) = peer.link.dialled.as_ref().filter(|_| peer.features.has(Features::DOUBT)) {
+            context.send(link, Message::Pseudonym(self.secret.pseudonym_at(address)));
+        }
+    }
+
+    /// A listener has said for how long it has been running.
+    pub fn peer_uptime(&mut self, link: LinkId, uptime: Duration) {
+        self.readiness.peer_uptime(link, uptime);
+    }
+
+    /// The same, and which folder it has.
+    pub fn peer_folder(&mut self, now: Instant, link: LinkId, uptime: Duration, folder: Folder) {
+        self.readiness.peer_uptime(link, uptime);
+        self.readiness.peer_folder(now, link, folder);
+    }
+
+    /// A listener tells those that it has dialled too, since they may have dialled it as well.
+    pub(super) fn tell_uptime_and_folder(&self, context: &mut Context, link: LinkId, peer: &Peer) {
+        let uptime_s = self.readiness.uptime(context.now).as_secs();
+        if context.config.listens && peer.features.has(Features::FOLDER) {
+            context
+                .send(link, Message::Folder(uptime_s, Folder { age_s: self.folder.age_s + uptime_s, ..self.folder }));
+        } else if context.config.listens && peer.features.has(Features::UPTIME) {
+            context.send(link, Message::Uptime(uptime_s));
+        }
+    }
+}

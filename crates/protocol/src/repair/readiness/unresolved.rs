@@ -1,0 +1,119 @@
+//! The stamps in which a peer differs, while it is slow to say how, or to send what the node has pulled there.
+//!
+//! A peer that has fewer may hold some of its own all the same, and a count can be met by others. Only its slices tell, or a
+//! pull that has ended. Both take a few round trips, unless its line is full, as that of the holder of a backlog is. Until then
+//! those stamps are [unproven](super::unproven). It has not shown that it has more, so unless it is delivering old stamps,
+//! this counts only for as long as a heal may take, and leaves no debt.
+
+use std::time::Duration;
+
+use super::absence::TIMEOUT;
+use super::record::OVERDUE;
+use super::unproven::hull;
+use crate::{Instant, SliceRange};
+
+/// A longer one is a queue's, which is just what is being looked for.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(in crate::repair) struct Unresolved {
+    /// Where hashes have differed, and since when, until a comparison has come down to slices.
+    differing: Option<(SliceRange, Instant)>,
+    /// The same of its oldest open pull, unless that has been proven needless, and when the last such was sent.
+    pull: Option<(SliceRange, Instant)>,
+    needless_pull_at: Option<Instant>,
+    overdue: Option<Overdue>,
+    /// Some comparison of all stamps has ended on this link.
+    has_compared: bool,
+    /// What counts of what is overdue.
+    heeded: Option<SliceRange>,
+    /// It has lasted. Most such spells are short, and each word of one would go to all peers.
+    has_lasted: bool,
+    is_borne_out: bool,
+}
+
+struct Overdue {
+    range: SliceRange,
+    since: Instant,
+    /// When an answer was last late. What the peer had claimed by then has yet to be checked.
+    until: Instant,
+}
+
+impl Unresolved {
+    /// It holds something in this range, and not just what the node does.
+    pub fn differs(&mut self, now: Instant, range: SliceRange) {
+        let (known, since) = self.differing.unwrap_or((range, now));
+        self.differing = hull([known, range]).map(|both| (both, since));
+    }
+
+    /// A comparison of all stamps has ended, which has followed all that differs, or was prompt.
+    pub fn compared(&mut self, now: Instant) {
+        self.has_compared = true;
+        if self.differing.take().is_some() {
+            self.overdue.iter_mut().for_each(|it| it.until = now);
+        }
+    }
+
+    /// The node has been seen to hold all that the peer did at that time, but in the ranges that `are_left`.
+    pub(super) fn proven(&mut self, as_of: Instant, are_left: impl Fn(SliceRange) -> bool) {
+        self.differing.take_if(|&mut (range, since)| since <= as_of && !are_left(range));
+        let needless = self.pull.take_if(|&mut (range, since)| since <= as_of && !are_left(range));
+        self.needless_pull_at = needless.map(|(_, at)| at).or(self.needless_pull_at);
+        self.overdue.take_if(|it| it.since <= as_of && !are_left(it.range));
+    }
+
+    /// `pull` has the slices of its oldest open pull, and when that was sent.
+    pub fn note_delays(&mut self, now: Instant, round_trip: Duration, pull: Option<(SliceRange, Instant)>) {
+        self.pull = pull.filter(|&(_, at)| Some(at) != self.needless_pull_at);
+        let late =
+            self.differing.into_iter().chain(self.pull).filter(|&(_, since)| !is_prompt(now - since, round_trip));
+        hull(late.map(|(range, _)| range)).into_iter().for_each(|late| self.lacks(now, late));
+    }
+
+    /// It has many more in this range. On a new link that is a backlog, where later it may be what the flood has missed.
+    pub fn has_many_more(&mut self, now: Instant, range: SliceRange) {
+        if !self.has_compared {
+            self.lacks(now, range);
+        }
+    }
+
+    fn lacks(&mut self, now: Instant, range: SliceRange) {
+        let (known, since) = self.overdue.as_ref().map_or((range, now), |it| (it.range, it.since));
+        self.overdue = hull([known, range]).map(|range| Overdue { range, since, until: now });
+    }
+
+    /// When an answer was last late, once the next would have been by now.
+    pub(super) fn late_until(&self, now: Instant, round_trip: Duration) -> Option<Instant> {
+        self.overdue.as_ref().map(|it| it.until).filter(|&at| !is_prompt(now - at, round_trip))
+    }
+
+    /// Nothing is left that the peer had shown or claimed by then, or it has been covered.
+    pub(super) fn settle(&mut self) {
+        self.overdue = None;
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.differing.is_none() && self.overdue.is_none()
+    }
+
+    /// Decides what counts. That is nothing unless the peer `is_believed`.
+    pub(super) fn heed(&mut self, now: Instant, is_believed: bool, is_delivering: bool) {
+        let overdue = self.overdue.as_ref().filter(|it| is_believed && (is_delivering || now - it.since < TIMEOUT));
+        self.has_lasted = overdue.is_some_and(|it| it.until - it.since >= OVERDUE);
+        (self.heeded, self.is_borne_out) = (overdue.map(|it| it.range), is_delivering);
+    }
+
+    pub(super) fn unproven(&self, must_have_lasted: bool) -> Option<SliceRange> {
+        self.heeded.filter(|_| self.has_lasted || !must_have_lasted)
+    }
+
+    /// What stays so if it leaves for good.
+    pub(super) fn owed(&self) -> Option<SliceRange> {
+        self.heeded.filter(|_| self.is_borne_out && (self.differing.is_some() || self.pull.is_some()))
+    }
+}
+
+/// Whether it has taken no longer than a few splits do.
+pub(in crate::repair) fn is_prompt(took: Duration, round_trip: Duration) -> bool {
+    took < OVERDUE + 4 * round_trip.min(ROUND_TRIP_MAX)
+}

@@ -1,0 +1,110 @@
+//! One outbound peer of three has fewer than a whole node, and some of its own among them, which nothing shows at first.
+
+use tidewire_protocol::wire::Outcome;
+use tidewire_protocol::{Message, Room};
+use tidewire_transaction::Transaction;
+
+use crate::interceptors::{behave, is_delivery, never_announce};
+use crate::network::Network;
+use crate::unproven::{answers_404, run_without_404};
+use crate::*;
+
+const DAVE: usize = 4;
+
+/// In each of so many slices Carol has 40 payments, and Alice half of those. In the last, Alice has only one of her own.
+fn hidden_behind(slices: u64) -> (Network, [Transaction; 1]) {
+    let mut network = Network::new(&[&[], &[], &[BOB, DAVE], &[], &[BOB]], |_, _| {});
+    let first_ms = network.now_ms() - 60_000;
+    for at in 0..40 * (slices + 1) {
+        let payment = network.stamped(first_ms + at / 40 * 64, &[]);
+        network.accept(BOB, &payment);
+        if at % 2 == 0 && at < 40 * slices {
+            network.accept(ALICE, &payment);
+        }
+    }
+    let hers = [network.stamped(first_ms + slices * 64, &[])];
+    network.accept(ALICE, &hers[0]);
+    network.run_for(seconds(20));
+    assert!(network.is_whole(CAROL) && answers_404(&network, CAROL, &hers));
+    (network, hers)
+}
+
+impl Network {
+    /// Runs until a node has dialled a listener.
+    pub fn link(&mut self, node: usize, listener: usize) {
+        self.introduce(node, listener);
+        while !self.peers(node, |_| true).contains(&listener) {
+            self.run_for(milliseconds(20));
+        }
+    }
+}
+
+/// She takes nothing either, so she goes on differing.
+fn link_withholding(network: &mut Network, is_withheld: fn(&Message) -> bool) {
+    network.intercept(ALICE, move |to, it| {
+        never_announce(to, it).filter(|it| !is_withheld(it) && !matches!(it, Message::Pull(_) | Message::Offer(_)))
+    });
+    network.link(CAROL, ALICE);
+}
+
+fn is_answer_to_a_split(message: &Message) -> bool {
+    matches!(message, Message::Parts(_))
+}
+
+#[test]
+fn what_it_differs_in_is_not_denied_while_it_is_slow_to_say_how() {
+    let (mut network, hers) = hidden_behind(0);
+    link_withholding(&mut network, is_answer_to_a_split);
+    network.run_for(seconds(3));
+    run_without_404(&mut network, CAROL, &hers, 6);
+    assert!(network.status(CAROL).caught_up);
+}
+
+#[test]
+fn nor_while_it_restarts_and_no_longer_than_it_takes_to_answer_then() {
+    let (mut network, hers) = hidden_behind(0);
+    link_withholding(&mut network, is_answer_to_a_split);
+    network.run_for(seconds(4));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_without_404(&mut network, CAROL, &hers, 5);
+    network.intercept(ALICE, behave);
+    network.heal();
+    network.introduce(CAROL, ALICE);
+    run_without_404(&mut network, CAROL, &hers, 12);
+    assert!(network.holds_all(CAROL, &hers) && network.status(CAROL).unproven_ms.is_empty());
+}
+
+#[test]
+fn one_that_has_only_differed_and_is_gone_for_good_leaves_no_debt() {
+    let (mut network, _) = hidden_behind(0);
+    link_withholding(&mut network, is_answer_to_a_split);
+    network.run_for(seconds(4));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(31));
+    assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
+}
+
+#[test]
+fn its_own_are_not_denied_behind_more_claims_than_a_record_keeps() {
+    let (mut network, hers) = hidden_behind(600);
+    link_withholding(&mut network, is_delivery);
+    network.run_for(seconds(6));
+    run_without_404(&mut network, CAROL, &hers, 20);
+}
+
+/// An honest node whose reads fail can end a pull in Done, and has said that it doubts.
+#[test]
+fn nor_if_it_cannot_read_them() {
+    let (mut network, hers) = hidden_behind(0);
+    network.pool(ALICE).room = Room::Full;
+    network.intercept(ALICE, |to, it| match never_announce(to, it)? {
+        Message::PullEnd(outcomes) => Some(Message::PullEnd(vec![Outcome::Done; outcomes.len()])),
+        Message::Bodies { .. } | Message::Pull(_) => None,
+        other => Some(other),
+    });
+    network.link(CAROL, ALICE);
+    network.run_for(seconds(4));
+    run_without_404(&mut network, CAROL, &hers, 20);
+}
