@@ -220,8 +220,13 @@ fn tag_of(store: &Store) -> String {
 
 /// A label can be changed on a disk that has no room for the file.
 fn record_or_undo(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
-    let labels = store.labels()?;
-    record(config, store, changes).inspect_err(|_| drop(store.set_labels(&labels)))
+    let (labels, adopted) = (store.labels()?, adopted_path(config, store));
+    let had_adopted = adopted.try_exists()?;
+    record(config, store, changes).inspect_err(|_| {
+        if store.set_labels(&labels).is_ok() && !had_adopted {
+            let _ = std::fs::remove_file(&adopted);
+        }
+    })
 }
 
 fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {

@@ -162,6 +162,13 @@ impl Catalog {
         self.unsealed_rows -= rows;
     }
 
+    /// Puts the same segment, with an exact copy of its file, in its place. Damage that has just been found stays to be mended.
+    pub fn reopen(&mut self, copy: Arc<Segment>) {
+        if !self.needs_repair(copy.number()) {
+            self.filed_mut(copy.number()).segment = copy.clone();
+        }
+    }
+
     /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
     ///
     /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.

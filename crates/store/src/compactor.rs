@@ -3,6 +3,7 @@
 //! Expired and damaged records are cleared away by one means: copying the rest of their segment to a new file, which
 //! then takes the old one's name. Records keep their positions, so the order of admission and every cursor survive.
 
+mod copies;
 mod rewrite;
 
 use std::io::ErrorKind;
@@ -169,6 +170,7 @@ impl Compactor {
                 self.shared.report_damage(&segment);
             }
         }
+        self.move_over_to_copies(&folder, pace);
         self.quarantine_returned_files(&folder);
         let watched = folder.watch_all(|number| {
             let segment = self.shared.catalog().segment(number);
@@ -365,8 +367,7 @@ fn is_replaced(folder: &Folder, segment: &Segment) -> bool {
 
 /// Whether the file that has a segment's name is known not to be the one that is open.
 fn has_lost_its_name(folder: &Folder, segment: &Segment) -> bool {
-    let named = folder.open_segment(segment.number()).ok().and_then(|file| file.metadata());
-    named.is_some_and(|named| segment.has_file() && segment.file().metadata().is_some_and(|it| it.inode != named.inode))
+    folder.open_segment(segment.number()).is_ok_and(|named| segment.is_other_than(&*named))
 }
 
 /// Whether another file, or another pool's, may have taken a segment's name. There are too many sealed ones to read each for that.

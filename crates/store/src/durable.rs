@@ -47,13 +47,13 @@ impl Shared {
                 && catalog.usage(number).alive == 0
     }
 
-    /// The size of the file that has a segment's name, or 0 unless that is the one that is open, or a copy of it.
+    /// The size of the file that has a segment's name, or 0 unless that is the one that is open.
     pub fn size_in_folder(&self, segment: &Segment) -> u64 {
         let Some(folder) = self.folder.upgrade() else { return 0 };
         if folder.check_identity().is_err() {
             return 0;
         }
-        let size = |named: Arc<dyn File>| if segment.is_replaced_by(&*named) { Ok(0) } else { named.size() };
+        let size = |named: Arc<dyn File>| if segment.is_other_than(&*named) { Ok(0) } else { named.size() };
         match folder.open_segment(segment.number()).and_then(size) {
             Ok(size) => size,
             Err(error) => {

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 pub(crate) use self::identity::Identity;
-use self::identity::{FORMAT, read_format, write_format, write_whole};
+use self::identity::{FORMAT, read_format, sync_files, write_format, write_whole};
 pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
@@ -80,7 +80,7 @@ impl Folder {
             disk.sync()?;
             write_whole(&*disk, WATERMARK, &Watermark { segment: 0, offset: 0 }.encode(identity.checksum(0)))?;
         }
-        disk.sync()?;
+        sync_files(&*disk)?;
         let (is_format_lost, watermark_file, roll, peeking) = Default::default();
         Ok(Self { disk, identity, is_format_lost, watermark_file, roll, peeking })
     }

@@ -112,7 +112,9 @@ impl File for Joined {
     }
 
     fn metadata(&self) -> Option<Metadata> {
-        self.rest.metadata()
+        // It is another file if either part is.
+        let (head, rest) = self.head.metadata().zip(self.rest.metadata())?;
+        Some(Metadata { inode: head.inode.rotate_left(32) ^ rest.inode, ..rest })
     }
 
     fn is_joined(&self) -> bool {

@@ -24,6 +24,8 @@ const STANDING_MAX: Duration = Duration::from_secs(5);
 pub(super) struct Custody {
     /// Its sender is dropped if the sync fails.
     under_way: Option<oneshot::Receiver<Reading>>,
+    /// Whether that began for peers that have gone, and so says nothing to those who ask now.
+    is_forsaken: bool,
     last: Option<Reading>,
 }
 
@@ -39,8 +41,14 @@ impl Custody {
     /// Begins a check unless one is under way. Returns whether it has just ended well.
     pub fn poll(&mut self, store: &Store) -> bool {
         let outcome = self.under_way.get_or_insert_with(|| begin(store, self.last.clone())).try_recv();
-        self.under_way.take_if(|_| !matches!(outcome, Err(TryRecvError::Empty)));
-        outcome.is_ok_and(|reading| self.last.insert(reading).is_intact)
+        let has_ended = self.under_way.take_if(|_| !matches!(outcome, Err(TryRecvError::Empty))).is_some();
+        let counts = has_ended && !std::mem::take(&mut self.is_forsaken);
+        outcome.is_ok_and(|reading| self.last.insert(reading).is_intact) && counts
+    }
+
+    /// The check that is under way is still waited for, and rested after.
+    pub fn forsake(&mut self) {
+        self.is_forsaken = self.under_way.is_some();
     }
 }
 
@@ -84,6 +92,21 @@ mod tests {
         assert_eq!(standing_after(Duration::from_millis(50)), Duration::from_millis(450));
         assert_eq!(standing_after(Duration::from_secs(60)), Duration::from_secs(5));
         assert_eq!(rest_after(Duration::from_secs(600)), Duration::from_secs(60));
+    }
+
+    #[test]
+    fn one_that_began_for_peers_that_have_gone_answers_no_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let limits = tidewire_store::Config { max_size: 1 << 30, lifetime: Default::default() };
+        let (store, now) = (Store::open(folder.path(), limits, 0).unwrap(), Instant::now());
+        for is_forsaken in [false, true] {
+            let (done, outcome) = oneshot::channel();
+            let mut custody = Custody { under_way: Some(outcome), ..Custody::default() };
+            is_forsaken.then(|| custody.forsake());
+            let _ =
+                done.send(Reading { is_intact: true, end: Default::default(), stands_until: now, rests_until: now });
+            assert!(custody.poll(&store) != is_forsaken && custody.last.is_some());
+        }
     }
 
     #[test]

@@ -205,6 +205,17 @@ fn an_adoption_that_fails_has_changed_nothing() {
     Node::start(config).unwrap();
 }
 
+/// H71
+#[test]
+fn nor_has_one_of_a_pool_that_an_earlier_release_has_filled() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, other) = filled(folder.path());
+    remove_label(&folder.path().join("pool"));
+    fs::create_dir(folder.path().join("network.new")).unwrap();
+    assert!(tidewire_node::adopt(&other).is_err() && is_refused(&other));
+    Node::start(config).unwrap();
+}
+
 #[test]
 fn bans_in_an_operators_own_spelling_are_no_damage() {
     for text in ["192.0.2.0/24 4000000000000", "192.0.2.7/24 4000000000000\n"] {

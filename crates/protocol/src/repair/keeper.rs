@@ -68,6 +68,9 @@ impl Keeper {
                 context.send(link, Message::Handover(HandoverStep::Leaving));
             }
         }
+        if self.syncing.take_if(|askers| askers.is_empty()).is_some() {
+            pool.forsake_sync();
+        }
         if self.syncing.is_none() && !self.waiting.is_empty() {
             self.syncing = Some(std::mem::take(&mut self.waiting));
         }

@@ -6,12 +6,12 @@
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{DRAFT, FOREIGN_SUFFIX, Folder, open_if_there, segments};
+use super::{DRAFT, FOREIGN_SUFFIX, Folder, is_own_name, open_if_there, segments};
 use crate::error::POISONED;
 use crate::limits::FORMAT_VERSION;
 use crate::record::Checksum;
 use crate::runs::Runs;
-use crate::{Disk, DiskError, File, OpenError};
+use crate::{Disk, DiskError, File, OpenError, manifest};
 
 pub(super) const FORMAT: &str = "format";
 const FORMAT_HEADING: &str = "tidewire pool, format ";
@@ -84,6 +84,9 @@ impl Folder {
             }
             self.write_durably(FORMAT, self.identity)?;
         }
+        if self.needs_its_format() {
+            sync_files(&*self.disk).map_err(DiskError::failed)?;
+        }
         self.is_format_lost.store(false, SeqCst);
         Ok(())
     }
@@ -107,6 +110,14 @@ impl Folder {
         file.write(0, text.as_bytes()).and_then(|()| file.truncate(text.len() as u64)).map_err(DiskError::stalled)?;
         file.sync().map_err(DiskError::failed)
     }
+}
+
+/// Syncs all that the pool's records rest on, and the names. Whoever has just moved or restored the folder may not have.
+pub(super) fn sync_files(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list()?.into_iter().filter(|name| is_own_name(name) && !name.ends_with(manifest::SUFFIX));
+    // One that cannot be opened is missed by whatever needs it.
+    let mut files = names.filter_map(|name| disk.open(&name).ok()).filter(|file| !matches!(file.size(), Ok(0)));
+    files.try_for_each(|file| file.sync()).and_then(|()| disk.sync())
 }
 
 /// It carries a checksum because, with a wrong secret, every record would look damaged and be thrown away.

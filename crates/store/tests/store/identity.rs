@@ -289,3 +289,45 @@ fn a_file_from_a_later_history_is_held_to_the_rule_whatever_its_number() {
     let store = Store::open_with_rule(Box::new(backup), CONFIG, START_MS, Box::new(move |it| *it != refused)).unwrap();
     assert_eq!(admitted(&store, None), held[1..]);
 }
+
+/// As `cp` or `mv` leaves it: nothing is synced.
+fn put_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
+    disk.create("incoming").and_then(|file| file.write(0, bytes)).unwrap();
+    disk.rename("incoming", name).unwrap();
+}
+
+fn after_a_loss_of_power(disk: &SimulatedDisk) -> Store {
+    open(&SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0))), START_MS)
+}
+
+/// L71
+#[test]
+fn a_folder_that_has_just_been_copied_is_synced_by_the_start() {
+    let ((original, _, held), disk) = (closed_pool(true), SimulatedDisk::default());
+    original.list().unwrap().iter().for_each(|name| put_in(&disk, name, &original.bytes(name)));
+    let _running = open(&disk, START_MS);
+    assert_holds(&after_a_loss_of_power(&disk), &held);
+}
+
+/// L72
+#[test]
+fn a_copy_that_takes_a_sealed_segments_name_is_vouched_for_only_once_it_is_compared_and_synced() {
+    for is_damaged in [false, true] {
+        let (disk, name, held) = closed_pool(true);
+        let (mut store, mut copy) = (open(&disk, START_MS), disk.bytes(&name));
+        copy[50] ^= u8::from(is_damaged);
+        put_in(&disk, &name, &copy);
+        disk.sync().unwrap();
+        eventually("it is vouched for", || {
+            let is_vouched_for = store.newest_records().are_intact() || store.reader().read_back(&[*held[0].id()])[0];
+            if is_vouched_for {
+                assert_holds(&after_a_loss_of_power(&disk), &held);
+            }
+            store.expire_before(floor_at(START_MS));
+            store.tidy().is_ok() && is_vouched_for
+        });
+        assert_eq!(store.reader().stats().damage_found > 0, is_damaged);
+        disk.tamper(&name, |bytes| bytes[50] ^= 1);
+        assert!(!store.newest_records().are_intact(), "it still reads a file that has no name");
+    }
+}
