@@ -8,7 +8,8 @@
   and it then really lacks what its only peer holds. In stories, four signs of a backlog each end its proof: a large surplus, a history that has doubled, old stamps that pour in, and a record that is overdue.
 - **Fix:** Each of those signs is needed in a heal, so the listener is fed by the flood instead. Once a peer has kept pulling a quarter of what other peers have just brought, a node that only dials
   subscribes to it too, and announces to it, for as long as it takes as much (`flood/conduit.rs`). That needs no new message, so a listener of an earlier release gains by it too.
-- **Test:** `protocol: a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead` and the three stories after it; the case `listener_behind_a_dialler_is_never_ready`.
+- **Test:** `protocol: a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead` and the four stories after it; the case `listener_behind_a_dialler_is_never_ready`.
 - **Cost:** Such a node is announced to in place of being pushed to, which takes a round trip more. It begins about 5 s after the traffic does, and not below 1.3 payments a second.
+- **Left:** A node whose `--max-upload` is less than twice the traffic does not do that. At first it did, and with a cap below the traffic it then turned two thirds of its own clients away.
 - **Failed attempt:** Pulling a slice while the present passes through it, if it was claimed before that. At 30 tx/s with stamps up to 2.8 s off, the listener was then ready in 181 of 400 looks in place of 3.
   At 100 tx/s it was in 25, and at 1,000 in one. That was not worth racing the flood for.

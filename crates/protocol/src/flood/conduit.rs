@@ -25,11 +25,17 @@ const TAKEN_SHARE: f64 = 0.25;
 const MEMORY: Duration = Duration::from_secs(2);
 /// One large pull is not enough.
 const OPENS_AFTER: Duration = Duration::from_millis(1500);
+/// Of the operator's cap, what the flood to those peers may take.
+const CAP_SHARE: f64 = 0.5;
 /// After a peer has refused or ended the subscription.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Conduits(BTreeMap<LinkId, Taker>);
+pub(super) struct Conduits {
+    takers: BTreeMap<LinkId, Taker>,
+    /// Of all that peers bring.
+    bytes: Rate,
+}
 
 struct Taker {
     brought: Rate,
@@ -52,11 +58,11 @@ impl Default for Taker {
 impl Conduits {
     /// A peer has asked for so many that were announced.
     pub fn requested(&mut self, now: Instant, link: LinkId, count: usize) {
-        self.0.get_mut(&link).filter(|it| it.is_open).into_iter().for_each(|it| it.taken.add(now, count));
+        self.takers.get_mut(&link).filter(|it| it.is_open).into_iter().for_each(|it| it.taken.add(now, count));
     }
 
     pub fn unsubscribed(&mut self, now: Instant, link: LinkId) {
-        self.0.entry(link).and_modify(|it| (it.is_subscribed, it.subscribes_from) = (false, now + RETRY_AFTER));
+        self.takers.entry(link).and_modify(|it| (it.is_subscribed, it.subscribes_from) = (false, now + RETRY_AFTER));
     }
 
     /// Returns the peers whose subscriptions are to change, each with whether it is to have one.
@@ -67,8 +73,9 @@ impl Conduits {
         can_spare: bool,
         is_upstream: impl Fn(LinkId) -> bool,
     ) -> Vec<(LinkId, bool)> {
-        let (mut changes, all): (_, f64) = (Vec::new(), self.0.values().map(|it| it.brought.per_second(now)).sum());
-        self.0.retain(|&link, it| {
+        let (mut changes, all): (_, f64) =
+            (Vec::new(), self.takers.values().map(|it| it.brought.per_second(now)).sum());
+        self.takers.retain(|&link, it| {
             let Some(peer) = links.get(link).filter(|peer| peer.is_outbound()) else { return false };
             // One that is overloaded pulls because it cannot keep up with any flood.
             let has_room = it.is_open || peer.backpressure == Backpressure::default();
@@ -87,11 +94,11 @@ impl Conduits {
 
     /// The peers to which the node is a conduit.
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.0.iter().filter(|(_, it)| it.is_open).map(|(&link, _)| link)
+        self.takers.iter().filter(|(_, it)| it.is_open).map(|(&link, _)| link)
     }
 
     pub fn contains(&self, link: LinkId) -> bool {
-        self.0.get(&link).is_some_and(|it| it.is_open)
+        self.takers.get(&link).is_some_and(|it| it.is_open)
     }
 }
 
@@ -101,22 +108,27 @@ impl Flood {
         context.config.listens || self.conduits.links().next().is_some()
     }
 
-    /// A peer has brought something that is no old history.
-    pub fn brought(&mut self, context: &Context, link: LinkId) {
+    /// A peer has brought something of this size that is no old history.
+    pub fn brought(&mut self, context: &Context, link: LinkId, size: usize) {
         if !context.config.listens {
-            self.conduits.0.entry(link).or_default().brought.add(context.now, 1);
+            self.conduits.bytes.add(context.now, size);
+            self.conduits.takers.entry(link).or_default().brought.add(context.now, 1);
         }
     }
 
     /// A peer has pulled so many, of which this is one.
     pub fn pulled(&mut self, context: &Context, link: LinkId, count: usize, typical: &TransactionId) {
         if !context.config.listens && self.seen.is_from_peer(typical) {
-            self.conduits.0.entry(link).or_default().taken.add(context.now, count);
+            self.conduits.takers.entry(link).or_default().taken.add(context.now, count);
         }
     }
 
     pub(super) fn review_conduits(&mut self, Sender { context, links, .. }: &mut Sender, pace: Pace) {
-        let can_spare = !self.first_hop.uplink.is_limited(context.now) && pace != Pace::Behind;
+        // Pulls get only what the node's own submissions leave of a cap, and the flood would compete with those.
+        let copies = self.conduits.takers.values().filter(|it| it.depends_since.is_some()).count().max(1);
+        let needed = copies as f64 * self.conduits.bytes.per_second(context.now);
+        let fits = context.config.max_upload.is_none_or(|cap| needed < CAP_SHARE * cap.get() as f64);
+        let can_spare = fits && !self.first_hop.uplink.is_limited(context.now) && pace != Pace::Behind;
         for (link, is_wanted) in self.conduits.review(context.now, links, can_spare, |it| self.upstream.contains(it)) {
             if is_wanted {
                 context.send(link, Message::Subscribe { insists: true });

@@ -163,3 +163,18 @@ fn the_dialler_stops_flooding_on_once_the_listeners_have_met() {
     network.run_for(seconds(1));
     network.assert_everywhere(&all);
 }
+
+#[test]
+fn a_capped_dialler_does_not_flood_on_at_the_cost_of_its_own_clients() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| {
+        (it.listens, it.max_upload) = (node != CAROL, [0, 0, 50_000][node].try_into().ok())
+    });
+    let mut hers = Vec::new();
+    for _ in 0..600 {
+        network.load(&[ALICE], 1200, milliseconds(50));
+        hers.extend(network.offer(CAROL, 40, milliseconds(50)));
+    }
+    assert_eq!(hers.len(), 1200, "she was busy");
+    network.run_for(seconds(5));
+    assert!(network.holds_all(ALICE, &hers));
+}
