@@ -5,5 +5,5 @@
 - **How it showed:** Its node was cut off, and died. It resumed elsewhere after 0.7 `ttl`, had none of 200 payments, and gave no warning.
 - **Cause:** The new node took all that it had admitted by a checkpoint's time for read. The cut-off node had dated its checkpoints by the present, though it knew that it was behind.
 - **Fix:** A checkpoint is dated by when its node had last caught up.
-- **Test:** The case `moved_follower_is_not_told_what_expired`; `node: a_checkpoint_is_dated_no_later_than_when_its_node_had_last_caught_up`.
+- **Test:** The cases `moved_follower_is_not_told_what_expired` and `reading_a_cut_off_node_ends_the_warning`, which needs no move; `node: a_checkpoint_is_dated_no_later_than_when_its_node_had_last_caught_up`.
 - **Cost:** A follower that moves from such a node is given again all that is stamped since. After three quarters of a `ttl`, the node has no checkpoint to give.
