@@ -1,6 +1,7 @@
 //! The submissions that peers have to pull, since the first hop did not get them there.
 //!
-//! Over a full line, clients have to [leave room](crate::flood::uplink) for those pulls. They need not for any others.
+//! Over a full line, clients have to [leave room](crate::flood::uplink) for those pulls. For others they need to only once they
+//! have a window.
 //!
 //! Under the operator's cap a backlog goes to the first hop alone, for as long as that takes all that the cap leaves. Several
 //! peers would each take the same, or take turns and hold each other's orphans. A first hop that passes nothing on can thus
@@ -78,9 +79,14 @@ impl FirstHop {
     /// A peer has pulled so many bytes, of which this transaction is typical. Returns whether clients leave room for that.
     pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, bytes: usize, typical: &Entry) -> bool {
         let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
+        let is_since_shortage = self.laggards.is_since_shortage(typical.position);
+        let is_stranded = sent.is_none() && self.backlog.positions.contains(&typical.position);
         let is_elsewhere = self.followers.was_confirmed(typical.position)
+            || is_since_shortage
+                && !is_stranded
+                && self.batches.front().is_none_or(|it| typical.position < it.positions().start)
             || sent.is_some_and(|sent| sent.confirmed_at.is_some_and(|at| now - at > self.spreading_time()));
-        let is_backlog = !is_elsewhere && sent.is_none() && self.backlog.positions.contains(&typical.position);
+        let is_backlog = !is_elsewhere && is_stranded;
         if is_backlog {
             self.backlog.pulled_until = now + PULLED_WITHIN;
             if self.leads_to_hop(links, link) {
@@ -88,11 +94,16 @@ impl FirstHop {
             }
         }
         let is_line_full = self.uplink.is_bottleneck(now) || self.backlog.is_any_pull_capped;
-        let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link);
-        let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM) && !self.backlog.is_being_pulled(now);
+        let copies = self.uplink.ration.affordable_copies();
+        let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link, copies);
+        let is_late = (is_since_shortage || is_backlog) && sent.is_none_or(|sent| now - sent.at > LATE_FROM);
         let is_trusted = links.get(link).is_some_and(|peer| is_witness(links, peer));
-        if is_follower && is_late && is_trusted {
+        if is_late && is_follower && is_trusted && !self.backlog.is_being_pulled(now) {
             self.uplink.note_late(now);
+        }
+        if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
+            self.laggards.add(now, link, is_follower);
+            self.uplink.ration.made_up(bytes);
         }
         let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
         // A peer that is catching up takes them this way, which shows the line's pace as well as receipts would.
@@ -113,6 +124,12 @@ impl FirstHop {
         now < self.backlog.sole_until && !self.hops.is_empty() && !self.leads_to_hop(links, link)
     }
 
+    /// One has been refused so.
+    pub fn put_off(&mut self, now: Instant, link: LinkId) {
+        self.laggards.held_up(now, link);
+        self.followers.took(now, link);
+    }
+
     /// A peer with a link each way may pull over either.
     fn leads_to_hop(&self, links: &Links, link: LinkId) -> bool {
         let key = |link| links.get(link).map(|peer| peer.link.key);
@@ -120,8 +137,9 @@ impl FirstHop {
     }
 
     /// Takes note of what the node's own queue shows.
-    pub(in crate::flood) fn watch_uploads(&mut self, context: &Context, links: &Links, uploads: &Uploads) {
+    pub(in crate::flood) fn watch_uploads(&mut self, context: &Context, links: &Links, uploads: &mut Uploads) {
         let now = context.now;
+        self.make_room_for_pulls(now, links, uploads);
         let awaited = || uploads.capped(Class::Repair).filter(|&link| uploads.is_awaited(link));
         let is_awaited_capped = awaited().next().is_some();
         let is_hop_capped = awaited().any(|link| self.leads_to_hop(links, link));
@@ -143,5 +161,24 @@ impl FirstHop {
             || uploads.capped(Class::Flood).next().is_some();
         self.uplink.cap.tick(now, context.config.max_upload.filter(|_| is_capped).map(|cap| cap.get() as f64));
         self.note_arrivals(now, links, uploads);
+        self.watch_laggards(now, links, uploads);
+    }
+
+    /// Clients that have a window would fill the cap for good. A peer asks for no more while one pull waits, whatever that is of.
+    fn make_room_for_pulls(&mut self, now: Instant, links: &Links, uploads: &mut Uploads) {
+        let is_starved = |link: &LinkId| self.uplink.has_window(now) && !uploads.is_awaited(*link);
+        for link in Vec::from_iter(uploads.capped(Class::Repair).filter(is_starved)) {
+            let is_trusted = links.get(link).is_some_and(|peer| is_witness(links, peer));
+            let copies = self.uplink.ration.affordable_copies();
+            uploads.set_awaited(link, is_trusted || self.followers.pulled(now, links, link, copies));
+        }
+    }
+
+    fn watch_laggards(&mut self, now: Instant, links: &Links, uploads: &Uploads) {
+        let recent = self.batches.front().map(|sent| sent.positions().start).filter(|_| self.uplink.is_bottleneck(now));
+        let backlog = Some(self.backlog.positions.start)
+            .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());
+        recent.into_iter().chain(backlog).for_each(|position| self.laggards.note_shortage(now, position));
+        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads);
     }
 }

@@ -3,7 +3,8 @@
 //! Over a full line each batch is sent once, and the other peers are to get it from that one. A peer that pulls meanwhile
 //! may not be able to. So it is told of each batch once that has had time to spread, which costs only the short IDs if it has.
 //!
-//! A stranger can pose as such a peer, and take a copy of everything. So only a few of those are followed.
+//! A stranger can pose as such a peer, and take a copy of everything. So beyond a few, those are followed only as far as that
+//! leaves clients their usual rate.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,7 +17,7 @@ use crate::flood::outbox::Item;
 use crate::links::Links;
 use crate::{Instant, LinkId};
 
-const STRANGERS_MAX: usize = 3;
+const STRANGERS_MIN: usize = 3;
 /// A peer that has taken nothing for so long has another way.
 const FOLLOWS_FOR: Duration = Duration::from_secs(10);
 /// A batch gets from its first hop to the node's other peers in this time and two round trips, if there is a way.
@@ -52,10 +53,12 @@ impl Followers {
         self.runs.get(self.runs.partition_point(|run| run.end <= position)).is_some_and(|run| run.contains(&position))
     }
 
-    /// A peer has pulled what another has had for long enough. Returns whether it is followed.
-    pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId) -> bool {
+    /// A peer has pulled what another has had for long enough. Returns whether it is followed, if the line has room for so many
+    /// `copies`.
+    pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, copies: usize) -> bool {
         let is_stranger = |link: &LinkId| links.get(*link).is_some_and(|peer| !is_witness(links, peer));
-        if !is_stranger(&link) || self.links().filter(|it| *it != link && is_stranger(it)).count() < STRANGERS_MAX {
+        let strangers = self.links().filter(|it| *it != link && is_stranger(it)).count();
+        if !is_stranger(&link) || strangers < STRANGERS_MIN.max(copies.saturating_sub(1)) {
             self.took_at.insert(link, now);
         }
         self.took_at.contains_key(&link)
@@ -81,13 +84,13 @@ impl FirstHop {
         self.followers.tick(now, links);
         let (mut released, mut dispatches, wait) = (Vec::new(), Vec::new(), self.spreading_time());
         // While a backlog has yet to leave, its children do not spread, and every peer would take a copy.
-        // Nor is there room for copies of anything else if clients fill the line.
-        let is_short = self.backlog.may_have_children(now) || self.uplink.has_window(now);
-        let may_copy = !(self.backlog.is_being_pulled(now) && is_short && self.is_in_order(now));
+        let is_short = self.backlog.is_being_pulled(now) && self.is_in_order(now);
+        let may_copy = !(is_short && self.backlog.may_have_children(now));
+        let may_release = may_copy && !(is_short && self.uplink.has_window(now));
         let key = |link: LinkId| links.get(link).map(|peer| peer.link.key);
         for sent in &mut self.batches {
             let Some(age) = sent.confirmed_at.map(|at| now - at) else { continue };
-            if (age >= wait || !self.uplink.is_crowded(now)) && std::mem::take(&mut sent.is_held_back) && may_copy {
+            if (age >= wait || !self.uplink.is_crowded(now)) && std::mem::take(&mut sent.is_held_back) && may_release {
                 released.extend(sent.batch.iter());
             }
             for link in self.followers.links().filter(|_| may_copy && (wait..wait + TOLD_FOR).contains(&age)) {

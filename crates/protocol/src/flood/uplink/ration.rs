@@ -3,6 +3,9 @@
 //! The clients' window keeps the line full of what is new. Whatever has missed its first hop has to be pulled, behind that,
 //! and would stay here for good with all its descendants. So clients then get only a share of what the line has been seen to
 //! carry, and pay for each copy that has to leave. A peer that is merely slow cannot lower that share.
+//!
+//! The share rests on estimates, and a peer that is late would fall ever further behind if those were too high. So while its
+//! pulls wait for the line, clients earn only by what it gets.
 
 use std::time::Duration;
 
@@ -12,6 +15,8 @@ use crate::measure::Rate;
 /// While peers are pulling submissions, and while one is on its way to being late.
 const SHARE_BESIDE_PULLS: f64 = 0.7;
 const SHARE_BESIDE_LATE: f64 = 0.33;
+/// Copies of the clients' usual load may take so much of the line, beyond those for a few strangers.
+const SHARE_FOR_STRANGERS: f64 = 0.5;
 /// For how long after the last sign each holds. Pulls follow each other closely unless they wait in a queue.
 const PULLED_WITHIN: Duration = Duration::from_millis(1500);
 const QUEUED_PULLS_WITHIN: Duration = Duration::from_secs(5);
@@ -30,6 +35,19 @@ const LINE_MAX: f64 = 1e10;
 /// With fewer copies of each submission, the first receipts show well enough how full the line is.
 const COPIES_FROM: f64 = 1.5;
 
+/// What is known of the peers that are late.
+#[derive(Clone, Copy)]
+pub(in crate::flood) struct Arrears {
+    /// How many of them need a copy of their own.
+    pub followers: usize,
+    /// Their pulls are waiting for the cap, or in a queue that most links have.
+    pub do_pulls_wait: bool,
+    /// They have lately waited for the cap.
+    pub is_capped: bool,
+    /// Not all are strangers.
+    pub has_witness: bool,
+}
+
 pub(in crate::flood) struct Ration {
     /// The bytes of all copies that have lately reached peers, and how many that is a second when the line is full.
     carried: Rate,
@@ -40,6 +58,9 @@ pub(in crate::flood) struct Ration {
     firsts: Rate,
     repeats: Rate,
     copies: f64,
+    pub arrears: Option<Arrears>,
+    /// The bytes a second that clients usually submit.
+    pub usual: f64,
     pulled_at: Option<Instant>,
     late_until: Instant,
     /// The bytes that clients may still use, if they are rationed.
@@ -58,6 +79,8 @@ impl Default for Ration {
             firsts,
             repeats,
             copies: 1.0,
+            arrears: None,
+            usual: 0.0,
             pulled_at,
             late_until,
             balance: None,
@@ -68,7 +91,7 @@ impl Default for Ration {
 
 impl Ration {
     pub fn accepted(&mut self, bytes: usize) {
-        self.spend(self.copies * bytes as f64);
+        self.spend(self.price() * bytes as f64);
     }
 
     /// So many bytes of submissions have reached a peer, in any way.
@@ -95,6 +118,13 @@ impl Ration {
         self.pulled_at = Some(now);
     }
 
+    /// One that is late has pulled so many bytes.
+    pub fn made_up(&mut self, bytes: usize) {
+        if self.arrears.is_some_and(|arrears| arrears.do_pulls_wait) {
+            self.spend(-SHARE_BESIDE_LATE * bytes as f64);
+        }
+    }
+
     /// A peer lacks one that is on its way to being late.
     pub fn note_late(&mut self, now: Instant) {
         self.late_until = now + LATE_WITHIN;
@@ -109,11 +139,15 @@ impl Ration {
     /// It `applies` only while the line is known to be the bottleneck.
     pub fn tick(&mut self, now: Instant, applies: bool, is_flowing: bool, is_clear: bool) {
         let elapsed = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64();
-        let gain = if is_clear { CLEAR_GAIN } else { GAIN };
+        let gain = if is_clear && self.arrears.is_none() { CLEAR_GAIN } else { GAIN };
         self.line = LINE_MAX.min(self.line * (1.0 + gain * elapsed));
         let within = if is_flowing { PULLED_WITHIN } else { QUEUED_PULLS_WITHIN };
         let is_pulled = self.pulled_at.is_some_and(|at| now - at < within) || self.copies > COPIES_FROM;
-        let share = (now < self.late_until).then_some(SHARE_BESIDE_LATE).or(is_pulled.then_some(SHARE_BESIDE_PULLS));
+        let share = match self.arrears {
+            Some(arrears) => Some(self.share_beside(arrears)),
+            None if now < self.late_until => Some(SHARE_BESIDE_LATE),
+            None => is_pulled.then_some(SHARE_BESIDE_PULLS),
+        };
         let (least, most) = (-OWED_SECONDS * self.line - 1.0, SAVED_SECONDS * (self.line + self.for_bursts));
         let pay = |share: f64| {
             (self.balance.unwrap_or(SAVED_SECONDS * self.line) + share * self.line * elapsed).clamp(least, most)
@@ -125,12 +159,28 @@ impl Ration {
         self.carried.per_second(now) > SHARE_BESIDE_PULLS * self.line
     }
 
+    /// For how many copies of their usual load the line has room.
+    pub fn affordable_copies(&self) -> usize {
+        (SHARE_FOR_STRANGERS * (1.0 + self.line) / self.usual) as usize
+    }
+
     pub fn applies(&self) -> bool {
         self.balance.is_some()
     }
 
     pub fn is_used_up(&self) -> bool {
         self.balance.is_some_and(|balance| balance < 0.0)
+    }
+
+    fn share_beside(&self, arrears: Arrears) -> f64 {
+        let usual = if arrears.has_witness { 0.0 } else { self.usual * self.price() / (1.0 + self.line) };
+        let unused = if arrears.do_pulls_wait { 0.0 } else { SHARE_BESIDE_LATE };
+        usual.clamp(unused, SHARE_BESIDE_PULLS)
+    }
+
+    /// How many copies are going to leave of what is accepted, sooner or later.
+    fn price(&self) -> f64 {
+        self.copies.max(self.arrears.map_or(0, |arrears| arrears.followers) as f64)
     }
 
     fn spend(&mut self, bytes: f64) {

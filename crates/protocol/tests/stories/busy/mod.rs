@@ -20,10 +20,14 @@ use world::World;
 /// None of these worlds may break any of these rules.
 #[track_caller]
 fn assert_kept(rules: &[Rule], seeds: &[u64]) {
-    for world in seeds.iter().map(|&seed| World::draw(seed)) {
-        let broken = Trial::run(world, false).into_iter().find(|(rule, _)| rules.contains(rule));
-        assert!(broken.is_none(), "a rule is broken: {broken:?} in {world:?}");
-    }
+    let broken = Vec::from_iter(seeds.iter().filter_map(|&seed| breach(rules, seed)));
+    assert!(broken.is_empty(), "a rule is broken: {broken:#?}");
+}
+
+fn breach(rules: &[Rule], seed: u64) -> Option<String> {
+    let world = World::draw(seed);
+    let (rule, how) = Trial::run(world, false).into_iter().find(|(rule, _)| rules.contains(rule))?;
+    Some(format!("{rule:?}: {how} in {world:?}"))
 }
 
 #[test]
@@ -42,11 +46,31 @@ fn and_though_an_older_pull_stands_in_its_way() {
     assert_kept(&[Rule::Backlog], &[35]);
 }
 
-/// A known issue: `journal/bug-N41-cap-strands-children.md`.
+#[test]
+fn and_though_it_is_a_chain_that_several_peers_lack() {
+    assert_kept(&[Rule::Backlog, Rule::Behind], &[260, 1197, 989]);
+}
+
+#[test]
+fn peers_that_are_late_do_not_fall_ever_further_behind() {
+    assert_kept(&[Rule::Behind], &[722, 686]);
+}
+
+#[test]
+fn nor_do_eight_that_have_dialled_the_node() {
+    assert_kept(&[Rule::Behind], &[10_168]);
+}
+
+/// A known issue: `journal/bug-N26-thin-uplink-between-peers.md`.
 #[test]
 #[should_panic(expected = "a rule is broken")]
-fn and_though_it_is_a_chain_that_several_peers_lack() {
-    assert_kept(&[Rule::Backlog], &[260, 1197, 989]);
+fn nor_should_one_of_two_behind_a_line_that_has_no_cap() {
+    assert_kept(&[Rule::Behind], &[463]);
+}
+
+#[test]
+fn bursts_of_large_payments_on_a_thin_line_do_not_pass_for_a_cut() {
+    assert_kept(&[Rule::Late, Rule::Behind], &[10_198]);
 }
 
 #[test]
@@ -59,11 +83,16 @@ fn peers_that_only_a_capped_node_joins_keep_up() {
     assert_kept(&[Rule::Late, Rule::Idle], &[39, 66]);
 }
 
+#[test]
+fn and_while_they_catch_up_on_a_backlog() {
+    assert_kept(&[Rule::Late], &[110, 115]);
+}
+
 /// A known issue: `journal/bug-N26-thin-uplink-between-peers.md`.
 #[test]
 #[should_panic(expected = "a rule is broken")]
-fn and_while_they_catch_up_on_a_backlog() {
-    assert_kept(&[Rule::Late], &[110, 182, 115]);
+fn so_should_they_on_a_very_thin_line() {
+    assert_kept(&[Rule::Late], &[182]);
 }
 
 /// A known issue: `journal/bug-T2-accepted-before-noticing.md`.

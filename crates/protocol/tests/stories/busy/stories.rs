@@ -1,6 +1,6 @@
 //! Loads that the search does not draw, at a node with a cap.
 
-use tidewire_protocol::Verdict;
+use tidewire_protocol::{Config, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::network::Network;
@@ -58,4 +58,31 @@ fn a_window_lapses_though_each_batch_of_a_light_load_overruns_it() {
     network.offer(ALICE, 4000, seconds(8));
     let refusals = Vec::from_iter((0..20).map(|_| refused(&mut network, 400, 2)));
     assert_eq!(refusals[10..], [0; 10]);
+}
+
+/// She holds it from an earlier run, so nothing tells her that she accepted it herself.
+#[test]
+fn history_leaves_though_clients_fill_the_cap_for_good() {
+    let mut network = capped(&[&[]], |_| true);
+    let stamp = network.now_ms() - 60_000;
+    let history = Vec::from_iter((0..1000).map(|at| Transaction::new(stamp + 10 * at, &[], &[7; 400]).unwrap()));
+    history.iter().for_each(|payment| network.salvage(ALICE, payment));
+    let bob = network.join(dialler(), &[ALICE]);
+    network.offer(ALICE, 4000, seconds(40));
+    assert!(network.holds_all(bob, &history));
+}
+
+/// A known issue: `journal/bug-N26-thin-uplink-between-peers.md`. Nothing tells them from diallers that have no other way.
+#[test]
+#[should_panic(expected = "they have cost")]
+fn a_crowd_of_strangers_should_leave_clients_their_usual_rate() {
+    let mut network = capped(&[&[BOB], &[]], |_| true);
+    (0..65).for_each(|_| assert_eq!(refused(&mut network, 50, 1), 0));
+    (0..16).for_each(|_| _ = network.join(dialler(), &[ALICE]));
+    let refusals = Vec::from_iter((0..90).map(|_| refused(&mut network, 50, 1)));
+    assert!(refusals[30..].iter().sum::<usize>() < 60 * 50 / 10, "they have cost {refusals:?}");
+}
+
+fn dialler() -> Config {
+    Config { discovers: false, ..Config::default() }
 }

@@ -8,7 +8,7 @@ use super::world::World;
 use crate::network::Network;
 use crate::*;
 
-const STEP_MS: u64 = 50;
+pub const STEP_MS: u64 = 50;
 /// The load begins so long before any outage, and goes on for so long after it.
 const PRELUDE_MS: u64 = 3000;
 const LOAD_MS: u64 = 90_000;
@@ -16,6 +16,8 @@ const LIMIT_MS: u64 = 10_000;
 const HEAL_MS: u64 = 30_000;
 /// By then a node has had all the time that it needs to notice.
 const NOTICED_MS: u64 = 20_000;
+/// If payments are late by then, the load goes on for up to so much longer, to see whether they stay so.
+const OVERTIME_MS: u64 = 120_000;
 const COINS: usize = 50;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +28,8 @@ pub enum Rule {
     LateAtFirst,
     /// What was accepted in an outage arrives in 30 s and four times what the line needs, whatever clients offer meanwhile.
     Backlog,
+    /// A time comes at which nothing has waited for over 20 s, though clients never stop.
+    Behind,
     /// Up to half of what the line carries is not refused.
     Needless,
     /// A node that refuses puts a third of its line to use.
@@ -61,19 +65,25 @@ impl Trial {
         let mut trial =
             Self { world, network, now_ms, healed_ms, tips: [None; COINS], offered, accepted, pending, sent };
         while trial.now_ms < healed_ms + LOAD_MS {
-            trial.step();
-            if is_traced && trial.now_ms.is_multiple_of(1000) {
-                trial.trace();
-            }
+            trial.step(is_traced);
         }
-        trial.judge()
+        let mut broken = trial.judge();
+        let is_behind = |trial: &Self| trial.longest_wait_ms() > 2 * LIMIT_MS;
+        while is_behind(&trial) && trial.now_ms < trial.cleared_ms().max(healed_ms + LOAD_MS) + OVERTIME_MS {
+            trial.step(is_traced);
+        }
+        if is_behind(&trial) {
+            broken.push((Rule::Behind, format!("one has waited for {} ms", trial.longest_wait_ms())));
+        }
+        broken
     }
 
-    fn step(&mut self) {
+    fn step(&mut self, is_traced: bool) {
         if [PRELUDE_MS, self.healed_ms].contains(&self.now_ms) {
             self.world.set_outage(&mut self.network, self.now_ms < self.healed_ms);
         }
-        let due = self.world.load * self.world.capacity() * self.now_ms as f64 / 1000.0 / self.world.size as f64;
+        let due_ms = self.now_ms - self.now_ms % self.world.burst_ms;
+        let due = self.world.load * self.world.capacity() * due_ms as f64 / 1000.0 / self.world.size as f64;
         while (self.offered as f64) < due {
             self.offer();
         }
@@ -94,6 +104,13 @@ impl Trial {
                 !has_arrived
             });
         }
+        if is_traced && self.now_ms.is_multiple_of(1000) {
+            self.trace();
+        }
+    }
+
+    fn longest_wait_ms(&self) -> u64 {
+        self.pending.first().map_or(0, |&at| self.now_ms - self.accepted[at].at_ms)
     }
 
     fn offer(&mut self) {
@@ -112,18 +129,22 @@ impl Trial {
     }
 
     fn trace(&mut self) {
-        let waited_ms = self.pending.first().map_or(0, |&at| self.now_ms - self.accepted[at].at_ms);
+        let waited_ms = self.longest_wait_ms();
         let (second, accepted, pending) = (self.now_ms / 1000, self.accepted.len(), self.pending.len());
         let [flooded, pulled, rest] = std::mem::take(&mut self.sent).map(|bytes| bytes / 1000);
         print!("{second} s: {accepted} of {} accepted, {pending} pending for {waited_ms} ms, ", self.offered);
         println!("sent {flooded} + {pulled} + {rest} kB");
     }
 
-    fn judge(&self) -> Vec<(Rule, String)> {
+    /// When what was accepted in the outage has to have arrived.
+    fn cleared_ms(&self) -> u64 {
         let (world, healed_ms) = (self.world, self.healed_ms);
-        let backlog = self.accepted.iter().filter(|it| it.at_ms < healed_ms).count() * world.size;
-        let cleared_ms =
-            if healed_ms > 0 { healed_ms + HEAL_MS + (4000.0 * backlog as f64 / world.capacity()) as u64 } else { 0 };
+        let backlog = self.accepted.partition_point(|it| it.at_ms < healed_ms) * world.size;
+        if healed_ms > 0 { healed_ms + HEAL_MS + (4000.0 * backlog as f64 / world.capacity()) as u64 } else { 0 }
+    }
+
+    fn judge(&self) -> Vec<(Rule, String)> {
+        let (world, healed_ms, cleared_ms) = (self.world, self.healed_ms, self.cleared_ms());
         // A child cannot arrive before the backlog that it descends from.
         let due_ms = |it: &Payment| match it.at_ms < healed_ms || world.has_chains {
             true => cleared_ms.max(it.at_ms + LIMIT_MS),

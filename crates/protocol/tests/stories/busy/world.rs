@@ -5,8 +5,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::{Config, Room};
 
+use super::trial::STEP_MS;
 use crate::network::Network;
 use crate::*;
+
+/// From this seed on, worlds may also have bursts, light loads, and strangers.
+const VARIED_FROM: u64 = 10_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct World {
@@ -21,6 +25,8 @@ pub struct World {
     pub is_capped: bool,
     /// What clients offer, as a multiple of what the line can deliver to all.
     pub load: f64,
+    /// They offer it in one burst for each such time.
+    pub burst_ms: u64,
     pub size: usize,
     /// Each payment spends the last one of its coin.
     pub has_chains: bool,
@@ -33,6 +39,8 @@ pub enum Links {
     Outbound,
     Inbound,
     Both,
+    /// It has dialled the first, so the others are strangers.
+    Mixed,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -50,7 +58,7 @@ impl World {
         let line = pick(random, &[30_000, 60_000, 125_000, 200_000]);
         // No rule could help if one payment took the line most of the time allowed.
         let is_only_way = peers > 1 && random.random_bool(0.25) && size * peers < 2 * line as usize;
-        Self {
+        let world = Self {
             seed,
             peers,
             links: pick(random, &[Links::Outbound, Links::Outbound, Links::Inbound, Links::Both]),
@@ -59,9 +67,28 @@ impl World {
             line,
             is_capped: random.random_bool(0.5),
             load: pick(random, &[0.2, 0.5, 0.5, 1.1, 1.3, 1.5, 2.0, 3.0, 8.0]),
+            burst_ms: STEP_MS,
             size,
             has_chains: random.random_bool(0.4),
             outage: random.random_bool(0.3).then_some(outage),
+        };
+        if seed < VARIED_FROM { world } else { world.vary(random) }
+    }
+
+    fn vary(self, random: &mut ChaCha8Rng) -> Self {
+        let load = pick(random, &[self.load, self.load, 0.05, 0.3]);
+        let burst_ms = pick(random, &[STEP_MS, 1000, 2000, 4000]);
+        let has_strangers = random.random_bool(0.3) && self.size < 60_000;
+        let (peers, is_only_way) = (pick(random, &[3, 6, 9]), random.random_bool(0.5));
+        let world = Self { load, burst_ms, ..self };
+        if has_strangers { Self { peers, is_only_way, links: Links::Mixed, ..world } } else { world }
+    }
+
+    /// Whether the node dials a peer, and whether that dials the node.
+    fn dials(&self, peer: usize) -> (bool, bool) {
+        match self.links {
+            Links::Mixed => (peer == 1, peer != 1),
+            links => (links != Links::Inbound, links != Links::Outbound),
         }
     }
 
@@ -79,11 +106,10 @@ impl World {
             network.path(one, other).one_way = milliseconds(self.one_way_ms);
         }
         let max_upload = u64::from(self.line).try_into().ok().filter(|_| self.is_capped);
-        let dialled = Vec::from_iter(peers.clone().filter(|_| self.links != Links::Inbound));
+        let dialled = Vec::from_iter(peers.clone().filter(|&peer| self.dials(peer).0));
         network.join(Config { listens: self.links != Links::Outbound, max_upload, ..config.clone() }, &dialled);
         for peer in peers {
-            let is_seed =
-                |&other: &usize| if other == ALICE { self.links != Links::Outbound } else { !self.is_only_way };
+            let is_seed = |&other: &usize| if other == ALICE { self.dials(peer).1 } else { !self.is_only_way };
             network.join(config.clone(), &Vec::from_iter((0..peer).filter(is_seed)));
         }
         network.run_for(milliseconds(5000 + self.seed % 1000));
