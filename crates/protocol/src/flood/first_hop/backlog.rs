@@ -81,10 +81,10 @@ impl FirstHop {
         let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
         let is_since_shortage = self.laggards.is_since_shortage(typical.position);
         let is_stranded = sent.is_none() && self.backlog.positions.contains(&typical.position);
+        let is_forgotten = self.batches.front().is_none_or(|oldest| typical.position < oldest.positions().start);
+        // A backlog is cleared as soon as one peer has it.
         let is_elsewhere = self.followers.was_confirmed(typical.position)
-            || is_since_shortage
-                && !is_stranded
-                && self.batches.front().is_none_or(|it| typical.position < it.positions().start)
+            || is_since_shortage && is_forgotten && !is_stranded
             || sent.is_some_and(|sent| sent.confirmed_at.is_some_and(|at| now - at > self.spreading_time()));
         let is_backlog = !is_elsewhere && is_stranded;
         if is_backlog {
@@ -96,13 +96,18 @@ impl FirstHop {
         let is_line_full = self.uplink.is_bottleneck(now) || self.backlog.is_any_pull_capped;
         let copies = self.uplink.ration.affordable_copies();
         let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link, copies);
-        let is_late = (is_since_shortage || is_backlog) && sent.is_none_or(|sent| now - sent.at > LATE_FROM);
+        let is_history = !is_since_shortage && !is_backlog;
+        let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM);
         let is_trusted = links.get(link).is_some_and(|peer| is_witness(links, peer));
         if is_late && is_follower && is_trusted && !self.backlog.is_being_pulled(now) {
             self.uplink.note_late(now);
         }
-        if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
+        if is_history {
+            self.laggards.remove(link);
+        } else if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
             self.laggards.add(now, link, is_follower);
+        }
+        if self.laggards.contains(link) {
             self.uplink.ration.made_up(bytes);
         }
         let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
@@ -164,7 +169,7 @@ impl FirstHop {
         self.watch_laggards(now, links, uploads);
     }
 
-    /// Clients that have a window would fill the cap for good. A peer asks for no more while one pull waits, whatever that is of.
+    /// Clients that have a window would fill the cap for good, and a peer asks for no more while any pull waits.
     fn make_room_for_pulls(&mut self, now: Instant, links: &Links, uploads: &mut Uploads) {
         let is_starved = |link: &LinkId| self.uplink.has_window(now) && !uploads.is_awaited(*link);
         for link in Vec::from_iter(uploads.capped(Class::Repair).filter(is_starved)) {
@@ -179,6 +184,6 @@ impl FirstHop {
         let backlog = Some(self.backlog.positions.start)
             .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());
         recent.into_iter().chain(backlog).for_each(|position| self.laggards.note_shortage(now, position));
-        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads);
+        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads, self.backlog.may_have_children(now));
     }
 }

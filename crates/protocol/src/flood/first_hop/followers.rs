@@ -3,8 +3,8 @@
 //! Over a full line each batch is sent once, and the other peers are to get it from that one. A peer that pulls meanwhile
 //! may not be able to. So it is told of each batch once that has had time to spread, which costs only the short IDs if it has.
 //!
-//! A stranger can pose as such a peer, and take a copy of everything. So beyond a few, those are followed only as far as that
-//! leaves clients their usual rate.
+//! A stranger can pose as such a peer, and take a copy of everything. So not many are followed, and beyond a few only as
+//! far as that leaves clients their usual rate.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,6 +18,7 @@ use crate::links::Links;
 use crate::{Instant, LinkId};
 
 const STRANGERS_MIN: usize = 3;
+const STRANGERS_MAX: usize = 16;
 /// A peer that has taken nothing for so long has another way.
 const FOLLOWS_FOR: Duration = Duration::from_secs(10);
 /// A batch gets from its first hop to the node's other peers in this time and two round trips, if there is a way.
@@ -58,7 +59,7 @@ impl Followers {
     pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, copies: usize) -> bool {
         let is_stranger = |link: &LinkId| links.get(*link).is_some_and(|peer| !is_witness(links, peer));
         let strangers = self.links().filter(|it| *it != link && is_stranger(it)).count();
-        if !is_stranger(&link) || strangers < STRANGERS_MIN.max(copies.saturating_sub(1)) {
+        if !is_stranger(&link) || strangers < copies.saturating_sub(1).clamp(STRANGERS_MIN, STRANGERS_MAX) {
             self.took_at.insert(link, now);
         }
         self.took_at.contains_key(&link)

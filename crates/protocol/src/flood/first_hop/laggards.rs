@@ -49,13 +49,21 @@ impl Laggards {
         self.lags.insert(link, Lag { since, seen_at: now, is_follower });
     }
 
+    pub fn remove(&mut self, link: LinkId) {
+        self.lags.remove(&link);
+    }
+
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.lags.contains_key(&link)
+    }
+
     /// A peer's pull has to wait, which shows nothing new.
     pub fn held_up(&mut self, now: Instant, link: LinkId) {
         self.lags.entry(link).and_modify(|lag| lag.seen_at = now);
     }
 
-    pub fn tick(&mut self, now: Instant, links: &Links, uploads: &Uploads) -> Option<Arrears> {
-        let waiting = Vec::from_iter(uploads.capped(Class::Repair).filter(|link| self.lags.contains_key(link)));
+    pub fn tick(&mut self, now: Instant, links: &Links, uploads: &Uploads, has_children: bool) -> Option<Arrears> {
+        let waiting = Vec::from_iter(uploads.capped(Class::Repair).filter(|&link| self.contains(link)));
         waiting.iter().for_each(|&link| self.held_up(now, link));
         self.lags.retain(|&link, lag| now - lag.seen_at < LAGS_FOR && links.get(link).is_some());
         if self.lags.is_empty() {
@@ -72,7 +80,7 @@ impl Laggards {
         }
         Some(Arrears {
             followers: self.lags.values().filter(|lag| lag.is_follower).count(),
-            do_pulls_wait: !waiting.is_empty() || 2 * queueing > witnesses(links).count(),
+            do_children_wait: has_children && (!waiting.is_empty() || 2 * queueing > witnesses(links).count()),
             is_capped: now < self.capped_until,
             has_witness: self.lags.keys().filter_map(|&link| links.get(link)).any(|peer| is_witness(links, peer)),
         })
