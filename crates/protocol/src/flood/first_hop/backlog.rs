@@ -78,6 +78,7 @@ impl FirstHop {
 
     /// A peer has pulled so many bytes, of which this transaction is typical. Returns whether clients leave room for that.
     pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, bytes: usize, typical: &Entry) -> bool {
+        let Some(peer) = links.get(link) else { return false };
         let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
         let is_since_shortage = self.laggards.is_since_shortage(typical.position);
         let is_stranded = sent.is_none() && self.backlog.positions.contains(&typical.position);
@@ -98,16 +99,16 @@ impl FirstHop {
         let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link, copies);
         let is_history = !is_since_shortage && !is_backlog;
         let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM);
-        let is_trusted = links.get(link).is_some_and(|peer| is_witness(links, peer));
+        let is_trusted = is_witness(links, peer);
         if is_late && is_follower && is_trusted && !self.backlog.is_being_pulled(now) {
             self.uplink.note_late(now);
         }
         if is_history {
-            self.laggards.remove(link);
+            self.laggards.remove(peer.link.key);
         } else if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
-            self.laggards.add(now, link, is_follower);
+            self.laggards.add(now, peer.link.key, typical.position, is_follower);
         }
-        if self.laggards.contains(link) {
+        if self.laggards.contains(peer.link.key) {
             self.uplink.ration.made_up(bytes);
         }
         let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
@@ -130,8 +131,8 @@ impl FirstHop {
     }
 
     /// One has been refused so.
-    pub fn put_off(&mut self, now: Instant, link: LinkId) {
-        self.laggards.held_up(now, link);
+    pub fn put_off(&mut self, now: Instant, links: &Links, link: LinkId) {
+        links.get(link).into_iter().for_each(|peer| self.laggards.held_up(now, peer.link.key));
         self.followers.took(now, link);
     }
 

@@ -1,37 +1,49 @@
-//! The peers that are late with what the node has accepted, and will be as late with what it accepts next.
+//! The peers that are late with what the node has accepted, and are not gaining.
 //!
-//! Such a *laggard* is a [follower](super::followers), or pulls a [backlog](super::backlog) that new submissions descend from.
-//! Only what was accepted since the line has been short makes one. A newcomer that pulls history is none.
+//! A peer *lags* while it pulls what was accepted seconds ago, and is a [follower](super::followers), or pulls a
+//! [backlog](super::backlog) that new submissions may descend from. Only what was accepted since the line has been short counts,
+//! so a newcomer that pulls history does not. Most catch up by themselves. One that is no closer after two spells is in *arrears*
+//! until it has, and clients have to [do more](crate::flood::uplink) for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::watch::{is_witness, witnesses};
+use super::watch::witnesses;
 use crate::flood::uplink::Arrears;
 use crate::links::Links;
 use crate::uploads::{Class, Uploads};
-use crate::{Instant, LinkId};
+use crate::{Instant, NodeKey};
 
-/// A laggard comes back for more within this time.
+/// A peer that lags comes back for more within this time.
 const LAGS_FOR: Duration = Duration::from_secs(5);
-/// Most have caught up in so long, and clients need not do more for those.
-const GRACE: Duration = Duration::from_secs(18);
+/// Pulls are not quite in order, so the oldest of so long shows how far a peer has come.
+const SPELL: Duration = Duration::from_secs(6);
 /// A shortage is over once the line has had room for so long, and nobody has lagged.
 const SHORT_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Laggards {
-    /// Where in the pool the shortage began, and when it was last seen.
+    /// The position in the pool of the last submission.
+    pub newest: u64,
+    /// Where the shortage began, and when it was last seen.
     shortage: Option<(u64, Instant)>,
-    lags: BTreeMap<LinkId, Lag>,
+    /// Two listeners may have a link each way, and pull over either.
+    lags: BTreeMap<NodeKey, Lag>,
     capped_until: Instant,
 }
 
+#[derive(Default)]
 struct Lag {
-    since: Instant,
     seen_at: Instant,
     /// Otherwise one copy will do for all such peers.
     is_follower: bool,
+    spell_ends_at: Instant,
+    /// The least position that it has pulled in this spell, and in the last in which it pulled.
+    oldest: Option<u64>,
+    reached: u64,
+    /// How far behind it was in the last two spells.
+    gaps: [Option<u64>; 2],
+    is_in_arrears: bool,
 }
 
 impl Laggards {
@@ -44,45 +56,55 @@ impl Laggards {
         self.shortage.is_some_and(|(start, _)| position >= start)
     }
 
-    pub fn add(&mut self, now: Instant, link: LinkId, is_follower: bool) {
-        let since = self.lags.get(&link).map_or(now, |lag| lag.since);
-        self.lags.insert(link, Lag { since, seen_at: now, is_follower });
+    /// A peer is late with what it has pulled at this position.
+    pub fn add(&mut self, now: Instant, peer: NodeKey, position: u64, is_follower: bool) {
+        let lag = self.lags.entry(peer).or_insert(Lag { spell_ends_at: now + SPELL, ..Lag::default() });
+        (lag.seen_at, lag.is_follower) = (now, is_follower);
+        lag.oldest = Some(lag.oldest.map_or(position, |oldest| oldest.min(position)));
     }
 
-    pub fn remove(&mut self, link: LinkId) {
-        self.lags.remove(&link);
+    pub fn remove(&mut self, peer: NodeKey) {
+        self.lags.remove(&peer);
     }
 
-    pub fn contains(&self, link: LinkId) -> bool {
-        self.lags.contains_key(&link)
+    pub fn contains(&self, peer: NodeKey) -> bool {
+        self.lags.contains_key(&peer)
     }
 
     /// A peer's pull has to wait, which shows nothing new.
-    pub fn held_up(&mut self, now: Instant, link: LinkId) {
-        self.lags.entry(link).and_modify(|lag| lag.seen_at = now);
+    pub fn held_up(&mut self, now: Instant, peer: NodeKey) {
+        self.lags.entry(peer).and_modify(|lag| lag.seen_at = now);
     }
 
     pub fn tick(&mut self, now: Instant, links: &Links, uploads: &Uploads, has_children: bool) -> Option<Arrears> {
-        let waiting = Vec::from_iter(uploads.capped(Class::Repair).filter(|&link| self.contains(link)));
-        waiting.iter().for_each(|&link| self.held_up(now, link));
-        self.lags.retain(|&link, lag| now - lag.seen_at < LAGS_FOR && links.get(link).is_some());
-        if self.lags.is_empty() {
-            self.shortage.take_if(|(_, seen_at)| now - *seen_at > SHORT_FOR);
-            return None;
-        }
-        self.shortage.iter_mut().for_each(|(_, seen_at)| *seen_at = now);
-        if self.lags.values().all(|lag| now - lag.since < GRACE) {
-            return None;
-        }
-        let queueing = witnesses(links).filter(|peer| peer.round_trip().has_standing_queue()).count();
+        let capped = uploads.capped(Class::Repair).filter_map(|link| Some(links.get(link)?.link.key));
+        let waiting = Vec::from_iter(capped.filter(|&peer| self.contains(peer)));
+        waiting.iter().for_each(|&peer| self.held_up(now, peer));
+        self.lags.retain(|_, lag| now - lag.seen_at < LAGS_FOR);
+        self.lags.values_mut().filter(|lag| now >= lag.spell_ends_at).for_each(|lag| lag.end_spell(now, self.newest));
+        self.shortage.iter_mut().filter(|_| !self.lags.is_empty()).for_each(|(_, seen_at)| *seen_at = now);
+        self.shortage.take_if(|(_, seen_at)| now - *seen_at > SHORT_FOR);
         if !waiting.is_empty() {
             self.capped_until = now + LAGS_FOR;
         }
+        if !self.lags.values().any(|lag| lag.is_in_arrears) {
+            return None;
+        }
+        let queueing = witnesses(links).filter(|peer| peer.round_trip().has_standing_queue()).count();
         Some(Arrears {
-            followers: self.lags.values().filter(|lag| lag.is_follower).count(),
-            do_children_wait: has_children && (!waiting.is_empty() || 2 * queueing > witnesses(links).count()),
+            followers: self.lags.values().filter(|lag| lag.is_follower).count().min(links.iter().count()),
+            is_urgent: has_children && !waiting.is_empty() || 2 * queueing > witnesses(links).count(),
             is_capped: now < self.capped_until,
-            has_witness: self.lags.keys().filter_map(|&link| links.get(link)).any(|peer| is_witness(links, peer)),
+            has_witness: witnesses(links).any(|peer| self.contains(peer.link.key)),
         })
+    }
+}
+
+impl Lag {
+    fn end_spell(&mut self, now: Instant, newest: u64) {
+        self.reached = self.oldest.take().unwrap_or(self.reached);
+        let gap = newest.saturating_sub(self.reached);
+        self.is_in_arrears |= self.gaps[0].is_some_and(|earlier| gap >= earlier - earlier / 16);
+        (self.gaps, self.spell_ends_at) = ([self.gaps[1], Some(gap)], now + SPELL);
     }
 }

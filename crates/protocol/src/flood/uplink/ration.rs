@@ -4,8 +4,8 @@
 //! and would stay here for good with all its descendants. So clients then get only a share of what the line has been seen to
 //! carry, and pay for each copy that has to leave. A peer that is merely slow cannot lower that share.
 //!
-//! The share rests on estimates. If those were too high, a peer that is late would fall ever further behind, and could admit no
-//! child meanwhile. So while its pulls wait for the line, clients that submit children earn only by what it gets.
+//! The share rests on estimates. If those were too high, a peer that is late would fall ever further behind. So once one
+//! has stopped gaining, clients get less, and pay for a copy for each such peer. At worst they earn only by what those get.
 
 use std::time::Duration;
 
@@ -40,8 +40,8 @@ const COPIES_FROM: f64 = 1.5;
 pub(in crate::flood) struct Arrears {
     /// How many of them need a copy of their own.
     pub followers: usize,
-    /// What is accepted may have to wait for their pulls, and those are waiting for the cap, or in a queue that most links have.
-    pub do_children_wait: bool,
+    /// Their pulls wait in a queue that most links have, or wait for the cap while clients submit children.
+    pub is_urgent: bool,
     /// Their pulls have lately waited for the cap.
     pub is_capped: bool,
     /// Not all are strangers.
@@ -120,7 +120,7 @@ impl Ration {
 
     /// One that is late has pulled so many bytes.
     pub fn made_up(&mut self, bytes: usize) {
-        if self.arrears.is_some_and(|arrears| arrears.do_children_wait) {
+        if self.arrears.is_some_and(|arrears| arrears.is_urgent) {
             self.spend(-SHARE_BESIDE_LATE * bytes as f64);
         }
     }
@@ -174,7 +174,7 @@ impl Ration {
 
     fn share_beside(&self, arrears: Arrears) -> f64 {
         let usual = if arrears.has_witness { 0.0 } else { self.usual * self.price() / (1.0 + self.line) };
-        let unused = if arrears.do_children_wait { 0.0 } else { SHARE_BESIDE_LATE };
+        let unused = if arrears.is_urgent { 0.0 } else { SHARE_BESIDE_LATE };
         usual.clamp(unused, SHARE_BESIDE_PULLS)
     }
 
