@@ -1,6 +1,6 @@
 # N41: a capped node went on accepting children that reached nobody
 
-- **State.** Fixed, also for the children of an older backlog, unless several peers lack that.
+- **State.** Fixed, also for the children of an older backlog.
 - **Found by** testing of delivery.
 - **How it showed.** A node with `--max-upload 200kB` was offered three times that, each a child of recent ones. It accepted 13,000 in 30 s, of which its peers admitted 3,000, and the delay grew for as long as the load lasted.
 - **Cause.** While the cap is being noticed, batches reach peers out of order, and some are dropped as orphans. A peer pulls those again, but under the cap pulls got only what the flood left, which was nothing. All that came after descended from them and was dropped too, with a receipt, so the clients' window stayed open.
@@ -9,6 +9,14 @@
 - **Test.** `thin_uplinks::what_a_capped_node_accepts_arrives_though_it_has_parents`; `busy::a_backlog_leaves_though_clients_fill_the_line`; `audit/cases/thin_uplink_strands_children.py`.
 - **Cost.** After a cut, a node that is offered over 70% of its line says `busy` until the backlog has left. With chains and several peers that can take five times what the line needs.
 - **Attacked.** The search found a pull of something older that waited behind the flood for good, so that its peer never asked for the backlog. Clients now leave room for an outbound peer's older pulls too.
-- **What is left.** A capped node has three or more peers, and a backlog of chains that its clients keep spending. Each peer may then pull other slices, and hold them as orphans, and the backlog can take minutes or get nowhere.
-  That was 3 of the search's first 1,500 worlds, and some of those passed before this fix, since they were `busy` for T75. `busy::and_though_it_is_a_chain_that_several_peers_lack` is expected to fail.
-  The backlog goes to the first hop alone, without which it was 14. But that hop changes when it drops children, and peers that are put off go on to newer slices. Keeping the hop while it pulls cured none of the three.
+
+## A backlog of chains that several peers lack
+
+- **Found by** the search, in 3 of its first 1,500 worlds (seeds 260, 1197 and 989). The backlog took minutes, or got nowhere.
+- **Causes.** Peers that were put off went on to newer slices, so half of what they pulled was orphans, and 70% was more than they could make up for.
+  And a peer asks for no more while one pull waits. If that was of nothing that clients leave room for, it waited behind the flood for good. So did all history after a restart.
+- **Fix.** A peer that is late, and no closer after 12 s more, is in *arrears* (`flood/first_hop/laggards.rs`). Clients then get a third of the line. While its pulls wait for the cap, clients that submit children earn only a third of what it gets.
+  And once clients have a window, they leave room for any pull of a peer that the node has dialled or follows.
+- **Test.** `busy::and_though_it_is_a_chain_that_several_peers_lack`, which now runs all its seeds, and `busy::stories::history_leaves_though_clients_fill_the_cap_for_good`. Both failed before.
+- **Cost.** Half the cap's load meets `busy` for half a minute in those worlds. Clients that fill the cap get 70% of it while any history is pulled.
+- **Failed attempts.** Keeping the first hop while it pulls cured none of the three. Asking that of clients for any peer that had been late for 18 s brought back [T75](bug-T75-busy-for-dropped-orphans.md).

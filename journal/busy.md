@@ -5,6 +5,7 @@
   1. A batch waits until it has a receipt, or an echo shows that it has arrived or was not wanted.
   2. If batches keep waiting for seconds, or the cap holds back seconds of them, clients get a window. The old guess stays only to notice sooner.
   3. While peers pull the node's own submissions over a full line, clients get a ration, and pay for each copy that has to leave.
+  4. If a peer is late and does not gain, they get [less still](bug-N41-cap-strands-children.md#a-backlog-of-chains-that-several-peers-lack).
 - **The search.** `crates/protocol/tests/stories/busy` draws one node with a cap or a thin line, one to six peers, a load of 0.2 to 8 times the line, sizes, chains, and perhaps a cut or full peers. It judges both directions.
 
 | Of 400 worlds, those in which | Before | After |
@@ -15,7 +16,7 @@
 | over 1% are refused, of half the line or less | 46 | 23 |
 | under a third of the line is put to use | 29 | 11 |
 
-What is left is [N41](bug-N41-cap-strands-children.md), [N26](bug-N26-thin-uplink-between-peers.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md).
+Since then it also draws bursts, light loads and strangers, from seed 10,000 on, and judges whether peers ever catch up. What is left is [N26](bug-N26-thin-uplink-between-peers.md), [T2](bug-T2-accepted-before-noticing.md) and [T3](bug-T3-busy-with-an-idle-uplink.md).
 
 ## What was tried
 
