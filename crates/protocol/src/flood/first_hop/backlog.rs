@@ -181,6 +181,10 @@ impl FirstHop {
     }
 
     fn watch_laggards(&mut self, now: Instant, links: &Links, uploads: &Uploads) {
+        if let (Some(first), Some(last)) = (self.batches.front(), self.batches.back()) {
+            let own = self.batches.iter().map(|sent| sent.batch.len() as u64).sum::<u64>();
+            self.laggards.is_main_source = 2 * own > last.positions().end.saturating_sub(first.positions().start);
+        }
         let recent = self.batches.front().map(|sent| sent.positions().start).filter(|_| self.uplink.is_bottleneck(now));
         let backlog = Some(self.backlog.positions.start)
             .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());

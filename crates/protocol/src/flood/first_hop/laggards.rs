@@ -2,8 +2,8 @@
 //!
 //! A peer *lags* while it pulls what was accepted seconds ago, and is a [follower](super::followers), or pulls a
 //! [backlog](super::backlog) that new submissions may descend from. Only what was accepted since the line has been short counts,
-//! so a newcomer that pulls history does not. Most catch up by themselves. One that is no closer after two spells is in *arrears*
-//! until it has, and clients have to [do more](crate::flood::uplink) for it.
+//! so a newcomer that pulls history does not. Most catch up by themselves. One that has fallen half as far behind again, or
+//! has long come no closer, is in *arrears* until it has, and clients have to [do more](crate::flood::uplink) for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::{Instant, NodeKey};
 const LAGS_FOR: Duration = Duration::from_secs(5);
 /// Pulls are not quite in order, so the oldest of so long shows how far a peer has come.
 const SPELL: Duration = Duration::from_secs(6);
+/// A backlog of chains seems to get no closer until the peer has reached the children that it has kept.
+const STALLED_AFTER: Duration = Duration::from_secs(48);
 /// A shortage is over once the line has had room for so long, and nobody has lagged.
 const SHORT_FOR: Duration = Duration::from_secs(30);
 
@@ -25,6 +27,8 @@ const SHORT_FOR: Duration = Duration::from_secs(30);
 pub(super) struct Laggards {
     /// The position in the pool of the last submission.
     pub newest: u64,
+    /// Most of what the node admits is from its clients. Otherwise queues may well be a heal's, which `busy` does not shorten.
+    pub is_main_source: bool,
     /// Where the shortage began, and when it was last seen.
     shortage: Option<(u64, Instant)>,
     /// Two listeners may have a link each way, and pull over either.
@@ -41,8 +45,8 @@ struct Lag {
     /// The least position that it has pulled in this spell, and in the last in which it pulled.
     oldest: Option<u64>,
     reached: u64,
-    /// How far behind it was in the last two spells.
-    gaps: [Option<u64>; 2],
+    /// The least that it has been behind, and when.
+    closest: Option<(u64, Instant)>,
     is_in_arrears: bool,
 }
 
@@ -87,24 +91,34 @@ impl Laggards {
         if !waiting.is_empty() {
             self.capped_until = now + LAGS_FOR;
         }
+        let is_queueing = !self.lags.is_empty() && self.is_main_source && are_most_queueing(links);
+        // Nothing tells how full a line without a cap is, so a share of it soon grows to all of it.
+        for lag in self.lags.values_mut().filter(|_| is_queueing && now >= self.capped_until) {
+            lag.is_in_arrears |= lag.is_follower && lag.closest.is_some();
+        }
         if !self.lags.values().any(|lag| lag.is_in_arrears) {
             return None;
         }
-        let queueing = witnesses(links).filter(|peer| peer.round_trip().has_standing_queue()).count();
         Some(Arrears {
             followers: self.lags.values().filter(|lag| lag.is_follower).count().min(links.iter().count()),
-            is_urgent: has_children && !waiting.is_empty() || 2 * queueing > witnesses(links).count(),
+            is_urgent: has_children && !waiting.is_empty() || is_queueing,
             is_capped: now < self.capped_until,
             has_witness: witnesses(links).any(|peer| self.contains(peer.link.key)),
         })
     }
 }
 
+fn are_most_queueing(links: &Links) -> bool {
+    2 * witnesses(links).filter(|peer| peer.round_trip().has_standing_queue()).count() > witnesses(links).count()
+}
+
 impl Lag {
     fn end_spell(&mut self, now: Instant, newest: u64) {
         self.reached = self.oldest.take().unwrap_or(self.reached);
         let gap = newest.saturating_sub(self.reached);
-        self.is_in_arrears |= self.gaps[0].is_some_and(|earlier| gap >= earlier - earlier / 16);
-        (self.gaps, self.spell_ends_at) = ([self.gaps[1], Some(gap)], now + SPELL);
+        let (least, at) = self.closest.filter(|&(least, _)| least <= gap).unwrap_or((gap, now));
+        let patience = if gap > least + least / 2 { 2 * SPELL } else { STALLED_AFTER };
+        self.is_in_arrears |= now - at >= patience;
+        (self.closest, self.spell_ends_at) = (Some((least, at)), now + SPELL);
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use trial::{Rule, Trial};
-use world::World;
+use world::{Outage, World};
 
 /// None of these worlds may break any of these rules.
 #[track_caller]
@@ -76,6 +76,12 @@ fn bursts_of_large_payments_on_a_thin_line_do_not_pass_for_a_cut() {
 #[test]
 fn children_that_a_peer_drops_do_not_pass_for_a_thin_line() {
     assert_kept(&[Rule::Needless], &[150]);
+}
+
+#[test]
+fn nor_does_a_long_backlog_of_them_while_it_shrinks() {
+    let broken = Trial::run(World { outage: Some((Outage::Cut, 25)), ..World::draw(150) }, false);
+    assert!(broken.is_empty(), "{broken:?}");
 }
 
 #[test]
