@@ -167,7 +167,6 @@ impl FirstHop {
             || uploads.capped(Class::Flood).next().is_some();
         self.uplink.cap.tick(now, context.config.max_upload.filter(|_| is_capped).map(|cap| cap.get() as f64));
         self.note_arrivals(now, links, uploads);
-        self.watch_laggards(now, links, uploads);
     }
 
     /// Clients that have a window would fill the cap for good, and a peer asks for no more while any pull waits.
@@ -180,15 +179,12 @@ impl FirstHop {
         }
     }
 
-    fn watch_laggards(&mut self, now: Instant, links: &Links, uploads: &Uploads) {
-        if let (Some(first), Some(last)) = (self.batches.front(), self.batches.back()) {
-            let own = self.batches.iter().map(|sent| sent.batch.len() as u64).sum::<u64>();
-            self.laggards.is_main_source = 2 * own > last.positions().end.saturating_sub(first.positions().start);
-        }
+    /// `rate` is that of all admissions.
+    pub(in crate::flood) fn watch_laggards(&mut self, now: Instant, links: &Links, uploads: &Uploads, rate: f64) {
         let recent = self.batches.front().map(|sent| sent.positions().start).filter(|_| self.uplink.is_bottleneck(now));
         let backlog = Some(self.backlog.positions.start)
             .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());
         recent.into_iter().chain(backlog).for_each(|position| self.laggards.note_shortage(now, position));
-        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads, self.backlog.may_have_children(now));
+        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads, rate, self.backlog.may_have_children(now));
     }
 }

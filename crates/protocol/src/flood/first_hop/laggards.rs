@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::trail::Trail;
 use super::watch::witnesses;
 use crate::flood::uplink::Arrears;
 use crate::links::Links;
@@ -25,10 +26,7 @@ const SHORT_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Laggards {
-    /// The position in the pool of the last submission.
-    pub newest: u64,
-    /// Most of what the node admits is from its clients. Otherwise queues may well be a heal's, which `busy` does not shorten.
-    pub is_main_source: bool,
+    pub trail: Trail,
     /// Where the shortage began, and when it was last seen.
     shortage: Option<(u64, Instant)>,
     /// Two listeners may have a link each way, and pull over either.
@@ -45,7 +43,7 @@ struct Lag {
     /// The least position that it has pulled in this spell, and in the last in which it pulled.
     oldest: Option<u64>,
     reached: u64,
-    /// The least that it has been behind, and when.
+    /// The fewest bytes that it has been behind, and when.
     closest: Option<(u64, Instant)>,
     is_in_arrears: bool,
 }
@@ -80,18 +78,28 @@ impl Laggards {
         self.lags.entry(peer).and_modify(|lag| lag.seen_at = now);
     }
 
-    pub fn tick(&mut self, now: Instant, links: &Links, uploads: &Uploads, has_children: bool) -> Option<Arrears> {
+    /// `rate` is that of all admissions.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        uploads: &Uploads,
+        rate: f64,
+        has_children: bool,
+    ) -> Option<Arrears> {
+        self.trail.tick(now);
         let capped = uploads.capped(Class::Repair).filter_map(|link| Some(links.get(link)?.link.key));
         let waiting = Vec::from_iter(capped.filter(|&peer| self.contains(peer)));
         waiting.iter().for_each(|&peer| self.held_up(now, peer));
         self.lags.retain(|_, lag| now - lag.seen_at < LAGS_FOR);
-        self.lags.values_mut().filter(|lag| now >= lag.spell_ends_at).for_each(|lag| lag.end_spell(now, self.newest));
+        self.lags.values_mut().filter(|lag| now >= lag.spell_ends_at).for_each(|lag| lag.end_spell(now, &self.trail));
         self.shortage.iter_mut().filter(|_| !self.lags.is_empty()).for_each(|(_, seen_at)| *seen_at = now);
         self.shortage.take_if(|(_, seen_at)| now - *seen_at > SHORT_FOR);
         if !waiting.is_empty() {
             self.capped_until = now + LAGS_FOR;
         }
-        let is_queueing = !self.lags.is_empty() && self.is_main_source && are_most_queueing(links);
+        // Where most of the traffic is others', queues may well be a heal's, which `busy` does not shorten.
+        let is_queueing = !self.lags.is_empty() && 2.0 * self.trail.per_second(now) >= rate && are_most_queueing(links);
         // Nothing tells how full a line without a cap is, so a share of it soon grows to all of it.
         for lag in self.lags.values_mut().filter(|_| is_queueing && now >= self.capped_until) {
             lag.is_in_arrears |= lag.is_follower && lag.closest.is_some();
@@ -113,9 +121,9 @@ fn are_most_queueing(links: &Links) -> bool {
 }
 
 impl Lag {
-    fn end_spell(&mut self, now: Instant, newest: u64) {
+    fn end_spell(&mut self, now: Instant, trail: &Trail) {
         self.reached = self.oldest.take().unwrap_or(self.reached);
-        let gap = newest.saturating_sub(self.reached);
+        let gap = trail.bytes_since(self.reached);
         let (least, at) = self.closest.filter(|&(least, _)| least <= gap).unwrap_or((gap, now));
         let patience = if gap > least + least / 2 { 2 * SPELL } else { STALLED_AFTER };
         self.is_in_arrears |= now - at >= patience;
