@@ -106,7 +106,10 @@ impl FirstHop {
         if is_history {
             self.laggards.remove(peer.link.key);
         } else if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
-            self.laggards.add(now, peer.link.key, typical.position, is_follower);
+            // Its first pulls of a backlog need not be of the oldest.
+            let is_first = is_backlog && !self.laggards.contains(peer.link.key);
+            let position = if is_first { self.backlog.positions.start } else { typical.position };
+            self.laggards.add(now, peer.link.key, position, is_follower);
         }
         if self.laggards.contains(peer.link.key) {
             self.uplink.ration.made_up(bytes);
