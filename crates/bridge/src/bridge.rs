@@ -95,6 +95,8 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
         backlog: Backlog::default(),
         index: Index::default(),
         misdated: Index::default(),
+        misdated_at_ms: 0,
+        short_lived: Index::default(),
         early: Early::default(),
         spreading: Spreading::default(),
         passed_over: 0,
@@ -156,6 +158,10 @@ struct Bridge<'a> {
     index: Index,
     /// The payments in it that the legacy node has not been sent, since their own time is far from their stamp.
     misdated: Index,
+    /// When the last of those was admitted.
+    misdated_at_ms: u64,
+    /// Envelopes that do not [last](crate::envelope::lasts). A child names one if its parent has no other, as a wallet would.
+    short_lived: Index,
     early: Early,
     spreading: Spreading,
     /// How many it has not been sent and have yet to be reported, and when they may be.
@@ -204,7 +210,7 @@ impl Bridge<'_> {
     fn forget_the_pool(&mut self, status: &Status) {
         warn!("the node may have lost payments to damage, so its pool is read anew");
         self.held.add_missing(self.index.take_sent());
-        (self.misdated, self.early, self.orphans, self.cursor) = Default::default();
+        (self.misdated, self.short_lived, self.early, self.orphans, self.cursor) = Default::default();
         (self.damage_found, self.connected_at_ms) = (Some(status.damage_found), status.common.time_ms);
         (self.read_from, self.reread_at) = (Instant::now(), None);
     }
@@ -219,6 +225,7 @@ impl Bridge<'_> {
     fn forget_before(&mut self, oldest_ms: u64) {
         self.index.forget_before(oldest_ms);
         self.misdated.forget_before(oldest_ms);
+        self.short_lived.forget_before(oldest_ms);
         self.early.forget_before(oldest_ms);
         self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }

@@ -3,6 +3,7 @@
 mod cleared;
 mod identity;
 mod label;
+mod names;
 mod spare;
 mod unfinished;
 
@@ -13,6 +14,7 @@ use std::sync::{Arc, Mutex};
 
 pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, read_format, sync_files, write_format, write_whole};
+use self::names::{is_own_name, parse_partial, quarantined_number};
 pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
@@ -21,8 +23,8 @@ use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::manifest::{self, Manifest, Watermark};
 use crate::partial::{Fingerprint, PartialName};
 use crate::record::{Checksum, Position};
-use crate::roll::{self, ROLL};
-use crate::runs::{self, Runs};
+use crate::roll;
+use crate::runs::Runs;
 use crate::times::Times;
 use crate::unreadable::Unreadable;
 use crate::{Disk, DiskError, File, OpenError};
@@ -418,38 +420,14 @@ fn read_manifest(
 
 /// See [`Folder::quarantined`].
 pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
-    let number = |name: &str| number_before("", name.strip_suffix(QUARANTINE_SUFFIX)?.split_once('-')?.0);
-    let mut files: Vec<_> = disk.list()?.into_iter().filter_map(|name| Some((number(&name)?, name))).collect();
+    let mut files: Vec<_> =
+        disk.list()?.into_iter().filter_map(|name| Some((quarantined_number(&name)?, name))).collect();
     files.sort_unstable();
     Ok(files)
 }
 
 pub(crate) fn partial_files(disk: &dyn Disk) -> io::Result<Vec<PartialName>> {
-    let parse = |name: String| {
-        let mut parts = name.strip_suffix(PARTIAL_SUFFIX)?.split('-');
-        let segment = number_before("", parts.next()?)?;
-        let mut numbers = parts.skip(1).map(|digits| u32::from_str_radix(digits, 16).ok());
-        let fingerprint = Fingerprint { size: numbers.next()??, crc: numbers.next()?? };
-        Some(PartialName {
-            is_hollow: name.ends_with(HOLLOW_SUFFIX),
-            is_spare: name.ends_with(SPARE_SUFFIX),
-            name,
-            segment,
-            fingerprint,
-        })
-    };
-    Ok(disk.list()?.into_iter().filter_map(parse).collect())
-}
-
-fn is_own_name(name: &str) -> bool {
-    let suffixes =
-        [GAP_SUFFIX, QUARANTINE_SUFFIX, PARTIAL_SUFFIX, REACH_SUFFIX, REST_SUFFIX, manifest::SUFFIX, runs::SUFFIX];
-    let is_numbered = || name.split(['-', '.']).next().and_then(|digits| number_before("", digits)).is_some();
-    // A copy that is under way may be called `.segment.partial`.
-    let is_marked = || suffixes.iter().any(|it| name.ends_with(it)) && !name.contains(SEGMENT_SUFFIX);
-    [FORMAT, WATERMARK, ROLL, DRAFT, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
-        || segment_number(name).is_some()
-        || is_numbered() && is_marked()
+    Ok(disk.list()?.iter().filter_map(|name| parse_partial(name)).collect())
 }
 
 fn quarantine_name(number: u64) -> String {

@@ -5,8 +5,10 @@
 //! not use. Whatever has such a name is left alone, and the store cannot say that its folder holds nothing more.
 
 use crate::File;
+use crate::partial::size_of;
 use crate::record::{Checksum, HEADER_SIZE, Position, RECORD_SIZE_MAX, Record, Scanner};
 use crate::table::Table;
+use crate::unfinished::start_of_last_zeros;
 use crate::unreadable::read;
 
 /// Running a checksum backwards is slow, and a payload can be full of what looks like records.
@@ -48,7 +50,9 @@ impl Owner {
             if theirs.verify(end, &record_at(file, end)?).is_some() || Table::open(file, theirs, size).is_some() {
                 return Some(Self::AnotherPool);
             }
-            has_a_record = true;
+            // A copy that was given its length first, and has paused within this record, has only zeros behind that.
+            has_a_record |=
+                u64::from(end) == size || start_of_last_zeros(file, offset..size_of(file).ok()?).ok()? >= end;
         }
         scanner.check().ok()?;
         Some(if has_a_record && size <= UNKNOWN_SIZE_MAX { Self::Unknown } else { Self::ThisPool })

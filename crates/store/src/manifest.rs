@@ -188,6 +188,10 @@ pub(crate) fn open_entry(disk: &dyn Disk, segment: u64, count: u32) -> io::Resul
     disk.open(&Entry { segment, count: Some(count) }.name())
 }
 
+pub(crate) fn is_entry(name: &str) -> bool {
+    Entry::from_name(name).is_some()
+}
+
 fn list(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
     Ok(disk.list()?.iter().filter_map(|name| Entry::from_name(name)).collect())
 }

@@ -21,6 +21,7 @@ use crate::hollow::{Hollowing, punch_blanks};
 use crate::record::{Position, RECORD_SIZE_MAX};
 use crate::segment::Segment;
 use crate::shared::Shared;
+use crate::unfinished::cut_off_zeros;
 use crate::unreadable::read_into;
 use crate::{File, Room};
 
@@ -195,7 +196,7 @@ impl Watched {
                 .and_then(|()| folder.remove_set_aside(&partial.name));
         }
         // Before it is opened, which would count, and before it is read, since a copy may end at any moment.
-        let has_writer = (need > self.yielded_to).then(|| folder.has_writer(&partial.name)).flatten();
+        let has_writer = (need > self.yielded_to).then(|| has_writer(partial, folder, shared)).flatten();
         let (file, age) = (folder.open_set_aside(&partial.name)?, self.term.began_at.elapsed());
         let need = match has_writer {
             Some(true) => Need::None,
@@ -221,6 +222,15 @@ impl Watched {
     }
 }
 
+/// The store itself has an unfinished file open if that serves as a segment, so then any other opening counts.
+fn has_writer(partial: &PartialName, folder: &Folder, shared: &Shared) -> Option<bool> {
+    let segment = shared.catalog().segment(partial.segment).filter(|it| it.has_file() && it.file().is_joined());
+    match segment.filter(|_| folder.is_unfinished(&partial.name, partial.segment)) {
+        Some(segment) => folder.is_open_elsewhere(&**segment.file()),
+        None => folder.has_writer(&partial.name),
+    }
+}
+
 /// [Hollows](crate::hollow) a file, and gives it the name that then fits. After a crash in between it is only read again.
 fn give_up_room(
     partial: &mut PartialName,
@@ -232,8 +242,16 @@ fn give_up_room(
     if partial.is_spare {
         return folder.shrink_spare(partial);
     }
-    // One that is unfinished is never removed, and gives up only records that no segment uses.
+    // One that is unfinished is never removed, and gives up only zeros, and records that no segment uses.
     let is_unfinished = folder.is_unfinished(&partial.name, partial.segment);
+    if is_unfinished && need == Need::Pressing && file.metadata().is_some_and(|it| it.links == 2) {
+        match punch_blanks(file, partial.fingerprint.size) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                return cut_off_zeros(file, folder.checksum(partial.segment));
+            }
+            outcome => outcome?,
+        }
+    }
     if is_unfinished && folder.seam(partial.segment).is_some() {
         return Ok(());
     }

@@ -19,7 +19,7 @@ use crate::record::Position;
 
 /// Cursors into runs before these start from the beginning.
 const RUNS_MAX: usize = 256;
-pub(crate) const SUFFIX: &str = ".run";
+const SUFFIX: &str = ".run";
 
 /// Each run is an empty file, which most full disks have room for, and whose name cannot be torn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +101,10 @@ impl Runs {
     fn steps(&self, damage_found: u64) -> u32 {
         (damage_found - self.damage_at_start) as u32
     }
+}
+
+pub(crate) fn is_run(name: &str) -> bool {
+    Run::from_name(name).is_some()
 }
 
 impl Run {

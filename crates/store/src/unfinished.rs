@@ -2,11 +2,13 @@
 //!
 //! The copy may go on through a descriptor that no lease shows, or open the file again by name to append, seek or resume by
 //! its length. One rule makes all of those harmless: **such a file keeps its name, its length and its last bytes.**
+//! Zeros at its end do not count, since a copy may be given its length first. Only those can go for want of room.
 //!
 //! The store only gives it a second name, under which it is [watched](crate::partial). What is intact at its start still
 //! serves as the segment, and the rest of that, its index, lies in a file beside it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::BufMut;
@@ -15,29 +17,75 @@ use crate::partial::size_of;
 use crate::record::{self, Checksum, Record, Scanner};
 use crate::table::Table;
 use crate::unreadable::read;
-use crate::{File, Metadata};
+use crate::{File, Metadata, ReadError};
 
 /// A checksum, and where the rest begins in the segment.
 const HEADER_SIZE: u64 = 8;
+const READ_SIZE: u32 = 256 << 10;
 
-/// Whether it can be read, has no index, and ends within a record or with intact ones alone.
-pub(crate) fn ends_early(file: &dyn File, checksum: Checksum) -> bool {
-    let Ok(size) = size_of(file) else { return false };
-    if is_sealed(file, checksum) {
-        return false;
-    }
-    let (mut records, mut end, mut has_gap) = (Scanner::new(file, checksum, 0..size), 0, false);
-    for (offset, record) in records.by_ref() {
-        (has_gap, end) = (has_gap || offset > end, offset + record.size());
-    }
-    let is_longer =
-        |header: Vec<u8>| Record::size_by_header(&header).is_some_and(|whole| whole > (size - end) as usize);
-    records.check().is_ok()
-        && match size - end {
-            0 => !has_gap,
-            1..record::HEADER_SIZE => true,
-            _ => read(file, end, record::HEADER_SIZE as usize).is_ok_and(is_longer),
+/// Whether it has no index, and ends within a record or with intact ones alone, or would without its last zeros.
+pub(crate) fn ends_early(file: &dyn File, checksum: Checksum) -> io::Result<bool> {
+    let Some(Ending { size, records_end, has_gap, next_size, zeros_from }) = Ending::of(file, checksum)? else {
+        return Ok(false);
+    };
+    let could_end_at = |end: u32| match end - records_end {
+        0 => !has_gap,
+        1..record::HEADER_SIZE => true,
+        length => next_size > length,
+    };
+    Ok(could_end_at(size) || !has_gap && could_end_at(zeros_from))
+}
+
+/// Takes from such a file the zeros beyond the record in which it ends. A copy that appends has none, and any other goes on at
+/// its own offset.
+pub(crate) fn cut_off_zeros(file: &dyn File, checksum: Checksum) -> io::Result<()> {
+    let Some(Ending { size, records_end, next_size, zeros_from, .. }) = Ending::of(file, checksum)? else {
+        return Ok(());
+    };
+    let end = records_end + next_size.max(record::HEADER_SIZE);
+    if (zeros_from..size).contains(&end) { file.truncate(end.into()) } else { Ok(()) }
+}
+
+struct Ending {
+    size: u32,
+    /// Of the last one that is intact.
+    records_end: u32,
+    has_gap: bool,
+    /// What the header behind that says, if anything.
+    next_size: u32,
+    zeros_from: u32,
+}
+
+impl Ending {
+    /// `None` if the file is sealed.
+    fn of(file: &dyn File, checksum: Checksum) -> io::Result<Option<Self>> {
+        if is_sealed(file, checksum) {
+            return Ok(None);
         }
+        let size = size_of(file)?;
+        let (mut records, mut records_end, mut has_gap) = (Scanner::new(file, checksum, 0..size), 0, false);
+        for (offset, record) in records.by_ref() {
+            (has_gap, records_end) = (has_gap || offset > records_end, offset + record.size());
+        }
+        records.check().map_err(io::Error::other)?;
+        let header =
+            read(file, records_end, record::HEADER_SIZE.min(size - records_end) as usize).map_err(io::Error::other)?;
+        let next_size = Record::size_by_header(&header).unwrap_or(0) as u32;
+        let zeros_from = start_of_last_zeros(file, records_end..size).map_err(io::Error::other)?;
+        Ok(Some(Self { size, records_end, has_gap, next_size, zeros_from }))
+    }
+}
+
+/// It reads backwards, so the place where a copy would go on is the last that it looks at.
+pub(crate) fn start_of_last_zeros(file: &dyn File, Range { start, mut end }: Range<u32>) -> Result<u32, ReadError> {
+    while end > start {
+        let from = end.saturating_sub(READ_SIZE).max(start);
+        match read(file, from, (end - from) as usize)?.iter().rposition(|&byte| byte != 0) {
+            Some(last) => return Ok(from + last as u32 + 1),
+            None => end = from,
+        }
+    }
+    Ok(start)
 }
 
 pub(crate) fn is_sealed(file: &dyn File, checksum: Checksum) -> bool {
@@ -115,6 +163,10 @@ impl File for Joined {
         // It is another file if either part is.
         let (head, rest) = self.head.metadata().zip(self.rest.metadata())?;
         Some(Metadata { inode: head.inode.rotate_left(32) ^ rest.inode, ..rest })
+    }
+
+    fn is_open_elsewhere(&self) -> Option<bool> {
+        self.head.is_open_elsewhere()
     }
 
     fn is_joined(&self) -> bool {

@@ -13,6 +13,8 @@ use crate::envelope::{is_full, lasts, nearest_step};
 use crate::spreading::SPREADING_TIME;
 
 const LEGACY_FLOOD_MS: i64 = 10_000;
+/// By then a new stamp has reached the other bridges' nodes, as a rule.
+const FLOOD_TIME: Duration = Duration::from_secs(5);
 /// How long a round reads what is [listed again](crate::early).
 const RELISTING_TIME: Duration = Duration::from_millis(250);
 
@@ -33,6 +35,8 @@ impl Bridge<'_> {
                 if self.held.is_missing(&payment.id()) && self.carrier(&payment.id(), now_ms).is_some() {
                     self.note_carried(&payment);
                 }
+            } else if !payment.is_recent(now_ms, ttl_ms) {
+                self.short_lived.insert(payment.id(), *transaction.id());
             }
             let created_ms = transaction.id().created_ms;
             self.backlog.note(created_ms, admitted_at_ms, &self.lifetime);
@@ -47,6 +51,10 @@ impl Bridge<'_> {
                 let spread_for = self.held_up_at.map_or(spread_for, |at| at.elapsed().min(spread_for));
                 let wait = if is_late { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
                 let line = self.with_ancestors(payment).await?;
+                // Another bridge cannot wrap a misdated ancestor, and would wrap this without it.
+                let ancestors_spread_for = Duration::from_millis(now_ms.abs_diff(self.misdated_at_ms));
+                let wait =
+                    if line.len() > 1 { wait.max(FLOOD_TIME.saturating_sub(ancestors_spread_for)) } else { wait };
                 payments.extend(line.into_iter().filter_map(|payment| self.spreading.add(payment, wait)));
                 continue;
             }
@@ -54,6 +62,7 @@ impl Bridge<'_> {
             let is_misdated = !payment.is_recent(created_ms, ttl_ms) || created_ms.abs_diff(now_ms) < ttl_ms / 2;
             if is_misdated {
                 self.misdated.insert(payment.id(), *transaction.id());
+                self.misdated_at_ms = admitted_at_ms;
             }
             if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
                 self.passed_over += 1;

@@ -132,7 +132,10 @@ impl Bridge<'_> {
         if let Some(parent) = payment.parents().iter().rfind(|parent| self.held.contains(parent)) {
             return Err(Hindrance::Waits(Some(*parent)));
         }
-        let carrier = |id: &PaymentId| self.carrier(id, times.node_ms).or_else(|| batch.get(id).copied());
+        let latest_ms = times.node_ms + self.lifetime.max_clock_error_ms;
+        let short_lived = |id: &PaymentId| self.short_lived.get(id).filter(|it| it.created_ms <= latest_ms);
+        let carrier =
+            |id: &PaymentId| self.carrier(id, times.node_ms).or(batch.get(id).copied()).or_else(|| short_lived(id));
         let parents: Vec<_> = payment.parents().iter().filter_map(carrier).collect();
         let now_ms = times.for_wrapping(payment);
         let transaction = envelope(payment, &parents, now_ms, self.lifetime.ttl_ms).map_err(Hindrance::Invalid)?;

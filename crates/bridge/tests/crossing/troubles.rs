@@ -164,7 +164,7 @@ impl Crossing {
         crossing
     }
 
-    async fn pay_on_legacy(&self, payments: &[Payment]) {
+    pub async fn pay_on_legacy(&self, payments: &[Payment]) {
         pay_on(&self.legacy, payments).await;
     }
 

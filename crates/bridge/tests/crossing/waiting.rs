@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use tidewire_bridge::{Payment, envelope, legacy};
 use tidewire_client::Answer;
 use tidewire_transaction::{Lifetime, Transaction};
+use tokio::time::timeout;
 
-use crate::networks::{now_ms, read_until_all, until};
+use crate::networks::{DEADLINE, now_ms, read_until_all, until};
 use crate::troubles::{Clock, Crossing, client_of, payment, start_node, start_node_with_seeds};
 
 /// Each of the chain has no room to name its parent, and so waits for the answer to that. At one a second it would be too late.
@@ -104,4 +105,23 @@ async fn the_time_for_which_its_node_was_cut_off_does_not_count_as_that() {
     let crossing = Crossing::start(&node, |_, _| false, &[]).await;
     let (reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
     assert!(read_until_all(reader, std::slice::from_ref(&late)).await == [stranger, late]);
+}
+
+/// W170. No envelope can be held for as long as such a payment may cross, and no bridge can make it another yet.
+#[tokio::test]
+async fn a_child_names_a_parent_that_is_dated_hours_ahead_which_leaves_only_once_it_has_spread() {
+    let ((node, _folder), began_ms) = (start_node(&Arc::default()), now_ms());
+    let parent = Payment::new(began_ms + 7_200_000, &[], b"dated ahead").unwrap();
+    let [first, second] = [b"1", b"2"].map(|it| Payment::new(began_ms, &[parent.id()], it).unwrap());
+    let envelope = Transaction::new(began_ms, &[], parent.bytes()).unwrap();
+    let crossing = Crossing::start(&node, |_, _| false, &[]).await;
+    let family = [envelope.clone(), Transaction::new(began_ms, &[*envelope.id()], first.bytes()).unwrap()];
+    let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
+    let submit = async || crossing.client().submit_batch(&family).await.ok()?.iter().all(is_accepted).then_some(());
+    until("they are accepted", submit).await;
+    let (mut reader, _writer) = legacy::dial(&crossing.legacy).await.unwrap();
+    assert_eq!(timeout(DEADLINE, reader.receive()).await.unwrap().unwrap(), parent);
+    assert!(now_ms() >= began_ms + 4_900, "it has left at once");
+    crossing.pay_on_legacy(std::slice::from_ref(&second)).await;
+    assert!(crossing.carrier_of(&second).await.parents().eq([*envelope.id()]));
 }

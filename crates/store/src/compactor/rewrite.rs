@@ -1,5 +1,6 @@
 //! Copying what is left of a segment to a new file, and deciding what becomes of the old one.
 
+use std::io;
 use std::sync::Arc;
 
 use tidewire_transaction::Slice;
@@ -16,7 +17,7 @@ use crate::segment::Segment;
 use crate::table::Table;
 use crate::unfinished::Joined;
 use crate::unreadable::{Unreadable, read};
-use crate::{DiskError, File};
+use crate::{DiskError, File, ReadError};
 
 const COPY_SIZE: usize = 256 * 1024;
 /// A smaller gap is rot, which is not worth keeping the file for, unless it is open elsewhere or has a blank that a copy may yet fill.
@@ -52,7 +53,7 @@ impl Compactor {
     pub(super) fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
         let number = segment.number();
         let is_suspect = self.shared.catalog().is_damaged(number) || segment.was_found_lacking();
-        let draft = self.begin_draft(folder, segment, is_suspect)?;
+        let draft = self.begin_draft(folder, segment, is_suspect, may_give_up)?;
         let fingerprint = is_suspect.then(|| fingerprint_unless_it_has_gained(segment)).flatten();
         let (records, mut unreadable) = (segment.scan(0..u32::MAX), Unreadable::default());
         let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
@@ -118,11 +119,26 @@ impl Compactor {
     }
 
     /// It is joined to the file that has the segment's name, if that [ends early](crate::unfinished).
-    fn begin_draft(&self, folder: &Folder, segment: &Segment, is_suspect: bool) -> Result<Arc<dyn File>, DiskError> {
-        let (draft, number) = (folder.create_draft().map_err(DiskError::stalled)?, segment.number());
+    /// A read that fails does not show that it does not.
+    fn begin_draft(
+        &self,
+        folder: &Folder,
+        segment: &Segment,
+        is_suspect: bool,
+        may_give_up: bool,
+    ) -> Result<Arc<dyn File>, DiskError> {
+        let number = segment.number();
         let may_stay = is_suspect && (segment.file().is_joined() || may_be_copied_in(folder, segment));
-        let head = may_stay.then(|| folder.unfinished_file(number)).flatten();
-        match head.and_then(|head| Some((self.end_of_survivors(segment, &*head)?, head))) {
+        let find_head = || {
+            let Some(head) = may_stay.then(|| folder.unfinished_file(number)).transpose()?.flatten() else {
+                return Ok(None);
+            };
+            Ok(self.end_of_survivors(segment, &*head).map_err(io::Error::other)?.map(|end| (end, head)))
+        };
+        let head =
+            find_head().or_else(|error: io::Error| if may_give_up { find_head().or(Ok(None)) } else { Err(error) });
+        let (head, draft) = (head.map_err(DiskError::stalled)?, folder.create_draft().map_err(DiskError::stalled)?);
+        match head {
             Some((end, head)) if folder.can_link(number) => {
                 let joined = Joined::begin(head, end, draft, segment.checksum());
                 Ok(Arc::new(joined.inspect_err(|_| drop(folder.remove_draft())).map_err(DiskError::stalled)?))
@@ -153,16 +169,18 @@ impl Compactor {
 
     /// `None` unless a file begins with just the records that a rewrite would write. Any others would take their room twice,
     /// or lie only in a `.rest`, where earlier releases do not look.
-    fn end_of_survivors(&self, segment: &Segment, file: &dyn File) -> Option<u32> {
+    fn end_of_survivors(&self, segment: &Segment, file: &dyn File) -> Result<Option<u32>, ReadError> {
         let (mut end, mut own) = (0, segment.scan(0..u32::MAX));
         let mut theirs = Scanner::new(file, segment.checksum(), 0..segment.records_end());
         for (_, record) in own.by_ref().take_while(|(_, record)| !segment.dropped.contains(record)) {
-            let (offset, other) = theirs.next()?;
+            let Some((offset, other)) = theirs.next() else { return theirs.check().map(|()| None) };
             let is_same = (offset, other.position) == (end, record.position) && other.transaction == record.transaction;
-            let is_repeat = self.shared.is_held_before(segment.number(), record.transaction.id()) != Ok(false);
-            end += (is_same && !is_repeat).then(|| record.size())?;
+            if !is_same || self.shared.is_held_before(segment.number(), record.transaction.id())? {
+                return Ok(None);
+            }
+            end += record.size();
         }
-        own.check().ok().map(|()| end)
+        own.check().map(|()| Some(end))
     }
 
     /// Gives the draft the segment's name.

@@ -53,9 +53,13 @@ pub(super) fn rest_name(number: u64) -> String {
 
 impl Folder {
     /// The file that has a segment's name, if it is this pool's and ends early.
-    pub fn unfinished_file(&self, number: u64) -> Option<Arc<dyn File>> {
-        let (file, checksum) = (self.disk.open(&segment_name(number)).ok()?, self.checksum(number));
-        (ends_early(&*file, checksum) && Owner::of(&*file, checksum) == Owner::ThisPool).then_some(file)
+    pub fn unfinished_file(&self, number: u64) -> io::Result<Option<Arc<dyn File>>> {
+        let Some(file) = open_if_there(&*self.disk, &segment_name(number))? else { return Ok(None) };
+        let checksum = self.checksum(number);
+        match ends_early(&*file, checksum)?.then(|| Owner::of(&*file, checksum)) {
+            Some(Owner::Unread) => Err(io::Error::other("a segment's file cannot be read")),
+            owner => Ok((owner == Some(Owner::ThisPool)).then_some(file)),
+        }
     }
 
     /// Whether the file that has a segment's name can have a second. One that a crash leaves is only read once more.
@@ -94,7 +98,9 @@ impl Folder {
 
     /// Puts a file that can have no place in the log into quarantine. If it ends early it keeps its name too.
     pub fn set_aside(&self, number: u64) -> Result<(), DiskError> {
-        if self.unfinished_file(number).is_some() && self.watch(number)? {
+        // A read that fails twice is more likely a bad sector, whose file must not stay in the way.
+        let unfinished = self.unfinished_file(number).or_else(|_| self.unfinished_file(number));
+        if matches!(unfinished, Ok(Some(_))) && self.watch(number)? {
             // The old one may still be read.
             if self.remove_rest(number).and_then(|()| self.disk.create(&rest_name(number))).is_ok() {
                 return self.sync().map_err(DiskError::failed);

@@ -19,6 +19,8 @@ enum Way {
     Seeks,
     /// As `rsync --append` does: it takes the length of what has the name for how far it had got.
     Resumes,
+    /// As a download does: it gives the file its length first, and then goes on as `dd seek=` does.
+    Preallocates,
 }
 
 fn let_it_work(store: &mut Store) {
@@ -50,6 +52,7 @@ fn count_lost(way: Way, seed: u64) -> usize {
     let mut random = seeded(seed);
     let (disk, name, whole, held) = take_away(&mut random);
     let (first, mut store, mut done) = (disk.create(&name).unwrap(), None, 0);
+    first.truncate(if matches!(way, Way::Preallocates) { whole.len() as u64 } else { 0 }).unwrap();
     for pauses_left in (0..random.random_range(2..9)).rev() {
         let file = match way {
             Way::StaysOpen => first.clone(),
@@ -57,7 +60,7 @@ fn count_lost(way: Way, seed: u64) -> usize {
         };
         let size = file.size().unwrap() as usize;
         let (from, at) = match way {
-            Way::StaysOpen | Way::Seeks => (done, done),
+            Way::StaysOpen | Way::Seeks | Way::Preallocates => (done, done),
             Way::Appends => (done, size),
             Way::Resumes => (size.min(whole.len()), size),
         };
@@ -97,4 +100,26 @@ fn nor_one_that_opens_it_again_and_seeks() {
 #[test]
 fn nor_one_that_resumes_by_its_length() {
     assert_nothing_is_lost(Way::Resumes);
+}
+
+#[test]
+fn nor_one_that_gives_it_its_length_first() {
+    assert_nothing_is_lost(Way::Preallocates);
+}
+
+/// L76
+#[test]
+fn nor_does_a_read_that_fails_once_cost_it_its_name() {
+    for (reads, is_struck) in (0..40).flat_map(|reads| [(reads, false), (reads, true)]) {
+        let (disk, name, _) = closed_pool(true);
+        let start = disk.try_remove(&name).unwrap()[..10_000].to_vec();
+        let mut store = is_struck.then(|| open(&disk, START_MS));
+        disk.create(&name).and_then(|file| file.write(0, &start)).unwrap();
+        let store = store.get_or_insert_with(|| open(&disk, START_MS));
+        disk.set_faults(Faults { read_outage: (reads, 1), ..Faults::default() });
+        let _ = store.tidy();
+        disk.set_faults(Faults::default());
+        let_it_work(store);
+        assert!(disk.segments().contains(&name) && disk.bytes(&name) == start, "after {reads} reads");
+    }
 }

@@ -97,7 +97,9 @@ fn anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of() 
     store.tidy().unwrap();
     move_in(&disk, "lost+found", b"entries");
     disk.create("empty").unwrap();
-    for name in ["pool.1800000000", "000000001024.segment.copy", "000000001024.segment.partial", "backup.run"] {
+    let alike = ["000000001024.quarantined", "000000001024.partial", "000000001024-x.partial", "000000001024-x.rest"];
+    let others = ["pool.1800000000", "000000001024.segment.copy", "000000001024.segment.partial", "backup.run"];
+    for name in others.into_iter().chain(alike) {
         assert!(!withholds_the_all_clear(&store));
         move_in(&disk, name, b"payment");
         assert!(withholds_the_all_clear(&store), "{name}");

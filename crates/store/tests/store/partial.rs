@@ -43,6 +43,11 @@ impl Copying {
         self.file.truncate(self.whole.len() as u64).unwrap();
     }
 
+    /// The file then does not end early, and is just what damage could leave.
+    fn write_its_end(&self) {
+        self.write(self.whole.len() - 16..usize::MAX);
+    }
+
     fn write(&self, part: Range<usize>) {
         let part = part.start..part.end.min(self.whole.len());
         self.file.write(part.start as u64, &self.whole[part]).unwrap();
@@ -169,7 +174,7 @@ fn a_running_store_takes_what_it_lacks_from_a_whole_file_that_is_put_in_the_plac
 #[test]
 fn what_a_file_has_gained_is_told_of_until_it_has_been_read_also_after_a_restart() {
     let copy = Copying::begin(true, true);
-    copy.preallocate();
+    copy.write_its_end();
     copy.write(0..HALF);
     let mut store = open(&copy.disk, START_MS);
     copy.pause(&mut store);
@@ -286,7 +291,6 @@ fn filled_up(faults: Faults) -> (Copying, Store) {
     filled_up_beside(faults, |_| ())
 }
 
-/// A copy that is given its length first does not end early, so the store makes a file of its own.
 fn filled_up_beside(faults: Faults, prepare: impl FnOnce(&Copying)) -> (Copying, Store) {
     let copy = Copying::begin(true, false);
     copy.disk.set_faults(faults);
@@ -310,14 +314,14 @@ pub fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
 
 #[test]
 fn a_file_that_stays_partial_counts_towards_the_pool_and_gives_up_its_room_when_that_is_needed() {
-    let (copy, store) = filled_up_beside(hidden_writers(), Copying::preallocate);
+    let (copy, store) = filled_up_beside(hidden_writers(), Copying::write_its_end);
     assert!(copy.file.metadata().unwrap().allocated < 4_096, "more is left than the block in which it has paused");
     assert!(store.reader().stats().disk_bytes >= copy.disk.size() as u64 && !store.may_have_more());
 }
 
 #[test]
 fn it_goes_then_if_the_file_system_has_no_holes() {
-    let (copy, store) = filled_up_beside(Faults { has_no_holes: true, ..Faults::default() }, Copying::preallocate);
+    let (copy, store) = filled_up_beside(Faults { has_no_holes: true, ..Faults::default() }, Copying::write_its_end);
     let disk = copy.abandon();
     store.tidy().unwrap();
     assert!(partial_files(&disk).is_empty());
@@ -427,11 +431,31 @@ fn nor_if_it_has_no_holes_and_hides_the_writer() {
     assert_survives_a_full_pool(Faults { has_no_holes: true, ..hidden_writers() });
 }
 
+#[test]
+fn nor_should_it_if_that_one_has_given_the_file_its_length_first() {
+    assert_survives(filled_up_beside(Faults { has_no_holes: true, ..hidden_writers() }, Copying::preallocate));
+}
+
 /// A known issue: `journal/bug-L15-removed-while-being-copied-back.md`.
 #[test]
 #[should_panic(expected = "only 50 are left")]
-fn nor_should_it_if_that_one_has_given_the_file_its_length_first() {
-    assert_survives(filled_up_beside(Faults { has_no_holes: true, ..hidden_writers() }, Copying::preallocate));
+fn nor_should_it_if_that_one_writes_out_of_order() {
+    assert_survives(filled_up_beside(Faults { has_no_holes: true, ..hidden_writers() }, Copying::write_its_end));
+}
+
+#[test]
+fn one_that_was_given_its_length_first_gives_up_its_zeros_once_it_is_closed_and_may_go_on_by_name() {
+    for has_no_holes in [false, true] {
+        let (copy, mut store) = filled_up_beside(Faults { has_no_holes, ..Faults::default() }, Copying::preallocate);
+        let allocated = |file: &dyn File| file.metadata().unwrap().allocated as usize;
+        assert!(allocated(&*copy.file) >= copy.whole.len(), "somebody may be about to write there");
+        let Copying { disk, name, whole, held, file } = copy;
+        drop(file);
+        eventually("it has", || store.tidy().is_ok() && allocated(&*disk.open(&name).unwrap()) < HALF + 2 * 4_096);
+        let copy = Copying { file: disk.open(&name).unwrap(), disk, name, whole, held };
+        copy.pause(&mut store);
+        assert_survives((copy, store));
+    }
 }
 
 /// The copy may go on at any moment, also between the reading of its bytes and their punching.
@@ -440,7 +464,7 @@ fn no_hole_is_punched_where_a_copy_may_be_about_to_write() {
     for has_no_leases in [false, true] {
         let (copy, store) = filled_up_beside_a_large_one(|copy| {
             copy.disk.set_faults(Faults { has_no_leases, ..Faults::default() });
-            copy.preallocate();
+            copy.write_its_end();
             copy.write(0..HALF);
         });
         store.tidy().unwrap();
@@ -450,11 +474,12 @@ fn no_hole_is_punched_where_a_copy_may_be_about_to_write() {
 }
 
 fn assert_survives_a_full_pool(faults: Faults) {
-    if !(faults.has_no_holes && faults.hides_writers) {
-        let Faults { has_no_holes, has_no_leases, hides_writers, .. } = faults;
-        let faults = Faults { has_no_holes, has_no_leases, hides_writers, ..Faults::default() };
-        assert_survives(filled_up_beside(faults, Copying::preallocate));
+    let Faults { has_no_holes, has_no_leases, hides_writers, .. } = faults;
+    let same = || Faults { has_no_holes, has_no_leases, hides_writers, ..Faults::default() };
+    if !(has_no_holes && hides_writers) {
+        assert_survives(filled_up_beside(same(), Copying::write_its_end));
     }
+    assert_survives(filled_up_beside(same(), Copying::preallocate));
     assert_survives(filled_up(faults));
 }
 
