@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed for a copy that is written in order, and for a file that is renamed into place. Open for some others: see "Still open".
+- **State:** fixed for a copy that is written in order, even if it gives the file its length first, and for a file that is renamed into place. Open for some others: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -25,11 +25,17 @@
   All those losses came from taking the file's name, or its room. So [a file that ends early](../docs/store.md#unfinished-files) now keeps its name, its length and its last bytes, whatever the system says of writers, and its intact start serves as the segment.
   The guessing at shifts and the joining of pieces are deleted. The four searches pass, and so does `nor_if_it_has_no_holes_and_hides_the_writer`, which was expected to fail.
   It costs a `.rest` file and a second name. What expires in such a file gives up its room only with the whole segment, and without holes only after two to three lifetimes. A program that adds up the sizes in `pool` counts it twice, though `du` does not.
-- **Why no way is enforced:** The node cannot refuse a copy, since whoever may write to its folder, as root does, is not asked. The runbook gives commands that take the place of nothing, and [a plain rename](bug-L53-putting-back-overwrites.md) is safe too.
-- **Still open:** A file that has its full length, or gaps, is just what damage leaves. That has to be mended under the segment's name, where earlier releases look, and in a full pool has to give up its room, or [the repair never comes](bug-N33-repair-on-a-full-disk.md).
-  The store sees the same in both, so no rule serves both. It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3.
-  `nor_should_it_if_that_one_has_given_the_file_its_length_first` is expected to fail. A copy in order fares the same on a file system without links, or if its original is damaged.
-  So does one that goes on by name, if a running node still has records of that segment that the copy has yet to reach, since [those need the name](bug-L63-going-back-loses-a-rest.md). Only what the node lacks can then be lost.
+- **Given its length first:** Zeros at the end of a file no longer count, so such a copy ends early like any other. In a full pool the zeros go once nobody has the file open: they are punched out, or cut off where there are no holes, and a copy goes on at its own offset either way.
+  The tests are the case `preallocated_copy_goes_on_by_name`, `nor_one_that_gives_it_its_length_first`, `one_that_was_given_its_length_first_gives_up_its_zeros_once_it_is_closed_and_may_go_on_by_name`, and `nor_should_it_if_that_one_has_given_the_file_its_length_first`, which was expected to fail.
+  It costs this: if damage has zeroed a segment's end, a backup that reads the file keeps those zeros' room meanwhile.
+- **Why no way can be enforced:** A write is not put to the node. Root ignores modes, only root can make a file immutable, and a lease lasts only while the node runs. Nor may it refuse, since it promises to cope with a copy straight into place.
+  The runbook gives commands that take the place of nothing, and [a plain rename](bug-L53-putting-back-overwrites.md) is safe too.
+- **Still open, and why no fix is possible in a full pool:** Take a file with a blank stretch and something behind it. In one run a disk has lost that page, and in the other a copy that writes out of order has yet to fill it. The store sees the same in both.
+  In the first it must fetch what is lost, within its size. Its records then have to lie somewhere else, under the segment's name, where earlier releases look, and without holes the old file has to go. In the second that is just what loses the rest.
+  It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3. `nor_should_it_if_that_one_writes_out_of_order` is expected to fail.
+  With room to spare the file could keep its name. That was not built: every lost page would then be mended into a `.rest`, and mended again when room got short, and [records in such a file](bug-L63-going-back-loses-a-rest.md) have been lost before.
+  A copy in order fares the same on a file system without links, if its original is damaged, or if it goes over a file that a running node has open. Only what the node lacks can then be lost.
+  A `cp` of an older backup over a segment destroys the only copy of what came later, before the node can know. With room for a second there is [a spare](bug-L64-copy-over-a-segment-written-again.md).
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.
   720 seeds of the store's faults passed with one more, a file that is cut short and later whole again, once the model allowed for salvage and asked for summaries.
 - **Attacked again:** That found [L32](bug-L32-copy-that-pauses-often.md) and [N33](bug-N33-repair-on-a-full-disk.md). Each segment of a real, full pool of 16 MiB was damaged, in six ways, and once on a file system without holes. All came back, and each stop gave its all-clear. 0.1.0 served a folder with 30 hollow files.

@@ -872,6 +872,7 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | The judge of `true_time` no longer takes an inbound peer's time for evidence if it came beside an outbound vote | `docs/api.md` says that it is none. Seed 316739 failed by that |
 | T72's story and its case are expected to fail again | Its fix gave wrong 404s (W161), and was undone |
 | Four tests of partial files give the cut file its length back | L15 no longer copies a cut file. That hid N63, and cut forms were added again |
+| Four tests of partial files write the file's last bytes, where they gave it its length | Such a file now ends early (L15), and is no longer copied. Their assertions are unchanged. The old form is in `assert_survives_a_full_pool`, and in a new test of the room that it gives up |
 | The test of a segment's spare lost one case, and its check that the spare is removed | It was weaker. Both are back |
 | The test of `--from now` lost its lower bound, and the ledger's stand-in for an earlier release knows `now-MS` | It was weaker. The bound is back, and the ledger has two stand-ins that refuse `now-MS` |
 | Two tests of `--from now` at an earlier release are replaced | They pinned the starts that skipped (W160). The one has the same bounds, four minutes sooner. In the other, the first payment now comes before the request is read |
