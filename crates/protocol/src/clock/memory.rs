@@ -40,9 +40,10 @@ impl Clock {
         } else {
             let (now, tolerance) = (self.now, self.tolerance);
             let then = offset(*wall_ms, now.instant);
+            let own = self.reckoned.map_or(then, |reckoned| reckoned.max(then));
             testimonies
                 .iter()
-                .for_each(|it| self.keep_as_floor(it, tolerance.is_ahead(then, offset(it.time_ms, now.instant))));
+                .for_each(|it| self.keep_as_floor(it, tolerance.is_ahead(own, offset(it.time_ms, now.instant))));
             let differed = |it: &&Testimony| match it.witness {
                 Witness::Promise => tolerance.is_behind(then, offset(it.time_ms, now.instant)),
                 Witness::Peers(_, Stance::Floor | Stance::Left) => false,
@@ -56,7 +57,7 @@ impl Clock {
         self.settings.sort_unstable();
     }
 
-    /// Takes it over as if no time had passed. If it `was_earlier` than the wall clock's, deleting still waits for it.
+    /// Takes it over as if no time had passed. If it `was_earlier` than either of the node's clocks, deleting still waits for it.
     fn keep_as_floor(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, was_earlier: bool) {
         let (clock, lapses_at) = (offset(time_ms, self.now.instant), self.lapse_in(lasts_ms));
         match witness {

@@ -243,6 +243,19 @@ fn and_though_it_has_had_a_false_start() {
     assert_ne!(network.pool(ALICE).recorded_diallers(), linked);
 }
 
+/// W171. It has yet to see that their links have ended.
+#[test]
+fn and_though_it_is_stopped_just_as_it_wakes_from_a_pause() {
+    let mut network = Network::new(&[&[], &[ALICE]], |_, _| {});
+    network.run_for(seconds(5));
+    network.pause(ALICE);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(400));
+    network.resume(ALICE);
+    network.tell(ALICE, Input::Tick);
+    assert!(network.pool(ALICE).recorded_diallers().unwrap().to_string().ends_with("earlier"));
+}
+
 /// After a blackout the diallers start first, and none of their four seeds answers.
 #[test]
 fn and_though_they_have_been_restarted_and_have_other_seeds() {

@@ -285,6 +285,18 @@ fn deleting_waits_for_an_earlier_word_whatever_clock_the_node_is_booted_with() {
     }
 }
 
+/// It has been put right, but its peers have yet to outvote the reckoning.
+#[test]
+fn and_though_that_word_agreed_with_the_wall_clock() {
+    let mut bench = Bench::start(HOUR_MS, Some(HOUR_MS));
+    bench.error_ms = 0;
+    bench.set_peers(&[0], &[]);
+    bench.run(2);
+    bench.error_ms = HOUR_MS;
+    bench.restart(1000, true);
+    assert!(bench.errors().1 <= 0, "{:?}", bench.errors());
+}
+
 /// L69. To the node it is its peers that fall behind.
 #[test]
 fn two_clocks_that_gain_delete_nothing_early_while_the_node_is_stalled_or_cut_off() {

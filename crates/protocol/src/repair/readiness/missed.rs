@@ -148,6 +148,13 @@ pub struct Diallers {
     gone: usize,
 }
 
+impl Diallers {
+    /// For a node that has run without keeping them. They may have been out of reach for any time.
+    pub fn unknown() -> Self {
+        Self { all: Vec::new(), has_others: true, gone: GONE_FOR.len() - 1 }
+    }
+}
+
 /// A line that is no [`Diallers`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("diallers are written like KEY KEY~PSEUDONYM lately")]
