@@ -65,9 +65,7 @@ fn assert_few_sketches_in_a_long_heal(seed: u64) {
     assert!(are_kept_but(&["storm", "heal"]), "what is new is late too\n{report}");
 }
 
-/// They do not. But what is new takes 10.4 s meanwhile, which is a known issue: `journal/bug-T37-long-heal-collapses.md`.
 #[test]
-#[should_panic(expected = "what is new is late too")]
 fn nor_do_they_begin_to_in_the_middle_of_a_long_heal() {
     assert_few_sketches_in_a_long_heal(1);
 }
