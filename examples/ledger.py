@@ -141,12 +141,13 @@ def warn(words, said_at={}):
 
 
 sound_at = look_at = time.monotonic()
-is_at_end, misses, failures, refusals, failing_since = False, 0, 0, 0, None
+is_at_end, misses, refusals, failing_since, tried = False, 0, 0, None, set()
 while True:
     # A page's cursor is good at every node: another one leaves out only what the books are known to have.
     (cursor,) = books.execute("SELECT cursor FROM place").fetchone() or [None]
     # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all that it has.
     wait = "5s" if is_at_end else None
+    tried.add(NODES[0])
     try:
         page = read_page(NODES[0], bodies="true", after=cursor, wait=wait) if cursor else read_first_page(NODES[0])
     except FAILURES as error:
@@ -155,9 +156,9 @@ while True:
             sys.exit(f"{NODES[0]}: {error.read().decode().strip()}")
         warn(f"{NODES[0]}: {error}")
         NODES.append(NODES.pop(0))
-        is_at_end, is_served, misses, failures = False, False, misses + 1, failures + 1
+        is_at_end, is_served, misses = False, False, misses + 1
     else:
-        failures = refusals = 0
+        refusals = 0
         if page.get("overdue"):
             warn("WARNING: these books have been over a ttl behind, or behind what was expiring, so payments may have expired unread")
         book(page)
@@ -177,9 +178,9 @@ while True:
             prefer_a_better_node(page)
             # A node that has frozen is slow to ask, and that must not take all the time.
             look_at = began + 2 + 3 * (time.monotonic() - began)
-    failing_since = None if is_served else failing_since or time.monotonic()
-    # A silent node takes a while, so the patience may be over before all have been asked.
-    if failing_since and time.monotonic() - failing_since >= flags.patience and not 0 < failures < len(NODES):
+    failing_since, tried = (None, set()) if is_served else (failing_since or time.monotonic(), tried)
+    # A silent node takes a while, so the patience may be over before the next has been asked.
+    if failing_since and time.monotonic() - failing_since >= flags.patience and NODES[0] in tried:
         print("no node that has caught up has served these books in time", file=sys.stderr)
         sys.exit(3)
     # The first rests are short, since a load balancer may have a better node for the next request.

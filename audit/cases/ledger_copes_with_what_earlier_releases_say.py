@@ -49,6 +49,7 @@ books("gateways refuse that question (H63, N60)", [node(partial=True, readyz=403
 books("a spare refuses the token (H64)", [node(partial=True), node(page=401), node([LINE])])
 books("the first is limited (H64)", [node(page=429), node([LINE])])
 books("the patience is over before the last is asked (N69)", [node(page=502), node(page=502), node([LINE])], "--patience", "0")
+books("or before a better one is (N69)", [node(partial=True, readyz=503), node([LINE])], "--no-follow", "--patience", "0")
 # The payment was admitted a second before the ledger came to the second node.
 is_in_time = lambda path: CONTROL or int(path.partition("from=now-")[2] or 0) >= 1000
 books("the first is slow to fail (W131)", [node(page=502, delay_s=2), node([LINE], is_wanted=is_in_time)], "--from", "now")

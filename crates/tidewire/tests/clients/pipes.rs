@@ -213,3 +213,31 @@ fn nor_does_one_that_a_node_cannot_judge_before_it_has_caught_up_end_the_input()
         echo $answer $(tidewire get $id)"#;
     assert_eq!(shell(&Node::start("--seed 127.0.0.1:1").api(), script).1, "- ok\n");
 }
+
+/// H77. This node takes the small ones at once, and is still receiving the large ones, as on a thin line.
+#[test]
+fn but_those_that_are_only_slow_still_count_as_under_way() {
+    use std::io::{Read, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (api, (large, begun)) = (listener.local_addr().unwrap().to_string(), std::sync::mpsc::channel());
+    let serve = move |mut client: std::net::TcpStream| {
+        let (mut head, mut byte, mut body) = (Vec::new(), [0], [0; 14]);
+        while !head.ends_with(b"\r\n\r\n") {
+            client.read_exact(&mut byte).ok()?;
+            head.extend(byte);
+        }
+        if !String::from_utf8(head).ok()?.contains("content-length: 14\r") {
+            return large.send(client).ok();
+        }
+        client.read_exact(&mut body).ok()?;
+        let id = *tidewire_client::Transaction::parse(body.to_vec().into()).ok()?.id();
+        let answer = format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":1}}"#);
+        write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}").ok()
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = serve(client)));
+    let script = r#"
+        for serial in $(seq 10); do printf '01%016x00%0100000x\n01%016x00%08x\n' 1 $serial 1 $serial; done >input
+        timeout 4 tidewire submit --whole -f hex input"#;
+    shell(&api, script);
+    assert!(begun.try_iter().count() <= 2);
+}
