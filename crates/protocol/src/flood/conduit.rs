@@ -5,6 +5,8 @@
 //! node is a *conduit* to it. It subscribes to that peer too, and announces to all its upstream peers as a listener does.
 //! That lasts for as long as the peer takes as much, which it does not if anyone else is sooner.
 //!
+//! Pulls yield on a line that is full, and the flood does not. So it is only while nothing queues on the way to that peer.
+//!
 //! A peer can stage this. But it is one that the node chose, and it gains only what it could have pulled.
 
 use std::collections::BTreeMap;
@@ -27,6 +29,11 @@ const MEMORY: Duration = Duration::from_secs(2);
 const OPENS_AFTER: Duration = Duration::from_millis(1500);
 /// Of the operator's cap, what the flood to those peers may take.
 const CAP_SHARE: f64 = 0.5;
+/// For how long the peer's answers may queue beforehand, and meanwhile.
+const QUEUE_MAX: Duration = Duration::from_millis(50);
+const QUEUE_MAX_WHILE_OPEN: Duration = Duration::from_millis(150);
+/// After a conduit has proven too much for the line or the peer.
+const PAUSE: Duration = Duration::from_secs(30);
 /// After a peer has refused or ended the subscription.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -45,13 +52,14 @@ struct Taker {
     /// For the sake of the conduit alone.
     is_subscribed: bool,
     subscribes_from: Instant,
+    paused_until: Instant,
 }
 
 impl Default for Taker {
     fn default() -> Self {
-        let ([brought, taken], (depends_since, is_open, is_subscribed, subscribes_from)) =
+        let ([brought, taken], (depends_since, is_open, is_subscribed, subscribes_from, paused_until)) =
             ([Rate::new(MEMORY); 2], Default::default());
-        Self { brought, taken, depends_since, is_open, is_subscribed, subscribes_from }
+        Self { brought, taken, depends_since, is_open, is_subscribed, subscribes_from, paused_until }
     }
 }
 
@@ -77,10 +85,16 @@ impl Conduits {
             (Vec::new(), self.takers.values().map(|it| it.brought.per_second(now)).sum());
         self.takers.retain(|&link, it| {
             let Some(peer) = links.get(link).filter(|peer| peer.is_outbound()) else { return false };
+            let queue = peer.round_trip().smoothed().saturating_sub(peer.round_trip().shortest());
+            let is_prompt = queue <= if it.is_open { QUEUE_MAX_WHILE_OPEN } else { QUEUE_MAX };
             // One that is overloaded pulls because it cannot keep up with any flood.
-            let has_room = it.is_open || peer.backpressure == Backpressure::default();
+            let has_room = can_spare && is_prompt && peer.backpressure == Backpressure::default();
+            if it.is_open && !has_room {
+                it.paused_until = now + PAUSE;
+            }
             let by_others = all - it.brought.per_second(now);
-            let depends = can_spare && has_room && it.taken.per_second(now) > TAKEN_MIN + TAKEN_SHARE * by_others;
+            let takes_much = it.taken.per_second(now) > TAKEN_MIN + TAKEN_SHARE * by_others;
+            let depends = has_room && takes_much && now >= it.paused_until;
             it.depends_since = it.depends_since.or(Some(now)).filter(|_| depends);
             it.is_open = it.depends_since.is_some_and(|at| now - at >= OPENS_AFTER);
             let is_wanted = it.is_open && !is_upstream(link) && now >= it.subscribes_from;

@@ -178,3 +178,18 @@ fn a_capped_dialler_does_not_flood_on_at_the_cost_of_its_own_clients() {
     network.run_for(seconds(5));
     assert!(network.holds_all(ALICE, &hers));
 }
+
+/// T94.
+#[test]
+fn nor_does_one_whose_line_is_thin() {
+    for speed in [30_000, 60_000] {
+        let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| it.listens = node != CAROL);
+        network.limit_uplink(CAROL, speed);
+        let mut hers = Vec::new();
+        for step in 0..400 {
+            network.offer(ALICE, 1200, milliseconds(50));
+            hers.push(network.offer(CAROL, 80, milliseconds(50)));
+            assert!(step < 100 || network.holds_all(BOB, &hers[step - 100]), "late at step {step} with {speed} B/s");
+        }
+    }
+}
