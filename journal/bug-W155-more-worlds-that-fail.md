@@ -3,7 +3,7 @@
 - **State:** fixed, but for a link that comes up just before a node is ready.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
-- **Cause, and fix:** Six rules were broken.
+- **Cause, and fix:** Nine rules were broken.
 
   | Seeds | Cause | Now |
   |---|---|---|
@@ -11,6 +11,9 @@
   | 600302 | A peer that left during a catch-up owed nothing of what it had shown in the flood's slices | It owes those counts too |
   | 1500031 | A range that had become the flood's while its answer was on the way was not entered at all | It is entered as the flood's |
   | 303976, 1700611 | A catch-up ceased to be unfed at its peer's word, since it ends with a last look. One that has timed out has none | That stays unfed until it has compared. A peer that has been written off is not waited for |
+  | 711993 | Of the counts of the flood's slices only the first was kept, and others met it | The last is kept too |
+  | 710523 | A catch-up that had lasted for minutes covered its peer anew only up to the stamps of its own start | When a peer that it was unfed by has been filled, it covers the present's too |
+  | 1711695 | A peer took its caveat back as soon as it had the last of a backlog, which had yet to come to the node | The node is then unfed until it has compared |
   | 303990 | The node went by the word of a full peer's source, which was stuck behind one message for 10 s | A source from which no whole message has come for 2 s is no way round |
   | 500955, 600012, 1501916, 1700266 | The timeout made a node ready in the middle of a backlog, since that came by way of another peer than its holder | While no peer vouches, such a delivery puts it off too |
 

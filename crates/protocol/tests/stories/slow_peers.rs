@@ -1,7 +1,8 @@
 //! One outbound peer of three has fewer than a whole node, and some of its own among them, which nothing shows at first.
+//! Or its line is so full that it can show nothing.
 
 use tidewire_protocol::wire::Outcome;
-use tidewire_protocol::{Message, Room};
+use tidewire_protocol::{Config, Message, Room};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery, never_announce};
@@ -107,4 +108,33 @@ fn nor_if_it_cannot_read_them() {
     network.link(CAROL, ALICE);
     network.run_for(seconds(4));
     run_without_404(&mut network, CAROL, &hers, 20);
+}
+
+/// Three have dialled each other and Alice, who accepts 25 s of her line at once. Returns when one of them last denied any.
+fn last_denial_of_a_burst(seed: u64, bytes_per_second: u32, size: usize) -> Duration {
+    let mut network = Network::watched(seed);
+    for seeds in [&[][..], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2]] {
+        network.join(Config { listens: true, discovers: false, ..Config::default() }, seeds);
+    }
+    (1..4).for_each(|node| network.path(ALICE, node).one_way = milliseconds(100));
+    network.limit_uplink(ALICE, bytes_per_second);
+    network.send_buffer = 64_000;
+    network.run_for(seconds(10) + milliseconds(seed * 37));
+    let payment = |at: usize| Transaction::new(network.now_ms(), &[], &at.to_le_bytes().repeat(size / 8)).unwrap();
+    let burst = Vec::from_iter((0..25 * bytes_per_second as usize / size).map(payment));
+    burst.iter().for_each(|it| network.accept(ALICE, it));
+    let is_denied_by = |_: &u64| {
+        network.run_for(milliseconds(100));
+        (1..4).any(|node| answers_404(&network, node, &burst))
+    };
+    milliseconds(100 * (1..400).filter(is_denied_by).last().unwrap_or(0))
+}
+
+#[test]
+fn a_burst_that_fills_its_holders_line_is_denied_only_while_it_could_be_on_its_way() {
+    for (seed, bytes_per_second, size) in [(0, 28_000, 400), (1, 28_000, 20_000), (2, 10_000, 400), (3, 100_000, 4000)]
+    {
+        let last = last_denial_of_a_burst(seed, bytes_per_second, size);
+        assert!(last <= seconds(5), "it is denied after {last:?}, at {bytes_per_second} B/s");
+    }
 }

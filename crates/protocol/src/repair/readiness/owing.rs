@@ -86,7 +86,11 @@ impl Readiness {
         let mut debts = self.debts_of(witness, usize::MAX);
         let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
         let is_borne_out = witness.is_trusted(self.has_outbound()) && witness.lag.is_delivering(now);
-        if debts.is_empty() && witness.has_hung_up && (is_heeded || is_borne_out) && witness.record.has_counts() {
+        if debts.iter().all(Debt::is_empty)
+            && witness.has_hung_up
+            && (is_heeded || is_borne_out)
+            && witness.record.has_counts()
+        {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }
         debts

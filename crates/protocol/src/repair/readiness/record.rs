@@ -15,7 +15,7 @@ use crate::holdings::{self, Holdings};
 use crate::repair::cover::touches;
 use crate::repair::zones::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
 use crate::wire::{Fingerprint, SliceFingerprint};
-use crate::{Instant, Pool, Salt, SliceRange};
+use crate::{Instant, Pool, STATUS_LIFE, Salt, SliceRange};
 
 /// What a peer shows has had the flood's time already, and its claim may have to wait for what is in flight.
 pub(super) const OVERDUE: Duration = FLIGHT_TIME.saturating_add(Duration::from_secs(1));
@@ -39,7 +39,7 @@ pub(in crate::repair) struct Record {
     claims: VecDeque<Claim>,
     lacks_claim: bool,
     /// The first count of the flood's slices that has yet to be met. It is never overdue, and only part of a debt.
-    /// A node without room meets none, so it keeps the last too.
+    /// It may stay unmet for long, so the last is kept too.
     in_flood: [Option<(SliceRange, u64)>; 2],
     /// Those that only a pull can settle, until the repair takes them.
     pub to_pull: Vec<(Slice, SliceFingerprint)>,
@@ -48,7 +48,11 @@ pub(in crate::repair) struct Record {
     asked_at: Option<Instant>,
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
     is_mute: bool,
-    /// It has been that for so long that it no longer counts.
+    /// The same of any question of a comparison, a ping too, for as long as that is open.
+    is_slow: bool,
+    /// The node has asked it for something that it has announced.
+    pub owes_bodies: bool,
+    /// It has been mute for so long that it no longer counts.
     is_written_off: bool,
     round_trip: Duration,
     /// From when a comparison of all stamps counts [anew](Self::begin_anew), and when the first such ended.
@@ -132,9 +136,9 @@ impl Record {
     }
 
     /// The same for the flood's own slices. A later answer will show them again, unless the peer leaves first.
-    pub fn shown_in_flood(&mut self, shown: (SliceRange, u64), is_full: bool) {
+    pub fn shown_in_flood(&mut self, shown: (SliceRange, u64)) {
         self.in_flood[0].get_or_insert(shown);
-        self.in_flood[1] = is_full.then_some(shown).or(self.in_flood[1]);
+        self.in_flood[1] = Some(shown);
     }
 
     /// It differs in a slice that the flood has left, and has nothing in flight there. Most such slices lack nothing, so
@@ -206,9 +210,12 @@ impl Record {
     }
 
     /// Something came from it then. One that is silent altogether is beyond a cut, which the lease is for.
-    pub fn heard(&mut self, at: Instant, round_trip: Duration) {
-        self.round_trip = round_trip;
-        self.is_mute |= self.asked_at.is_some_and(|asked_at| at - asked_at > LEASE + 2 * round_trip);
+    /// `open_since` is when the question was sent for which its comparison waits.
+    pub fn heard(&mut self, at: Instant, round_trip: Duration, open_since: Option<Instant>) {
+        let is_late = |asked_at| at - asked_at > LEASE + 2 * round_trip;
+        (self.round_trip, self.is_slow) = (round_trip, open_since.is_some_and(is_late));
+        self.is_mute |= self.asked_at.is_some_and(is_late);
+        self.unresolved.note_wait(at, open_since.map_or(Duration::ZERO, |asked_at| at - asked_at), round_trip);
     }
 
     /// The node has been seen to hold all that the peer did in these ranges, which are in order, at that time or later.
@@ -262,7 +269,8 @@ impl Record {
             }
         }
         self.lacks_claim = self.claims.front().is_some_and(|it| is_due(it.made_at));
-        if self.unresolved.late_until(now, self.round_trip).is_some_and(|at| self.is_settled_until(at)) {
+        // The answer that ended that came before the next tick.
+        if self.unresolved.late_until(now, self.round_trip).is_some_and(|at| self.is_settled_until(at + STATUS_LIFE)) {
             self.unresolved.settle();
         }
     }
@@ -294,6 +302,11 @@ impl Record {
 
     pub(super) fn is_mute(&self) -> bool {
         self.is_mute && !self.is_written_off
+    }
+
+    /// Whether its answers wait behind what the node lacks. A refusal tells that only of one that `has_been_late`.
+    pub(super) fn is_backed_up(&self, has_been_late: bool) -> bool {
+        self.is_slow && self.owes_bodies || has_been_late && (self.is_slow || self.is_mute())
     }
 
     pub(super) fn is_answering(&self) -> bool {

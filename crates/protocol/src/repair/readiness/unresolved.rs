@@ -4,6 +4,9 @@
 //! pull that has ended. Both take a few round trips, unless its line is full, as that of the holder of a backlog is. Until then
 //! those stamps are [unproven](super::unproven). It has not shown that it has more, so unless it is delivering old stamps,
 //! this counts only for as long as a heal may take, and leaves no debt.
+//!
+//! A peer whose answers wait, or are refused, may differ anywhere. Most such are merely behind. So that counts only if it owes
+//! what it has announced, or has lately been the first to bring something late, as one does whose line is full of its own clients' payments.
 
 use std::time::Duration;
 
@@ -67,17 +70,24 @@ impl Unresolved {
         self.pull = pull.filter(|&(_, at)| Some(at) != self.needless_pull_at);
         let late =
             self.differing.into_iter().chain(self.pull).filter(|&(_, since)| !is_prompt(now - since, round_trip));
-        hull(late.map(|(range, _)| range)).into_iter().for_each(|late| self.lacks(now, late));
+        hull(late.map(|(range, _)| range)).into_iter().for_each(|late| self.note_overdue(now, late));
+    }
+
+    /// An answer had been waited for so long when the peer was last heard. What is overdue stays so until its queue has gone.
+    pub(super) fn note_wait(&mut self, heard_at: Instant, waited: Duration, round_trip: Duration) {
+        let is_queued = waited > ROUND_TRIP_MAX + round_trip.min(ROUND_TRIP_MAX);
+        self.overdue.iter_mut().filter(|_| is_queued).for_each(|it| it.until = it.until.max(heard_at));
     }
 
     /// It has many more in this range. On a new link that is a backlog, where later it may be what the flood has missed.
     pub fn has_many_more(&mut self, now: Instant, range: SliceRange) {
         if !self.has_compared {
-            self.lacks(now, range);
+            self.note_overdue(now, range);
         }
     }
 
-    fn lacks(&mut self, now: Instant, range: SliceRange) {
+    /// It may hold something in this range that should have come by now.
+    pub(super) fn note_overdue(&mut self, now: Instant, range: SliceRange) {
         let (known, since) = self.overdue.as_ref().map_or((range, now), |it| (it.range, it.since));
         self.overdue = hull([known, range]).map(|range| Overdue { range, since, until: now });
     }

@@ -55,6 +55,10 @@ cured! {
     and_so_does_one_that_is_pulled_from_it: 500955,
     or_that_its_holder_has_shown_on_another_link: 1501916,
     or_that_it_holds_after_a_blackout: 1700266,
+    a_long_catch_up_covers_the_later_stamps_that_its_peer_was_filled_with: 710523,
+    the_last_count_of_the_floods_slices_is_owed_as_well_as_the_first: 711993,
+    a_holder_that_hangs_up_owes_its_counts_beside_what_is_unresolved: 1710677,
+    the_tail_of_a_backlog_is_not_denied_when_a_caveat_is_taken_back: 1711695,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
@@ -62,11 +66,9 @@ known_to_fail! {
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159 breaks Claimed,
 }
 
-/// A known issue: `journal/bug-W155-more-worlds-that-fail.md`.
-#[test]
-#[should_panic(expected = "breaks a promise")]
-fn a_link_comes_up_just_before_a_node_is_ready() {
-    super::passes(700444);
+// `journal/bug-W155-more-worlds-that-fail.md`
+known_to_fail! {
+    a_link_comes_up_just_before_a_node_is_ready: 700444 breaks Ready,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
