@@ -13,7 +13,7 @@
   | 303976, 1700611 | A catch-up ceased to be unfed at its peer's word, since it ends with a last look. One that has timed out has none | That stays unfed until it has compared. A peer that has been written off is not waited for |
   | 711993 | Of the counts of the flood's slices only the first was kept, and others met it | The last is kept too |
   | 710523 | A catch-up that had lasted for minutes covered its peer anew only up to the stamps of its own start | When a peer that it was unfed by has been filled, it covers the present's too |
-  | 1711695 | A peer took its caveat back as soon as it had the last of a backlog, which had yet to come to the node | The node is then unfed until it has compared |
+  | 1711695 | A peer took its caveat back as soon as it had the last of a backlog, which had yet to come to the node | It counts until the node has compared, for 10 s at most |
   | 303990 | The node went by the word of a full peer's source, which was stuck behind one message for 10 s | A source from which no whole message has come for 2 s is no way round |
   | 500955, 600012, 1501916, 1700266 | The timeout made a node ready in the middle of a backlog, since that came by way of another peer than its holder | While no peer vouches, such a delivery puts it off too |
 
