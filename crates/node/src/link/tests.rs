@@ -166,6 +166,17 @@ async fn a_ferried_load_may_wait_beside_a_links_megabyte_but_two_may_not() {
     assert!(outbox.push(Outgoing::Encoded(vec![0; 512 << 10])).is_ok());
 }
 
+/// A known issue: `journal/bug-H76-ferried-load-beyond-the-limit.md`.
+#[tokio::test]
+#[should_panic(expected = "bytes may wait")]
+async fn no_more_than_a_megabyte_should_wait_for_a_peer_though_it_is_ferried() {
+    let (_peer, outbox) = Bench::new().link(0, false).await;
+    let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap(); 2];
+    let ferried = || Outgoing::from(Message::Bodies { reason: Reason::Ferried, transactions: transactions.clone() });
+    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(ferried()).is_ok()).count();
+    assert!(waiting <= (1 << 20) + 120_000, "{waiting} bytes may wait");
+}
+
 /// Bodies are decoded in place, so one shows whether the link still has a share in the buffer that it came in.
 #[tokio::test]
 async fn a_peer_that_has_begun_another_message_does_not_keep_the_buffer_of_the_last() {

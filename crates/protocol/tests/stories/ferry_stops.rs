@@ -153,16 +153,40 @@ fn a_full_nodes_submissions_get_past_a_full_neighbour_that_names_no_stops() {
     assert!(network.holds_all(0, &accepted));
 }
 
-/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
 #[test]
-#[should_panic(expected = "it has not crossed")]
-fn so_should_what_it_was_only_handed() {
+fn so_does_what_it_was_only_handed() {
     let mut network = behind_an_earlier_release();
     network.run_for(seconds(10));
     let payment = network.transaction();
     network.salvage(2, &payment);
     network.run_for(seconds(60));
     assert!(network.holds(0, &payment), "it has not crossed");
+}
+
+/// It takes minutes, since nothing tells which node of the row holds it.
+#[test]
+fn and_what_one_further_down_the_row_was() {
+    let mut network =
+        row_of(3, |node, it| it.features = it.features.without([Features(0), Features::ROWS][usize::from(node == 1)]));
+    network.pool(4).room = Room::Full;
+    network.run_for(seconds(10));
+    let payment = network.transaction();
+    network.salvage(3, &payment);
+    network.run_for(seconds(600));
+    assert!(network.holds(0, &payment), "it has not crossed");
+}
+
+/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
+#[test]
+#[should_panic(expected = "it is late")]
+fn that_should_take_no_more_than_thirty_seconds() {
+    let mut network = behind_an_earlier_release();
+    for _ in 0..10 {
+        let payment = network.transaction();
+        network.salvage(3, &payment);
+        network.run_for(seconds(30));
+        assert!(network.holds(0, &payment), "it is late");
+    }
 }
 
 /// Bob drops most of what the flood brings him out of order, and so sends no receipt. Alice is full, and has a cap.

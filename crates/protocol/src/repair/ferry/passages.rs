@@ -7,12 +7,14 @@ use super::stops::depth_of;
 use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
 use crate::context::{Context, Violation};
 use crate::links::Links;
-use crate::wire::{Features, Reason};
+use crate::wire::{Features, Reason, STOP};
 use crate::{LinkId, Message};
 
 const OPEN_MAX: usize = 4;
-/// An asker of an earlier release names no stop, so the node takes one of so many crossings for its own submissions.
-const UNNAMED_STOP_EVERY: u32 = 4;
+/// An asker of an earlier release names no stop. So the node takes one of so many crossings for its own submissions, and has
+/// one of so many stop anywhere in its row. Each such node on the way does, so more would cut a long row.
+const OWN_STOP_EVERY: u32 = 4;
+const UNNAMED_STOP_EVERY: u32 = 8;
 
 impl Ferry {
     /// A peer wants its next questions answered by a peer of this node, or with no `hops`, by this node again.
@@ -43,14 +45,23 @@ impl Ferry {
         }
         let hops = if depth_of(hops).is_some() { hops } else { hops.min(HOPS_MAX) };
         let names_stops = links.get(asker).is_some_and(|peer| peer.features.has(Features::ROWS));
-        let takes_turn = has_unbroadcast && !names_stops && context.random.random_ratio(1, UNNAMED_STOP_EVERY);
-        if takes_turn || self.far_ends(links, asker, hops).is_empty() {
+        let hops =
+            if names_stops { hops } else { self.draw_stop(context, links, asker, has_unbroadcast).unwrap_or(hops) };
+        if self.far_ends(links, asker, hops).is_empty() {
             self.stopped.insert(asker);
         } else {
             let passage = Passage::new(context, asker, hops);
             self.passages.insert(asker, passage);
             self.open_if_able(context, links, asker);
         }
+    }
+
+    fn draw_stop(&self, context: &mut Context, links: &Links, asker: LinkId, has_unbroadcast: bool) -> Option<u8> {
+        if has_unbroadcast && context.random.random_ratio(1, OWN_STOP_EVERY) {
+            return Some(STOP + 1);
+        }
+        let length = HOPS_MAX.min(1 + others(links, asker).map(|link| self.stops.row_of(link)).max().unwrap_or(0));
+        context.random.random_ratio(1, UNNAMED_STOP_EVERY).then(|| STOP + context.random.random_range(1..=length))
     }
 
     /// Whether a peer's surveys are to be answered though the node is full.
