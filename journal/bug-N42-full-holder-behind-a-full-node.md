@@ -16,5 +16,5 @@
 - **Cause.** Such a neighbour names no stop, and the next node took a turn only for its own submissions. What it had only been handed, or what lay further down the row, never crossed.
 - **Fix.** That node has one in eight of such crossings stop, at a depth that it draws (`repair/ferry/passages.rs`).
 - **Test.** `ferry_stops::so_does_what_it_was_only_handed` and the next, which both failed before.
-- **Cost.** Where releases meet in a row, an eighth fewer crossings go through. Each node of a row of *n* gives once in 8*n* crossings, so it can take minutes, in which the payment is denied beyond the row.
+- **Cost.** Where releases meet in a row, an eighth fewer crossings go through. Each node of a row of *n* gives once in 8*n* crossings, so it can take minutes, in which the payment is denied beyond the row. `that_should_take_no_more_than_thirty_seconds` is expected to fail.
 - **What is left** is the earlier release's own. If the holder is of it too, it refuses every survey while it is full, and its `extension_asked` only ever opens a passage to another peer. No message gets anything from its pool that way.

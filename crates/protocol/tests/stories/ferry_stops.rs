@@ -163,30 +163,29 @@ fn so_does_what_it_was_only_handed() {
     assert!(network.holds(0, &payment), "it has not crossed");
 }
 
-/// It takes minutes, since nothing tells which node of the row holds it.
-#[test]
-fn and_what_one_further_down_the_row_was() {
-    let mut network =
-        row_of(3, |node, it| it.features = it.features.without([Features(0), Features::ROWS][usize::from(node == 1)]));
-    network.pool(4).room = Room::Full;
+/// The same for a longer row. Returns whether what its last node is handed crosses in so many seconds.
+fn crosses_from_the_end(length: usize, within: u64) -> bool {
+    let mut network = row_of(length, |node, it| {
+        it.features = it.features.without([Features(0), Features::ROWS][usize::from(node == 1)])
+    });
+    network.pool(length + 1).room = Room::Full;
     network.run_for(seconds(10));
     let payment = network.transaction();
-    network.salvage(3, &payment);
-    network.run_for(seconds(600));
-    assert!(network.holds(0, &payment), "it has not crossed");
+    network.salvage(length, &payment);
+    network.run_for(seconds(within));
+    network.holds(0, &payment)
+}
+
+#[test]
+fn and_what_one_further_down_the_row_was() {
+    assert!(crosses_from_the_end(3, 600));
 }
 
 /// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
 #[test]
 #[should_panic(expected = "it is late")]
 fn that_should_take_no_more_than_thirty_seconds() {
-    let mut network = behind_an_earlier_release();
-    for _ in 0..10 {
-        let payment = network.transaction();
-        network.salvage(3, &payment);
-        network.run_for(seconds(30));
-        assert!(network.holds(0, &payment), "it is late");
-    }
+    assert!((8..=16).all(|length| crosses_from_the_end(length, 30)), "it is late");
 }
 
 /// Bob drops most of what the flood brings him out of order, and so sends no receipt. Alice is full, and has a cap.
