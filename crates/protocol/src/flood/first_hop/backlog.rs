@@ -188,6 +188,10 @@ impl FirstHop {
         let backlog = Some(self.backlog.positions.start)
             .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());
         recent.into_iter().chain(backlog).for_each(|position| self.laggards.note_shortage(now, position));
-        self.uplink.ration.arrears = self.laggards.tick(now, links, uploads, rate, self.backlog.may_have_children(now));
+        self.laggards.trail.tick(now);
+        // Where most of the traffic is others', queues may well be a heal's, which `busy` does not shorten.
+        let is_line_suspect = self.uplink.has_standing_queue && 2.0 * self.laggards.trail.per_second(now) >= rate;
+        self.uplink.ration.arrears =
+            self.laggards.tick(now, links, uploads, is_line_suspect, self.backlog.may_have_children(now));
     }
 }

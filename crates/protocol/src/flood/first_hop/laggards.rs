@@ -78,16 +78,15 @@ impl Laggards {
         self.lags.entry(peer).and_modify(|lag| lag.seen_at = now);
     }
 
-    /// `rate` is that of all admissions.
+    /// `is_line_suspect` says whether the first hop's answers wait, and the node's own submissions could be why.
     pub fn tick(
         &mut self,
         now: Instant,
         links: &Links,
         uploads: &Uploads,
-        rate: f64,
+        is_line_suspect: bool,
         has_children: bool,
     ) -> Option<Arrears> {
-        self.trail.tick(now);
         let capped = uploads.capped(Class::Repair).filter_map(|link| Some(links.get(link)?.link.key));
         let waiting = Vec::from_iter(capped.filter(|&peer| self.contains(peer)));
         waiting.iter().for_each(|&peer| self.held_up(now, peer));
@@ -98,8 +97,7 @@ impl Laggards {
         if !waiting.is_empty() {
             self.capped_until = now + LAGS_FOR;
         }
-        // Where most of the traffic is others', queues may well be a heal's, which `busy` does not shorten.
-        let is_queueing = !self.lags.is_empty() && 2.0 * self.trail.per_second(now) >= rate && are_most_queueing(links);
+        let is_queueing = !self.lags.is_empty() && is_line_suspect && are_most_queueing(links);
         // Nothing tells how full a line without a cap is, so a share of it soon grows to all of it.
         for lag in self.lags.values_mut().filter(|_| is_queueing && now >= self.capped_until) {
             lag.is_in_arrears |= lag.is_follower && lag.closest.is_some();
