@@ -67,6 +67,8 @@ impl AdmissionsQuery {
         match self.from {
             Start::Beginning => {}
             Start::Now => path += "&from=now",
+            // Earlier releases refuse that even beside a cursor.
+            Start::Ago(_) if self.after.is_some() => {}
             Start::Ago(ago_ms) => path += &format!("&from=now-{ago_ms}"),
             Start::At(time_ms) => path += &format!("&from={time_ms}"),
         }

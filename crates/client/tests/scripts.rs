@@ -302,6 +302,13 @@ async fn and_so_ago_counts_from_then() {
 }
 
 #[tokio::test]
+async fn but_is_not_sent_beside_a_cursor() {
+    let old = node(|request, _| if request.contains("from=now-") { reply(400, "") } else { stream(&[payment(0)]) });
+    let options = FollowOptions { after: Some("a".parse().unwrap()), from: Start::Ago(5), ..FollowOptions::default() };
+    assert!(Network::new([old.await]).follow(options).next().await.is_ok());
+}
+
+#[tokio::test]
 async fn or_each_request_is_slow_to_reach_it() {
     let (began, asked) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
     let skipped_ms = asked.clone();

@@ -54,20 +54,25 @@ pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> 
 }
 
 /// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
-pub(crate) fn claim(config: &Config, store: &Store) -> Result<(), StartError> {
-    let read_changes = || changes(config, store).map_err(|error| StartError::Record(path(config), error));
-    let changes = read_changes()?;
+pub(crate) fn claim(config: &Config, mut store: Store) -> Result<Store, StartError> {
+    let read_changes = |store: &Store| changes(config, store).map_err(|error| StartError::Record(path(config), error));
+    let changes = read_changes(&store)?;
     if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
     }
-    if let Err(error) = record(config, store, &changes) {
+    if !changes.0.is_empty() && store.reader().stats().segments > 1 {
+        // A copy of this folder may have gone on under the old settings. A full disk is no obstacle here either.
+        let _ = store.part_from_copies();
+        store = store.reopen().map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
+    }
+    if let Err(error) = record(config, &store, &changes) {
         // A full disk is no obstacle, provided that the next start would take these settings too.
-        if !read_changes()?.0.is_empty() {
+        if !read_changes(&store)?.0.is_empty() {
             return Err(StartError::Record(path(config), error));
         }
         warn!("cannot record which network the pool belongs to: {error}");
     }
-    Ok(())
+    Ok(store)
 }
 
 /// Records new settings, provided that peers that have them would take all that the pool then holds.

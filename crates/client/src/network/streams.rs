@@ -53,14 +53,16 @@ pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: I
     let open = async |from| within(ANSWER_TIMEOUT, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
     let before_ms = if let Start::Ago(ago_ms) = query.from { ago_ms } else { 0 };
     let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_millis() as u64);
+    // Whoever asks for the past is not put out by a little more of it.
+    let prompt = if before_ms == 0 { SLOW_ANSWER } else { JUST_NOW };
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
-        let margin = if ago < SLOW_ANSWER { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
+        let margin = if ago < prompt { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
         let from = if ago < JUST_NOW && before_ms == 0 { Start::Now } else { Start::Ago(back_ms(ago + margin)) };
         match open(from).await {
             Err(Setback::Failed(Error::Refused { status: 400, .. })) if from != Start::Now => break,
-            Ok(_) if asked_at.elapsed() > margin.max(SLOW_ANSWER) => {}
+            Ok(_) if asked_at.elapsed() > margin.max(prompt) => {}
             opened => return opened,
         }
     }

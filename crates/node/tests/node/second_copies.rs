@@ -156,14 +156,15 @@ fn nor_does_a_start_that_is_refused_or_an_adoption_that_fails_take_more_of_it() 
 /// W156. The restored pool would give its own next segments the numbers that the replaced one has used.
 #[test]
 fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() {
-    for runs_between in 0..3 {
+    // An empty pool takes other settings without `adopt`.
+    for (runs_between, is_empty) in [(0, false), (1, false), (2, false), (0, true)] {
         let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
         let child = Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"child").unwrap();
         let (other, backup) = (payment(100), tempfile::tempdir().unwrap());
         let files = |folder: &Path| fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
         let copy = |file: &Path, to: &Path| _ = fs::copy(file, to.join(file.file_name().unwrap())).unwrap();
         let node = TestNode::start(|_| {});
-        node.accept(&payment(100));
+        (!is_empty).then(|| node.accept(&payment(100)));
         let node = node.restart(|config| files(&config.data_dir.join("pool")).for_each(|it| copy(&it, backup.path())));
         let node = (0..runs_between).fold(node, |node, _| node.restart(|_| {}));
         [&parent, &child, &other].into_iter().for_each(|it| node.accept(it));
@@ -172,7 +173,11 @@ fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() 
             fs::rename(&pool, &replaced).and_then(|()| fs::create_dir(&pool)).unwrap();
             files(backup.path()).for_each(|it| copy(&it, &pool));
             config.relay.lifetime.ttl_ms = 90_000;
-            tidewire_node::adopt(config).unwrap();
+            if is_empty {
+                Node::start(config.clone()).unwrap().stop().unwrap();
+            } else {
+                tidewire_node::adopt(config).unwrap();
+            }
             let segments = files(&replaced).filter(|it| it.extension().is_some_and(|end| end == "segment"));
             copy(&segments.max().unwrap(), &pool);
         });

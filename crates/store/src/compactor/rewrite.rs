@@ -92,7 +92,8 @@ impl Compactor {
                 _ if draft.is_joined() => Original::Unfinished,
                 _ if !unreadable.is_empty() => Original::Unreadable,
                 _ if survivors.is_older_form => Original::Unread,
-                _ if !is_worth_keeping(folder, segment, skipped, fingerprint) => Original::Spent,
+                Some(was) if is_another_file(folder, number, was) => Original::Unread,
+                _ if !is_worth_keeping(folder, segment, skipped) => Original::Spent,
                 Some(fingerprint) => Original::Partial(fingerprint),
                 None => Original::Unread,
             };
@@ -252,17 +253,20 @@ impl Compactor {
     }
 }
 
-/// Whether the file that has a segment's name is not known to be what was read, or may yet be written to.
-fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32, was: Option<Fingerprint>) -> bool {
+/// Whether the file that has a segment's name may yet be written to.
+fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32) -> bool {
     let (file, end) = (&**segment.file(), segment.records_end());
     // Only where no index follows can a copy in order lack less than a sector.
     let ends_in_zero = || !segment.is_sealed() && read(file, end - 1, 1).is_ok_and(|last| last == [0]);
     let may_be_filled =
         || folder.is_open_elsewhere(file) == Some(true) || ends_in_zero() || has_blank_sector(file, 0..end);
     let has_hole = skipped >= HOLE_SIZE_MIN || skipped > 0 && may_be_filled();
-    let is_unread =
-        |was: Fingerprint| folder.open_segment(segment.number()).is_ok_and(|file| was.fits(&*file) != Some(true));
-    has_hole || may_be_copied_in(folder, segment) || was.is_some_and(is_unread)
+    has_hole || may_be_copied_in(folder, segment)
+}
+
+/// Whether the file that has a segment's name is not known to be what was read.
+fn is_another_file(folder: &Folder, number: u64, was: Fingerprint) -> bool {
+    folder.open_segment(number).is_ok_and(|file| was.fits(&*file) != Some(true))
 }
 
 /// `None` if the file has a record that a scan of the segment would not reach, has been appended to,

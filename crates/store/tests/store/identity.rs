@@ -331,3 +331,14 @@ fn a_copy_that_takes_a_sealed_segments_name_is_vouched_for_only_once_it_is_compa
         assert!(!store.newest_records().are_intact(), "it still reads a file that has no name");
     }
 }
+
+/// W174
+#[test]
+fn a_sound_copy_over_a_damaged_segment_is_read_before_anything_is_missed() {
+    let (disk, name, held) = closed_pool(true);
+    let (store, sound) = (open(&disk, START_MS), disk.bytes(&name));
+    disk.tamper(&name, |bytes| bytes[50] ^= 1);
+    put_in(&disk, &name, &sound);
+    store.tidy().unwrap();
+    assert!(store.contains(held[0].id()) == Ok(true) || store.has_unread_files());
+}
