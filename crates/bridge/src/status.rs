@@ -16,6 +16,8 @@ use crate::envelope::{STEP_MS, nearest_step};
 
 /// A node that has caught up and is still partial after this is not about to be mended by its peers.
 const MENDING_TIME: Duration = Duration::from_secs(15);
+/// A node that has not caught up so long after its start is not merely starting.
+const STARTING_MS: u64 = 8_000;
 /// A stamp that is this near to what a node refuses may be refused by the time that it arrives.
 const MARGIN_MS: u64 = 10_000;
 
@@ -69,7 +71,8 @@ impl Status {
 
     /// Whether its clients' payments may have got no further than the node, however long ago it admitted them.
     pub fn is_holding_payments_up(&self) -> bool {
-        self.unbroadcast > 0 && !self.has_caught_up()
+        // It counts only those of its present run.
+        !self.has_caught_up() && (self.unbroadcast > 0 || self.uptime_ms > STARTING_MS)
     }
 
     /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a
@@ -159,6 +162,18 @@ mod tests {
         let payment = Payment::new(NOON_MS.saturating_add_signed(-age_ms), &[], b"").unwrap();
         let created_ms = nearest_step(&payment, times.for_wrapping(&payment));
         (payment, created_ms, times.allow(created_ms))
+    }
+
+    #[test]
+    fn a_node_that_is_behind_after_a_restart_may_be_holding_up_payments_of_its_last_run() {
+        let holds_up = |uptime_ms: u64| {
+            let status = format!(
+                r#"{{"time_ms":0,"uptime_ms":{uptime_ms},"ttl_ms":0,"damage_found":0,"transactions":9,"caught_up":false,
+                "partial":true,"peers":{{"outbound":0,"inbound":0,"inbound_max":0}},"not_ready":"no peer","unbroadcast":0}}"#
+            );
+            serde_json::from_str::<Status>(&status).unwrap().is_holding_payments_up()
+        };
+        assert_eq!([1_000, 30_000].map(holds_up), [false, true]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tidewire_node::{POOL_FOLDER, SystemClock, WallClock};
-use tidewire_store::Store;
+use tidewire_store::{Checkpoint, Store};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, eventually, framed, payment};
@@ -296,14 +296,35 @@ fn so_is_one_that_was_away_for_less_if_something_ahead_of_it_has_expired_and_no_
     assert_eq!(later.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
 }
 
-/// Another node would take all that it had admitted by the checkpoint's time for read.
+/// All that any node had admitted by the checkpoint's time would be taken for read.
 #[test]
 fn a_checkpoint_is_dated_no_later_than_when_its_node_had_last_caught_up() {
-    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
-    let started_ms = SystemClock.unix_ms();
-    node.accept(&payment(100));
-    std::thread::sleep(Duration::from_millis(300));
-    let page = node.json("GET", "/v1/admissions/page?partial=true", b"");
-    let (_, checkpoint) = page["next"].as_str().unwrap().split_once('~').unwrap();
-    assert!(checkpoint.parse::<tidewire_store::Checkpoint>().unwrap().taken_at_ms() <= started_ms);
+    let checkpoint_after = |node: &TestNode, cursor: &str| {
+        let cursor = page_after(node, cursor, "&partial=true")["next"].as_str().unwrap().to_owned();
+        let taken_at_ms = cursor.split('~').nth(1).unwrap().parse::<Checkpoint>().unwrap().taken_at_ms();
+        (cursor, taken_at_ms)
+    };
+    let is_ready = |node: &TestNode| node.request("GET", "/readyz", b"").0 == 200;
+    let seed = TestNode::start(|_| {});
+    let mut node = seed.start_dialler(None);
+    eventually("it is ready", || is_ready(&node));
+    let mut cursor = node.json("GET", "/v1/admissions/page", b"")["next"].as_str().unwrap().to_owned();
+    drop(seed);
+    eventually("it is cut off", || node.json("GET", "/v1/status", b"")["caught_up"] == false);
+    let cut_at_ms = SystemClock.unix_ms();
+    for wait in [Duration::from_millis(5500), Duration::from_millis(500)] {
+        node.accept(&payment(100));
+        cursor = checkpoint_after(&node, &cursor).0;
+        std::thread::sleep(wait);
+        assert!(checkpoint_after(&node, &cursor).1 <= cut_at_ms);
+        node = node.restart(|_| {});
+    }
+
+    let seed = TestNode::start(|_| {});
+    let node = node.restart(|config| config.seeds.clear());
+    checkpoint_after(&node, &cursor);
+    let pin = format!("/v1/admin/pins?peer={}", seed.node.listen_address().unwrap());
+    assert_eq!(node.request("PUT", &pin, b"").0, 204);
+    eventually("it has caught up", || node.json("GET", "/v1/admissions/page?limit=9", b"")["partial"] == false);
+    assert!(checkpoint_after(&node, &cursor).1 > cut_at_ms, "it has had everything since");
 }
