@@ -100,11 +100,14 @@ def lack(node, page):
     """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
     if "behind" in page:
         return page["partial"] + page["behind"]
-    # Earlier releases do not say. A gateway may refuse the question, which says nothing against the node.
+    # Earlier releases do not say. A gateway may refuse the question, so the status has the last word if it has one.
     try:
         get(f"{node}/readyz", timeout=1.5)
     except FAILURES as error:
-        if getattr(error, "code", 500) >= 500:
+        is_unready = getattr(error, "code", 500) >= 500
+        with contextlib.suppress(*FAILURES, KeyError):
+            is_unready = not hasattr(error, "code") or json.loads(get(f"{node}/v1/status", timeout=1.5))["not_ready"]
+        if is_unready:
             return 2
     return page["partial"]
 

@@ -11,6 +11,7 @@
 - **Tests:** `damage_to_its_bans_should_not_keep_a_node_from_starting`, `nor_should_damage_to_the_record_of_its_network`, and the node's `second_copies.rs`.
 - **Cost:** A second file with the secret key lies beside the first, and only its owner can read it. A slip in an edit of `bans.txt` no longer stops the start: that line is only logged, and bans that the same edit removed stay.
 - **Still open:** A node does not start if the copy is damaged too, or there is none. For `network`, [the pool's label](bug-L46-pool-moved-back.md) stands in. None is made of a key file that is a link, or lies in a folder that the node cannot write, since the operator has chosen where that secret may be.
+  Without a copy no fix is possible. The key or the bans are gone, so to start would break the promise that they hold, and a mistyped key, which must stop a start, looks the same.
   A copy in the data folder would go wherever that is cloned. `so_should_one_that_is_kept_elsewhere` is expected to fail.
   Damage that leaves `bans.txt` well formed cannot be told from an edit. It changes a ban, as it always did, but stops no start.
 - **Attacked:** That found [H37](bug-H37-second-copies-outlive-their-files.md). Real nodes obeyed a removed key, removed or emptied bans, a fresh start under another `ttl`, and what 0.1.0 had changed. They started on a full disk, also with all three files damaged.

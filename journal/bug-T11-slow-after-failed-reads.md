@@ -11,3 +11,4 @@
 - **Cost.** At the end of such a catch-up, a peer that is still open is compared with every 0.2 s in place of every second.
 - **Failed attempts.** The first half alone left the outage at a heal at 3.7 s.
 - **Attacked:** Real nodes whose reads or writes failed beside cuts, pauses and crashes denied nothing. One whose only source then left did, as before this fix: [W23](bug-W23-full-node-forgets.md).
+- **The open form** has a deterministic test, `so_should_it_be_if_it_had_been_cut_off_too`, which is expected to fail. There all nodes were cut off, and it takes 4.4 s.

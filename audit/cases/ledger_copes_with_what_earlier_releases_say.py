@@ -46,6 +46,8 @@ def books(what, nodes, *flags):
 
 books("the first is not ready, which its pages do not say (W121)", [node(readyz=503), node([LINE])])
 books("gateways refuse that question (H63, N60)", [node(partial=True, readyz=403), node([LINE], readyz=403)])
+is_cut_off = lambda path: {"not_ready": "it has no peer"}
+books("and only the status tells (N60)", [node(readyz=403, edit=is_cut_off), node([LINE], readyz=503, edit=lambda path: {"not_ready": None})])
 books("a spare refuses the token (H64)", [node(partial=True), node(page=401), node([LINE])])
 books("the first is limited (H64)", [node(page=429), node([LINE])])
 books("the patience is over before the last is asked (N69)", [node(page=502), node(page=502), node([LINE])], "--patience", "0")

@@ -375,9 +375,18 @@ async fn or_from_the_beginning_if_it_has_been_paused_too() {
 
 #[tokio::test]
 async fn behind_a_gateway_a_follower_learns_from_the_status_that_an_earlier_release_is_cut_off() {
+    leave_a_cut_off_node_behind_gateways_that_say(403).await;
+}
+
+#[tokio::test]
+async fn also_if_the_gateways_refusal_looks_like_a_nodes() {
+    leave_a_cut_off_node_behind_gateways_that_say(503).await;
+}
+
+async fn leave_a_cut_off_node_behind_gateways_that_say(refusal: u16) {
     let gateway = |not_ready: &'static str, payments: Vec<Transaction>| {
         node(move |request, _| match request {
-            _ if request.contains("/readyz") => reply(403, ""),
+            _ if request.contains("/readyz") => reply(refusal, ""),
             _ if request.contains("/v1/status") => reply(200, format!(r#"{{"not_ready":{not_ready}}}"#)),
             _ => [&stream(&payments)[..], b"{\"cursor\":\"c\"}\n"].concat(),
         })

@@ -89,6 +89,11 @@ pub(super) async fn readiness(client: &Client) -> Result<Readiness, Error> {
             Err(Error::Refused { status: 300..500, .. }) => None,
             status => status?["not_ready"].as_str().map(String::from),
         },
+        // That is also how some gateways refuse.
+        Ok(Readiness::NotReady(reason)) => match timeout(SLOW_ANSWER, client.status_json()).await {
+            Ok(Ok(status)) if status.get("not_ready").is_some_and(|it| it.is_null()) => None,
+            _ => Some(reason),
+        },
         answer => return answer,
     };
     Ok(reason.map_or(Readiness::Ready, Readiness::NotReady))

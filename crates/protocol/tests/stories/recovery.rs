@@ -93,6 +93,21 @@ fn a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three() {
     }
 }
 
+/// A known issue: `journal/bug-T11-slow-after-failed-reads.md`. These are the times of the audit's `disks`.
+#[test]
+#[should_panic(expected = "it is not whole yet")]
+fn so_should_it_be_if_it_had_been_cut_off_too() {
+    let mut network = Network::mesh(4, |_, _| {});
+    network.load(&[ALICE, CAROL], 360, seconds(10));
+    network.hold_up(milliseconds(4500));
+    network.load(&[ALICE, CAROL], 360, seconds(4));
+    network.pool(BOB).room = Room::Full;
+    network.load(&[ALICE, CAROL], 360, seconds(3));
+    network.pool(BOB).room = Room::Plenty;
+    network.load(&[ALICE, CAROL], 360, seconds(3));
+    assert!(network.is_whole(BOB), "it is not whole yet");
+}
+
 #[test]
 fn so_is_one_that_had_none_at_its_return_among_late_stamps() {
     let mut network = Network::mesh(4, |_, _| {});
