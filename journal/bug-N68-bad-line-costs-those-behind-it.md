@@ -7,5 +7,5 @@
 - **Fix:** Up to 250,000 answers may wait. A line that a node has turned down for itself stops counting, up to 512 of them or 256 KiB. Its failure does not end the input, nor does that `busy`, nor any failure of a line that a later one has overtaken.
   A missing parent is told only after 8 s, so each 64 of those still hold up the rest for that long.
 - **Test:** The case `submit_whole_bad_line_costs_the_rest`, also with `--cut-off`, and `submit_whole_stale_chain_costs_the_rest`; `nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them` and the next.
-- **Cost:** Up to 50 MB. If it is killed, more may have been accepted than it has printed. Whole transactions can safely be sent again.
+- **Cost:** 40 MB if 250,000 IDs wait, and over 200 MB if those are all refusals. If it is killed, more may have been accepted than it has printed. Whole transactions can safely be sent again.
 - **Still open:** Hundreds of lines that each wait out their patience still add up to two minutes. To fail a chain at once with its first line would take a record of the whole input's parents, and was not tried. The case `submit_whole_long_stale_chain_costs_the_rest` is expected to fail.

@@ -2,7 +2,7 @@
 
 Unlike in N60's case the node is not restarted, so its pages do not say `partial`. Its /v1/status does say that it has no peer. `watch` runs beside the ledger.
 With --503 it is N60's own case, but the gateways refuse other paths with 503, as HAProxy does where no backend matches.
-With --control the gateways pass /readyz on. $TIDEWIRE_OLD is the program of 0.1.0. Run it from the repository's root, with the harness of audit/cases.
+With --control the gateways pass /readyz on. $TIDEWIRE_OLD is the program of 0.1.0. Run it from the repository's root.
 """
 
 from harness import *
