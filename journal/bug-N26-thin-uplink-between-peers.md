@@ -27,7 +27,9 @@
 
 ## What is left
 
-- **Without a cap,** the first hop can stay prompt while another peer falls ever further behind. The node sees just what it would if that peer were slow, and a slow peer must not make it `busy`. `nor_should_one_of_two_behind_a_line_that_has_no_cap` is expected to fail.
+- **Without a cap,** the first hop can stay prompt while another peer falls ever further behind. The node sees just what it would if that peer were slow, and a slow peer must not make it `busy`. `nor_should_they_behind_a_line_that_has_no_cap` is expected to fail.
   Giving clients a window once most peers fall behind cured five such worlds of ten. It was not kept, since most peers being slow would then make a node `busy` though one is prompt.
+- **A listener with no cap and one outbound peer** can take itself for cut off while that waits for a large answer, since strangers' answers do not count. It then accepts everything, though its peers are linked with each other (seed 20276, in the same test).
+  Of 500 fresh worlds, 16 still leave some peer behind, where 29 did.
 - **On 30 kB/s,** comparisons with six peers take most of the line, and a backlog takes ten minutes. The node is `busy` meanwhile. Payments that each take a line seconds can also stay late. `so_should_they_on_a_very_thin_line` is expected to fail.
 - **Strangers** beyond the 16th are not followed. Nothing tells those that have no other way from those that pose so, and either kind costs clients their usual rate if its copies fill the cap: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.

@@ -64,8 +64,8 @@ fn nor_do_eight_that_have_dialled_the_node() {
 /// A known issue: `journal/bug-N26-thin-uplink-between-peers.md`.
 #[test]
 #[should_panic(expected = "a rule is broken")]
-fn nor_should_one_of_two_behind_a_line_that_has_no_cap() {
-    assert_kept(&[Rule::Behind], &[463]);
+fn nor_should_they_behind_a_line_that_has_no_cap() {
+    assert_kept(&[Rule::Behind], &[463, 457, 20_276]);
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn and_while_they_catch_up_on_a_backlog() {
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn so_should_they_on_a_very_thin_line() {
-    assert_kept(&[Rule::Late], &[182]);
+    assert_kept(&[Rule::Late], &[182, 726]);
 }
 
 /// A known issue: `journal/bug-T2-accepted-before-noticing.md`.
