@@ -91,3 +91,9 @@ In a story of seven nodes at 290 tx/s, four come back from a wipe, a pause, a cu
 
 The audit's `forsaken` has 17%, and still shows the bug. Before, three of its five nodes refused, in one run. With the search two did in one run, and all five in another, of which two only by their peers' caveats.
 `bereft` showed it in none of three runs, one of them before. `intestate` and `absentee` broke no promise. Those runs were made while the search was still being changed.
+
+## In the audit's `crammed`
+
+In three runs of ten, a listener that had been full, and was started with room, left one old part of the tree unproven for 24 s after it was ready. Nothing was missing.
+In a traced run that was a debt, and its debtor was no linked peer: the one that came back was settled within 2 s. A full node keeps a debt for each peer, and the trial wipes some of those meanwhile.
+It ended by itself, most likely in the search's second round, which begins 15 s after the first. Which debtor it was, and why the first round failed, has not been traced. Nothing was tried.
