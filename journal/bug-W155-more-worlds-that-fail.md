@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** fixed, but for a link that comes up just before a node is ready.
+- **State:** all the seeds that it first had are cured. Fresh ones show four more forms.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Nine rules were broken.
@@ -23,5 +23,11 @@
 
 ## Still open
 
-Seed 700444. A node's catch-up is over, and it waits up to 2 s for being unfed to fade. A link that comes up then is treated as one of a node that is ready, which it is a moment later.
-To begin the catch-up again for it was not tried: in a large network that starts together, links keep coming.
+About one fresh world in 2,500 still has a wrong answer, of one to three payments. Each of these was traced, and has a test that is expected to fail. No fix was tried.
+
+| Seeds | What happens | What might cure it |
+|---|---|---|
+| 724396, 724724 | With no fault, clients keep giving one stamp, and a node that only dials lies between. One miss there is denied for over 10 s: later payments meet each count, and a slice that is in flight makes no claim | Keeping a claim of a slice that has been in flight for seconds, until a pull has ended |
+| 724589 | A peer that leaves during a long catch-up has shown a stamp beyond those of that catch-up. Its debt ends before that | Letting such a debt reach the latest stamp that it has shown |
+| 1721018 | A holder with large payments on a line of 5 kB/s only floods them for 30 s, and so loses the benefit of the doubt. It then keeps only the stamps from its first unmet count on unproven | Letting old stamps by the flood keep that benefit |
+| 700444 | A link comes up in the up to 2 s between the end of a catch-up and being ready. The node is ready without what that peer holds | Beginning the catch-up again. But in a large network that starts together, links keep coming |

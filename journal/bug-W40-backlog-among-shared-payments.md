@@ -27,10 +27,12 @@
   That also covers claims that do not fit in a record, since the pulls keep more.
 - **Test:** `protocol: slow_peers.rs`, and the seeds 306972, 309021, 1011527, 1012308 and 1701376.
 - **Cost:** A node refuses 404s in those stamps, and digests, beside a peer that is both behind and slow. That lasts up to 30 s, and 30 s more if it leaves.
-  If it was sending old stamps when it left, they stay unproven until it is back.
+  If it has sent old stamps meanwhile, they stay unproven until it is back.
 - **Not done:** Entering every range that differs until all of it has been followed. A full peer differs everywhere for hours, and all its peers would refuse as long.
 
 ## Still open
 
 The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md).
-And while late stamps are in flight, all hashes differ all the time and are not compared, so only the pulls tell.
+And while late stamps are in flight, all hashes differ all the time and are not compared, so only the pulls tell, and [answers that are late](bug-W173-burst-behind-a-thin-uplink.md).
+Those cure the case `backlog_among_late_stamps_is_denied_while_it_comes`. But if such a holder dies before any pull has begun, it leaves no debt, and the rest is denied 30 s later.
+A debt of all stamps for each slow peer that dies would be [H81](bug-H81-silent-death-leaves-a-debt.md) again.

@@ -138,3 +138,25 @@ fn a_burst_that_fills_its_holders_line_is_denied_only_while_it_could_be_on_its_w
         assert!(last <= seconds(5), "it is denied after {last:?}, at {bytes_per_second} B/s");
     }
 }
+
+/// She has flooded one late stamp. Another is in flight as she answers a probe, and that is the last that is heard of her.
+#[test]
+fn one_that_falls_silent_amid_a_comparison_is_not_slow_and_leaves_nothing_unproven() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE, BOB, DAVE], &[], &[BOB]], |_, _| {});
+    let late = [50_000, 49_000].map(|age_ms| network.stamped(network.now_ms() - age_ms, &[]));
+    network.accept(ALICE, &late[0]);
+    network.run_for(seconds(3));
+    let mut is_gone = false;
+    network.intercept(ALICE, move |to, it| {
+        is_gone |= to == CAROL && is_answer_to_a_split(&it);
+        (!is_gone && !matches!(it, Message::Pull(_))).then_some(it)
+    });
+    [BOB, CAROL].into_iter().for_each(|node| network.intercept(node, never_announce));
+    network.accept(CAROL, &late[1]);
+    network.run_for(seconds(1));
+    network.cut_off([ALICE]);
+    for second in 0..45 {
+        network.run_for(seconds(1));
+        assert!(network.status(CAROL).unproven_ms.is_empty(), "after {second} s");
+    }
+}

@@ -11,12 +11,16 @@
 use std::time::Duration;
 
 use super::absence::TIMEOUT;
+use super::lag::Lag;
 use super::record::OVERDUE;
 use super::unproven::hull;
 use crate::{Instant, SliceRange};
 
 /// A longer one is a queue's, which is just what is being looked for.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+
+/// A peer that was last heard so long before an answer was late has not been seen to keep it waiting.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::repair) struct Unresolved {
@@ -32,6 +36,7 @@ pub(in crate::repair) struct Unresolved {
     heeded: Option<SliceRange>,
     /// It has lasted. Most such spells are short, and each word of one would go to all peers.
     has_lasted: bool,
+    /// It has sent old stamps meanwhile. Any peer may have before, since those are late ones too.
     is_borne_out: bool,
 }
 
@@ -65,11 +70,18 @@ impl Unresolved {
         self.overdue.take_if(|it| it.since <= as_of && !are_left(it.range));
     }
 
-    /// `pull` has the slices of its oldest open pull, and when that was sent.
-    pub fn note_delays(&mut self, now: Instant, round_trip: Duration, pull: Option<(SliceRange, Instant)>) {
+    /// `pull` has the slices of its oldest open pull, and when that was sent. One that is silent is not slow, but gone.
+    pub fn note_delays(
+        &mut self,
+        now: Instant,
+        heard_at: Instant,
+        round_trip: Duration,
+        pull: Option<(SliceRange, Instant)>,
+    ) {
         self.pull = pull.filter(|&(_, at)| Some(at) != self.needless_pull_at);
+        let as_of = now.min(heard_at + SILENT_AFTER);
         let late =
-            self.differing.into_iter().chain(self.pull).filter(|&(_, since)| !is_prompt(now - since, round_trip));
+            self.differing.into_iter().chain(self.pull).filter(|&(_, since)| !is_prompt(as_of - since, round_trip));
         hull(late.map(|(range, _)| range)).into_iter().for_each(|late| self.note_overdue(now, late));
     }
 
@@ -107,10 +119,11 @@ impl Unresolved {
     }
 
     /// Decides what counts. That is nothing unless the peer `is_believed`.
-    pub(super) fn heed(&mut self, now: Instant, is_believed: bool, is_delivering: bool) {
+    pub(super) fn heed(&mut self, now: Instant, is_believed: bool, is_delivering: bool, lag: &Lag) {
         let overdue = self.overdue.as_ref().filter(|it| is_believed && (is_delivering || now - it.since < TIMEOUT));
         self.has_lasted = overdue.is_some_and(|it| it.until - it.since >= OVERDUE);
-        (self.heeded, self.is_borne_out) = (overdue.map(|it| it.range), is_delivering);
+        self.is_borne_out = overdue.is_some_and(|it| lag.has_sent_old_since(it.since));
+        self.heeded = overdue.map(|it| it.range);
     }
 
     pub(super) fn unproven(&self, must_have_lasted: bool) -> Option<SliceRange> {

@@ -69,6 +69,9 @@ known_to_fail! {
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
     a_link_comes_up_just_before_a_node_is_ready: 700444 breaks Ready,
+    one_miss_hides_in_a_slice_that_keeps_gaining_behind_a_dialler: 724396 breaks Stale,
+    a_debt_has_a_stamp_beyond_those_of_a_long_catch_up: 724589 breaks Shown,
+    a_holder_only_floods_for_half_a_minute: 1721018 breaks Shown,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
