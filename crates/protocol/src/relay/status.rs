@@ -45,4 +45,9 @@ impl<P: Pool> Relay<P> {
     pub fn clock_refutation(&self) -> Option<Busy> {
         self.clock.refutation()
     }
+
+    /// How far the wall clock is behind, by the node's own past or its outbound peers.
+    pub fn clock_lag_ms(&self) -> u64 {
+        self.clock.known_lag_ms()
+    }
 }

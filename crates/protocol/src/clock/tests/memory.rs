@@ -374,3 +374,18 @@ fn nor_do_they_end_any_evidence() {
         assert!(bench.clock.refusal().is_some(), "{outbound:?} and {inbound:?}");
     }
 }
+
+/// H78. Each has left by then.
+#[test]
+fn how_far_a_clock_is_behind_rests_on_its_past_and_on_outbound_peers_alone() {
+    for (recorded_ms, outbound, inbound, lag_ms) in
+        [(Some(0), &[][..], &[][..], HOUR_MS), (None, &[0], &[], HOUR_MS), (None, &[], &[0], 0)]
+    {
+        let mut bench = Bench::start(-HOUR_MS, recorded_ms);
+        for (outbound, inbound) in [(outbound, inbound), (&[], &[])] {
+            bench.set_peers(outbound, inbound);
+            bench.run(5);
+        }
+        assert_eq!(bench.clock.known_lag_ms(), lag_ms as u64);
+    }
+}
