@@ -389,3 +389,31 @@ fn how_far_a_clock_is_behind_rests_on_its_past_and_on_outbound_peers_alone() {
         assert_eq!(bench.clock.known_lag_ms(), lag_ms as u64);
     }
 }
+
+/// T97. The word of five is neither replaced nor outvoted by those that are left.
+#[test]
+fn deleting_goes_on_while_any_peers_keep_telling_the_time() {
+    for left in [&[100; 4][..], &[60_000]] {
+        let mut bench = Bench::start(60_000, Some(60_000));
+        for (peers, seconds) in [(&[0; 5][..], 80), (left, 60)] {
+            bench.set_peers(peers, &[]);
+            bench.run(seconds);
+        }
+        assert!((-1000..=0).contains(&bench.errors().1), "{left:?}: {:?}", bench.errors());
+    }
+}
+
+/// W175.
+#[test]
+fn a_boot_in_1970_brings_back_nothing_whoever_shares_it() {
+    for (before, after) in [(&[0][..], &[LOST_MS][..]), (&[], &[LOST_MS]), (&[], &[])] {
+        let mut bench = Bench::start(0, Some(0));
+        bench.set_peers(before, &[]);
+        bench.run(15);
+        bench.error_ms = LOST_MS;
+        bench.restart(1000, true);
+        bench.set_peers(after, &[]);
+        bench.run(15);
+        assert_eq!(bench.errors().0, -1000, "{before:?} and {after:?}");
+    }
+}
