@@ -9,7 +9,7 @@
 - **Fix:** Each of those signs is needed in a heal, so the listener is fed by the flood instead. Once a peer has kept pulling a quarter of what other peers have just brought, a node that only dials
   subscribes to it too, and announces to it, for as long as it takes as much (`flood/conduit.rs`). That needs no new message, so a listener of an earlier release gains by it too.
 - **Test:** `protocol: a_listener_that_is_fed_by_pulls_alone_is_whole_though_clients_clocks_are_ahead` and the four stories after it; the case `listener_behind_a_dialler_is_never_ready`.
-- **Cost:** Such a node is announced to in place of being pushed to, which takes a round trip more. It begins about 5 s after the traffic does, and not below 1.3 payments a second.
+- **Cost:** Such a node is announced to in place of being pushed to, which takes a round trip more. It begins about 4 s after the traffic does, and not below 1.3 payments a second.
 - **Left:** A node whose `--max-upload` is less than twice the traffic does not do that. At first it did, and with a cap below the traffic it then turned two thirds of its own clients away.
   Nor does one whose line is full ([T94](bug-T94-conduit-on-a-thin-line.md)). And its own clients' payments still go only to its `--first-hops`, so a fourth listener that has no other way to them is fed by pulls.
   The case `diallers_own_payments_keep_listeners_unready` is expected to fail. Raise that setting there. To count those too was not tried: after each burst that peers pull, the node would upload to all of them.

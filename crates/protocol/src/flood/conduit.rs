@@ -3,17 +3,17 @@
 //! It may be all that joins two listeners. Each would then get the other's traffic by the repair, seconds late, and would
 //! seldom have proof that it lacks nothing. So once a peer has kept pulling much of what other peers have just brought, the
 //! node is a *conduit* to it. It subscribes to that peer too, and announces to all its upstream peers as a listener does.
-//! That lasts for as long as the peer takes as much, which it does not if anyone else is sooner.
+//! That lasts for as long as the peer takes as much, which it does not if it has another way: the node announces late.
 //!
 //! Pulls yield on a line that is full, and the flood does not. So it is only while nothing queues on the way to that peer.
 //!
 //! A peer can stage this. But it is one that the node chose, and it gains only what it could have pulled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
-use super::{Flood, Sender};
+use super::{Flood, Item, Sender};
 use crate::context::Context;
 use crate::links::Links;
 use crate::measure::Rate;
@@ -25,8 +25,10 @@ use crate::{Instant, LinkId, Message};
 const TAKEN_MIN: f64 = 1.0;
 const TAKEN_SHARE: f64 = 0.25;
 const MEMORY: Duration = Duration::from_secs(2);
-/// One large pull is not enough.
-const OPENS_AFTER: Duration = Duration::from_millis(1500);
+/// Enough for a queue to show. Any longer, and a peer among wrong clocks would have lost its proof already.
+const OPENS_AFTER: Duration = Duration::from_millis(500);
+/// A listener asks whoever announces first. This is enough for its own upstream peers to, and well within the flood's time.
+const DELAY: Duration = Duration::from_millis(500);
 /// Of the operator's cap, what the flood to those peers may take.
 const CAP_SHARE: f64 = 0.5;
 /// For how long the peer's answers may queue beforehand, and meanwhile.
@@ -42,6 +44,8 @@ pub(super) struct Conduits {
     takers: BTreeMap<LinkId, Taker>,
     /// Of all that peers bring.
     bytes: Rate,
+    /// What is to be passed on, each with when it came.
+    delayed: VecDeque<(Instant, Item)>,
 }
 
 struct Taker {
@@ -122,6 +126,14 @@ impl Flood {
         context.config.listens || self.conduits.links().next().is_some()
     }
 
+    pub fn pass_on(&mut self, context: &Context, item: Item) {
+        if context.config.listens {
+            self.stream.add(item)
+        } else {
+            self.conduits.delayed.push_back((context.now, item))
+        }
+    }
+
     /// A peer has brought something of this size that is no old history.
     pub fn brought(&mut self, context: &Context, link: LinkId, size: usize) {
         if !context.config.listens {
@@ -138,6 +150,9 @@ impl Flood {
     }
 
     pub(super) fn review_conduits(&mut self, Sender { context, links, .. }: &mut Sender, pace: Pace) {
+        while let Some((_, item)) = self.conduits.delayed.pop_front_if(|(at, _)| context.now - *at >= DELAY) {
+            self.stream.add(item);
+        }
         // Pulls get only what the node's own submissions leave of a cap, and the flood would compete with those.
         let copies = self.conduits.takers.values().filter(|it| it.depends_since.is_some()).count().max(1);
         let needed = copies as f64 * self.conduits.bytes.per_second(context.now);

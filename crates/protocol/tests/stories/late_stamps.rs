@@ -1,6 +1,6 @@
 //! Catching up ends, though clients whose clocks are wrong keep some old slice or other from ever agreeing.
 
-use tidewire_protocol::{Event, Message};
+use tidewire_protocol::{Config, Event, Message};
 
 use crate::network::Network;
 use crate::unproven::answers_404;
@@ -192,4 +192,25 @@ fn nor_does_one_whose_line_is_thin() {
             assert!(step < 100 || network.holds_all(BOB, &hers[step - 100]), "late at step {step} with {speed} B/s");
         }
     }
+}
+
+/// T96.
+#[test]
+fn a_dialler_stops_flooding_on_after_a_cut_though_its_way_is_the_quickest() {
+    let (mut network, dialler) = (Network::watched(1), || Config { discovers: false, ..Config::default() });
+    network.join(Config { listens: true, ..dialler() }, &[]);
+    network.join(Config { listens: true, ..dialler() }, &[ALICE]);
+    network.join(dialler(), &[ALICE, BOB]);
+    network.path(ALICE, BOB).one_way = milliseconds(250);
+    network.run_for(seconds(5));
+    for is_cut in [true, false] {
+        network.path(ALICE, BOB).is_cut = is_cut;
+        network.load(&[ALICE, BOB], 200, seconds(20));
+    }
+    network.take_overheard();
+    network.load(&[ALICE, BOB], 200, seconds(2));
+    let heard = network.take_overheard();
+    let is_hers =
+        |(to, link, it): &(_, _, Message)| matches!(it, Message::Announce(_)) && network.peer_on(*link, *to) == CAROL;
+    assert!(!heard.iter().any(is_hers), "she still announces");
 }
