@@ -32,4 +32,5 @@
 - **A listener with no cap and one outbound peer** can take itself for cut off while that waits for a large answer, since strangers' answers do not count. It then accepts everything, though its peers are linked with each other (seed 20276, in the same test).
   Of 500 fresh worlds, 16 still leave some peer behind, where 29 did.
 - **On 30 kB/s,** comparisons with six peers take most of the line, and a backlog takes ten minutes. The node is `busy` meanwhile. Payments that each take a line seconds can also stay late. `so_should_they_on_a_very_thin_line` is expected to fail.
+- **A newcomer** whose only peer is such a node is never in arrears while it pulls history. With chains at 40% of the cap, and one other dialler, a real one had under a third after 70 s, and 6% of the load was refused, as before this fix. Whether it ever catches up was not tried.
 - **Strangers** beyond the 16th are not followed. Nothing tells those that have no other way from those that pose so, and either kind costs clients their usual rate if its copies fill the cap: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.

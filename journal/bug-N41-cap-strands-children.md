@@ -18,5 +18,5 @@
 - **Fix.** A peer that is late, and falls half as far behind again or comes no closer for 48 s, is in *arrears* (`flood/first_hop/laggards.rs`). Clients then get a third of the line. While its pulls wait for the cap, clients that submit children earn only a third of what it gets.
   And once clients have a window, they leave room for any pull of a peer that the node has dialled or follows.
 - **Test.** `busy::and_though_it_is_a_chain_that_several_peers_lack`, which now runs all its seeds, and `busy::stories::history_leaves_though_clients_fill_the_cap_for_good`. Both failed before. `nor_does_a_long_backlog_of_them_while_it_shrinks` guards the other side.
-- **Cost.** Half the cap's load meets `busy` for half a minute in those worlds. Clients that fill the cap get 70% of it while any history is pulled.
+- **Cost.** Half the cap's load meets `busy` for half a minute in those worlds. So did 40% of it on real nodes with three peers, from 37 s after a cut of 25 s, though in that run everything had arrived without `busy` before. Clients that fill the cap get 70% of it while any history is pulled.
 - **Failed attempts.** Keeping the first hop while it pulls cured none of the three. Asking that of clients for any peer that had been late for 18 s, or had not gained for 12, brought back [T75](bug-T75-busy-for-dropped-orphans.md).
