@@ -292,7 +292,7 @@ async fn and_so_ago_counts_from_then() {
     let began = std::time::Instant::now();
     let sound = node(move |request, _| {
         let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
-        let is_right = ago_ms.is_some_and(|it| (60_150..=60_000 + 2 * began.elapsed().as_millis()).contains(&it));
+        let is_right = ago_ms.is_some_and(|it| (60_150..=60_000 + (2 * began.elapsed()).as_millis()).contains(&it));
         stream(&[payment(if is_right { 0 } else { 1 })])
     });
     let options = FollowOptions { from: Start::Ago(60_000), ..FollowOptions::default() };
