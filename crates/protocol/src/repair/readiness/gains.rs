@@ -26,6 +26,8 @@ pub(super) struct Gains {
     /// Those since the last tick, each with the peer that needs no offer, if one has brought all.
     slices: BTreeMap<Slice, Option<LinkId>>,
     rate: Rate,
+    /// When the last came, and its slice.
+    last: Option<(Instant, Slice)>,
 }
 
 impl Gains {
@@ -65,7 +67,9 @@ impl Readiness {
         let is_owed = witness.note_delivery(slice, is_much) || witness.record.awaits(now, slice);
         // Anyone may dial in and bring a valid transaction now and then.
         let may_renew = witness.is_outbound() || is_backlog && !absence.has_timed_out();
-        if is_owed && (may_renew || !self.is_vouched()) || self.is_awaited_from_another(now, slice) {
+        // That goes through every record, which a heal cannot afford for each of a batch.
+        let is_first = absence.gains.last.replace((now, slice)) != Some((now, slice));
+        if is_owed && (may_renew || !self.is_vouched()) || is_first && self.is_awaited_from_another(now, slice) {
             self.absence.iter_mut().for_each(|absence| absence.renew(now));
         }
     }
