@@ -10,6 +10,7 @@ use bytes::BufMut;
 
 use crate::folder::{open_if_there, open_or_create};
 use crate::record::{Checksum, Position};
+use crate::unreadable::insist;
 use crate::{Disk, DiskError, File};
 
 pub(crate) const ROLL: &str = "roll";
@@ -62,5 +63,5 @@ pub(crate) fn is_damaged(disk: &dyn Disk, checksum: Checksum, segments: &BTreeSe
 
 fn bytes_of(file: &dyn File) -> Option<Vec<u8>> {
     let mut bytes = vec![0; file.size().ok()?.min(SIZE_MAX) as usize];
-    file.read(0, &mut bytes).ok().map(|()| bytes)
+    insist(|| file.read(0, &mut bytes)).ok().map(|()| bytes)
 }

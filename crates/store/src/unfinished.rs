@@ -16,7 +16,7 @@ use bytes::BufMut;
 use crate::partial::size_of;
 use crate::record::{self, Checksum, Record, Scanner};
 use crate::table::Table;
-use crate::unreadable::read;
+use crate::unreadable::{insist, read};
 use crate::{File, Metadata, ReadError};
 
 /// A checksum, and where the rest begins in the segment.
@@ -110,7 +110,7 @@ impl Joined {
 
     /// `None` unless `rest` has an intact header.
     pub fn open(head: Arc<dyn File>, rest: Arc<dyn File>, checksum: Checksum) -> Option<Self> {
-        let header = read(&*rest, 0, HEADER_SIZE as usize).ok()?;
+        let header = insist(|| read(&*rest, 0, HEADER_SIZE as usize)).ok()?;
         let seam = u32::from_be_bytes(checksum.verify(0, &header)?.try_into().ok()?);
         Some(Self { head, seam: seam.into(), rest })
     }

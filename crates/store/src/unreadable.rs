@@ -20,6 +20,16 @@ pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Result<Vec<u8>,
     read_into(file, offset.into(), &mut bytes).map(|()| bytes)
 }
 
+/// For a small read by which a start decides what a file is. Only failures in a row pass for damage.
+pub(crate) fn insist<T, E>(mut read: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    [0, 20, 200].into_iter().fold(read(), |outcome, pause_ms| {
+        outcome.or_else(|_| {
+            std::thread::sleep(Duration::from_millis(pause_ms));
+            read()
+        })
+    })
+}
+
 /// What is missing from a file that was cut short reads as zeros, so it fails its checksum as other damage does.
 pub(crate) fn read_into(file: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<(), ReadError> {
     let outcome = file.read(offset, buffer).or_else(|error| {
