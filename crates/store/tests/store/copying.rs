@@ -126,7 +126,7 @@ fn nor_does_a_read_that_fails_once_cost_it_its_name() {
 
 #[test]
 fn nor_does_one_that_fails_during_a_start() {
-    for (reads, is_joined) in (0..30).flat_map(|reads| [(reads, false), (reads, true)]) {
+    for (reads, is_joined) in (0..120).flat_map(|reads| [(reads, false), (reads, true)]) {
         let (disk, name, _) = closed_pool(true);
         let start = disk.try_remove(&name).unwrap()[..10_000].to_vec();
         (!is_joined).then(|| open(&disk, START_MS));
