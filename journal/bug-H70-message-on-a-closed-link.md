@@ -7,3 +7,4 @@
 - **Fix:** What is still queued for a link is taken back when it is reported closed, whatever queued it.
 - **Test:** `protocol: nothing_is_sent_on_a_link_that_closes_just_after_the_clock_is_stepped`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A failed adoption removes that file if it has made it. After a kill at that point, another `adopt` is still the cure.
 - **Test:** The case `failed_adopt_after_an_upgrade_stops_every_start`; `nor_has_one_of_a_pool_that_an_earlier_release_has_filled`.
 - **Cost:** None.
+- **Attacked:** only by running its case again.

@@ -7,3 +7,4 @@
 - **Fix:** A key is never dropped, and of two the one that the operator gave later stands.
 - **Test:** The case `pin_loses_its_key_again`; `node: of_two_keys_for_an_address_the_one_that_was_given_later_stands`.
 - **Cost:** To pin without a key, remove the pin first.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** It is counted from its peers' time if that is later. See [H78](bug-H78-ban-goes-by-a-present-peer.md).
 - **Test:** The case `putting_the_clock_right_lifts_a_ban`; `node: one_that_is_made_while_the_clock_is_known_to_be_behind_outlasts_its_correction`.
 - **Cost:** If the peers are the wrong ones, the ban lasts longer. `peers` shows its end.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -8,3 +8,4 @@
   Two other ways to lose that record are closed too. An OK after a boot that was behind, and put right, replaced it by that boot's time. Or it made none, since the clock might have returned to that time.
 - **Test:** The case `step_back_and_a_boot_ahead_undo_the_promise`, `protocol: no_boot_with_any_clock_makes_a_node_forget_how_early_it_cannot_be`, and the search `nor_does_one_that_is_booted_again_and_again_with_any_clock`, of whose seeds 2% failed before.
 - **Cost:** A node without a peer that has accepted by a clock that was ahead can stay `busy` after a downtime, for what was left of a lifetime, if it was further ahead than that downtime is long.
+- **Attacked:** its case was run again, with 29 random histories of reboots.

@@ -8,3 +8,4 @@
 - **Fix:** While most votes refute the reckoning too, deleting goes no further than a time that was really said. A nap gives a length of time.
 - **Test:** The case `stalled_node_with_a_fast_clock_deletes`, and `protocol: two_clocks_that_gain_delete_nothing_early_while_the_node_is_stalled_or_cut_off`.
 - **Cost:** Such a node deletes nothing while it hears no peer, for a lifetime at most. Hiding still goes on meanwhile, or one that was merely ahead would serve what has expired. So it may say `not_ready` for a living payment until a peer speaks again.
+- **Attacked:** on real nodes, which found T97.

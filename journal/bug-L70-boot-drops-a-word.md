@@ -8,3 +8,4 @@
   So a word no longer counts against a clock that came up behind it and is then put right, as on a machine without a battery.
 - **Test:** The case `boot_ahead_drops_what_peers_had_said`, the tests of L68, and `protocol: deleting_waits_for_an_earlier_word_whatever_clock_the_node_is_booted_with`.
 - **Cost:** A node that was ahead, and comes back from a reboot with half of its peers or fewer, deletes late by its downtime for up to a lifetime, and gets no all-clear meanwhile. Liars' later time outlasts a reboot's downtime until it is outvoted.
+- **Attacked:** its case was run again, with 29 random histories of reboots.

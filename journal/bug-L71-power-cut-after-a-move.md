@@ -7,3 +7,4 @@
 - **Fix:** A start syncs every file of the pool that a record rests on, and the node's own small files. A running node does so before it confirms anything in a folder that has taken its own one's place.
 - **Test:** The case `power_cut_after_a_move_loses_new_oks`, which needs root; `a_folder_that_has_just_been_copied_is_synced_by_the_start`.
 - **Cost:** One sync for each segment at a start, up to some 550. After a copy, the start waits until that is on the disk.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

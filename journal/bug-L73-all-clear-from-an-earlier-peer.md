@@ -7,3 +7,4 @@
 - **Fix:** Only a peer with feature 4,096 is asked, which came with the reading of every record.
 - **Test:** The case `all_clear_from_a_peer_of_the_last_release`; `one_of_the_release_that_promises_what_it_has_not_read_is_not_counted`.
 - **Cost:** A stop beside such a peer takes 4 s and warns, as it does beside one of 0.1.0.
+- **Attacked:** only by running its case again.

@@ -7,3 +7,4 @@
 - **Fix:** One rule for all of L60, L66 and L67, without the reckoning. A peer that is ahead of the wall clock, or of a word against that, counts only if by its own clock it will keep the whole pool for a `ttl` from now. That is safe whoever is right.
 - **Test:** The case `all_clear_after_two_jumps`, and `protocol: nor_if_all_that_it_holds_was_stamped_between_two_such_jumps`.
 - **Cost:** A node whose clock is too far behind gets no all-clear until that is put right, unless its pool is younger than `max-clock-error`.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

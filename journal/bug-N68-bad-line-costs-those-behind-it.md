@@ -9,3 +9,5 @@
 - **Test:** The case `submit_whole_bad_line_costs_the_rest`, also with `--cut-off`, and `submit_whole_stale_chain_costs_the_rest`; `nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them` and the next.
 - **Cost:** 40 MB if 250,000 IDs wait, and over 200 MB if those are all refusals. If it is killed, more may have been accepted than it has printed. Whole transactions can safely be sent again.
 - **Still open:** Hundreds of lines that each wait out their patience still add up to two minutes. To fail a chain at once with its first line would take a record of the whole input's parents, and was not tried. The case `submit_whole_long_stale_chain_costs_the_rest` is expected to fail.
+- **Also left:** Far fewer will do if they are large: 40 of 60 kB cost 220 of 400 sound lines, since H77's fix bounds the bytes that wait. The case `submit_whole_few_large_lines_cost_the_rest` is expected to fail.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

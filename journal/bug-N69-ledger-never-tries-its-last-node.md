@@ -7,3 +7,4 @@
 - **Fix:** It gives up only if the node that it would ask next has failed it too. At first it counted failures, and so gave up just as it had found a better node.
 - **Test:** The cases `ledger_never_tries_its_last_node`, `ledger_gives_up_having_found_a_sound_node` and `ledger_copes_with_what_earlier_releases_say`, which CI runs.
 - **Cost:** It can take 15 s for each silent node to give up.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -15,3 +15,4 @@
   The case `diallers_own_payments_keep_listeners_unready` is expected to fail. Raise that setting there. To count those too was not tried: after each burst that peers pull, the node would upload to all of them.
 - **Failed attempt:** Pulling a slice while the present passes through it, if it was claimed before that. At 30 tx/s with stamps up to 2.8 s off, the listener was then ready in 181 of 400 looks in place of 3.
   At 100 tx/s it was in 25, and at 1,000 in one. That was not worth racing the flood for.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

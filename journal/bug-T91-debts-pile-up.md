@@ -9,3 +9,4 @@
 - **Test:** `protocol: each_of_a_listeners_peers_can_settle_its_own_after_any_number_of_runs`; the case `restarts_pile_up_debts_of_nobody`.
 - **Cost:** Up to 192 more short lines in `debts.txt`.
 - **Left:** More than 256 debtors at once, as of a listener that takes far more peers than by default. That is then as [T33](bug-T33-unproven-for-a-lifetime.md).
+- **Attacked:** only by running its case again.

@@ -7,3 +7,4 @@
 - **Fix:** It stops then. A reading that is still under way counts towards its rest, and answers nobody who asks later.
 - **Test:** The case `keeper_reads_for_ever`; `one_that_cannot_make_sure_of_its_pool_stops_trying_once_the_asker_has_gone` and `one_that_began_for_peers_that_have_gone_answers_no_others`.
 - **Cost:** None.
+- **Attacked:** only by running its case again.

@@ -8,3 +8,4 @@
   So does a start at which an empty pool takes other settings, which the attack on this fix found.
 - **Test:** The cases `next_runs_segment_escapes_adopted_settings` and `empty_pool_takes_settings_without_parting`; `so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was`.
 - **Cost:** One more empty `.run` file. The numbers last for over 16,000 changes of settings. Two copies that both adopt come to the same ones once in 15,000.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

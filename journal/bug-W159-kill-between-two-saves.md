@@ -8,3 +8,4 @@
   The diallers have a date, and the downtime counts from that if it is earlier. Those that still seem linked after a pause count as gone since its start.
 - **Test:** The case `kill_just_after_the_step_forgets_the_outvoted_holder`, `protocol: or_with_a_kill_that_leaves_the_new_time_and_the_old_debts`, and `node: and_is_no_later_than_the_time_at_which_its_list_of_diallers_was_true`.
 - **Cost:** A listener saves `diallers.txt` as often as the time, which is every 30 s. That file, `debts.txt` and `expiry` each have one more number.
+- **Attacked:** only by running its case again.

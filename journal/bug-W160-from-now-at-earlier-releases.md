@@ -8,3 +8,4 @@
 - **Test:** The cases `from_now_skips_behind_a_balancer_of_old_nodes` and `ledger_copes_with_what_earlier_releases_say`; `an_earlier_release_is_asked_from_its_own_time_less_what_has_passed_and_what_two_clocks_may_differ_by` and `or_from_the_beginning_if_it_has_been_paused_too`.
   Those two replace tests that pinned the old starts. No test has the wallet's fall-back.
 - **Cost:** At an earlier release, a follower that is not answered at once is given four minutes of older payments, or the whole pool if the status is private.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -9,3 +9,4 @@
 - **Test:** `protocol: nor_any_of_a_backlog_that_was_stamped_ahead`, and the case `stamped_ahead_is_denied_five_links_away`. In 470 random starts, with 20 to 2,000 such payments, none was denied.
 - **Cost:** Those starts took 13.2 s in place of 13.0.
 - **Failed attempt:** Offering a recent gain only if it had been open or offered, to save offers. Then 112 of 350 starts denied one.
+- **Attacked:** only by running its case again.

@@ -7,3 +7,4 @@
 - **Fix:** Both go the way of `--from now`: the request says how long ago, counted from when the follower was made.
 - **Test:** The case `watch_from_ago_skips`; `an_age_is_not_turned_into_a_time_by_this_machines_clock` and `and_so_ago_counts_from_then`.
 - **Cost:** At an earlier release it starts [sooner than was asked](bug-W160-from-now-at-earlier-releases.md).
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

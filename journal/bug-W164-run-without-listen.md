@@ -7,3 +7,4 @@
 - **Fix:** That of [W159](bug-W159-kill-between-two-saves.md): the list has a date of its own.
 - **Test:** The case `run_without_listen_wipes_out_the_downtime`, and `node: and_is_no_later_than_the_time_at_which_its_list_of_diallers_was_true`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A node that has caught up, and had when the child came, looks it up once more and says `clock`. Any other still says `missing_parents`, which denies nothing.
 - **Test:** `a_child_whose_stamp_grows_too_old_in_its_wait_gets_clock_from_a_node_that_has_caught_up`. T18's cases pass unchanged.
 - **Cost:** One look-up for each such child.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** The store opens in two steps, and salvages only once the settings have been checked. `adopt` takes only what is valid under both the old and the new, and leaves the rest to the next start.
 - **Test:** The case `refused_start_salvages_by_the_wrong_settings`; `node: nor_does_a_start_that_is_refused_or_an_adoption_that_fails_take_more_of_it`.
 - **Cost:** An empty pool with a file in quarantine needs `adopt` to take other settings.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

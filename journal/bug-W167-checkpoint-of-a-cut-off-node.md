@@ -8,3 +8,4 @@
   The first form did neither, so a restart wiped out the cut, and a ledger was warned falsely after a heal.
 - **Test:** The cases `restart_wipes_out_the_cut_for_followers`, `ledger_is_warned_falsely_after_a_heal`, `moved_follower_is_not_told_what_expired` and `reading_a_cut_off_node_ends_the_warning`, which needs no move; `node: a_checkpoint_is_dated_no_later_than_when_its_node_had_last_caught_up`.
 - **Cost:** A follower that moves from such a node is given again all that is stamped since. After three quarters of a `ttl`, or a restart, the node has no checkpoint to give, so a follower that begins there meanwhile and then moves is given the whole pool.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

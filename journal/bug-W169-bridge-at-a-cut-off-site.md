@@ -7,3 +7,4 @@
 - **Fix:** It counts from when the node was last seen to be behind with payments that no peer holds, or for longer than a start takes. The first form lacked the second, and a restart undid it.
 - **Test:** The cases `cut_off_site_with_a_bridge_doubles` and `restart_of_a_cut_off_site_doubles`; `bridge: the_time_for_which_its_node_was_cut_off_does_not_count_as_that`.
 - **Cost:** Up to 15 s. If the node stays cut off for longer, or restarts just before the heal, they still cross, and may be doubled, as any payment that is over a minute late.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -881,3 +881,17 @@ Each was read by somebody who had not made it. Only those that were found weaker
 | `stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past` was removed | It is back unchanged, and passes |
 | `yet_none_of_them_denies...` was given 15 s more after it had failed | Undone, and the node was mended |
 | The seven tests of `legacy_pool.rs`, and the scrub's case | Rightly replaced |
+
+## With the fixes from `de78f2c9` on
+
+Each was read by somebody who had not made it, and so was the stories' driver. Those that are not listed were found as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `no_number_of_departures_pushes_out...` bounds the debts by 256, and not 64 | **Looser** on purpose: that is T91's cost |
+| Two tests of `--from now` at earlier releases | As strict about skipping. One allows more repeats, which is W160's cost |
+| `full_disks_share_a_slice` is set up in another order, since full nodes now ferry | Narrower, and it fails without W33's fix |
+| Four tests of partial files use a copy that writes its end first, since one that is given its length is now left alone | The same assertions. **Weaker** in that no hole is tested for the latter where there are no leases |
+| The new test of L69 failed by deleting 500 ms late, and the new one of `ago` by a rounding of 1 ms | Both bounds were wrong, and were eased before they were committed |
+| The new test of W167 was rewritten with the second form of its fix | It no longer says what a new follower gets from a node that has never caught up |
+| `nor_do_they_begin_to_in_the_middle_of_a_long_heal` is a plain test again | Stricter. It failed on several commits, and the protocol was changed until it passed. It and its sibling still move with any change |

@@ -49,7 +49,25 @@ None of the three losses comes without a wrong clock and another fault. The sear
 | `865dcf53` | The repairs after the first attacks | 31 | L67, and L64 and L65 in other forms; W156, W157, W159, and W131 and W137 in other forms; T88 | 1.5 million OKs through kills, pauses and copies |
 | `67f388bf`, `203d670a` | The last changes to readiness and the clocks | 30 | L68, and L61 in another form; W161, W162 | Of W150, W151 and H69 only the cases were run |
 
-**Not attacked:** L67, W154, W157, W158, N64 to N66, T84 to T88, and the last forms of L64, W131, W137 and W153. Finds are not falling yet, and most now come from the fixes themselves.
+## `203d670a`: new bugs, and attacks on the fixes that were left
+
+| Part | Minutes | Finds | What held |
+|---|---|---|---|
+| The core | 62 | W171, W173; T91, T93 | 666 random worlds of up to 20 nodes lost nothing. W143, W154, N65, N66, T27, T47 and T84 to T88 were only read, or met by those |
+| Clients and connectors | 61 | W163, W167 to W170; N68, N69; H73 | 78,000 forged cursors, 18,000 races of `wait=`, followers through every fault, W129, W145 to W147, W157 |
+| The operator's tools | 61 | L71 to L76; W164, W166, W172; H71, H74, H75; T92 | 30 loaded runs of the runbook on four file systems, with real losses of power. Rolling upgrades, 190 worlds of clocks, L63, L64. W150, W151, H62, H65 and H69 were only read |
+
+The searches and reading also found L69, L70, W165, H70, H76, H80 and T90.
+
+| Commit | The fixes of | Minutes | Finds | What held |
+|---|---|---|---|---|
+| `0e407b60` | The clocks and the store | 30 | W174, W175, and W156 and W164 in other forms; H78; T97 | 29 histories of reboots, 383 kills of `adopt`, L71, L72, L74, W166. Of W159, L73, T92 and H71 only the cases were run |
+| `0e407b60` | Denials, T55 and T79 | 35 | W40 in another form; H81; T94, T96, and T79 in another form | 26 random worlds, H70. Of W162 and T91 only the cases were run |
+| `0e407b60` | Clients and the bridge | 34 | W176, W177, W179, and W167, W169, N60, N68 and N69 in other forms; H77, H79; T95 | W153, W160, W165, N32, N59, N64, H73, T78 |
+| `087354a8` | Delivery, and later denials | 30 | W180; T98, T99, and T93 in another form | |
+| `087354a8` | The later fixes of the store, the clocks and the clients | 30 | L77; W178, W181; H78 and N68 in other forms | |
+
+**Not attacked:** L77, W178, and the last two changes for T37. Finds are not falling yet. The new losses each need a file that is copied or moved, a rolling upgrade, or a wrong clock.
 
 ## Checks
 
@@ -87,6 +105,17 @@ None of the three losses comes without a wrong clock and another fault. The sear
 | `203d670a` | The record of clients' answers (seed 831541642) | 52 kept, none broken, A7 and R4 not tested. **`storm` did not finish**, since the recorder cannot cope with the store's hard links. A mended copy kept all |
 | `203d670a` | The 94 known cases | 92 kept, W99 as above, and **L45 failed**, as in 6 of 16 more runs. With the timeouts of its stand-in for a fast clock corrected, none of 16 did. The node had hidden living payments, which was not traced |
 | `203d670a` | The two crowds, one run each | **Both failed:** T55 with 44 s at p99 and 66% `busy`, and T37 with 46.9 s |
+| `203d670a` | 300 random worlds, from seed 741200 | 294 passed, 6 had not settled, none failed |
+| `de78f2c9` | `.ci/run`, twice | Passed once, and **failed** once, in the random trial of arbitrary messages (H70) |
+| `f3b53b3a` | That trial 473 times more, and the other property tests 38 to 1,369 times | Passed |
+| `de78f2c9`, `a3755254` | The crowd of T55, three seeds each, in turn | **The first collapsed on one seed**, with 24 s at p99. The second passed all, with 1.7 to 2.2 s. `865dcf53` had passed twice |
+| `16d4aec7`, `02404143` | `.ci/run`, on crowded cores | **Both failed**, in one long heal of the simulator: an expected failure that passed, and then 30,835 sketches. `267740fb` mended that |
+| `02404143` | The two crowds | T55 passed. **T37 collapsed twice:** not healed after 48 s, with 17 and 23% `busy` |
+| `087354a8` | The crowd of T37, as it is and with four sets of new rules switched off | **All five collapsed**, the unchanged one least. A profile then showed a search that `80694903` made cheaper |
+| Several | The search of small worlds, 7,000 fresh seeds and more | **Four answered wrongly** (W155), and three left stamps unproven |
+| Up to `1a9aaf51` | `true_time` | 20,000 fresh seeds of reboots passed, and 2,500 of the general kind |
+| Several | The audit's `crammed`, ten times | **Six failed**, by T33 and T41 |
+| Several | The cases, on drafts | **Failed:** T75 three times, and T93. On later code `submit_whole_floods_a_thin_line` **failed once in three**, by one line of 200, which is not traced |
 
 Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
 
@@ -106,9 +135,16 @@ Feature 2,048, `diallers.txt`, the pool's label, the form of `expiry` and the bo
 Since `c1d0e577`, and not measured again in time or bytes: a stop beside a large pool gets no all-clear (T77). One outbound liar can stop old 404s (T68). A listener waits up to 11.5 s for a dialler, and a first OK for four syncs.
 Late payments leave a bridge 15 s later, and it wants a second legacy link. A ferry's loads grow to 4 MiB. Place lets a peer know a dialler again without its `secret`. Features 4,096 to 16,384 and `from=now-MS` are new.
 
+Since `de78f2c9`: a node refuses 404s for up to 30 s beside a slow outbound peer. A listener waits 18 s for its diallers after an upgrade, unless an outbound peer vouches. A start syncs every segment, and a stop beside `9969ad98` warns.
+A node that only dials may flood on. A capped node with chains refused 14% after a cut, where it had refused none, and strangers can leave its clients a fiftieth of the line. Followers repeat more after a cut, and at earlier releases.
+`diallers.txt` and `expiry` have new fields. Nothing is new on the wire.
+
 ## Leads
 
-- The documents still promise less than at `9969ad98` about a ferry's 4 MiB, Place, a bridge's second link, and cursors after going back. A stamp that is too new can get `busy`, which the contract allows only for one that is too old.
+- Seed 1810298 of the small worlds denied wrongly on `0d266b0e`. Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
+- A data folder that is swapped under a running node has its small files unsynced. A compaction within 5 s of a rename may overwrite a sound backup. A follower that moves within 12 s may miss `overdue`.
+- A stale `debts.mark` after two passes of `rsync`, SIGHUP during a start, and a cursor after a restore under 0.1.0, all by reading. A wiped dialler with `--proxy` left all nodes refusing digests.
+- The documents still promise less than at `9969ad98` about Place, by which a peer knows a dialler again.
 - Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.
 - World 272313: one 404 from a node that was frozen with its clocks three times in a row, and awake for only milliseconds in between. It passed twice more, here and on `9969ad98`.
 - A peer that refuses and then dies leaves no debt. The judge of `true_time` excuses a denial while orphans wait.

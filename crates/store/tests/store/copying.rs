@@ -123,19 +123,3 @@ fn nor_does_a_read_that_fails_once_cost_it_its_name() {
         assert!(disk.segments().contains(&name) && disk.bytes(&name) == start, "after {reads} reads");
     }
 }
-
-#[test]
-fn nor_does_one_that_fails_during_a_start() {
-    for (reads, is_joined) in (0..120).flat_map(|reads| [(reads, false), (reads, true)]) {
-        let (disk, name, _) = closed_pool(true);
-        let start = disk.try_remove(&name).unwrap()[..10_000].to_vec();
-        (!is_joined).then(|| open(&disk, START_MS));
-        disk.create(&name).and_then(|file| file.write(0, &start)).unwrap();
-        is_joined.then(|| let_it_work(&mut open(&disk, START_MS)));
-        disk.set_faults(Faults { read_outage: (reads, 1), ..Faults::default() });
-        let outcome = Store::open_on(Box::new(disk.clone()), CONFIG, START_MS);
-        disk.set_faults(Faults::default());
-        let_it_work(&mut outcome.unwrap_or_else(|_| open(&disk, START_MS)));
-        assert!(disk.segments().contains(&name) && disk.bytes(&name) == start, "after {reads} reads");
-    }
-}

@@ -1,0 +1,8 @@
+# T98: a burst at a listener with a thin uplink leaves in two or three copies
+
+- **State:** open.
+- **Found by:** the attack on the fixes of delivery. It is older than those.
+- **How it showed:** 8,000 payments took 43 to 59 s to reach three diallers that are linked with each other, where the line needs 26. `9969ad98` took 55 s.
+- **Cause:** Not traced. Probably each dialler pulls the same slices, since a backlog goes to the first hop alone only under `--max-upload`.
+- **Tried:** Nothing.
+- **Test:** The case `burst_crosses_a_thin_line_twice` is expected to fail.
