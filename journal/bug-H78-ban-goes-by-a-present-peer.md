@@ -9,3 +9,4 @@
 - **Test:** The cases `second_ban_is_lifted_by_the_correction` and `stranger_sets_the_length_of_a_ban`, and `protocol: how_far_a_clock_is_behind_rests_on_its_past_and_on_outbound_peers_alone`. The case `ban_at_a_listener_that_has_always_been_behind` is expected to fail.
 - **Cost:** See below.
 - **Left:** The fix lengthens a ban by the old error of a clock that was ahead and has just been put right. The case `ban_of_a_day_lasts_a_year` is expected to fail. A ban that is too long shows in `peers`, and can be lifted, so the fix stays.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

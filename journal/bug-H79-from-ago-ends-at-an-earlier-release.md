@@ -7,3 +7,4 @@
 - **Fix:** It leaves that out. And unless the first answer comes within 0.1 s, it asks again with a margin.
 - **Test:** The case `watch_from_ago_dies_at_an_earlier_release`; `but_is_not_sent_beside_a_cursor`.
 - **Cost:** One more request to a distant node.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** An answer is late only if the peer has been heard until a second before that. And it leaves a debt only if it has sent old stamps since then.
 - **Test:** `protocol: one_that_falls_silent_amid_a_comparison_is_not_slow_and_leaves_nothing_unproven`, and the cases `silent_death_leaves_a_debt_for_a_lifetime` and `silent_dialler_leaves_a_debt_for_a_lifetime`.
 - **Cost:** A peer that has only differed, and is then silent, stops no denials, as before.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

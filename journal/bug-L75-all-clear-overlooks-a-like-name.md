@@ -7,3 +7,4 @@
 - **Fix:** A name is its own only if the code that reads such files takes it (`folder/names.rs`).
 - **Test:** The case `all_clear_overlooks_a_name_like_its_own`; `anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

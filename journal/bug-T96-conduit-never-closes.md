@@ -7,3 +7,4 @@
 - **Fix:** A conduit announces half a second late. And it opens a second sooner, since with that delay a peer among wrong clocks was unready for longer at first.
 - **Test:** `protocol: a_dialler_stops_flooding_on_after_a_cut_though_its_way_is_the_quickest`; the case `conduit_never_closes`.
 - **Cost:** That half second, for what has no other way. A conduit that saves more than that stays open.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** It goes by the latest time that most of any votes have really said, and by the earliest word as before.
 - **Test:** The case `one_peer_leaves_and_deleting_stops`, and `protocol: deleting_goes_on_while_any_peers_keep_telling_the_time`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A child names such an envelope if its parent has no other. A misdated ancestor and its descendants leave only 5 s after the last such payment was admitted.
 - **Test:** The case `child_of_a_payment_dated_ahead_doubles`, also with `--chain`; `a_child_names_a_parent_that_is_dated_hours_ahead_which_leaves_only_once_it_has_spread`.
 - **Cost:** Those 5 s. A bridge whose node gets the envelope later still can double them, as with any late payment.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -8,3 +8,4 @@
   That ends once its answers no longer queue, and what they have shown has come.
 - **Test:** `protocol: a_burst_that_fills_its_holders_line_is_denied_only_while_it_could_be_on_its_way`, in which the last denial comes after about 3 s, where it came after 12 to 16. And the case `burst_behind_a_thin_uplink_is_denied`.
 - **Cost:** A node refuses 404s and digests while one outbound peer is that far behind with its own clients' payments. Unless those are coming, it lasts 30 s at most.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A file that is not what was read goes into quarantine at once.
 - **Test:** The case `sound_backup_is_filed_as_read`; `a_sound_copy_over_a_damaged_segment_is_read_before_anything_is_missed`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** Such a word is left out, and beside such a clock the reckoning alone keeps hiding where it was.
 - **Test:** The case `peer_in_1970_revives`, and `protocol: a_boot_in_1970_brings_back_nothing_whoever_shares_it`.
 - **Cost:** None.
+- **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

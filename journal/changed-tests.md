@@ -895,3 +895,4 @@ Each was read by somebody who had not made it, and so was the stories' driver. T
 | The new test of L69 failed by deleting 500 ms late, and the new one of `ago` by a rounding of 1 ms | Both bounds were wrong, and were eased before they were committed |
 | The new test of W167 was rewritten with the second form of its fix | It no longer says what a new follower gets from a node that has never caught up |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` is a plain test again | Stricter. It failed on several commits, and the protocol was changed until it passed. It and its sibling still move with any change |
+| `a_new_folder_refutes_a_clock_from_before_the_program_was_written` is removed with the mechanism that it pinned | A stricter one in `clock/tests/memory.rs` replaces it |

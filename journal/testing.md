@@ -64,8 +64,8 @@ The searches and reading also found L69, L70, W165, H70, H76, H80 and T90.
 | `0e407b60` | The clocks and the store | 30 | W174, W175, and W156 and W164 in other forms; H78; T97 | 29 histories of reboots, 383 kills of `adopt`, L71, L72, L74, W166. Of W159, L73, T92 and H71 only the cases were run |
 | `0e407b60` | Denials, T55 and T79 | 35 | W40 in another form; H81; T94, T96, and T79 in another form | 26 random worlds, H70. Of W162 and T91 only the cases were run |
 | `0e407b60` | Clients and the bridge | 34 | W176, W177, W179, and W167, W169, N60, N68 and N69 in other forms; H77, H79; T95 | W153, W160, W165, N32, N59, N64, H73, T78 |
-| `087354a8` | Delivery, and later denials | 30 | W180; T98, T99, and T93 in another form | |
-| `087354a8` | The later fixes of the store, the clocks and the clients | 30 | L77; W178, W181; H78 and N68 in other forms | |
+| `087354a8` | Delivery, and later denials | 28 | W180; T98, T99, and T93 in another form. None came with those fixes | N41, N26, H81, T96. Of T94 only the case was run, W155 met only general faults, N42's attack proved nothing, and T37 was only read |
+| `087354a8` | The later fixes of the store, the clocks and the clients | 27 | L77; W178, W181 to W183; H78 and N68 in other forms | 364 random restores, 72 runs with bad sectors, 20 of followers. Of W171 and W176 only the cases were run |
 
 **Not attacked:** L77, W178, and the last two changes for T37. Finds are not falling yet. The new losses each need a file that is copied or moved, a rolling upgrade, or a wrong clock.
 
@@ -116,6 +116,10 @@ The searches and reading also found L69, L70, W165, H70, H76, H80 and T90.
 | Up to `1a9aaf51` | `true_time` | 20,000 fresh seeds of reboots passed, and 2,500 of the general kind |
 | Several | The audit's `crammed`, ten times | **Six failed**, by T33 and T41 |
 | Several | The cases, on drafts | **Failed:** T75 three times, and T93. On later code `submit_whole_floods_a_thin_line` **failed once in three**, by one line of 200, which is not traced |
+| `4adbed13` | The record of clients' answers (seed 800857) | 52 kept, A7 not tested, and **D5 broken** at one starved node: 19.4 s (T4) |
+| `4adbed13` | The 94 known cases | 92 kept, three of them only when started again from the right folder. W99 as above, and **T54's could not be set up**, twice |
+| `4adbed13` | 300 random worlds, from seed 852000 | 291 passed, 8 had not settled, 1 was starved, none failed |
+| `4adbed13` | The two crowds, one run each | T55 passed, with 1.8 s. **T37 failed**, with 47.8 s and 9% `busy`, where `de78f2c9` took 30.9 s on the same machine |
 
 Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
 
@@ -135,7 +139,7 @@ Feature 2,048, `diallers.txt`, the pool's label, the form of `expiry` and the bo
 Since `c1d0e577`, and not measured again in time or bytes: a stop beside a large pool gets no all-clear (T77). One outbound liar can stop old 404s (T68). A listener waits up to 11.5 s for a dialler, and a first OK for four syncs.
 Late payments leave a bridge 15 s later, and it wants a second legacy link. A ferry's loads grow to 4 MiB. Place lets a peer know a dialler again without its `secret`. Features 4,096 to 16,384 and `from=now-MS` are new.
 
-Since `de78f2c9`: a node refuses 404s for up to 30 s beside a slow outbound peer. A listener waits 18 s for its diallers after an upgrade, unless an outbound peer vouches. A start syncs every segment, and a stop beside `9969ad98` warns.
+Since `de78f2c9`: **a long heal on crowded processors takes half as long again** (T37). A node refuses 404s for up to 30 s beside a slow outbound peer. A listener waits 18 s for its diallers after an upgrade, unless an outbound peer vouches. A start syncs every segment, and a stop beside `9969ad98` warns.
 A node that only dials may flood on. A capped node with chains refused 14% after a cut, where it had refused none, and strangers can leave its clients a fiftieth of the line. Followers repeat more after a cut, and at earlier releases.
 `diallers.txt` and `expiry` have new fields. Nothing is new on the wire.
 
@@ -144,7 +148,8 @@ A node that only dials may flood on. A capped node with chains refused 14% after
 - Seed 1810298 of the small worlds denied wrongly on `0d266b0e`. Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
 - A data folder that is swapped under a running node has its small files unsynced. A compaction within 5 s of a rename may overwrite a sound backup. A follower that moves within 12 s may miss `overdue`.
 - A stale `debts.mark` after two passes of `rsync`, SIGHUP during a start, and a cursor after a restore under 0.1.0, all by reading. A wiped dialler with `--proxy` left all nodes refusing digests.
-- The documents still promise less than at `9969ad98` about Place, by which a peer knows a dialler again.
+- The documents still promise less than at `9969ad98`, without a mark, about Place, accepting at a tie of votes, when peers' word on the time ends, cursors at 0.1.0, links that a thin uplink resets, and how long denials can be suspended.
+- A segment that is put back under one of the store's other names still gets the all-clear. With a capped dialler, chains and a cut, all sound nodes refused 404s for a whole run.
 - Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.
 - World 272313: one 404 from a node that was frozen with its clocks three times in a row, and awake for only milliseconds in between. It passed twice more, here and on `9969ad98`.
 - A peer that refuses and then dies leaves no debt. The judge of `true_time` excuses a denial while orphans wait.
