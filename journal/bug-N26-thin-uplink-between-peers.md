@@ -1,6 +1,7 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
 - **State.** Partly fixed: with a cap, [peers no longer fall ever further behind](#peers-in-arrears). It takes a node that is offered more than its uplink carries, and whose peers have no other way to each other.
+- **What you may still see.** Such peers can still be a minute behind at first, and for as long as a backlog takes. [Some](#what-is-left) fall ever further behind.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
   A node that reads its links 0.9 s late took its uplink for thin, and did the same.

@@ -2,6 +2,7 @@
 
 - **State.** Fixed for one full node between peers of this release. Through a row, or to a peer of an earlier release, it does not keep up with the peak over long lines, and nobody is `busy` for that.
 - **Found by** testing of delivery. The search of small worlds found it with large payments (seed 153), and with scattered stamps (323).
+- **What you may still see.** Over long lines, two or more full nodes in a row carry a few thousand payments a second, and so does one whose taker is of an earlier release.
 - **How it showed.** Over two lines with a round trip of 200 ms it carried 650 a second, so at 2,000 the delay grew by two thirds of a second each second.
 - **Cause.** One load is on its way at a time, and takes a round trip to each end. It had at most 256 KiB, and began at 64 payments in every crossing. A crossing also compared only some 500 slices, and always began at the oldest.
 - **Fix.** Loads keep their size from one crossing to the next, and grow while they come promptly. Each crossing goes on where the last ended.

@@ -1,6 +1,7 @@
 # T38: a stop took 16 s if the disk hung
 
 - **State:** fixed if nothing that bears on an answer is unwritten, and otherwise open. It is what is left of [H29](bug-H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
+- **What you may still see:** With a disk or a log that is only slow, a stop can take up to as long as with one that hangs.
 - **How it showed:** A node whose last save cannot end is still running 6 s after SIGTERM, and exits with status 0 after 16. A stop is to take 5 s.
 - **Cause:** Handing on may take all of those 5 s, and the last saves come after it. Nothing tells a disk that hangs from one that is slow, so the node waited 10 s more, and 1 s for its log, whatever was left to do.
 - **Fix:** From 5.25 s on it ends as soon as its clients have had their last call, all that it has admitted is written, and no change to `debts.txt`, `unbroadcast.txt`, `has-had-peers` or `wrong-clock` is unsaved (`node/src/unsaved.rs`).

@@ -1,6 +1,7 @@
 # T4: admission reopened into the next collapse
 
 - **State.** Partly fixed. The cycle is gone in the simulator. Since [the last fix](#the-first-seconds), eight real nodes have missed the 15 s only at the harshest quota, in one run of seven. One starved node among sound ones has missed it twice, and thirty on Kestrel's rig at 120,000 tx/s [in one run of three](cost-of-the-fixes.md#at-the-end). The case `starved_nodes_deliver_late` is still allowed to fail.
+- **What you may still see.** Thirty overloaded real nodes took 12 to 30 s at p99, and eight once took 17 s at a fortieth of a core each. What one starved node among sound ones accepted has taken 17 to 38 s in about one run of three.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.

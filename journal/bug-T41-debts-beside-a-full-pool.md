@@ -1,6 +1,7 @@
 # T41: the list of debts takes a full node's folder beyond `--max-pool-size`
 
 - **State:** open. The pool itself stays within its size.
+- **What you may still see:** With many peers or many restarts, the folder can be a few MB beyond that size.
 - **How it showed:** The audit's `squeezed`, which measures the whole folder, found it 1 kB to 215 kB over 16 MiB in three runs of four. One of the three was at `f97a773`. Sampled all the time, it was up to 1.2 MB over.
 - **Cause:** A full node cannot fetch what its peers show, so it keeps a debt of 10 to 30 kB for each, and more after each restart, up to 64. `debts.txt` lies beside `pool/`, is not counted, and exists twice while it is saved.
 - **Test:** The case `debts_take_a_folder_beyond_its_size`, which is expected to fail. Its control measures `pool/` alone, and passes.

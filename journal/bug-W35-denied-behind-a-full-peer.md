@@ -1,6 +1,7 @@
 # W35: a node denied what could not get past a full peer
 
 - **State:** partly fixed. It was one of [W1](bug-W1-denials-while-behind.md)'s holes.
+- **What you may still see:** Through several full nodes, or from one of many peers of 0.1.0, the first payment takes 10 to 40 s to come, and may be denied meanwhile. [Other forms](#still-open) last for as long as the node between is full.
 - **How it showed:** A full node was all that linked a payment's holder with the rest. A node that it dialled, or that also had a whole outbound peer, denied the payment for as long as it stayed full.
   A node whose only outbound peer it was, and that had an inbound one, denied from when it left until just after it was back.
 - **Cause:** Nothing passes a full node, and its doubt is only a word. A word counts only if all outbound peers give it, and it was forgotten with the link.

@@ -1,6 +1,7 @@
 # W40: a node denied a backlog that it was being sent, if that lay among shared payments
 
 - **State:** fixed, but for the first seconds, and among late stamps.
+- **What you may still see:** The peer has fewer than the node in a range, and some of its own among them. The node denies those for the first 2.5 to 4.5 s, and in [two more cases](#still-open).
 - **How it showed:** A whole node linked with a slow peer that had fewer in every slice, of which one in 200 was its own. It answered 404 for those during all the 30 s in which they were coming.
 - **Cause:** Only a count or a sample showed a backlog, and neither did here.
 - **Fix:** If pulls from a new outbound peer bring old stamps 2.5 s apart or more, that peer is put *on trial*: the node covers it as after an absence, and what it has described is unproven until then.
