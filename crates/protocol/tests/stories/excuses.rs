@@ -1,0 +1,173 @@
+//! Where a rule knowingly gives up a promise, for the sake of another. Each story demands the promise, and is expected to fail.
+
+use tidewire_protocol::wire::Features;
+use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
+use tidewire_transaction::{Lifetime, Transaction};
+
+use crate::ferry::without_ferries;
+use crate::interceptors::{never_announce, withhold_bodies};
+use crate::network::{Network, machine_of};
+use crate::overload::payment;
+use crate::unproven::{answers_404, described_by_a_holder_that_leaves, run_without_404};
+use crate::*;
+
+fn listener() -> Config {
+    Config { listens: true, discovers: false, ..Config::default() }
+}
+
+/// Carol dials Bob, who is whole. Alice is apart, alone holds 30 payments, and gets none of them out.
+fn held_by_a_third() -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[3], &[BOB], &[]], |_, _| {});
+    let hers = network.load(&[ALICE], 3, seconds(10));
+    network.run_for(seconds(40));
+    network.intercept(ALICE, |to, it| withhold_bodies(to, never_announce(to, it)?));
+    (network, hers)
+}
+
+/// A known issue: `journal/bug-W184-what-a-dialler-has-shown.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn what_an_inbound_peer_has_shown_should_not_be_denied() {
+    let (mut network, hers) = held_by_a_third();
+    network.introduce(ALICE, CAROL);
+    network.run_for(seconds(15));
+    assert!(network.peers(CAROL, |_| true).contains(&ALICE));
+    run_without_404(&mut network, CAROL, &hers, 5);
+}
+
+/// A known issue: `journal/bug-W184-what-a-dialler-has-shown.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_what_it_has_shown_during_a_catch_up_once_it_has_gone() {
+    let (mut network, hers) = held_by_a_third();
+    network.introduce(ALICE, CAROL);
+    network.run_for(seconds(5));
+    network.pause(CAROL);
+    network.run_for(seconds(3));
+    network.resume(CAROL);
+    network.run_for(seconds(3));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
+/// Only a full node that ferries nothing links Alice with a row of others.
+fn run_behind_a_full_node(count: usize, configure: impl Fn(usize, &mut Config)) {
+    let mut network = Network::line_with(2 + count, |node, config| {
+        without_ferries(node, config);
+        configure(node, config);
+    });
+    network.pool(BOB).room = Room::Full;
+    network.run_for(seconds(10));
+    let missed = network.load(&[ALICE], 10, seconds(2));
+    network.run_for(seconds(10));
+    run_without_404(&mut network, 1 + count, &missed, 5);
+}
+
+#[test]
+fn the_word_that_a_node_is_behind_is_heeded_sixteen_links_away() {
+    run_behind_a_full_node(16, |_, _| {});
+}
+
+/// A known issue: `journal/bug-W185-doubt-fades.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn so_it_should_be_further_away() {
+    run_behind_a_full_node(17, |_, _| {});
+}
+
+/// A known issue: `journal/bug-W185-doubt-fades.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn and_beyond_a_peer_of_the_first_release() {
+    run_behind_a_full_node(2, |node, config| {
+        if node == CAROL {
+            config.features = Features::PUSH;
+        }
+    });
+}
+
+/// A known issue: `journal/bug-W185-doubt-fades.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn what_is_unproven_at_one_outbound_peer_should_not_be_denied_beside_another() {
+    let (mut network, hers) = described_by_a_holder_that_leaves();
+    let seed = network.join(listener(), &[]);
+    let whole = network.join(listener(), &[seed]);
+    let node = network.join(listener(), &[whole, CAROL]);
+    network.run_for(seconds(60));
+    assert!(!answers_404(&network, CAROL, &hers), "her stamp is proven");
+    run_without_404(&mut network, node, &hers, 5);
+}
+
+/// A new node joins Alice so many milliseconds before her payment expires.
+fn run_until_expiry(remaining_ms: u64) {
+    let lifetime = Lifetime { ttl_ms: 30_000, max_clock_error_ms: 1000 };
+    let mut network = Network::new(&[&[]], |_, config| config.lifetime = lifetime);
+    let hers = [network.transaction()];
+    network.accept(ALICE, &hers[0]);
+    network.run_for(milliseconds(31_000 - remaining_ms));
+    let bob = network.join(Config { lifetime, ..listener() }, &[ALICE]);
+    run_without_404(&mut network, bob, &hers, (remaining_ms - 1) / 1000);
+}
+
+#[test]
+fn what_has_ten_seconds_to_live_is_not_denied() {
+    run_until_expiry(10_000);
+}
+
+/// A known issue: `journal/bug-W186-last-seconds-are-denied.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_it_be_in_its_last_seconds() {
+    run_until_expiry(2100);
+}
+
+/// A known issue: `journal/bug-W187-ready-though-behind.md`.
+#[test]
+#[should_panic(expected = "it is ready")]
+fn a_node_should_not_be_ready_while_one_outbound_peer_of_three_delivers_a_backlog() {
+    let mut network = Network::new(&[&[], &[], &[], &[BOB, CAROL]], |node, config| {
+        config.max_upload = [1000, 0, 0, 0][node].try_into().ok();
+    });
+    let hers = network.load(&[ALICE], 100, seconds(20));
+    network.load(&[BOB], 1000, seconds(5));
+    network.run_for(seconds(30));
+    network.introduce(3, ALICE);
+    network.run_for(seconds(15));
+    assert!(hers.iter().any(|it| network.holds(3, it)) && !network.holds_all(3, &hers), "it is not under way");
+    assert!(!network.status(3).caught_up, "it is ready");
+}
+
+/// A known issue: `journal/bug-H82-dialler-is-known-by-its-place.md`.
+#[test]
+#[should_panic(expected = "it is known again")]
+fn a_dialler_without_its_secret_should_be_new_to_a_listener() {
+    let mut network = Network::new(&[&[], &[ALICE]], |node, config| config.place = machine_of(node));
+    let [first, second] = [(); 2].map(|()| {
+        let told = network.overhear(BOB, |_, it| matches!(it, Message::Place(_)));
+        *network.pool(BOB) = MemoryPool::default();
+        network.restart_with_new_key(BOB);
+        network.run_for(seconds(5));
+        told.take().pop_front()
+    });
+    assert!(first.is_none() || first != second, "it is known again");
+}
+
+/// A known issue: `journal/bug-T100-thin-uplink-resets-links.md`.
+#[test]
+#[should_panic(expected = "it cut a sound peer off")]
+fn a_thin_uplink_should_close_no_link() {
+    let mut network = Network::mesh(7, |_, _| {});
+    for step in 0..20 * 20 {
+        if step == 5 * 20 {
+            network.limit_uplink(ALICE, 125_000);
+        }
+        for _ in 0..50 {
+            let payment = payment(&mut network);
+            network.submit(ALICE, &payment);
+        }
+        network.run_for(milliseconds(50));
+        assert!(!network.close_reasons(ALICE).contains(&CloseReason::Congested), "it cut a sound peer off");
+    }
+}
