@@ -110,6 +110,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [testnet-wires](testnet-wires.md), [testnet-checker](testnet-checker.md), [testnet-faults](testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](audit-of-promises.md) | An outsider's recorder, and what it found |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
+| [contradictions](contradictions.md) | Where the documents contradicted each other, and how each was settled |
 | [measuring-cpu](measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](one-page-of-results.md) | Why a script writes the page of results |
 | [fleet](fleet.md), [fleet-runs](fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |

@@ -7,4 +7,4 @@
 - **Test:** The case `damaged_ban_is_lifted_silently`; the node's `a_ban_outlasts_damage_that_leaves_its_line_well_formed`.
 - **Cost:** An edit of a few digits adds the new ban and does not lift the old one. `tidewire peers unban` does.
 - **Still open:** A file that is emptied, removed, or cut at the end of a line is byte for byte what an operator leaves who lifts those bans by hand, or what 0.1.0 writes. Nor does its time of modification tell, since a cut sets that too.
-  So the node cannot both obey the one and withstand the other. It obeys, and now warns of each ban that is so lifted. `so_it_should_if_the_file_loses_whole_lines` is expected to fail, and the audit's `nicked` meets it now and then.
+  So the node cannot both obey the one and withstand the other. It obeys, and now warns of each ban that is so lifted. `so_it_should_if_the_file_loses_whole_lines` is expected to fail, and the audit's `nicked` meets it now and then. Nothing more was tried.

@@ -7,5 +7,5 @@
 - **Fix:** It does not guess. A line gives up its share only once a node has turned it down for itself, which `Network::submit_transaction_noting` tells.
 - **Test:** The case `submit_whole_floods_a_thin_line`; `but_those_that_are_only_slow_still_count_as_under_way`.
 - **Cost:** A line whose parent is missing keeps its share for the 8 s that the node waits.
-- **Left:** In one run of three on crowded processors, the case got 199 IDs of 200, with 140 KiB under way. One upload had no answer within its 20 s, and its patience was over, though the node held it. The code before N68 has done so too, at another rate.
+- **Left:** The case still loses a line or so in most runs, for another reason: [T101](bug-T101-own-uploads-starve-one.md).
 - **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.

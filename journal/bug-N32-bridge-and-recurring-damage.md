@@ -11,4 +11,4 @@
 - **Test:** `damage_never_has_the_bridge_give_up_its_legacy_link`, `a_child_of_what_damage_has_taken_waits_for_that_and_names_it`, and `a_backlog_crosses_a_thin_legacy_line_though_the_node_finds_damage_again_and_again` with the two after it.
 - **Cost:** About 50 B for each payment in the pool, and a second link while something is missing. If peers have mended the node, the legacy pool is no longer read again at all.
 - **With only one link:** The bridge has to start over for what is really gone, and at first did so at once, each time. It now keeps each link twice as long as the last, from 8 s up to a quarter of the `ttl` (`without_a_second_link_each_first_one_gets_further_into_a_backlog`). What was lost crosses that much later.
-- **Still open:** On one link, a backlog that takes longer than that never ends while losses recur. To keep the link instead would let what was lost grow too old to cross. To keep the payments themselves would take a second pool. `so_it_should_if_that_takes_over_a_quarter_of_the_ttl` is expected to fail.
+- **Still open:** On one link, a backlog that takes longer than that never ends while losses recur. To keep the link instead would let what was lost grow too old to cross. To keep the payments themselves would take a second pool. Neither was tried. `so_it_should_if_that_takes_over_a_quarter_of_the_ttl` is expected to fail.

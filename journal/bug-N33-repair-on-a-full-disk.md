@@ -11,6 +11,6 @@
 - **Still open:** With neither holes nor leases, a file can give up its room only by going, and nothing tells it from a copy that has paused. To lose that would be worse, so the repair waits for expiry or for the operator to make room.
   For the same reason, a full pool without leases keeps what is not intact of its damaged files, or all of them if it has no holes, and fetches that much less until they are too old. NFS 4 can report every file as open, to the same effect.
   With every segment of a real pool of 16 MiB damaged, it took 27 MB on ramfs, which has neither, and lacked 130 of 6,550 after 75 s. On ext4, with half of each file garbled and another user as its owner, it stayed within its size and lacked 2,265. Before the leases that was mended in 10 s.
-  `and_if_it_has_no_leases_either` and `nor_should_it_if_the_file_system_has_neither_holes_nor_leases` are expected to fail.
+  `and_if_it_has_no_leases_either` and `nor_should_it_if_the_file_system_has_neither_holes_nor_leases` are expected to fail. Nothing more was tried.
 - **Attacked:** Before the leases, eight real nodes had about 2 MB to spare, a zeroed page in each segment, and a copy of payments that nobody else held paused in the pool. Four were also killed six times. Repairs stalled in each, all was mended within 9 s, and the copy lost nothing. The test fails without the fix.
   With the leases nothing was lost either. But in three of the eight the open copy kept the room that a repair needed, which waited until 5 s after that was closed.

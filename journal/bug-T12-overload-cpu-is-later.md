@@ -1,7 +1,7 @@
 # T12: `overload-cpu.toml` missed limits that it used to keep
 
 - **State.** Partly fixed. With 32 links, `busy` outlasts the surge by 12 to 15 s on some seeds, where 10 are allowed. The aim for the throughput is missed there, as it always was. It came with the first fixes of [H4](bug-H4-false-alarm.md) and [T4](bug-T4-overload-cycle.md).
-- **What you may still see.** It takes a usual load of half what the processors carry. One test that runs only with `ALL_SEEDS=1` fails for that.
+- **What you may still see.** It takes a usual load of half what the processors carry. If the load stays and it is the network that recovers, reopening can take 45 s, which no test shows. One test that runs only with `ALL_SEEDS=1` fails for that.
 - **How it showed.** At 30 nodes and 8 links, seeds 1 to 4 passed at `4d7d72a`, with p99 at 13.0 to 14.1 s. Then it was 13.6 to 19.6 s, and two broke a limit.
   After T4's fixes, seed 15 resumed late, and seed 13 had too little throughput at some commits. With 32 links it did not resume at all.
 - **Cause.** First those of T4. Then one that a trace of each node's processor time showed: slow processors make stamps late, so every probe differs, and was answered by salting the same slices again, often twice.

@@ -10,7 +10,7 @@
   In the dev profile, on a busy machine, that case went from 0.65 of a core to 0.40, and lies to the node's comparisons from 1.00 to 0.53.
   Splits, probes and late stamps together went from 0.71 to 0.47 on a quieter one, but took 0.98 on the busy one. That is `strangers_use_up_every_budget`, which is expected to fail. No client was told `busy`.
 - **Cost:** A node with no whole outbound peer and dozens of inbound ones compares with each less often while late stamps are in flight, so it may be whole a few seconds later.
-- **What is left:** A total of measured time for all inbound links would also bound [useless messages](../docs/threat-model.md#what-is-not-defended). But it would hold up honest peers on a slow machine while the thread is idle.
+- **What is left:** A total of measured time for all inbound links would also bound [useless messages](../docs/threat-model.md#what-is-not-defended), which can take a whole core. But it would hold up honest peers on a slow machine while the thread is idle.
   That was not tried. So the bound is in charges, 0.63 of a core for 120, and a slower processor pays more.
 - **Attacked:** In stories, a listener with no outbound peer, 100 honest inbound ones and 60,000 payments. After a restart of all, with and without late stamps, and after a heal, each time was the same to 0.1 s with and without the charge.
   So those did not use up the buckets. Larger pools were not tried.

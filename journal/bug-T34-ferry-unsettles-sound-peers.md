@@ -11,6 +11,6 @@
 - **Test:** In `protocol: ferry_attacks.rs`, the four from `late_stamps_in_flight_…` to `a_node_that_a_ferry_feeds_stays_ready_meanwhile`. Each failed before.
 - **Cost:** A node that is ferried fewer than 100 a second may deny the rest until that has crossed, even if it is much more than the node had.
 - **What remains:** A node that has got more from before its return than it had caught up on still takes a ferried backlog for being behind. That is the rule for any supplier, and it is easily met in a network's first minutes.
-  Real nodes that had started empty and had no way but the ferry were then not ready once for 4 to 8 s, or for 30 s if their only peer was full. Among late stamps it lasted until the load ended, 25 s later. They did lack the last seconds.
+  Real nodes that had started empty and had no way but the ferry were then not ready once for 4 to 8 s, or for 30 s if their only peer was full. Among late stamps it lasted until the load ended, 25 s later. They did lack the last seconds. Nothing was tried for that.
 - **Expected to fail:** `so_does_one_that_began_empty_and_is_ferried_late_stamps`. At 1,000 tx/s with stamps up to 100 s old, the node is unready from 6 s until the load ends at 30 s.
   It stays ready without the ferry, or if its peer has room.

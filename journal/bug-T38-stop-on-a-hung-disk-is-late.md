@@ -18,5 +18,5 @@
 If one of those is unwritten, as under load on a disk that hangs altogether, the stop takes 15 s. So it does if the signal comes during a start that hangs. With a log that hangs it takes 16 s.
 At 5 s that disk looks just like one that will finish at 6. Ending then could have the next run deny what a peer had sent or shown, and a wrong answer is worse than a late stop.
 
-- **Considered:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](bug-T33-unproven-for-a-lifetime.md).
+- **Considered, and not tried:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](bug-T33-unproven-for-a-lifetime.md).
 - **Test:** `even_if_it_has_yet_to_record_that_it_has_had_a_peer` is expected to fail.

@@ -1,6 +1,6 @@
 # T50: a thin backlog came at 256 slices a round trip
 
-- **State.** Fixed as far as its case goes. From one peer, over 300 ms, two hours of it still take 44 s.
+- **State.** Fixed as far as its case goes. From one peer, over 300 ms, two hours of it still take 44 s. Nothing more was tried.
 - **Found by** testing of delivery.
 - **How it showed.** An hour of 16 payments a second, 5.6 MB, took 68 s over a round trip of 300 ms.
 - **Cause.** Each pull booked room for 32 more than expected in every slice, so no second could be open beside it. With that mended the node ran out of claims, since each comparison described again what had been claimed already.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. It came with [one record for each peer](one-record-for-each-peer.md). No answer is wrong, and the node stays ready.
 - **Found by:** the review of that change.
-- **What you may still see:** Besides the forms below, any peer of a full outbound peer can keep the newest stamps unproven.
+- **What you may still see:** Besides the forms below, any peer of a full outbound peer can keep the newest stamps unproven. An outbound one can have a range refused for 30 s by a false hash and a slow answer, and again after each prompt one.
 - **How it shows:** In stories. One of only two outbound peers refuses every probe. Or one of any number shows payments while the node has no room, or delivers one old payment, and withholds the rest.
   The node then answers `not_ready` in place of 404s and digests. Expiry used to end the first, and 30 s the others.
 - **Cause:** Such a peer looks just like an honest holder whose uplink or disk is in trouble, and what that holds was denied ([W71](bug-W71-one-peer-renews-for-another.md), [W79](bug-W79-stalled-holder.md)).

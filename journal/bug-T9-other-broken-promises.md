@@ -26,6 +26,7 @@ These have no test.
 | `busy`, by peers that give no receipts | Of the small sieges that were tried, only those showed it whose network is `busy` without attackers too |
 | The bound under siege for a client with a wrong clock | Two small sieges with such clients kept the limit |
 | The bound under siege over an inbound link; `busy` staged by three in four outbound peers | They were found by reading, and no scenario plays them |
+| Minutes for a sweep of a peer that has long been full | It was found by reading, and nothing was tried |
 | A heal with a crippled flood | [The recorded seeds now pass](bug-N11-thin-backlog-heals-late.md), and no other is known |
 | Overhead at 70 tx/s | It compares two designs on real nodes, and breaks no limit |
 

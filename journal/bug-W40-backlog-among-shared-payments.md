@@ -33,7 +33,7 @@
 
 ## Still open
 
-The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md).
+The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md): `what_it_differs_in_should_not_be_denied_however_long_it_takes_to_say_how` is expected to fail.
 And while late stamps are in flight, all hashes differ all the time and are not compared, so only the pulls tell, and [answers that are late](bug-W173-burst-behind-a-thin-uplink.md).
 Those cure the case `backlog_among_late_stamps_is_denied_while_it_comes`. But if such a holder dies before any pull has begun, it leaves no debt, and the rest is denied 30 s later.
 A debt of all stamps for each slow peer that dies would be [H81](bug-H81-silent-death-leaves-a-debt.md) again.

@@ -7,6 +7,7 @@
   A refusal would break a third: the contract says that `partial=true` is answered, and that a node serves what it holds.
 - **The choice:** It lists the child, so that what a damaged node holds can be copied out, and so that the listing agrees with the partial digest. To leave it out would pass an accepted payment off as lost, and the reader can see from its body which parent is missing. Nobody gets that without asking for it:
   without `partial=true` the listing is refused, and a follower is given the child only after its parent is back.
+- **Tried:** Nothing was built for that, since each of the three answers breaks a promise.
 - **Test:** `nor_should_a_partial_listing_give_one` is expected to fail. `no_descendant_of_a_lost_transaction_is_accepted_or_followed_until_it_is_back` demands the other promise of the same listing.
 
 ## Parents that had come back were late too

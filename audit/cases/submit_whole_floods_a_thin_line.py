@@ -1,4 +1,4 @@
-"""H77: on a thin line, `submit --whole` gives up on sound payments, though its node is ready and idle.
+"""T101: on a thin line, `submit --whole` gives up on sound payments, though its node is ready and idle. It first showed H77.
 
 The line has 256 kbit/s. The input is 100 payments of 20 kB, each followed by one of 400 B, which the line carries in 70 s. The case fails unless each gets an ID.
 With --control the same lines are sent as payloads, without --whole, for which the limit of 128 KiB under way still holds.

@@ -26,6 +26,7 @@ fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
     overhead_does_not_grow(include_str!("../../../scenarios/odd-clocks-clients.toml"));
 }
 
+/// A known issue: `journal/bug-T8-growth-from-8-links-to-32.md`.
 #[test]
 #[should_panic(expected = "overhead grew")]
 fn overhead_does_not_grow_with_the_links_without_the_flood() {

@@ -361,6 +361,7 @@ fn a_key_outlasts_damage_and_can_still_be_replaced() {
     assert!(![key, new_key].contains(&public_key(&path).unwrap()));
 }
 
+/// A known issue: `journal/bug-H33-damaged-bans-stop-the-start.md`.
 #[test]
 #[should_panic(expected = "it has no key")]
 fn so_should_one_that_is_kept_elsewhere() {

@@ -259,7 +259,7 @@ fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_p
     assert_settled_though_wiped_in_a_pause(owed_with_places);
 }
 
-/// A known issue: `journal/bug-T47-wiped-during-a-pause.md`.
+/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`, which is what is left of T47.
 #[test]
 #[should_panic(expected = "it is not settled")]
 fn and_so_it_should_then_if_it_does_not_say_where_it_runs() {

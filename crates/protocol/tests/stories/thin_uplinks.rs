@@ -65,6 +65,7 @@ fn so_does_a_node_that_only_dials() {
 }
 
 /// This line goes on sending what a closed link was given, as a router with a deep queue does.
+/// A known issue: `journal/bug-T2-accepted-before-noticing.md`.
 #[test]
 #[should_panic(expected = "one took")]
 fn so_does_a_listener_that_is_linked_both_ways() {

@@ -634,6 +634,7 @@ fn nor_does_damage_in_every_segment_take_a_full_pool_beyond_its_size_or_keep_it_
     }
 }
 
+/// A known issue: `journal/bug-N33-repair-on-a-full-disk.md`.
 #[test]
 #[should_panic(expected = "the pool is beyond its size")]
 fn nor_should_it_if_the_file_system_has_neither_holes_nor_leases() {
@@ -681,6 +682,7 @@ fn so_it_should_if_the_file_system_has_no_holes() {
     assert_is_repaired(Faults { has_no_holes: true, ..Faults::default() });
 }
 
+/// A known issue: `journal/bug-N33-repair-on-a-full-disk.md`.
 #[test]
 #[should_panic(expected = "the repair still waits")]
 fn and_if_it_has_no_leases_either() {
