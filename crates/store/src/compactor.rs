@@ -189,7 +189,9 @@ impl Compactor {
         let is_strange = |&number: &u64| {
             let segment = self.shared.catalog().segment(number);
             segment.is_none_or(|segment| {
-                segment.is_sealed() && may_be_copied_in(folder, &segment) || is_displaced(folder, &segment)
+                folder.open_segment(number).is_err_and(|error| error.kind() != ErrorKind::NotFound)
+                    || segment.is_sealed() && may_be_copied_in(folder, &segment)
+                    || is_displaced(folder, &segment)
             })
         };
         let look = || folder.segments().map_or(true, |numbers| numbers.iter().any(is_strange));
@@ -310,7 +312,7 @@ impl Compactor {
         };
         self.note_cleared(folder, Cleared::of_segment(segment, &self.shared));
         let is_its_own = || {
-            folder.seam(number).is_none()
+            !folder.may_have_rest(number)
                 && !may_be_copied_in(folder, segment)
                 && !folder.owner_of(number).may_be_another()
         };
@@ -353,11 +355,11 @@ impl Compactor {
     }
 }
 
-/// Whether the file that has a segment's name is not as the store left it.
+/// Whether the file that has a segment's name is not known to be as the store left it.
 fn may_be_copied_in(folder: &Folder, segment: &Segment) -> bool {
     let size = folder.open_segment(segment.number()).and_then(|file| file.size());
     segment.was_found_lacking()
-        || size.is_ok_and(|size| !segment.file_sizes().contains(&size))
+        || size.map_or_else(|error| error.kind() != ErrorKind::NotFound, |size| !segment.file_sizes().contains(&size))
         || is_replaced(folder, segment)
 }
 

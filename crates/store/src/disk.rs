@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use crate::OpenError;
 use crate::error::POISONED;
@@ -62,6 +63,10 @@ pub trait File: Send + Sync {
     }
     /// What the file system knows of it, if that tells.
     fn metadata(&self) -> Option<Metadata> {
+        None
+    }
+    /// When it was last written to, if the file system tells.
+    fn modified(&self) -> Option<SystemTime> {
         None
     }
     /// Whether the store has made it of two, the first of which it must not change.
@@ -209,6 +214,10 @@ impl File for fs::File {
     fn metadata(&self) -> Option<Metadata> {
         let found = fs::File::metadata(self).ok()?;
         Some(Metadata { inode: found.ino(), links: found.nlink(), allocated: found.blocks() * 512 })
+    }
+
+    fn modified(&self) -> Option<SystemTime> {
+        fs::File::metadata(self).ok()?.modified().ok()
     }
 
     /// Linux grants a write lease only to a file's sole opener.

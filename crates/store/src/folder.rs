@@ -3,6 +3,7 @@
 mod cleared;
 mod identity;
 mod label;
+mod misnamed;
 mod names;
 mod spare;
 mod unfinished;
@@ -10,11 +11,11 @@ mod unfinished;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, read_format, sync_files, write_format, write_whole};
-use self::names::{is_own_name, parse_partial, quarantined_number};
+use self::names::{parse_partial, quarantined_number};
 pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
@@ -59,6 +60,8 @@ pub(crate) struct Folder {
     roll: Mutex<BTreeSet<u64>>,
     /// Locked while a thread that does not hold the compactor's folder opens files, lest it be taken for their writer.
     peeking: Mutex<()>,
+    /// The last that this run has made.
+    draft: Mutex<Option<Weak<dyn File>>>,
 }
 
 impl Folder {
@@ -74,17 +77,17 @@ impl Folder {
         } else {
             write_format(&*disk)?
         };
-        if has(FORMAT) && has(DRAFT) {
-            disk.remove(DRAFT)?;
-        }
+        let (is_format_lost, watermark_file, roll, peeking, draft) = Default::default();
+        let folder = Self { disk, identity, is_format_lost, watermark_file, roll, peeking, draft };
+        let disk = &*folder.disk;
+        folder.clear_draft()?;
         if !has(WATERMARK) && !has_segments {
             // From the start there is one that is intact, so that no crash can look like damage to it.
             disk.sync()?;
-            write_whole(&*disk, WATERMARK, &Watermark { segment: 0, offset: 0 }.encode(identity.checksum(0)))?;
+            write_whole(disk, WATERMARK, &Watermark { segment: 0, offset: 0 }.encode(identity.checksum(0)))?;
         }
-        sync_files(&*disk)?;
-        let (is_format_lost, watermark_file, roll, peeking) = Default::default();
-        Ok(Self { disk, identity, is_format_lost, watermark_file, roll, peeking })
+        sync_files(disk)?;
+        Ok(folder)
     }
 
     pub fn identity(&self) -> Identity {
@@ -140,12 +143,14 @@ impl Folder {
         written.map_or(Ok(()), |()| entry.sync().map_err(DiskError::failed))
     }
 
-    pub fn saved_dropped(&self, segment: u64, count: u32) -> Option<Dropped> {
-        let entry = manifest::open_entry(&*self.disk, segment, count).ok()?;
-        let size = (entry.size().ok()? as usize).checked_sub(Times::SIZE).filter(|&size| size > 0)?;
-        let mut bytes = vec![0; size.min(Dropped::SIZE_MAX)];
-        entry.read(Times::SIZE as u64, &mut bytes).ok()?;
-        Dropped::decode(self.checksum(segment), &bytes)
+    pub fn saved_dropped(&self, segment: u64, count: u32) -> io::Result<Dropped> {
+        let entry = match manifest::open_entry(&*self.disk, segment, count) {
+            Ok(entry) => entry,
+            Err(error) => return unless_gone(Err(error)).map(|()| Dropped::default()),
+        };
+        let mut bytes = vec![0; (entry.size()? as usize).saturating_sub(Times::SIZE).min(Dropped::SIZE_MAX)];
+        (!bytes.is_empty()).then(|| entry.read(Times::SIZE as u64, &mut bytes)).transpose()?;
+        Ok(Dropped::decode(self.checksum(segment), &bytes).unwrap_or_default())
     }
 
     pub fn enrolled(&self) -> BTreeSet<u64> {
@@ -166,13 +171,16 @@ impl Folder {
 
     /// Call it before the evidence of a loss is cleared away.
     pub fn record_gap(&self, segment: u64) -> Result<(), DiskError> {
-        self.disk.create(&numbered(segment, GAP_SUFFIX)).map_err(DiskError::stalled)?;
+        let name = numbered(segment, GAP_SUFFIX);
+        self.rescue_if_misnamed(&name).and_then(|()| self.disk.create(&name)).map_err(DiskError::stalled)?;
         self.sync().map_err(DiskError::failed)
     }
 
     /// One that stays only costs the next run a check.
     pub fn forget_gap(&self, segment: u64) {
-        let _ = self.disk.rename(&numbered(segment, GAP_SUFFIX), CLOSED_GAP);
+        let name = numbered(segment, GAP_SUFFIX);
+        let rescued = [&name, CLOSED_GAP].into_iter().try_for_each(|name| self.rescue_if_misnamed(name));
+        let _ = rescued.and_then(|()| self.disk.rename(&name, CLOSED_GAP));
     }
 
     /// Whether an earlier run has forgotten a gap.
@@ -213,8 +221,8 @@ impl Folder {
 
     /// A file that has been put there goes into quarantine.
     pub fn create_segment(&self, number: u64) -> Result<Arc<dyn File>, DiskError> {
-        let is_watched = self.disk.open(&unfinished::rest_name(number)).is_ok();
-        if is_watched || self.open_segment(number).and_then(|file| file.size()).is_ok_and(|size| size > 0) {
+        let found = open_if_there(&*self.disk, &segment_name(number)).map_err(DiskError::stalled)?;
+        if self.may_have_rest(number) || found.is_some_and(|file| !matches!(file.size(), Ok(0))) {
             self.quarantine(number)?;
             self.remove_rest(number).map_err(DiskError::stalled)?;
         }
@@ -227,7 +235,7 @@ impl Folder {
 
     /// Whose the file is that has a segment's name.
     pub fn owner_of(&self, number: u64) -> Owner {
-        self.open_segment(number).map_or(Owner::ThisPool, |file| Owner::of(&*file, self.checksum(number)))
+        Owner::of_opened(self.open_segment(number), self.checksum(number))
     }
 
     /// Durably gives a segment's file a name that marks it as [foreign](crate::foreign).
@@ -237,7 +245,7 @@ impl Folder {
 
     /// Call it before a file is destroyed, or put on the way to that.
     fn spare_if_foreign(&self, name: &str, number: u64) -> Result<Owner, DiskError> {
-        let owner = self.disk.open(name).map_or(Owner::ThisPool, |file| Owner::of(&*file, self.checksum(number)));
+        let owner = Owner::of_opened(self.disk.open(name), self.checksum(number));
         (owner == Owner::AnotherPool).then(|| self.make_foreign(name, number)).transpose().map(|_| owner)
     }
 
@@ -245,12 +253,6 @@ impl Folder {
         let name = format!("{}.{:08x}{FOREIGN_SUFFIX}", segment_name(number), rand::random::<u32>());
         tracing::error!(file = name, "a segment is of another pool, and cannot be read here; move it back to its own");
         self.move_durably(old_name, &name)
-    }
-
-    /// Whether it has more than an empty file under a name that the store does not use, or cannot be listed.
-    pub fn has_foreign_files(&self) -> bool {
-        let is_empty = |name: &str| self.disk.open(name).and_then(|file| file.size()).is_ok_and(|size| size == 0);
-        !self.disk.list().is_ok_and(|names| names.iter().all(|name| is_own_name(name) || is_empty(name)))
     }
 
     /// Durably moves a segment's file to a [name of its own](crate::quarantine), where nothing will replace it.
@@ -349,10 +351,6 @@ impl Folder {
 
     pub fn forget_reach(&self, name: &str) {
         let _ = self.disk.remove(&format!("{name}{REACH_SUFFIX}"));
-    }
-
-    pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {
-        self.disk.create(DRAFT)
     }
 
     pub fn remove_draft(&self) -> io::Result<()> {

@@ -4,6 +4,9 @@
 //! cleared away. Nor can it be salvaged, since that pool may have had other rules. It is given a name that the store does
 //! not use. Whatever has such a name is left alone, and the store cannot say that its folder holds nothing more.
 
+use std::io;
+use std::sync::Arc;
+
 use crate::File;
 use crate::partial::size_of;
 use crate::record::{Checksum, HEADER_SIZE, Position, RECORD_SIZE_MAX, Record, Scanner};
@@ -34,6 +37,15 @@ impl Owner {
         Self::find(file, own).unwrap_or(Self::Unread)
     }
 
+    /// The same for an attempt to open it.
+    pub fn of_opened(file: io::Result<Arc<dyn File>>, own: Checksum) -> Self {
+        match file {
+            Ok(file) => Self::of(&*file, own),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::ThisPool,
+            Err(_) => Self::Unread,
+        }
+    }
+
     /// Whether a file that yields no record may have some all the same, for another pool.
     pub fn may_be_another(self) -> bool {
         matches!(self, Self::Unknown | Self::AnotherPool)
@@ -47,7 +59,7 @@ impl Owner {
         let (mut scanner, mut has_a_record) = (scan(file, own, size), false);
         for (offset, bytes) in std::iter::from_fn(|| scanner.next_unchecked()).take(TRIES_MAX) {
             let (theirs, end) = (own.fitted_to(offset, &bytes), offset + bytes.len() as u32);
-            if theirs.verify(end, &record_at(file, end)?).is_some() || Table::open(file, theirs, size).is_some() {
+            if theirs.verify(end, &record_at(file, end)?).is_some() || Table::open(file, theirs, size).ok()?.is_some() {
                 return Some(Self::AnotherPool);
             }
             // A copy that was given its length first, and has paused within this record, has only zeros behind that.
@@ -62,8 +74,11 @@ impl Owner {
 /// Two records of one size that are damaged alike agree on another secret too, so the whole file must be searched.
 fn has_anything_intact(file: &dyn File, checksum: Checksum, size: u64) -> Option<bool> {
     let mut scanner = scan(file, checksum, size);
-    let has_found = Table::open(file, checksum, size).is_some() || scanner.next_anywhere().is_some();
-    scanner.check().ok().map(|()| has_found)
+    let has_found = Table::open(file, checksum, size).map(|table| table.is_some());
+    if has_found == Ok(true) || scanner.next_anywhere().is_some() {
+        return Some(true);
+    }
+    scanner.check().and(has_found).ok()
 }
 
 fn scan(file: &dyn File, checksum: Checksum, size: u64) -> Scanner<'_> {

@@ -94,8 +94,9 @@ pub(crate) fn has_blank_sector(file: &dyn File, bytes: Range<u32>) -> bool {
 }
 
 /// The runs of intact records, and the index if there is one. They begin at 0 and end at `size`, if need be with an empty one.
-fn intact_parts(file: &dyn File, checksum: Checksum, size: u32) -> io::Result<Vec<Range<u32>>> {
-    let records_end = Table::open(file, checksum, size.into()).map_or(size, |(table, _)| table.records_end());
+pub(crate) fn intact_parts(file: &dyn File, checksum: Checksum, size: u32) -> io::Result<Vec<Range<u32>>> {
+    let table = Table::open(file, checksum, size.into()).map_err(io::Error::other)?;
+    let records_end = table.map_or(size, |(table, _)| table.records_end());
     let (mut scanner, mut parts) = (Scanner::new(file, checksum, 0..records_end), vec![Range::default()]);
     let records = scanner.by_ref().map(|(offset, record)| offset..offset + record.size());
     for part in records.chain(std::iter::once(records_end..size)) {

@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
+use crate::folder::open_if_there;
 use crate::record::{Checksum, Position};
+use crate::roll::ROLL;
 use crate::runs::Runs;
 use crate::unreadable::Unreadable;
 use crate::{Disk, File, Flaw};
@@ -64,6 +66,8 @@ pub(crate) struct Manifest {
     /// This and the next are `None` if they are damaged.
     roll: Option<BTreeSet<u64>>,
     watermark: Option<Watermark>,
+    /// Whether that is for a read that failed.
+    pub has_unread_watermark: bool,
     /// The segment that the last run began with.
     last_start: Option<u64>,
 }
@@ -79,10 +83,13 @@ impl Manifest {
         // A crash can leave the entries from both before and after a rewrite. The lower count, which is newer, wins.
         entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.count));
         let counted = entries.iter().filter_map(|entry| Some((entry.segment, entry.count?)));
-        let (counts, counts_max) = (counted.clone().collect(), counted.rev().collect());
+        let (counts, counts_max): (BTreeMap<_, _>, _) = (counted.clone().collect(), counted.rev().collect());
         let expired = entries.iter().filter(|entry| entry.count.is_none()).map(|entry| entry.segment).collect();
         let last_start = Runs::list(disk, 0)?.last_start();
-        Ok(Self { present, counts, counts_max, expired, roll, watermark, last_start })
+        // Only the first releases had no roll at all. The entries stand in for one that says nothing.
+        let has_roll = open_if_there(disk, ROLL)?.is_some_and(|file| !matches!(file.size(), Ok(0)));
+        let roll = roll.or_else(|| has_roll.then(|| counts.keys().copied().collect()));
+        Ok(Self { present, counts, counts_max, expired, roll, watermark, has_unread_watermark: false, last_start })
     }
 
     pub fn has_watermark(&self) -> bool {
@@ -180,7 +187,7 @@ pub(crate) fn set_count(disk: &dyn Disk, segment: u64, count: Option<u32>) -> io
 /// Enters the count that a segment is about to have, beside the one that it has.
 pub(crate) fn add_count(disk: &dyn Disk, segment: u64, count: u32) -> io::Result<()> {
     let name = Entry { segment, count: Some(count) }.name();
-    disk.open(&name).or_else(|_| disk.create(&name)).map(drop)
+    open_if_there(disk, &name)?.map_or_else(|| disk.create(&name), Ok).map(drop)
 }
 
 /// The file of a segment's entry, which [may say](crate::times) when it was written.

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidewire_transaction::Slice;
 
@@ -112,6 +112,8 @@ struct Watched {
     term: Term,
     /// How long into its term it is to be read again.
     reading_due: Duration,
+    /// What the file system said just before its last reading. A change only brings the next one forward.
+    modified: Option<SystemTime>,
     /// The greatest that it has given up room for.
     yielded_to: Need,
 }
@@ -156,7 +158,8 @@ impl Partials {
         let listed = folder.partial_files()?;
         self.watched.retain(|name, _| listed.iter().any(|partial| partial.name == *name));
         for mut partial in listed.into_iter().take_while(|_| !shared.is_closing()) {
-            let new = || Watched { term: Term::begin(), reading_due: Duration::ZERO, yielded_to: Need::None };
+            let new =
+                || Watched { term: Term::begin(), reading_due: Duration::ZERO, modified: None, yielded_to: Need::None };
             let mut watched = self.watched.remove(&partial.name).unwrap_or_else(new);
             let is_in_use = self.retired.iter().any(|(it, file)| *it == partial.segment && file.strong_count() > 0);
             let need = if is_in_use { Need::None } else { watched.need(shared, pace).max(least) };
@@ -203,7 +206,8 @@ impl Watched {
             Some(false) => need,
             None => need.min(Need::Some),
         };
-        let is_due = need > self.yielded_to || self.has_waited(self.reading_due, pace);
+        let was_written = std::mem::replace(&mut self.modified, file.modified()) != self.modified;
+        let is_due = was_written || need > self.yielded_to || self.has_waited(self.reading_due, pace);
         if !is_due && size_of(&*file)? == partial.fingerprint.size {
             return Ok(());
         }
@@ -252,7 +256,7 @@ fn give_up_room(
             outcome => outcome?,
         }
     }
-    if is_unfinished && folder.seam(partial.segment).is_some() {
+    if is_unfinished && !folder.is_only_watched(partial.segment) {
         return Ok(());
     }
     let (need, is_closed) = if is_unfinished { (Need::Some, false) } else { (need, is_closed) };

@@ -7,7 +7,7 @@
 //! The compactor reads through each, and has the owner *salvage* what the pool lacks by appending it to the log. A file is
 //! removed only once all that it holds is on the disk elsewhere, or has expired. Until then it leaves a [`Doubt`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ pub type Rule = Box<dyn Fn(&Transaction) -> bool + Send>;
 
 pub(crate) struct Quarantine {
     files: Vec<Quarantined>,
+    /// Those that cannot be opened yet, by name.
+    unopened: BTreeMap<String, Doubt>,
     /// It allows nothing until the owner has given one.
     pub rule: Rule,
 }
@@ -81,7 +83,7 @@ pub(crate) struct Salvage {
 
 impl Quarantine {
     pub fn new() -> Self {
-        Self { files: Vec::new(), rule: Box::new(|_| false) }
+        Self { files: Vec::new(), unopened: BTreeMap::new(), rule: Box::new(|_| false) }
     }
 
     /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.
@@ -92,10 +94,22 @@ impl Quarantine {
         }
         // One that has grown is taken in anew.
         self.files.retain(|file| !file.has_grown());
+        let (mut was_unopened, mut outcome) = (std::mem::take(&mut self.unopened), Ok(()));
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
-                let (file, checksum) = (folder.open_set_aside(&name)?, folder.checksum(number));
-                let size = size_of(&*file)?;
+                let (size, file) = match folder.open_set_aside(&name).and_then(|file| Ok((size_of(&*file)?, file))) {
+                    Ok(opened) => opened,
+                    Err(error) => {
+                        let doubt = was_unopened.remove(&name).unwrap_or_else(|| {
+                            tracing::error!(file = name, "cannot open a file in quarantine: {error}");
+                            Doubt::new(None)
+                        });
+                        self.unopened.insert(name, doubt);
+                        outcome = Err(error);
+                        continue;
+                    }
+                };
+                let checksum = folder.checksum(number);
                 let reach = known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach);
                 let reach = reach.inspect(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
                 let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
@@ -105,7 +119,7 @@ impl Quarantine {
             }
         }
         self.report(shared);
-        Ok(())
+        outcome
     }
 
     /// Begins to read anew each file that may now yield more.
@@ -134,6 +148,7 @@ impl Quarantine {
     fn report(&mut self, shared: &Shared) -> bool {
         let mut doubts = Doubts::default();
         self.files.iter_mut().for_each(|file| doubts.add(&mut file.doubt, shared));
+        self.unopened.values_mut().for_each(|doubt| doubts.add(doubt, shared));
         let mut catalog = shared.catalog();
         catalog.set_quarantined_bytes(self.files.iter().map(|file| u64::from(file.size)).sum());
         catalog.salvage.doubts_lifted += u64::from(!doubts.include(&catalog.salvage.doubts));

@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use bytes::BufMut;
 
+use crate::hollow::{has_blank_sector, intact_parts};
 use crate::partial::size_of;
 use crate::record::{self, Checksum, Record, Scanner};
 use crate::table::Table;
-use crate::unreadable::{insist, read};
+use crate::unreadable::read;
 use crate::{File, Metadata, ReadError};
 
 /// A checksum, and where the rest begins in the segment.
@@ -36,8 +37,14 @@ pub(crate) fn ends_early(file: &dyn File, checksum: Checksum) -> io::Result<bool
     Ok(could_end_at(size) || !has_gap && could_end_at(zeros_from))
 }
 
-/// Takes from such a file the zeros beyond the record in which it ends. A copy that appends has none, and any other goes on at
-/// its own offset.
+/// Whether it lacks records where it has a blank sector, as a copy does that is written out of order.
+pub(crate) fn has_a_blank_gap(file: &dyn File, checksum: Checksum) -> io::Result<bool> {
+    let intact = intact_parts(file, checksum, size_of(file)?)?;
+    Ok(intact.windows(2).any(|pair| has_blank_sector(file, pair[0].end..pair[1].start)))
+}
+
+/// Takes from a file that ends early the zeros beyond the record in which it ends. A copy that appends has none, and any other
+/// goes on at its own offset.
 pub(crate) fn cut_off_zeros(file: &dyn File, checksum: Checksum) -> io::Result<()> {
     let Some(Ending { size, records_end, next_size, zeros_from, .. }) = Ending::of(file, checksum)? else {
         return Ok(());
@@ -59,7 +66,7 @@ struct Ending {
 impl Ending {
     /// `None` if the file is sealed.
     fn of(file: &dyn File, checksum: Checksum) -> io::Result<Option<Self>> {
-        if is_sealed(file, checksum) {
+        if is_sealed(file, checksum)? {
             return Ok(None);
         }
         let size = size_of(file)?;
@@ -88,8 +95,8 @@ pub(crate) fn start_of_last_zeros(file: &dyn File, Range { start, mut end }: Ran
     Ok(start)
 }
 
-pub(crate) fn is_sealed(file: &dyn File, checksum: Checksum) -> bool {
-    file.size().is_ok_and(|size| Table::open(file, checksum, size).is_some())
+pub(crate) fn is_sealed(file: &dyn File, checksum: Checksum) -> io::Result<bool> {
+    Ok(Table::open(file, checksum, file.size()?).map_err(io::Error::other)?.is_some())
 }
 
 /// The first bytes of such a file, and then those of the one beside it. Only the second is ever written to.
@@ -108,9 +115,9 @@ impl Joined {
         rest.write(0, &header).map(|()| Self { head, seam: seam.into(), rest })
     }
 
-    /// `None` unless `rest` has an intact header.
+    /// `None` unless the header of `rest` can be read, and is intact.
     pub fn open(head: Arc<dyn File>, rest: Arc<dyn File>, checksum: Checksum) -> Option<Self> {
-        let header = insist(|| read(&*rest, 0, HEADER_SIZE as usize)).ok()?;
+        let header = read(&*rest, 0, HEADER_SIZE as usize).ok()?;
         let seam = u32::from_be_bytes(checksum.verify(0, &header)?.try_into().ok()?);
         Some(Self { head, seam: seam.into(), rest })
     }

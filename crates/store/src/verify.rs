@@ -46,11 +46,11 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         let (file, checksum) = (folder::open_segment(disk, identity.checksum(number))?, identity.checksum(number));
         let size = file.size()?;
         let (segment, listings) = match Table::open(&*file, checksum, size) {
-            Some((table, listings)) => {
+            Ok(Some((table, listings))) => {
                 found.check_sealed(&*file, checksum, &table);
                 (Segment::sealed(checksum, file, table), listings)
             }
-            None => {
+            Ok(None) | Err(_) => {
                 let size = size.min(2 * Position::ORIGIN_LIMIT) as u32;
                 let rows = found.check_unsealed(disk, &*file, checksum, size, &manifest);
                 let listings = rows.listings();

@@ -44,6 +44,6 @@ fn exact_copy(folder: &Folder, segment: &Segment) -> Option<Segment> {
             return None;
         }
     }
-    let (table, _) = Table::open(&*named, segment.checksum(), named.size().ok()?)?;
+    let (table, _) = Table::open(&*named, segment.checksum(), named.size().ok()?).ok()??;
     Some(Segment::sealed(segment.checksum(), named, table).without(segment.dropped.clone()))
 }

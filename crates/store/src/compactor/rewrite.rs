@@ -266,7 +266,8 @@ fn is_worth_keeping(folder: &Folder, segment: &Segment, skipped: u32) -> bool {
 
 /// Whether the file that has a segment's name is not known to be what was read.
 fn is_another_file(folder: &Folder, number: u64, was: Fingerprint) -> bool {
-    folder.open_segment(number).is_ok_and(|file| was.fits(&*file) != Some(true))
+    let named = folder.open_segment(number);
+    named.map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |file| was.fits(&*file) != Some(true))
 }
 
 /// `None` if the file has a record that a scan of the segment would not reach, has been appended to,

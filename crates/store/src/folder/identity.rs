@@ -6,7 +6,8 @@
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{DRAFT, FOREIGN_SUFFIX, Folder, is_own_name, open_if_there, segments};
+use super::names::is_own_name;
+use super::{DRAFT, FOREIGN_SUFFIX, Folder, open_if_there, segments};
 use crate::error::POISONED;
 use crate::limits::FORMAT_VERSION;
 use crate::record::Checksum;
@@ -102,7 +103,7 @@ impl Folder {
 
     fn write_durably(&self, name: &str, identity: Identity) -> Result<(), DiskError> {
         let text = format_text(identity);
-        if write_whole(&*self.disk, name, text.as_bytes()).is_ok() {
+        if self.clear_draft().and_then(|()| write_whole(&*self.disk, name, text.as_bytes())).is_ok() {
             return self.sync().map_err(DiskError::failed);
         }
         // A full disk may still let the file be overwritten, and it is of no use as it is.

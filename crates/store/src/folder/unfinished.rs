@@ -2,7 +2,9 @@
 //!
 //! A `.rest` says that the file under the segment's name is not the store's to change, and has a second name among those that
 //! are set aside. It holds the rest of the segment. If it is empty there is no such segment any more, and the file is only
-//! watched. It says nothing once that file is sealed, since the copy is then done.
+//! watched. Any other says nothing once that file is sealed, since the copy is then done.
+//!
+//! A read that fails shows neither that a copy is done, nor that a file is the store's to change.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -13,31 +15,38 @@ use super::{
 use crate::foreign::Owner;
 use crate::partial::Fingerprint;
 use crate::record::Checksum;
-use crate::unfinished::{Joined, ends_early, is_sealed};
+use crate::recovery::is_full;
+use crate::unfinished::{Joined, ends_early, has_a_blank_gap, is_sealed};
 use crate::{Disk, DiskError, File};
 
 /// What has a segment's name.
 enum Named {
     Plain(Arc<dyn File>),
     Joined(Joined),
+    /// It has a rest that is damaged or cannot be read, or it cannot be told whether that still counts.
+    Unjoined(Arc<dyn File>),
     OnlyWatched,
 }
 
 impl Named {
     fn open(disk: &dyn Disk, checksum: Checksum) -> io::Result<Self> {
         let file = disk.open(&segment_name(checksum.segment()))?;
-        let rest = open_if_there(disk, &rest_name(checksum.segment()))?;
-        Ok(match rest.filter(|_| !is_sealed(&*file, checksum)) {
-            Some(rest) if rest.size()? == 0 => Self::OnlyWatched,
-            Some(rest) => Joined::open(file.clone(), rest, checksum).map_or(Self::Plain(file), Self::Joined),
-            None => Self::Plain(file),
+        let Some(rest) = open_if_there(disk, &rest_name(checksum.segment()))? else { return Ok(Self::Plain(file)) };
+        let (is_sealed, has_segment) = (is_sealed(&*file, checksum).ok(), rest.size()? > 0);
+        // One whose end came first is sealed long before it is done. An earlier release's has no second name.
+        let may_be_watched = !has_segment && file.metadata().is_some_and(|it| it.links > 1);
+        Ok(match is_sealed {
+            Some(true) if !may_be_watched => Self::Plain(file),
+            _ if !has_segment => Self::OnlyWatched,
+            Some(false) => Joined::open(file.clone(), rest, checksum).map_or(Self::Unjoined(file), Self::Joined),
+            _ => Self::Unjoined(file),
         })
     }
 }
 
 pub(crate) fn open_segment(disk: &dyn Disk, checksum: Checksum) -> io::Result<Arc<dyn File>> {
     match Named::open(disk, checksum)? {
-        Named::Plain(file) => Ok(file),
+        Named::Plain(file) | Named::Unjoined(file) => Ok(file),
         Named::Joined(joined) => Ok(Arc::new(joined)),
         Named::OnlyWatched => Err(ErrorKind::NotFound.into()),
     }
@@ -74,6 +83,16 @@ impl Folder {
         Some(joined.seam())
     }
 
+    /// Whether the file that has a segment's name may not be the store's to change.
+    pub fn may_have_rest(&self, number: u64) -> bool {
+        !matches!(open_if_there(&*self.disk, &rest_name(number)), Ok(None))
+    }
+
+    /// Whether it is known that no segment uses the file that has its name.
+    pub fn is_only_watched(&self, number: u64) -> bool {
+        is_only_watched(&*self.disk, self.checksum(number))
+    }
+
     /// Whether a file that is set aside is an unfinished one, and so still has its segment's name too.
     pub fn is_unfinished(&self, name: &str, number: u64) -> bool {
         self.disk.open(&rest_name(number)).is_ok() && self.is_same_file(name, &segment_name(number))
@@ -93,17 +112,32 @@ impl Folder {
     /// Makes the draft the rest of a segment. If its file gets no second name now, [a later check](Self::watch_all) sees to that.
     pub fn join_with_draft(&self, number: u64) -> Result<(), DiskError> {
         self.watch(number)?;
+        self.rescue_if_misnamed(&rest_name(number)).map_err(DiskError::stalled)?;
         self.disk.rename(DRAFT, &rest_name(number)).map_err(DiskError::stalled)
     }
 
-    /// Puts a file that can have no place in the log into quarantine. If it ends early it keeps its name too.
+    /// Whether the file that has a segment's name may be a copy that goes on by that name. One that cannot be read may.
+    fn may_be_unfinished(&self, number: u64) -> io::Result<bool> {
+        let file = match self.disk.open(&segment_name(number)) {
+            // That would not pass, and such a file cannot be watched.
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+                return Ok(false);
+            }
+            outcome => outcome?,
+        };
+        let checksum = self.checksum(number);
+        let is_whole = || io::Result::Ok(!ends_early(&*file, checksum)? && !has_a_blank_gap(&*file, checksum)?);
+        Ok(!is_whole().unwrap_or(false) && !Owner::of(&*file, checksum).may_be_another())
+    }
+
+    /// Puts a file that can have no place in the log into quarantine. If it may be unfinished it keeps its name too.
     pub fn set_aside(&self, number: u64) -> Result<(), DiskError> {
-        // A read that fails twice is more likely a bad sector, whose file must not stay in the way.
-        let unfinished = self.unfinished_file(number).or_else(|_| self.unfinished_file(number));
-        if matches!(unfinished, Ok(Some(_))) && self.watch(number)? {
+        if self.may_be_unfinished(number).map_err(DiskError::stalled)? && self.watch(number)? {
             // The old one may still be read.
-            if self.remove_rest(number).and_then(|()| self.disk.create(&rest_name(number))).is_ok() {
-                return self.sync().map_err(DiskError::failed);
+            match self.remove_rest(number).and_then(|()| self.disk.create(&rest_name(number))) {
+                Ok(_) => return self.sync().map_err(DiskError::failed),
+                Err(error) if !is_full(&error) => return Err(DiskError::stalled(error)),
+                Err(_) => {}
             }
         }
         self.quarantine(number)?;
@@ -120,7 +154,7 @@ impl Folder {
     pub fn watch_all(&self, is_in_use: impl Fn(u64) -> bool) -> Result<(), DiskError> {
         for number in self.unwatched().map_err(DiskError::stalled)? {
             match Named::open(&*self.disk, self.checksum(number)) {
-                Ok(Named::Joined(_)) => _ = self.watch(number)?,
+                Ok(Named::Joined(_) | Named::Unjoined(_)) => _ = self.watch(number)?,
                 Ok(Named::OnlyWatched) => self.set_aside(number)?,
                 _ if is_in_use(number) => {}
                 Err(error) if error.kind() != ErrorKind::NotFound => {}
@@ -132,7 +166,7 @@ impl Folder {
 
     /// Call it before a file that is set aside is removed.
     pub fn stop_watching(&self, name: &str, number: u64) -> io::Result<()> {
-        if self.is_unfinished(name, number) && is_only_watched(&*self.disk, self.checksum(number)) {
+        if self.is_unfinished(name, number) && self.is_only_watched(number) {
             self.disk.remove(&segment_name(number)).and_then(|()| self.sync())?;
             self.remove_rest(number)?;
         }
@@ -140,6 +174,7 @@ impl Folder {
     }
 
     pub(super) fn remove_rest(&self, number: u64) -> io::Result<()> {
+        self.rescue_if_misnamed(&rest_name(number))?;
         unless_gone(self.disk.remove(&rest_name(number)))
     }
 

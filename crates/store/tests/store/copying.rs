@@ -1,6 +1,7 @@
 //! A seeded search among the ways to copy a segment's file back in order, with pauses in which the store does all that it would.
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tidewire_store::{Disk, Store};
 use tidewire_transaction::Transaction;
 
@@ -23,7 +24,7 @@ enum Way {
     Preallocates,
 }
 
-fn let_it_work(store: &mut Store) {
+pub fn let_it_work(store: &mut Store) {
     eventually("the store has dealt with it", || {
         store.newest_records().are_intact();
         store.expire_before(floor_at(START_MS));
@@ -75,10 +76,14 @@ fn count_lost(way: Way, seed: u64) -> usize {
     held.iter().filter(|it| store.as_ref().unwrap().contains(it.id()) != Ok(true)).count()
 }
 
-/// `COPY_SEEDS` is how many to try.
 fn assert_nothing_is_lost(way: Way) {
+    assert_no_seed_loses(|seed| count_lost(way, seed));
+}
+
+/// `COPY_SEEDS` is how many to try.
+fn assert_no_seed_loses(count_lost: impl Fn(u64) -> usize) {
     let seeds = std::env::var("COPY_SEEDS").map_or(24, |count| count.parse().unwrap());
-    let losses: Vec<_> = (0..seeds).map(|seed| (seed, count_lost(way, seed))).filter(|&(_, lost)| lost > 0).collect();
+    let losses: Vec<_> = (0..seeds).map(|seed| (seed, count_lost(seed))).filter(|&(_, lost)| lost > 0).collect();
     assert!(losses.is_empty(), "these seeds lose so many: {losses:?}");
 }
 
@@ -105,6 +110,37 @@ fn nor_one_that_resumes_by_its_length() {
 #[test]
 fn nor_one_that_gives_it_its_length_first() {
     assert_nothing_is_lost(Way::Preallocates);
+}
+
+/// As a download in several parts does: each piece goes to its own offset, in whichever file has the name.
+fn count_lost_out_of_order(seed: u64, is_struck: bool) -> usize {
+    let mut random = seeded(seed);
+    let (disk, name, held) = closed_pool(random.random());
+    let whole = disk.try_remove(&name).unwrap();
+    disk.set_faults(Faults { hides_writers: random.random(), has_no_holes: random.random(), ..Faults::default() });
+    let mut store = is_struck.then(|| open(&disk, START_MS));
+    let mut pieces: Vec<_> = whole.chunks(random.random_range(1100..8000)).collect();
+    pieces.shuffle(&mut random);
+    for piece in pieces {
+        store.take_if(|_| random.random_bool(0.3));
+        let file = disk.open(&name).or_else(|_| disk.create(&name)).unwrap();
+        file.write((piece.as_ptr().addr() - whole.as_ptr().addr()) as u64, piece).unwrap();
+        drop(file);
+        let_it_work(store.get_or_insert_with(|| open(&disk, START_MS)));
+    }
+    held.iter().filter(|it| store.as_ref().unwrap().contains(it.id()) != Ok(true)).count()
+}
+
+#[test]
+fn nor_one_that_writes_out_of_order_once_the_store_has_missed_the_file() {
+    assert_no_seed_loses(|seed| count_lost_out_of_order(seed, true));
+}
+
+/// A known issue: `journal/bug-L15-removed-while-being-copied-back.md`.
+#[test]
+#[should_panic(expected = "these seeds lose")]
+fn nor_should_it_if_the_store_has_not() {
+    assert_no_seed_loses(|seed| count_lost_out_of_order(seed, false));
 }
 
 /// L76

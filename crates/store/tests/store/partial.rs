@@ -470,6 +470,15 @@ fn no_hole_is_punched_where_a_copy_may_be_about_to_write() {
         store.tidy().unwrap();
         let punched = copy.whole.len() - copy.file.metadata().unwrap().allocated as usize;
         assert!(if has_no_leases { (1..HALF).contains(&punched) } else { punched == 0 }, "{punched}");
+
+        // The start of this one serves as the segment, so nothing of it may go.
+        let (copy, store) = filled_up_beside_a_large_one(|copy| {
+            copy.disk.set_faults(Faults { has_no_leases, ..Faults::default() });
+            copy.preallocate();
+            copy.write(0..HALF);
+        });
+        store.tidy().unwrap();
+        assert_eq!(copy.file.metadata().unwrap().allocated as usize, copy.whole.len());
     }
 }
 

@@ -95,6 +95,8 @@ pub struct Faults {
     pub device_fails_reads: bool,
     /// Files that cannot be read at all, under any name, while the rest of the disk works.
     pub unreadable_files: BTreeSet<usize>,
+    /// Files that cannot be opened, under any name, as when another user has put them there.
+    pub forbidden_files: BTreeSet<usize>,
     /// Every change waits.
     pub frozen: bool,
     /// The reads of the thread with this name wait.
@@ -288,7 +290,8 @@ impl Disk for SimulatedDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let inode = *self.state().image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        Ok(self.handle(inode))
+        let is_forbidden = self.state().faults.forbidden_files.contains(&inode);
+        if is_forbidden { Err(io::ErrorKind::PermissionDenied.into()) } else { Ok(self.handle(inode)) }
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
