@@ -94,7 +94,7 @@ impl Quarantine {
         }
         // One that has grown is taken in anew.
         self.files.retain(|file| !file.has_grown());
-        let (mut was_unopened, mut outcome) = (std::mem::take(&mut self.unopened), Ok(()));
+        let mut was_unopened = std::mem::take(&mut self.unopened);
         for (number, name) in listed {
             if self.files.iter().all(|file| file.name != name) {
                 let (size, file) = match folder.open_set_aside(&name).and_then(|file| Ok((size_of(&*file)?, file))) {
@@ -105,7 +105,6 @@ impl Quarantine {
                             Doubt::new(None)
                         });
                         self.unopened.insert(name, doubt);
-                        outcome = Err(error);
                         continue;
                     }
                 };
@@ -119,7 +118,7 @@ impl Quarantine {
             }
         }
         self.report(shared);
-        outcome
+        Ok(())
     }
 
     /// Begins to read anew each file that may now yield more.

@@ -15,11 +15,11 @@ use futures_util::stream::try_unfold;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admissions::HEARTBEAT_INTERVAL;
 use super::answer::Problem;
-use super::{Api, ApiToken, Shared, stopping, token};
+use super::{Api, ApiToken, Shared, read, stopping, token};
 
 /// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
 const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -36,6 +36,8 @@ struct Patience {
     half_closed: HalfClosed,
     /// The one that it was let in by, if it needed any.
     token: Option<ApiToken>,
+    /// The end of a wait for one transaction, which costs no work, and so is not cut short for a closed side.
+    waits_until: Option<Instant>,
 }
 
 pub(super) async fn limit(
@@ -49,7 +51,7 @@ pub(super) async fn limit(
     }
     let needs_token = api.tokens.get().api.is_some() && !token::is_open(request.uri().path());
     let token = needs_token.then(|| token::bearer(request.headers())?.ok()).flatten();
-    let mut patience = Patience { api, half_closed, token };
+    let mut patience = Patience { api, half_closed, token, waits_until: read::deadline_of(request.uri()) };
     let response = tokio::select! {
         biased;
         response = next.run(request) => response,
@@ -76,6 +78,9 @@ impl Patience {
     async fn run_out(&mut self) -> Response {
         let may_be_gone = async {
             let _ = self.half_closed.0.wait_for(|&is_closed| is_closed).await;
+            if let Some(deadline) = self.waits_until {
+                sleep_until(deadline).await;
+            }
             sleep(HALF_CLOSED_TIMEOUT).await;
         };
         tokio::select! {

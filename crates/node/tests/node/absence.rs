@@ -41,6 +41,16 @@ fn assert_denies_nothing(node: &TestNode, lacking: &Transaction) {
     assert_eq!(node.json("GET", "/v1/status", b"")["partial"], true);
 }
 
+/// A known issue: `journal/bug-W128-clock-for-a-repeat-stamped-ahead.md`. The next test has why it is so.
+#[test]
+#[should_panic(expected = "`clock` goes before `busy`")]
+fn a_stamp_that_is_too_new_should_get_clock_also_before_a_catch_up() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = TestNode::start(|config| config.seeds = vec![silent.local_addr().unwrap().into()]);
+    let ahead = Transaction::new(SystemClock.unix_ms() + 230_000, &[], b"never sent").unwrap();
+    assert_eq!(node.submit(&ahead), "clock", "`clock` goes before `busy`");
+}
+
 #[test]
 fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     let (holder, detour) = (TestNode::start(shorten_clock_error), TcpListener::bind("127.0.0.1:0").unwrap());

@@ -130,11 +130,15 @@ fn strangers_cannot_have_blank_lines_parsed_over_and_over() {
 #[test]
 fn the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone() {
     let node = TestNode::start(|_| {});
-    let paths = [format!("/v1/transactions/{}?wait=5m", payment(1).id()), "/v1/admissions".into()];
-    let [waiter, mut follower] = paths.map(|path| node.begin("GET", &path, 0));
-    [&waiter, &follower].iter().for_each(|client| client.shutdown(Shutdown::Write).unwrap());
+    let one = format!("/v1/transactions/{}?wait=17s", payment(1).id());
+    let paths = [&one, "/v1/admissions/page?wait=5m", "/v1/admissions"];
+    let [payee, waiter, mut follower] = paths.map(|path| node.begin("GET", path, 0));
+    [&payee, &waiter, &follower].iter().for_each(|client| client.shutdown(Shutdown::Write).unwrap());
     assert_eq!(answer(waiter).unwrap().0, 503);
     assert_eq!(follower.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    let (status, problem) = answer(payee).unwrap();
+    let code = serde_json::from_slice::<serde_json::Value>(&problem).unwrap()["code"].take();
+    assert!(code == "not_found" || code == "not_ready", "its wait was cut short: {status} {code}");
 }
 
 #[test]

@@ -123,6 +123,20 @@ fn a_node_whose_reads_hang_answers_all_the_same() {
     node.accept(&held[0]);
 }
 
+/// A known issue: `journal/bug-T102-busy-is-late-while-reads-hang.md`.
+#[test]
+#[should_panic(expected = "the refusal is late")]
+fn and_should_do_so_within_a_second() {
+    let held = history();
+    let node = holding(&held);
+    node.faults.set_disk(Health::ReadsHang);
+    let reader = node.begin("GET", &format!("/v1/transactions/{}", held[0].id()), 0);
+    reader.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
+    let status = answer(reader).map(|(status, _)| status);
+    node.faults.set_disk(Health::Sound);
+    assert_eq!(status, Some(503), "the refusal is late");
+}
+
 #[test]
 fn a_lone_node_does_not_deny_what_it_has_given_up_reading_and_has_it_again_once_it_can() {
     let (node, held) = (TestNode::start(|config| config.listen = None), payment(400));

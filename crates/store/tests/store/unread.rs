@@ -31,7 +31,7 @@ impl Paused {
     fn joined(reached: usize) -> Self {
         let paused = Self::at(reached, true);
         let_it_work(&mut open(&paused.disk, START_MS));
-        let _ = paused.disk.rename(&paused.name.replace("segment", "gap"), "closed-gap");
+        paused.close_the_gap();
         paused
     }
 
@@ -41,7 +41,13 @@ impl Paused {
         paused.disk.rename(&paused.name, "away").unwrap();
         drop(open(&paused.disk, START_MS));
         paused.disk.rename("away", &paused.name).unwrap();
+        paused.close_the_gap();
         paused
+    }
+
+    /// As a node does in time. Until then that alone tells a start to leave the file alone.
+    fn close_the_gap(&self) {
+        let _ = self.disk.rename(&self.name.replace("segment", "gap"), "closed-gap");
     }
 
     fn fail(&self, name: &str) {
