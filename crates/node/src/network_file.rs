@@ -44,6 +44,8 @@ pub struct Adoption {
     pub kept: u64,
     /// Those that have expired under the new settings, and will be deleted once the node runs.
     pub expired: u64,
+    /// How often it met damage. It mends that, so neither the node nor `verify` will tell of it.
+    pub damage_found: u64,
 }
 
 /// The name that the node greets with, so that peers with another rule, or none, are turned away.
@@ -82,9 +84,9 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
     let changes = changes(config, &store).map_err(|error| StartError::Record(path(config), error))?;
     let (rule, has_put_off) = rule_for_adoption(config, &changes);
     let store = &mut store.salvage_by(rule).map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
-    let (found, lifetime) = (store.reader().stats().transactions, config.relay.lifetime);
+    let lifetime = config.relay.lifetime;
     let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
-    let sure_ms = TimeFile::load(&config.data_dir, &lifetime, now_ms).time_ms.map(|time_ms| time_ms.min(now_ms));
+    let sure_ms = TimeFile::load(&config.data_dir, &lifetime, now_ms).earliest_ms().map(|time_ms| time_ms.min(now_ms));
     let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
     // Peers whose clocks are behind can still pull what has just expired.
     store.hide_before(floor_at(sure_ms.unwrap_or(0).saturating_sub(lifetime.max_clock_error_ms)));
@@ -101,6 +103,10 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
             }
         }
     }
+    if store.is_mending() {
+        // What is damaged counts as held until then. Without room for the repair, that is left to the node.
+        let _ = store.tidy();
+    }
     // The compactor may only just have set a file aside, and not yet have read it.
     if store.has_unread_files()
         && (store.tidy().is_err() || store.has_unread_files())
@@ -113,9 +119,12 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
         store.part_from_copies().map_err(|error| StartError::Record(path(config), io::Error::other(error)))?;
     }
     record_or_undo(config, store, &changes).map_err(|error| StartError::Record(path(config), error))?;
-    store.hide_before(floor_at(now_ms));
-    let kept = store.reader().stats().transactions;
-    Ok(Adoption { changes, kept, expired: found.saturating_sub(kept) })
+    let [all, alive] = [Slice(0), floor_at(now_ms)].map(|floor| {
+        store.hide_before(floor);
+        store.reader().stats()
+    });
+    let (kept, damage_found) = (alive.transactions, alive.damage_found);
+    Ok(Adoption { changes, kept, expired: all.transactions.saturating_sub(kept), damage_found })
 }
 
 /// What may be taken out of quarantine.

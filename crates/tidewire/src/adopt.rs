@@ -5,12 +5,18 @@ use indicatif::HumanCount;
 use std::process::ExitCode;
 use tidewire_node::{Adoption, Config};
 
-use crate::print;
+use crate::{print, tell};
 
 pub fn run(config: &Config) -> Result<ExitCode> {
     let folder = config.data_dir.display();
     ensure!(config.data_dir.try_exists()?, "there is no folder {folder}; name the node's with --data-dir");
-    let Adoption { changes, kept, expired } = tidewire_node::adopt(config)?;
+    let Adoption { changes, kept, expired, damage_found } = tidewire_node::adopt(config)?;
+    if damage_found > 0 {
+        tell(format_args!(
+            "warning: the pool had damage, which will not be reported again. Suspect the disk. The node will fetch \
+             what is missing from its peers, or take it from a backup that is put back"
+        ));
+    }
     let (kept, expired) = (HumanCount(kept), HumanCount(expired));
     print(format!(
         "Recorded in {folder}: {changes}.\n\

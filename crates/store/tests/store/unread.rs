@@ -35,9 +35,9 @@ impl Paused {
         paused
     }
 
-    /// A run has found it missing.
+    /// A run has found it missing. The pool has no other finished segment.
     fn struck(reached: usize) -> Self {
-        let paused = Self::at(reached, true);
+        let paused = Self::at(reached, false);
         paused.disk.rename(&paused.name, "away").unwrap();
         drop(open(&paused.disk, START_MS));
         paused.disk.rename("away", &paused.name).unwrap();
