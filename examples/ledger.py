@@ -149,7 +149,7 @@ while True:
     # A page's cursor is good at every node: another one leaves out only what the books are known to have.
     (cursor,) = books.execute("SELECT cursor FROM place").fetchone() or [None]
     # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all that it has.
-    wait = "5s" if is_at_end else None
+    wait = "5s" if is_at_end and not flags.no_follow else None
     tried.add(NODES[0])
     try:
         page = read_page(NODES[0], bodies="true", after=cursor, wait=wait) if cursor else read_first_page(NODES[0])
@@ -165,9 +165,14 @@ while True:
         if page.get("overdue"):
             warn("WARNING: these books have been over a ttl behind, or behind what was expiring, so payments may have expired unread")
         book(page)
-        is_at_end = not page["more"] and not page["partial"]
+        was_at_end, is_at_end = is_at_end, not page["more"] and not page["partial"]
         if is_at_end and flags.no_follow:
-            break
+            if "behind" in page or was_at_end:
+                break
+            # An earlier release has to be asked whether it is cut off, and then once more for what came meanwhile.
+            if not lack(NODES[0], page):
+                continue
+            is_at_end, page["partial"] = False, True
         is_fruitless = page["partial"] and not page["admissions"]
         # A node that lacks something is still better than none, unless the end is wanted.
         is_served = not (flags.no_follow and (is_fruitless or not page["more"]))

@@ -1,4 +1,4 @@
-"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60, N61 and W131, each in a second or so.
+"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60, N61, W131 and W182, each in a second or so.
 
 The second node always has the one payment, and the ledger must book it. With --control the first has it too. Run it from the repository's root.
 """
@@ -45,6 +45,7 @@ def books(what, nodes, *flags):
 
 
 books("the first is not ready, which its pages do not say (W121)", [node(readyz=503), node([LINE])])
+books("nor does its end count then (W182)", [node(readyz=503), node([LINE])], "--no-follow")
 books("gateways refuse that question (H63, N60)", [node(partial=True, readyz=403), node([LINE], readyz=403)])
 is_cut_off = lambda path: {"not_ready": "it has no peer"}
 books("and only the status tells (N60)", [node(readyz=403, edit=is_cut_off), node([LINE], readyz=503, edit=lambda path: {"not_ready": None})])

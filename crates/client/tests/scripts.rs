@@ -397,6 +397,25 @@ async fn leave_a_cut_off_node_behind_gateways_that_say(refusal: u16) {
     assert!(timeout(Duration::from_secs(24), follower.next()).await.unwrap().is_ok());
 }
 
+/// W182. The first node has nothing and says so, but is not ready. Only a later release's pages say `behind`.
+#[tokio::test]
+async fn neither_a_listing_nor_a_look_up_ends_on_the_word_of_an_earlier_release_that_is_cut_off() {
+    for (page, is_believed) in [("{}", false), (r#"{"behind":false}"#, true)] {
+        let unready = node(move |request, _| match request {
+            _ if request.contains("/readyz") => reply(503, NOT_READY),
+            _ if request.contains("/page") => reply(200, page),
+            _ if request.contains("/v1/transactions/") => not_held(),
+            _ => reply(200, ""),
+        });
+        let network = Network::new([unready.await]).with_patience(Duration::ZERO);
+        assert_eq!(network.transaction(payment(0).id()).await.is_ok(), is_believed);
+        for partial in [false, true] {
+            let mut listing = network.follow(FollowOptions { stop_at_end: true, partial, ..FollowOptions::default() });
+            assert_eq!(listing.next().await.is_ok(), is_believed || partial);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_gateway_that_refuses_to_say_whether_its_node_is_ready_does_not_end_a_quiet_stream() {
     let asked = Arc::new(AtomicUsize::new(0));

@@ -20,7 +20,9 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::streams::{Candidate, begin, ended, first_that, open_since, readiness, without_bookmarks};
+use super::streams::{
+    Candidate, begin, ended, first_that, open_since, readiness, require_a_sound_word, without_bookmarks,
+};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
 use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Readiness, Start};
@@ -274,6 +276,9 @@ impl Reader {
         let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
         let (client, made_at) = (self.network.shared.nodes[number].client.clone(), self.made_at);
         async move {
+            if !query.follow && !query.partial {
+                require_a_sound_word(&client).await?;
+            }
             if query.after.is_none() && matches!(query.from, Start::Now | Start::Ago(_)) {
                 return open_since(&client, query, made_at).await;
             }

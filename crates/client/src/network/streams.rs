@@ -82,6 +82,17 @@ pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: I
     }
 }
 
+/// Fails unless the node's word counts that it has nothing more. An earlier release gives that even while it is cut off.
+pub(super) async fn require_a_sound_word(client: &Client) -> Result<(), Setback> {
+    let Readiness::NotReady(reason) = within(ANSWER_TIMEOUT, readiness(client)).await? else { return Ok(()) };
+    // A release whose pages say `behind` withholds its word by itself, and may be unready for another reason.
+    let page = client.get_json::<serde_json::Value>("/v1/admissions/page?from=now&limit=1");
+    match within(ANSWER_TIMEOUT, page).await {
+        Ok(page) if page.get("behind").is_some() => Ok(()),
+        _ => Err(Setback::NotReady(reason)),
+    }
+}
+
 /// A gateway may refuse the question. If it refuses the status too, that says nothing against the node.
 pub(super) async fn readiness(client: &Client) -> Result<Readiness, Error> {
     let reason = match client.readiness().await {
