@@ -1,13 +1,13 @@
 //! `tidewire watch`: what the network admits, as it comes.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use data_encoding::HEXLOWER_PERMISSIVE;
 use serde_json::json;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidewire_client::{Arrival, FollowOptions, Follower, Position, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
@@ -65,8 +65,21 @@ fn parse_start(text: &str) -> Result<Start> {
         _ if text == "now" => Start::Now,
         (Ok(time_ms), _) => Start::At(time_ms),
         (_, Some(age)) => Start::Ago(millis(tidewire_node::parse_duration(age)?)),
-        (_, None) => Start::At(millis(humantime::parse_rfc3339_weak(text)?.duration_since(UNIX_EPOCH)?)),
+        (_, None) => Start::At(millis(parse_time(text)?.duration_since(UNIX_EPOCH)?)),
     })
+}
+
+/// `humantime` knows only UTC, and takes some other offsets for that.
+fn parse_time(text: &str) -> Result<SystemTime> {
+    let Some(sign_at) = text.rfind(['+', '-']).filter(|&at| text[..at].contains(':')) else {
+        return Ok(humantime::parse_rfc3339_weak(text)?);
+    };
+    let (local, (sign, offset)) = (&text[..sign_at], text[sign_at..].split_at(1));
+    let offset = humantime::parse_rfc3339(&format!("1970-01-01T{offset}:00Z"));
+    let offset = offset.context("an offset is written like +02:00")?.duration_since(UNIX_EPOCH)?;
+    ensure!(!local.contains(['+', 'Z']), "it has two time zones");
+    let local = humantime::parse_rfc3339_weak(local)?;
+    Ok(if sign == "+" { local - offset } else { local + offset })
 }
 
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
@@ -100,5 +113,18 @@ mod tests {
     #[test]
     fn an_age_is_not_turned_into_a_time_by_this_machines_clock() {
         assert_eq!(parse_start("5m ago").unwrap(), Start::Ago(300_000));
+    }
+
+    /// W188.
+    #[test]
+    fn a_times_offset_is_applied_or_refused() {
+        let at = |time: &str| parse_start(&format!("1970-01-02T{time}")).ok();
+        for time in ["00:00:00.5", "00:00:00.5Z", "02:00:00.5+02:00", "05:30:00.500+05:30", "00:00:00.5-00:00"] {
+            assert_eq!(at(time), Some(Start::At(86_400_500)), "{time}");
+        }
+        assert_eq!(at("00:00:00-01:00"), Some(Start::At(90_000_000)));
+        for zone in ["+0200", "+02", "+2:00", "+ab:cd", "+02:00Z", "Z+02:00", "+02:00+02:00", "+"] {
+            assert_eq!(at(&format!("00:00:00.5{zone}")), None, "{zone}");
+        }
     }
 }
