@@ -86,7 +86,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
         read_from: Instant::now(),
         reread_at: None,
         partial_since: None,
-        held_up_at: None,
+        in_touch: (status.in_touch_for(), Instant::now()),
         clock_check: ClockCheck::default(),
         is_clock_in_doubt: false,
         reading: (status.common.time_ms, status.asked),
@@ -144,8 +144,8 @@ struct Bridge<'a> {
     reread_at: Option<Instant>,
     /// Since when the node has been partial although it has caught up.
     partial_since: Option<Instant>,
-    /// When the node was last seen to be cut off with payments of its own.
-    held_up_at: Option<Instant>,
+    /// For how long the node had been up, and not seen to be behind, at this moment.
+    in_touch: (Duration, Instant),
     clock_check: ClockCheck,
     is_clock_in_doubt: bool,
     /// What the node's clock last read, and when it was asked.
@@ -238,10 +238,14 @@ impl Bridge<'_> {
         ensure!(is_the_same, "the node has restarted, its clock has been set, or another answers in its place");
         let is_partial = status.partial && status.has_caught_up();
         self.partial_since = is_partial.then_some(self.partial_since.unwrap_or(asked_at));
-        self.held_up_at = status.is_holding_payments_up().then_some(asked_at).or(self.held_up_at);
+        self.in_touch = (status.in_touch_for().min(self.in_touch_for()), Instant::now());
         self.reading = (time_ms, status.asked);
         self.ahead_ms = status.times(&self.lifetime).ahead_ms().clamp(-(STEP_MS as i64), STEP_MS as i64);
         Ok(status)
+    }
+
+    fn in_touch_for(&self) -> Duration {
+        self.in_touch.0 + self.in_touch.1.elapsed()
     }
 
     fn believes_clock(&mut self, status: &Status) -> bool {

@@ -1,7 +1,7 @@
-//! Late payments that are given time to spread on Tidewire before they go to the legacy network.
+//! Late or early payments that are given time to spread on Tidewire before they go to the legacy network.
 //!
 //! An old stamp travels by repair, and the legacy flood would overtake it. Another bridge would then find the payment late
-//! and without an envelope, and wrap it a second time with a later step.
+//! and without an envelope, and wrap it a second time with a later step. It would give an earlier one to a payment that is over a minute ahead.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -37,6 +37,11 @@ impl Spreading {
         None
     }
 
+    /// The legacy node has a payment already, as it has most of what is listed after a restart. No child need wait for that.
+    pub fn note_arrived(&mut self, id: &PaymentId) {
+        self.due_at.remove(id);
+    }
+
     /// Parents first.
     pub fn take_due(&mut self) -> Vec<Payment> {
         let (now, mut due) = (Instant::now(), Vec::new());
@@ -60,5 +65,14 @@ mod tests {
     fn one_that_is_listed_again_meanwhile_still_waits() {
         let (mut spreading, payment) = (Spreading::default(), Payment::new(0, &[], b"late").unwrap());
         assert!([SPREADING_TIME, Duration::ZERO].iter().all(|&time| spreading.add(payment.clone(), time).is_none()));
+    }
+
+    #[test]
+    fn a_child_does_not_wait_for_a_parent_that_the_legacy_node_has() {
+        let (mut spreading, parent) = (Spreading::default(), Payment::new(0, &[], b"late").unwrap());
+        let child = Payment::new(1, &[parent.id()], b"child").unwrap();
+        spreading.add(parent.clone(), SPREADING_TIME);
+        spreading.note_arrived(&parent.id());
+        assert!(spreading.add(child, Duration::ZERO).is_some());
     }
 }

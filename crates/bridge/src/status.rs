@@ -16,8 +16,6 @@ use crate::envelope::{STEP_MS, nearest_step};
 
 /// A node that has caught up and is still partial after this is not about to be mended by its peers.
 const MENDING_TIME: Duration = Duration::from_secs(15);
-/// A node that has not caught up so long after its start is not merely starting.
-const STARTING_MS: u64 = 8_000;
 /// A stamp that is this near to what a node refuses may be refused by the time that it arrives.
 const MARGIN_MS: u64 = 10_000;
 
@@ -31,8 +29,6 @@ pub(crate) struct Status {
     pub damage_found: u64,
     pub partial: bool,
     not_ready: Option<String>,
-    #[serde(default)]
-    unbroadcast: u64,
     inbound_clock_ahead_ms: Option<i64>,
     #[serde(skip, default = "Moment::now")]
     pub asked: Moment,
@@ -69,10 +65,10 @@ impl Status {
         self.common.caught_up || self.not_ready.as_ref().is_none_or(|reason| reason.contains("lost a parent"))
     }
 
-    /// Whether its clients' payments may have got no further than the node, however long ago it admitted them.
-    pub fn is_holding_payments_up(&self) -> bool {
-        // It counts only those of its present run.
-        !self.has_caught_up() && (self.unbroadcast > 0 || self.uptime_ms > STARTING_MS)
+    /// For how long at most its clients' payments have had a way out, however long ago it admitted them. Nothing tells
+    /// whether it was cut off in its last run.
+    pub fn in_touch_for(&self) -> Duration {
+        Duration::from_millis(if self.has_caught_up() { self.uptime_ms } else { 0 })
     }
 
     /// A node that is cut off or catching up may lack an envelope that the others have. One that is unready only for a
@@ -166,14 +162,14 @@ mod tests {
 
     #[test]
     fn a_node_that_is_behind_after_a_restart_may_be_holding_up_payments_of_its_last_run() {
-        let holds_up = |uptime_ms: u64| {
+        let in_touch_s = |(uptime_ms, caught_up): (u64, bool)| {
             let status = format!(
-                r#"{{"time_ms":0,"uptime_ms":{uptime_ms},"ttl_ms":0,"damage_found":0,"transactions":9,"caught_up":false,
+                r#"{{"time_ms":0,"uptime_ms":{uptime_ms},"ttl_ms":0,"damage_found":0,"transactions":9,"caught_up":{caught_up},
                 "partial":true,"peers":{{"outbound":0,"inbound":0,"inbound_max":0}},"not_ready":"no peer","unbroadcast":0}}"#
             );
-            serde_json::from_str::<Status>(&status).unwrap().is_holding_payments_up()
+            serde_json::from_str::<Status>(&status).unwrap().in_touch_for().as_secs()
         };
-        assert_eq!([1_000, 30_000].map(holds_up), [false, true]);
+        assert_eq!([(1_000, false), (30_000, false), (3_000, true)].map(in_touch_s), [0, 0, 3]);
     }
 
     #[test]

@@ -12,7 +12,9 @@ use crate::early::Place;
 use crate::envelope::{is_full, lasts, nearest_step};
 use crate::spreading::SPREADING_TIME;
 
-const LEGACY_FLOOD_MS: i64 = 10_000;
+const LEGACY_FLOOD_MS: u64 = 10_000;
+/// Bridges that go by their nodes' peers still differ about the time by so much.
+const TIME_SPREAD_MS: u64 = 2_000;
 /// By then a new stamp has reached the other bridges' nodes, as a rule.
 const FLOOD_TIME: Duration = Duration::from_secs(5);
 /// How long a round reads what is [listed again](crate::early).
@@ -44,12 +46,10 @@ impl Bridge<'_> {
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
             let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;
             if payment.is_recent(now_ms, ttl_ms) || is_remembered || self.early.is_awaited(&payment.id()) {
-                // Another bridge, which it may reach some seconds from now, would give it a later stamp.
-                let is_late =
-                    nearest_step(&payment, now_ms.saturating_add_signed(LEGACY_FLOOD_MS - self.ahead_ms)) > created_ms;
-                let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms));
-                let spread_for = self.held_up_at.map_or(spread_for, |at| at.elapsed().min(spread_for));
-                let wait = if is_late { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
+                let may_double =
+                    may_get_another_stamp(&payment, &transaction, now_ms.saturating_add_signed(-self.ahead_ms));
+                let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms)).min(self.in_touch_for());
+                let wait = if may_double { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
                 let line = self.with_ancestors(payment).await?;
                 // Another bridge cannot wrap a misdated ancestor, and would wrap this without it.
                 let ancestors_spread_for = Duration::from_millis(now_ms.abs_diff(self.misdated_at_ms));
@@ -150,5 +150,30 @@ impl Bridge<'_> {
 
     pub(super) fn has_indexed_any(&self, child: &Payment, among: &[TransactionId]) -> bool {
         child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| among.contains(&carrier))
+    }
+}
+
+/// Whether another bridge, which the payment may reach now or in some seconds, would stamp it otherwise than its envelope is.
+fn may_get_another_stamp(payment: &Payment, envelope: &Transaction, now_ms: u64) -> bool {
+    let stamp_at = |time_ms| envelope.parents().map(|it| it.created_ms).fold(nearest_step(payment, time_ms), u64::max);
+    [now_ms.saturating_sub(TIME_SPREAD_MS), now_ms + LEGACY_FLOOD_MS].map(stamp_at) != [envelope.id().created_ms; 2]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W189.
+    #[test]
+    fn a_payment_that_is_stamped_over_a_minute_ahead_needs_time_to_spread_too_unless_that_stamp_is_its_parents() {
+        const NOON_MS: u64 = 1_800_000_000_000;
+        let needs_time = |time_ms, created_ms, parents: &[TransactionId]| {
+            let payment = Payment::new(time_ms, &[], b"").unwrap();
+            may_get_another_stamp(&payment, &Transaction::new(created_ms, parents, payment.bytes()).unwrap(), NOON_MS)
+        };
+        let times = [-90_000, -55_000, -45_000, 0, 55_000, 90_000].map(|ms| NOON_MS.saturating_add_signed(ms));
+        assert_eq!(times.map(|ms| needs_time(ms, ms, &[])), [true, true, false, false, false, true]);
+        let parent = TransactionId { created_ms: NOON_MS + 90_000, hash: [0; 32] };
+        assert!(!needs_time(NOON_MS, parent.created_ms, &[parent]));
     }
 }

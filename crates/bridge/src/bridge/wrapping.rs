@@ -91,6 +91,7 @@ impl Bridge<'_> {
         {
             let id = payment.id();
             self.early.note_sent_back(&id);
+            self.spreading.note_arrived(&id);
             if !payment.is_recent(times.node_ms, self.lifetime.ttl_ms) {
                 passed_over += 1;
             } else if self.carrier(&id, times.node_ms).is_some() {
