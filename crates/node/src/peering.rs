@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tidewire_protocol::{Address, BanTarget, PeerAddress, Policy};
 use tracing::warn;
 
@@ -17,6 +18,8 @@ pub(crate) const BANS_FILE: &str = "bans.txt";
 const PINS_MAX: usize = 64;
 /// The whole file is written at each change: 80 kB at most.
 const BANS_MAX: usize = 1024;
+/// The two clocks are not read at the same moment, and they drift. A ban's end is moved only by more than this.
+const BAN_SLACK_MS: u64 = 2000;
 /// Damage to more bytes than this hardly ever leaves each of them a digit.
 const ROTTEN_BYTES_MAX: usize = 4;
 
@@ -34,6 +37,8 @@ struct Lists {
     pins: BTreeMap<Address, Pin>,
     /// When each ends, in milliseconds since 1970. One that has stays until its room is needed, as the clock may be wrong.
     bans: BTreeMap<BanTarget, u64>,
+    /// When those of this run were made, and for how long. That holds whatever the clock showed.
+    terms: BTreeMap<BanTarget, (Instant, Duration)>,
     /// The time by which they were last judged.
     unix_ms: u64,
     /// Whether the protocol has yet to hear of them.
@@ -108,20 +113,39 @@ impl Peering {
         self.lock().pinned()
     }
 
-    pub fn ban(&self, target: BanTarget, until_ms: u64) -> Result<(), TooMany> {
-        let Lists { bans, unix_ms, .. } = &mut *self.change();
+    /// For so long from now, which is thought to be this time.
+    pub fn ban(&self, target: BanTarget, now_ms: u64, duration: Duration) -> Result<(), TooMany> {
+        let Lists { bans, terms, unix_ms, .. } = &mut *self.change();
         if bans.len() >= BANS_MAX && !bans.contains_key(&target) {
             let first = bans.iter().min_by_key(|(_, until_ms)| **until_ms);
             let (&ended, _) = first.filter(|(_, until_ms)| **until_ms <= *unix_ms).ok_or(TooMany::Bans)?;
             bans.remove(&ended);
+            terms.remove(&ended);
         }
-        bans.insert(target, until_ms);
+        bans.insert(target, now_ms.saturating_add(duration.as_millis() as u64));
+        terms.insert(target, (Instant::now(), duration));
         Ok(())
+    }
+
+    /// Peers bear out this time, so the bans of this run end when their terms do by that. Returns whether any has moved.
+    pub fn confirm_time(&self, unix_ms: u64) -> bool {
+        let (Lists { bans, terms, is_changed, .. }, now) = (&mut *self.lock(), Instant::now());
+        let mut has_moved = false;
+        terms.retain(|target, &mut (made_at, duration)| {
+            let end_ms = (unix_ms + duration.as_millis() as u64).saturating_sub((now - made_at).as_millis() as u64);
+            if let Some(until_ms) = bans.get_mut(target).filter(|until_ms| until_ms.abs_diff(end_ms) > BAN_SLACK_MS) {
+                (*until_ms, has_moved) = (end_ms, true);
+            }
+            end_ms > unix_ms
+        });
+        *is_changed |= has_moved;
+        has_moved
     }
 
     /// Returns whether it was banned.
     pub fn unban(&self, target: BanTarget) -> bool {
         let mut lists = self.change();
+        lists.terms.remove(&target);
         lists.bans.remove(&target).is_some_and(|until_ms| until_ms > lists.unix_ms)
     }
 
@@ -256,12 +280,12 @@ mod tests {
     fn a_full_list_makes_room_by_the_one_ban_that_ended_first() {
         let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
         let target = |number: u64| format!("10.0.{}.{}", number / 256, number % 256).parse().unwrap();
-        (0..BANS_MAX as u64).for_each(|number| peering.ban(target(number), 1000 + number).unwrap());
-        assert!(peering.ban(target(5000), 9000).is_err());
+        (0..BANS_MAX as u64).for_each(|number| peering.ban(target(number), 1000 + number, Duration::ZERO).unwrap());
+        assert!(peering.ban(target(5000), 9000, Duration::ZERO).is_err());
 
         // The clock is far ahead for a moment.
         peering.take_update(8000);
-        peering.ban(target(5000), 9000).unwrap();
+        peering.ban(target(5000), 9000, Duration::ZERO).unwrap();
         peering.take_update(1000);
         assert_eq!(peering.bans().len(), BANS_MAX);
     }

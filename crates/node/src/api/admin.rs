@@ -126,8 +126,7 @@ pub(super) async fn ban(_: Operator, State(api): Shared, Query(ban): Query<NewBa
     let parse = |text: String| parse_duration(&text).ok().filter(|it| !it.is_zero() && *it <= BAN_MAX);
     let duration = ban.duration.map_or(Some(BAN_DEFAULT), parse);
     let duration = duration.ok_or_else(|| Problem::invalid("a duration is written like 90m or 7d, up to 99y"))?;
-    let until_ms = api.clock.unix_ms() + duration.as_millis() as u64;
-    api.peering.ban(target, until_ms.saturating_add(api.milestones.clock_lag_ms()))?;
+    api.peering.ban(target, api.clock.unix_ms().saturating_add(api.milestones.clock_lag_ms()), duration)?;
     info!(peer = %target, duration = %humantime::format_duration(duration), "banned");
     api.save_bans().await
 }

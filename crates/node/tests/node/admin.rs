@@ -73,6 +73,23 @@ fn one_that_is_made_while_the_clock_is_known_to_be_behind_outlasts_its_correctio
     assert!(until_ms > status(&peer)["time_ms"].as_u64().unwrap() + 3_000_000);
 }
 
+/// H78. A dialler's word alone moves no ban, but it can bear out the clock once that has been put right.
+#[test]
+fn so_does_one_at_a_listener_that_has_always_been_behind_and_on_its_disk_too() {
+    const LAG_MS: u64 = 48 * 3_600_000;
+    let node = TestNode::start(|_| {});
+    let seed = node.node.listen_address().unwrap().to_string().parse().unwrap();
+    let peer = TestNode::start_ahead(LAG_MS, |config| (config.seeds, config.listen) = (vec![seed], None));
+    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
+    node.faults.clock_ahead_ms.store(LAG_MS, SeqCst);
+    let time_ms = status(&peer)["time_ms"].as_u64().unwrap();
+    eventually("its end has moved", || {
+        let saved = std::fs::read_to_string(node.config.data_dir.join("bans.txt")).unwrap();
+        saved.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap().abs_diff(time_ms + 3_600_000) < 60_000
+    });
+    assert_eq!(status(&node.restart(|_| {}))["bans"], 1);
+}
+
 #[test]
 fn a_ban_that_is_lifted_while_the_clock_is_wrong_stays_lifted() {
     let node = TestNode::start(|_| {});

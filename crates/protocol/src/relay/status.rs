@@ -46,6 +46,11 @@ impl<P: Pool> Relay<P> {
         self.clock.refutation()
     }
 
+    /// Whether its present peers agree with this reading of the wall clock, and nothing is against it.
+    pub fn is_clock_borne_out(&self, now: crate::Now) -> bool {
+        self.clock.is_borne_out(now)
+    }
+
     /// How far the wall clock is behind, by the node's own past or its outbound peers.
     pub fn clock_lag_ms(&self) -> u64 {
         self.clock.known_lag_ms()

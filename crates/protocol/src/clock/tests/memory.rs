@@ -417,3 +417,20 @@ fn a_boot_in_1970_brings_back_nothing_whoever_shares_it() {
         assert_eq!(bench.errors().0, -1000, "{before:?} and {after:?}");
     }
 }
+
+/// W181. The reckoning still lacks the first downtime.
+#[test]
+fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
+    for (peers, is_boot) in [(&[0][..], true), (&[], true), (&[0], false), (&[], false)] {
+        let mut bench = Bench::start(0, Some(-HOUR_MS));
+        bench.set_peers(peers, &[]);
+        bench.run(4);
+        bench.error_ms = LOST_MS;
+        for _ in 0..2 {
+            is_boot.then(|| bench.restart(0, true));
+            bench.set_peers(peers, &[]);
+            bench.run(15);
+            assert_eq!(bench.errors().0, 0, "{peers:?} and {is_boot}");
+        }
+    }
+}
