@@ -1,6 +1,6 @@
 # W167: a follower that moved from a cut-off node was not told that payments had expired unread
 
-- **State:** fixed, but for [W168](bug-W168-follower-from-a-parted-site.md).
+- **State:** fixed, and so is [W168](bug-W168-follower-from-a-parted-site.md), which it had left.
 - **Found by:** testing of the clients.
 - **How it showed:** Its node was cut off, and died. It resumed elsewhere after 0.7 `ttl`, had none of 200 payments, and gave no warning.
 - **Cause:** The new node took all that it had admitted by a checkpoint's time for read. The cut-off node had dated its checkpoints by the present, though it knew that it was behind.

@@ -1,8 +1,10 @@
-# W168: a follower that moves from a parted site is not told that payments have expired unread
+# W168: a follower that moved from a parted site was not told that payments had expired unread
 
-- **State:** open.
+- **State:** fixed.
 - **Found by:** testing of the clients.
 - **How it showed:** As [W167](bug-W167-checkpoint-of-a-cut-off-node.md), but its node had a peer on its side of the cut.
-- **Cause:** That node took itself for whole. The new one has deleted the payments, and so cannot compare their range with the checkpoint.
-- **Tried:** W167's fix does not reach it. To warn whenever anything has expired during an absence would warn at every move. A cure needs each node to keep the summaries of expired slices for a further `ttl`, on its disk. That was not built.
-- **Test:** The case `follower_from_a_parted_site_is_not_told` is expected to fail.
+- **Cause:** That node took itself for whole. The new one had deleted the payments, and so could not compare their range with the checkpoint.
+- **Fix:** A pool keeps the digests of its last 131,072 expired slices in memory (`store/src/bygones.rs`). It compares those with another pool's checkpoint that is over 12 s old, and says `overdue` if they differ, or if a restart has lost them.
+  What had expired before the checkpoint was taken is in no checkpoint, and a site that is parted for so long cannot know of it.
+- **Test:** The case `follower_from_a_parted_site_is_not_told`; `store: a_pool_tells_whether_what_has_expired_since_anothers_checkpoint_was_in_that_one` and the next.
+- **Cost:** Up to 5 MB. A follower that has been away for over 12 s, and moves to a node that has restarted or was new meanwhile, is warned though it may have missed nothing.

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::ancestry::Ancestry;
+use crate::bygones::Bygones;
 use crate::doubt::Reach;
 use crate::expired::Cleared;
 use crate::filters::{Filter, Filters};
@@ -36,6 +37,7 @@ pub(crate) struct Catalog {
     pub ancestry: Ancestry,
     pub salvage: Salvage,
     pub cleared: Cleared,
+    pub bygones: Bygones,
     quarantined_bytes: u64,
     partial_bytes: u64,
     /// The first slice that is not hidden.
@@ -108,6 +110,7 @@ impl Catalog {
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
             cleared: Cleared::default(),
+            bygones: Bygones::default(),
             quarantined_bytes: 0,
             partial_bytes: 0,
             floor,
@@ -201,9 +204,13 @@ impl Catalog {
     pub fn hide_before(&mut self, floor: Slice) {
         let is_rising = floor > self.floor;
         let passed = self.slices.range(self.floor.min(floor)..self.floor.max(floor));
-        for (_, share) in passed.flat_map(|(_, contents)| &contents.shares) {
-            if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
+        for (&slice, contents) in passed {
+            for (_, share) in &contents.shares {
+                if is_rising { self.stats.subtract(share) } else { self.stats.add(share) }
+            }
+            self.bygones.add(slice, self.summary(slice));
         }
+        self.bygones.forget_from(floor);
         self.floor_falls += u64::from(floor < self.floor);
         self.floor = floor;
         self.ancestry.note_floor(floor);

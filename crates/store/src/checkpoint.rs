@@ -28,6 +28,9 @@ const RANGES_MIN: u64 = 28;
 /// Two ranges that differ pass for the same once in 2^48. The salt keeps anyone from aiming for that.
 const FINGERPRINT_SIZE: usize = 6;
 
+/// A pool's floor moves on while a checkpoint is being taken.
+const FLOOR_SLACK_MS: u64 = 2000;
+
 type Fingerprint = [u8; FINGERPRINT_SIZE];
 
 /// What a pool held at one moment, in about 350 characters.
@@ -57,7 +60,10 @@ impl Checkpoint {
     /// Of the stamps up to this time.
     pub(crate) fn take(shared: &Shared, now_ms: u64) -> Result<Self, ReadError> {
         let (salt, end) = (rand::random(), Slice::containing(now_ms).next());
-        let span = shared.catalog().first_slice_from(Slice(0)).map_or(end, |first| first.min(end))..end;
+        // If that time is long past, the span must not deny that the pool then held what has expired since.
+        let floor = shared.catalog().floor();
+        let first = next_slice(shared, first_compared(shared, now_ms).min(floor));
+        let span = first.map_or(end, |first| first.min(end))..end;
         let fingerprints =
             ranges(&span).map(|range| fingerprint(shared, salt, range)).collect::<Result<Vec<_>, _>>()?;
         // Only now, so that whatever was admitted meanwhile is before it.
@@ -104,6 +110,24 @@ impl Checkpoint {
         let mut fingerprints = self.fingerprints.clone();
         fingerprints[..hidden].fill(Fingerprint::default());
         Self::new(self.end, self.span.clone(), self.salt, fingerprints).into()
+    }
+
+    /// Whether this pool may have held something that the checkpoint's lacked, and that has expired since it was taken.
+    pub(crate) fn may_lack_bygones(&self, shared: &Shared) -> Result<bool, ReadError> {
+        let has_bygones =
+            |range: &Range<Slice>| shared.catalog().bygones.first_from(range.start).is_some_and(|it| it.0 < range.end);
+        if has_bygones(&(first_compared(shared, self.taken_at_ms())..self.span.start)) {
+            return Ok(true);
+        }
+        // Of what it had hidden, its own node has told the follower.
+        for (range, theirs) in
+            ranges(&self.span).zip(&self.fingerprints).filter(|(_, it)| **it != Fingerprint::default())
+        {
+            if has_bygones(&range) && fingerprint_with_bygones(shared, self.salt, range)? != *theirs {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether both were taken at once.
@@ -202,6 +226,31 @@ fn fingerprint(shared: &Shared, salt: u64, range: Range<Slice>) -> Result<Finger
         hasher.update(shared.summary(slice)?.digest);
     }
     Ok(*hasher.finalize().first_chunk().expect("a hash is longer"))
+}
+
+/// The same as it was before any of that range expired.
+fn fingerprint_with_bygones(shared: &Shared, salt: u64, range: Range<Slice>) -> Result<Fingerprint, ReadError> {
+    let (mut hasher, mut from) = (Sha256::new_with_prefix(salt.to_be_bytes()), range.start);
+    while let Some(slice) = next_slice(shared, from).filter(|&slice| slice < range.end) {
+        // In this order, since it may expire meanwhile.
+        let held = shared.summary(slice)?.digest;
+        let bygone = shared.catalog().bygones.first_from(slice).filter(|it| it.0 == slice);
+        hasher.update(bygone.map_or(held, |(_, digest)| digest));
+        from = slice.next();
+    }
+    Ok(*hasher.finalize().first_chunk().expect("a hash is longer"))
+}
+
+/// The first from this one on that holds anything, or did until lately.
+fn next_slice(shared: &Shared, from: Slice) -> Option<Slice> {
+    let catalog = shared.catalog();
+    let bygone = catalog.bygones.first_from(from).map(|(slice, _)| slice);
+    bygone.into_iter().chain(catalog.first_slice_from(from)).min()
+}
+
+/// The first slice that any pool would surely still have shown at this time.
+fn first_compared(shared: &Shared, time_ms: u64) -> Slice {
+    Slice::containing(shared.config.lifetime.oldest_alive_ms(time_ms.saturating_add(FLOOR_SLACK_MS)))
 }
 
 fn held_slices(shared: &Shared, range: Range<Slice>) -> impl Iterator<Item = Slice> {

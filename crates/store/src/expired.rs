@@ -58,6 +58,10 @@ impl Cleared {
         }
     }
 
+    pub fn last_slice(self) -> Option<Slice> {
+        (self.position > 0).then_some(Slice(self.slice))
+    }
+
     pub fn name(self) -> String {
         format!("{:x}-{:x}-{:x}{SUFFIX}", self.position, self.admitted_at_ms, self.slice)
     }

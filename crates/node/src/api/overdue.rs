@@ -2,6 +2,7 @@
 //!
 //! Its checkpoint says when it last had everything. If that is a `ttl` ago, anything may have come and gone, here or
 //! elsewhere. Otherwise only what came late or was there already can have, and this node's pool tells whether any has.
+//! Besides, the node may know of something that it never got.
 
 use std::time::Duration;
 use tidewire_store::{Checkpoint, Cursor, Unread};
@@ -18,9 +19,14 @@ const HEAD_START_MIN_MS: u64 = 2000;
 /// A follower with so young a checkpoint was reading another node just now, which has told it of what it had.
 const JUST_NOW: Duration = Duration::from_secs(12);
 
+/// A checkpoint may be taken between a debt's expiry and the news of that.
+const NEWS_LAG_MS: u64 = 1000;
+
 /// What one feed has yet to ask the pool about.
 pub(super) struct Lookout {
     unread: Unread,
+    /// It need not hear of debts that had expired when the living stamps began here.
+    told_before_ms: u64,
     /// Whether something has expired unread, and the follower has yet to be told.
     pub has_missed: bool,
 }
@@ -47,6 +53,7 @@ impl Lookout {
         let (lifetime, taken_at_ms) = (api.relay.lifetime, checkpoint.taken_at_ms());
         let alive_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
         let unread = Unread { after: 0, admitted_from_ms: 0, stamped_from: alive_at(taken_at_ms) };
+        let told_before_ms = lifetime.oldest_alive_ms(taken_at_ms.saturating_sub(NEWS_LAG_MS));
         let unread = if checkpoint.is_of_nothing() {
             unread
         } else if api.pool.owns(checkpoint.end()) {
@@ -59,12 +66,12 @@ impl Lookout {
             let after = unless_stalled(find_time(api, admitted_from_ms)).await?.position();
             let unread =
                 Unread { after: cursor.position(), admitted_from_ms, stamped_from: alive_at(admitted_from_ms) };
-            if api.pool.has_cleared_away(unread) {
-                return Ok(Self { unread: Unread { after, ..unread }, has_missed: true });
+            if api.pool.has_cleared_away(unread) || was_never_offered(api, checkpoint, unread).await? {
+                return Ok(Self { unread: Unread { after, ..unread }, told_before_ms, has_missed: true });
             }
             Unread { after, ..unread }
         };
-        let mut lookout = Self { unread, has_missed: false };
+        let mut lookout = Self { unread, told_before_ms, has_missed: false };
         lookout.look(api, cursor).await.map(|_| lookout)
     }
 
@@ -79,8 +86,19 @@ impl Lookout {
                 unless_stalled(api.search(move || pool.has_any_expired(unread))).await?
             }
         };
+        let unpaid_before_ms = api.milestones.unpaid_before_ms();
+        let has_missed = has_missed || unpaid_before_ms > self.told_before_ms;
+        self.told_before_ms = self.told_before_ms.max(unpaid_before_ms);
         self.unread.stamped_from = self.unread.stamped_from.max(floor);
         self.has_missed |= has_missed;
         Ok(has_missed)
     }
+}
+
+/// Whether something ahead of the cursor has expired that this node had before the checkpoint was taken, and the other had
+/// not. That one may have been parted from it without knowing.
+async fn was_never_offered(api: &Api, checkpoint: &Checkpoint, unread: Unread) -> Result<bool, Problem> {
+    let (pool, checkpoint, unread) = (api.pool.clone(), checkpoint.clone(), Unread { admitted_from_ms: 0, ..unread });
+    let search = move || if pool.has_any_expired(unread) { pool.may_have_had_more(&checkpoint) } else { Ok(false) };
+    unless_stalled(api.search(search)).await?.map_err(Problem::busy)
 }

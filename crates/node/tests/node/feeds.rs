@@ -257,6 +257,21 @@ fn but_not_by_a_clock_that_has_jumped_and_expires_nothing() {
     assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
 }
 
+/// W179.
+#[test]
+fn so_is_one_whose_node_never_got_what_a_peer_had_shown_and_that_has_expired() {
+    let node = TestNode::start(|_| {});
+    let cursor = cursor_with_a_checkpoint(&node);
+    let node = node.restart(|config| {
+        let end = (config.relay.lifetime.oldest_alive_ms(SystemClock.unix_ms()) + 1000) / 64;
+        let debt = format!("{:064x} 127.0.0.1:1 claimed {end} {}:{end}:5\n", 1, end - 1);
+        std::fs::write(config.data_dir.join("debts.txt"), debt).unwrap();
+        config.seeds = vec!["127.0.0.1:1".parse().unwrap()];
+    });
+    eventually("it is told", || page_after(&node, &cursor, "&partial=true")["overdue"] == true);
+    assert_eq!(node.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
+}
+
 /// A node whose pool has payments with so many seconds left to live, in this order.
 fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
     let mut payments = Vec::new();

@@ -32,6 +32,7 @@ impl<P: Pool> Relay<P> {
             is_resuming: self.repair.is_resuming(),
             unverified_before_ms: self.repair.unverified_before().map(Slice::start_ms),
             unproven_ms: unproven.map_or(0..0, |it| it.start.start_ms()..it.end.start_ms()),
+            unpaid_before_ms: self.repair.unpaid_before().start_ms(),
             busy: self.busy(),
             unbroadcast: self.flood.first_hop().unbroadcast(),
             orphan_bytes: self.holdings.orphans.size(),

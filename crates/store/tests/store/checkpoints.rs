@@ -193,3 +193,38 @@ fn a_new_follower_is_not_dated_by_a_checkpoint_from_before_it_began() {
     let is_of_nothing = |line: &Admission| checkpoints.pass(&mut passed, line.cursor).unwrap().is_of_nothing();
     assert!(admissions(&store, None).iter().map(is_of_nothing).eq([true, false]));
 }
+
+/// W168.
+#[test]
+fn a_pool_tells_whether_what_has_expired_since_anothers_checkpoint_was_in_that_one() {
+    let history = history();
+    let without = |gone: std::ops::Range<usize>| [&history[..gone.start], &history[gone.end..]].concat();
+    let mut second = holding(&history);
+    // This has it keep each slice's summary, as comparing it with a peer's does.
+    checkpoint(&second);
+    second.expire_before(history[1800].id().slice());
+    second.tidy().unwrap();
+    for (gone, has_missed) in [(0..0, false), (900..901, true), (0..1000, true), (0..7200, true), (3000..7200, false)] {
+        let checkpoint = checkpoint(&holding(&without(gone.clone())));
+        assert_eq!(second.reader().may_have_had_more(&checkpoint), Ok(has_missed), "{gone:?}");
+    }
+
+    // One that has long been behind dates its checkpoint in the past, and its follower had what has expired there since.
+    let mut first = holding(&history);
+    first.expire_before(history[600].id().slice());
+    first.tidy().unwrap();
+    assert_eq!(second.reader().may_have_had_more(&checkpoint(&first)), Ok(false));
+}
+
+#[test]
+fn and_after_a_restart_that_it_may_not_have_been() {
+    let (history, disk) = (history(), SimulatedDisk::default());
+    let config = Config { max_size: Config::SIZE_MIN, lifetime: Lifetime::default() };
+    let mut second = Store::open_on(Box::new(disk.clone()), config, NOW_MS).unwrap();
+    history.iter().for_each(|transaction| _ = second.insert(transaction, NOW_MS));
+    second.expire_before(history[1800].id().slice());
+    second.tidy().unwrap();
+    drop(second);
+    let second = Store::open_on(Box::new(disk), config, NOW_MS).unwrap();
+    assert_eq!(second.reader().may_have_had_more(&checkpoint(&holding(&history[1800..]))), Ok(true));
+}

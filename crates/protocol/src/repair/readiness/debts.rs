@@ -314,6 +314,11 @@ impl Debts {
         self.list.iter().chain(&self.met).filter_map(|debt| debt.debtor.dialled.as_ref())
     }
 
+    /// All but those of strangers, if an outbound peer vouches.
+    pub fn believed(&self, is_vouched: bool) -> impl Iterator<Item = &Debt> {
+        self.list.iter().chain(&self.met).filter(move |debt| debt.is_believed(is_vouched))
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Debt> {
         self.list.iter_mut().chain(&mut self.met)
     }

@@ -22,6 +22,11 @@ impl Readiness {
         self.debts.addresses().filter(|_| is_time).collect()
     }
 
+    /// Where the living stamps began when a debt last expired [unpaid](super::unpaid).
+    pub fn unpaid_before(&self) -> Slice {
+        self.unpaid.expired_before
+    }
+
     /// Whether a peer may be one that has left a debt.
     pub fn is_debtor(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| self.debts.is_debtor(it))
