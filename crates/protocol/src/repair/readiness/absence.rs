@@ -104,6 +104,11 @@ impl Absence {
         (self.times_out_at, self.has_timed_out) = (now + TIMEOUT, false);
     }
 
+    /// Whether that would change nothing.
+    pub fn is_renewed(&self, now: Instant) -> bool {
+        self.times_out_at == now + TIMEOUT
+    }
+
     /// `has_claims` says whether something has yet to come that was claimed by some time.
     pub fn tick(
         &mut self,

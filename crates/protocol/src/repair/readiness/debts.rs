@@ -19,7 +19,7 @@ use super::outvoted::Lead;
 use super::place::PLACE_WORD;
 use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
-use super::unproven::{Unproven, hull};
+use super::unproven::{self, Unproven, hull};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
 use crate::wire::Pseudonym;
@@ -340,7 +340,7 @@ impl Debts {
     }
 
     pub fn into_list(self) -> Vec<Debt> {
-        [self.list, self.met].concat()
+        self.list.into_iter().chain(self.met).collect()
     }
 }
 
@@ -360,7 +360,7 @@ impl fmt::Display for Debt {
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
         self.outline.iter().try_for_each(|part| write!(out, " {part}"))?;
-        self.unproven.iter().try_for_each(|part| write!(out, " {part}"))?;
+        out.write_str(&unproven::words(&self.unproven))?;
         out.write_str(&self.debtor.places_as_text())
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct Gains {
     /// Those since the last tick, each with the peer that needs no offer, if one has brought all.
     slices: BTreeMap<Slice, Option<LinkId>>,
     rate: Rate,
-    /// When the last came, and its slice.
+    /// When something last came that may have been [awaited](Readiness::renew_if_awaited), and its slice.
     last: Option<(Instant, Slice)>,
 }
 
@@ -64,22 +64,29 @@ impl Readiness {
         if witness.is_doubting() && (is_unoffered || is_missed && is_much && witness.is_covered()) {
             witness.reopen(now, self.end);
         }
-        let is_owed = witness.note_delivery(slice, is_much) || witness.record.awaits(now, slice);
+        let was_open = witness.note_delivery(slice, is_much);
         // Anyone may dial in and bring a valid transaction now and then.
         let may_renew = witness.is_outbound() || is_backlog && !absence.has_timed_out();
-        // That goes through every record, which a heal cannot afford for each of a batch.
-        let is_first = absence.gains.last.replace((now, slice)) != Some((now, slice));
-        if is_owed && (may_renew || !self.is_vouched()) || is_first && self.is_awaited_from_another(now, slice) {
+        let is_owed = !absence.is_renewed(now) && (was_open || witness.record.awaits(now, slice));
+        if is_owed && (may_renew || !self.is_vouched()) {
             self.absence.iter_mut().for_each(|absence| absence.renew(now));
         }
+        self.renew_if_awaited(now, slice);
     }
 
-    /// Whether a catch-up has long waited for more in a slice from an outbound peer, and none vouches. A holder with a thin
-    /// line sends each transaction to few peers, so that all may come by way of those.
-    pub(super) fn is_awaited_from_another(&self, now: Instant, slice: Slice) -> bool {
+    /// Something has come in a slice. That puts off the timeout if a catch-up has long waited for more there from an outbound
+    /// peer, and none vouches. A holder with a thin line sends each transaction to few peers, so that all may come by way of those.
+    pub(super) fn renew_if_awaited(&mut self, now: Instant, slice: Slice) {
+        let Some(absence) = &mut self.absence else { return };
+        // It goes through every record, which a heal cannot afford for each of a batch.
+        if absence.is_renewed(now) || absence.gains.last.replace((now, slice)) == Some((now, slice)) {
+            return;
+        }
         let is_chosen = |key| self.witnesses.values().any(|it| it.is_outbound() && it.identity.key == key);
-        let awaits = |it: &Witness| it.is_open(slice) && it.record.awaits(now, slice) && is_chosen(it.identity.key);
-        self.absence.is_some() && !self.is_vouched() && self.witnesses.values().any(awaits)
+        let awaits = |it: &Witness| it.record.awaits(now, slice) && it.is_open(slice) && is_chosen(it.identity.key);
+        if !self.witnesses.values().any(Witness::vouches) && self.witnesses.values().any(awaits) {
+            absence.renew(now);
+        }
     }
 
     /// Notes which peers are to be offered the last tick's. One that is whole waits for no doubt, and one that has been told

@@ -45,25 +45,28 @@ impl Readiness {
         is_new
     }
 
-    /// The stamps that linked peers, but one, leave unproven. A link that has died is no different before it has been closed.
-    pub(super) fn unproven_by_linked(&self, except: Option<NodeKey>) -> Option<SliceRange> {
-        let is_heeded = |it: &Witness| if except.is_some() { it.is_long_heeded } else { it.is_heeded };
-        let may_have_more = |it: &&Witness| it.was_turned_away() || it.is_flooding || is_heeded(it) || it.is_on_trial();
-        let linked = self.witnesses.values().filter(may_have_more);
+    /// The stamps that linked peers leave unproven. A link that has died is no different before it has been closed.
+    pub(super) fn unproven_by_linked(&self) -> Option<SliceRange> {
+        let may_hide = self.witnesses.values().any(|it| it.may_hide);
+        let hidden = may_hide.then_some(SliceRange { start: Slice(0), end: self.present });
+        unproven::hull(self.unproven_by_each(false).map(|(_, range)| range).chain(hidden))
+    }
+
+    /// The same for each of them. If that `is_for_peers`, only what has lasted counts, or is on trial: among late stamps,
+    /// the rest is mostly a false alarm.
+    pub(super) fn unproven_by_each(&self, is_for_peers: bool) -> impl Iterator<Item = (NodeKey, SliceRange)> {
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        let of = |it: &Witness| match it.is_flooding && it.record.is_mute() {
-            true => vec![Unproven::all_of(stamps)],
-            false => self.unproven_of(it, stamps.end, 0).0,
-        };
-        let linked = linked.filter(|it| Some(it.identity.key) != except && self.is_believed(it));
-        // Peers are told once that is on trial. Among late stamps it is mostly a false alarm.
-        let may_hide = except.is_none() && self.witnesses.values().any(|it| it.may_hide);
-        let hidden = may_hide.then_some(SliceRange { end: self.present, ..stamps });
-        let others = self.witnesses.values().filter(|it| Some(it.identity.key) != except);
-        let unresolved = others.filter_map(|it| it.record.unresolved.unproven(except.is_some()));
-        unproven::hull(
-            linked.flat_map(of).map(|it| it.range).chain(unresolved).map(|it| it.within(stamps)).chain(hidden),
-        )
+        self.witnesses.values().filter_map(move |it| {
+            let is_heeded = if is_for_peers { it.is_long_heeded } else { it.is_heeded };
+            let may_have_more = it.was_turned_away() || it.is_flooding || is_heeded || it.is_on_trial();
+            let parts = match may_have_more && self.is_believed(it) {
+                true if it.is_flooding && it.record.is_mute() => vec![Unproven::all_of(stamps)],
+                true => self.unproven_of(it, stamps.end, 0).0,
+                false => Vec::new(),
+            };
+            let ranges = parts.iter().map(|part| part.range).chain(it.record.unresolved.unproven(is_for_peers));
+            Some((it.identity.key, unproven::hull(ranges.map(|range| range.within(stamps)))?))
+        })
     }
 
     /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
@@ -120,10 +123,8 @@ impl Readiness {
         let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
         let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();
         let is_described = is_open || was_turned_away || witness.is_on_trial() || is_binding || is_recorded;
-        let described = is_described.then(|| witness.unproven(before, parts_max)).into_iter().flatten();
-        (
-            undelivered.into_iter().chain(recorded).chain(described).collect(),
-            if is_open { self.end } else { self.latest_stamp() },
-        )
+        let mut unproven = if is_described { witness.unproven(before, parts_max) } else { Vec::new() };
+        unproven.splice(..0, undelivered.into_iter().chain(recorded));
+        (unproven, if is_open { self.end } else { self.latest_stamp() })
     }
 }

@@ -77,19 +77,20 @@ impl Description {
         }
     }
 
-    /// What stands for the ranges that are `wanted`.
-    pub fn parts(&self, wanted: impl Fn(SliceRange) -> bool) -> impl Iterator<Item = Unproven> {
-        self.0.values().filter(move |&&(range, _)| wanted(range)).map(|&(_, part)| part)
-    }
-
-    /// Those of them that begin before `end`. If the description has more than `parts_max`, they are given as one range,
+    /// What stands for the ranges that are `wanted`, and begins before `end`. If the description has more than `parts_max`, they are given as one range,
     /// which no fingerprint proves.
     pub fn in_brief(&self, end: Slice, parts_max: usize, wanted: impl Fn(SliceRange) -> bool) -> Vec<Unproven> {
-        let parts = self.parts(wanted).filter(|it| it.range.start < end);
+        let counts = |&&(range, ref part): &&(SliceRange, Unproven)| part.range.start < end && wanted(range);
         if self.0.len() <= parts_max {
-            return parts.collect();
+            let mut parts = Vec::with_capacity(self.0.len());
+            self.0.values().filter(counts).for_each(|&(_, part)| parts.push(part));
+            return parts;
         }
-        hull(parts.map(|it| it.range)).map(Unproven::all_of).into_iter().collect()
+        let ends = [self.0.values().find(counts), self.0.values().rfind(counts)];
+        let Some(ends) = hull(ends.into_iter().flatten().map(|(_, part)| part.range)) else { return Vec::new() };
+        // What is left of a wide range stands for all of it.
+        let wider = self.0.values().filter(|(_, part)| part.range.within(ends) != part.range).filter(counts);
+        Vec::from_iter(hull(wider.map(|(_, part)| part.range).chain([ends])).map(Unproven::all_of))
     }
 
     fn last_in(&self, range: SliceRange) -> Option<(SliceRange, Unproven)> {
@@ -189,10 +190,29 @@ impl Unproven {
 
 impl fmt::Display for Unproven {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{}?{}", self.range.start.0, self.range.end.0)?;
-        let Some((method, Salt([one, other]), Fingerprint { count, hash })) = self.theirs else { return Ok(()) };
-        write!(out, "?{count}?{}?{one}?{other}?{hash}", u8::from(method == Method::Sum))
+        out.write_str(words(&[*self]).trim_start())
     }
+}
+
+/// Each as text, after a space. In a heal a listener writes tens of thousands twice a second, and most share their salt.
+pub(super) fn words(parts: &[Unproven]) -> String {
+    let (mut text, mut digits, mut last) = (String::new(), itoa::Buffer::new(), (None, String::new()));
+    let mut push = |text: &mut String, separator, number: u64| {
+        text.push(separator);
+        text.push_str(digits.format(number));
+    };
+    for Unproven { range, theirs, .. } in parts {
+        push(&mut text, ' ', range.start.0);
+        push(&mut text, '?', range.end.0);
+        let &Some((method, salt @ Salt([one, other]), Fingerprint { count, hash })) = theirs else { continue };
+        if last.0 != Some((method, salt)) {
+            last = (Some((method, salt)), format!("?{}?{one}?{other}", u8::from(method == Method::Sum)));
+        }
+        push(&mut text, '?', count);
+        text.push_str(&last.1);
+        push(&mut text, '?', hash.into());
+    }
+    text
 }
 
 /// The least range that has all of these.
@@ -217,7 +237,7 @@ mod tests {
     }
 
     fn text(description: &Description) -> Vec<String> {
-        description.parts(|_| true).map(|it| it.to_string()).collect()
+        description.in_brief(SliceRange::END_MAX, usize::MAX, |_| true).iter().map(Unproven::to_string).collect()
     }
 
     /// The stamps up to 80, of which the peer has described the first bucket, and later agreed in all from 2 on.
@@ -240,6 +260,21 @@ mod tests {
         assert_eq!(text(&description), text(&partly_replaced()));
         description.note_live(SALT, query(0, 4), &Parts::Slices(vec![slice; 4]));
         assert_eq!(text(&description), ["0?1?5?1?1?2?9", "1?2?5?1?1?2?9"]);
+    }
+
+    #[test]
+    fn what_is_left_of_a_wide_range_counts_in_full_between_two_slices() {
+        let (mut description, none) = (Description::default(), Fingerprint::default());
+        description.note(SALT, query(0, 80), &Parts::Ranges(vec![THEIRS, none, none, none, none]));
+        [query(0, 6), query(7, 80)].into_iter().for_each(|rest| description.note(SALT, rest, &Parts::Same));
+        [4, 9].into_iter().for_each(|slice| description.note_slice(SALT, Slice(slice), THEIRS));
+        assert_eq!(words(&description.in_brief(Slice(80), 0, |_| true)), " 0?16");
+    }
+
+    #[test]
+    fn each_part_is_written_with_its_own_salt_and_method() {
+        let text = " 1?2?5?1?1?2?9 2?3?5?1?1?2?9 3?9 9?10?5?1?3?2?9 10?20?5?0?3?2?9";
+        assert_eq!(words(&Vec::from_iter(text.split(' ').filter_map(Unproven::parse))), text);
     }
 
     #[test]
