@@ -204,6 +204,20 @@ fn nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them() {
     succeed(&Node::start(""), script);
 }
 
+/// N68. Two of these fill a lane, and six the stragglers' room too.
+#[test]
+fn nor_do_many_large_ones() {
+    let script = r#"
+        now=$(date +%s000)
+        for serial in $(seq 10); do
+            printf '01%016x01%016x%064x%0120000x\n01%016x00%08x\n' $now $now $serial 0 $now $serial
+        done >input
+        tidewire submit --whole -f hex --patience 10m input >/dev/null 2>&1 &
+        until [ $(tidewire watch --no-follow | wc -l) = 10 ]; do sleep 0.1; done
+        kill $!"#;
+    succeed(&Node::start(""), script);
+}
+
 #[test]
 fn nor_does_one_that_a_node_cannot_judge_before_it_has_caught_up_end_the_input() {
     let script = r#"
