@@ -24,7 +24,8 @@ parser.add_argument("--sponsored", action="store_true", help="the payments are t
 parser.add_argument("--patience", type=float, default=30, metavar="SECONDS")
 flags = parser.parse_args()
 
-books = sqlite3.connect(flags.books)
+# A report or a backup may keep the books locked for a long time.
+books = sqlite3.connect(flags.books, timeout=7 * 86_400)
 # The key is the payment and not the transaction's ID, since a wallet may have wrapped it twice.
 books.execute("CREATE TABLE IF NOT EXISTS payments (payload BLOB PRIMARY KEY, id TEXT)")
 # Signatures cover the stamp, so they differ if a payment is signed again. The payer's key and the serial number do not.
@@ -45,20 +46,32 @@ def is_final(error):
     return getattr(error, "code", None) in (400, 401, 403, 405)
 
 
+def ask_for_page(node, timeout, query):
+    encoded = urllib.parse.urlencode({name: value for name, value in query.items() if value})
+    return json.loads(get(f"{node}/v1/admissions/page?{encoded}", timeout))
+
+
 def read_page(node, timeout=15, **query):
     place, checkpoint, *bookmarks = (query.get("after") or "").split("~") + [""]
     try:
-        encoded = urllib.parse.urlencode({name: value for name, value in query.items() if value})
-        return json.loads(get(f"{node}/v1/admissions/page?{encoded}", timeout))
+        page = ask_for_page(node, timeout, query)
     except urllib.error.HTTPError as refusal:
         if refusal.code != 400 or not any(bookmarks):
             raise
-    # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~". Behind a load balancer those
-    # are the only progress, so they are put back until the end is reached: the last 16, and one for each first 8 digits.
-    page = read_page(node, timeout, **query | {"after": f"{place}~{checkpoint}".rstrip("~")})
+        # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
+        page = ask_for_page(node, timeout, query | {"after": f"{place}~{checkpoint}".rstrip("~")})
+    else:
+        if "behind" in page or place[:8] in ("", page["next"][:8]):
+            return page
+    # Nor do they keep the place that a cursor has come from. Behind a load balancer those are the only progress, so they
+    # are put back until the end is reached: the last 16, and one for each first 8 digits, which tell the node.
     if page["more"]:
         kept = {it[:8]: it for it in [*bookmarks, place.partition("_")[0]] if it}
-        page["next"] = "~".join([*(page["next"] + "~").split("~")[:2], *list(kept.values())[-16:]])
+        new_place, new_checkpoint = (page["next"] + "~").split("~")[:2]
+        # A node that was not shown its own place has begun anew.
+        if (last_there := kept.pop(new_place[:8], None)) and new_place[:8] != place[:8]:
+            new_place = last_there
+        page["next"] = "~".join([new_place, new_checkpoint, *list(kept.values())[-16:]]).rstrip("~")
     return page
 
 

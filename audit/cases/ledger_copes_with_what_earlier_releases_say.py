@@ -1,4 +1,4 @@
-"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60, N61, W131 and W182, each in a second or so.
+"""W121: ledger.py among scripted nodes, some of which answer as 0.1.0 does. It also has H63, H64, H65, N60, N61, N71, W131 and W182, each in a second or so.
 
 The second node always has the one payment, and the ledger must book it. With --control the first has it too. Run it from the repository's root.
 """
@@ -77,6 +77,24 @@ def half_upgraded(path):
 
 
 books("a balancer has both releases (N61)", [node([LINE], edit=half_upgraded, is_wanted=lambda path: CONTROL or "~new" in path)])
+
+
+def forgetful(path):
+    """The same, but the new node's first page gives no other place, so the old node has nothing to refuse."""
+    after = urllib.parse.parse_qs(path.partition("?")[2]).get("after", [""])[0]
+    return {"next": "old", "more": True} if after == "new" else {"next": "new", "more": True, "behind": False}
+
+
+books("and the cursor has one place (N71)", [node([LINE], edit=forgetful, is_wanted=lambda path: CONTROL or "~new" in path)])
+
+
+def random_balancer(path):
+    """The old node refuses the new one's place. The request without that reaches the new one, which begins anew."""
+    after = urllib.parse.parse_qs(path.partition("?")[2]).get("after", [""])[0]
+    return {"": {"next": "the-old-1~~the-new-9", "more": True}, "the-old-1~~the-new-9": None}.get(after, {"next": "the-new-1", "more": True, "behind": False})
+
+
+books("or either request may reach either (N71)", [node([LINE], edit=random_balancer, is_wanted=lambda path: CONTROL or "after=the-new-9" in path)])
 with sqlite3.connect(ROOT / "the books have a payment twice (H65)") as doubled:
     doubled.execute("CREATE TABLE payments (payload BLOB PRIMARY KEY, id TEXT)")
     doubled.executemany("INSERT INTO payments VALUES (?, '')", [[bytes(299) + bytes([it])] for it in range(1 if CONTROL else 2)])
