@@ -19,7 +19,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::time::Duration;
-use tidewire_client::{AdmissionsQuery, BATCH_LENGTH_MAX, Client, ClockCheck, ClockVerdict, Moment};
+use tidewire_client::{
+    Admission, Admissions, AdmissionsQuery, BATCH_LENGTH_MAX, Client, ClockCheck, ClockVerdict, Moment,
+};
 use tidewire_transaction::{Lifetime, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -103,6 +105,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
         report_at: Instant::now(),
         orphans: BTreeSet::new(),
         cursor: None,
+        following: None,
         read_count: 0,
     };
     tokio::select! {
@@ -113,6 +116,17 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
 
 async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
     timeout(limit, request).await.with_context(|| format!("the node has not answered in {} s", limit.as_secs()))
+}
+
+/// On a thin line one admission can take any time, so only silence counts.
+async fn next_of(admissions: &mut Admissions) -> Result<Result<Option<Vec<Admission>>, tidewire_client::Error>> {
+    let mut since = Instant::now();
+    loop {
+        match timeout_at(since + ANSWER_TIMEOUT, admissions.next()).await {
+            Err(_) if admissions.heard_at() > since => since = admissions.heard_at(),
+            next => return next.context("the node has fallen silent"),
+        }
+    }
 }
 
 async fn status_of(node: &Client) -> Result<Status> {
@@ -171,6 +185,8 @@ struct Bridge<'a> {
     orphans: BTreeSet<TransactionId>,
     /// How far the node's admissions have been read.
     cursor: Option<String>,
+    /// A stream from there, if the last round ended amid one of its lines.
+    following: Option<Admissions>,
     read_count: u64,
 }
 
@@ -210,7 +226,7 @@ impl Bridge<'_> {
     fn forget_the_pool(&mut self, status: &Status) {
         warn!("the node may have lost payments to damage, so its pool is read anew");
         self.held.add_missing(self.index.take_sent());
-        (self.misdated, self.short_lived, self.early, self.orphans, self.cursor) = Default::default();
+        (self.misdated, self.short_lived, self.early, self.orphans, self.cursor, self.following) = Default::default();
         (self.damage_found, self.connected_at_ms) = (Some(status.damage_found), status.common.time_ms);
         (self.read_from, self.reread_at) = (Instant::now(), None);
     }
@@ -284,8 +300,9 @@ impl Bridge<'_> {
         let Ok(mut admissions) = within(ANSWER_TIMEOUT, self.node.admissions(&query)).await? else {
             return Ok(false);
         };
+        self.following = None;
         loop {
-            match within(ANSWER_TIMEOUT, admissions.next()).await? {
+            match next_of(&mut admissions).await? {
                 Ok(Some(admitted)) => self.carry_to_legacy(admitted, query.partial).await?,
                 end => return Ok(end.is_ok()),
             }
@@ -294,13 +311,17 @@ impl Bridge<'_> {
 
     /// Carries over what comes in this time. While a node is not ready, a partial listing may give a child without its parent.
     async fn follow_for(&mut self, time: Duration) -> Result<()> {
-        let mut admissions = within(ANSWER_TIMEOUT, self.node.admissions(&self.query(true))).await??;
+        let mut admissions = match self.following.take() {
+            Some(admissions) => admissions,
+            None => within(ANSWER_TIMEOUT, self.node.admissions(&self.query(true))).await??,
+        };
         let deadline = Instant::now() + time;
         while Instant::now() < deadline
             && let Ok(admitted) = timeout_at(deadline, admissions.next()).await
         {
             self.carry_to_legacy(admitted?.context("the node's stream has ended")?, false).await?;
         }
+        self.following = Some(admissions).filter(|it| it.is_amid_a_line() && it.heard_at().elapsed() < ANSWER_TIMEOUT);
         Ok(())
     }
 

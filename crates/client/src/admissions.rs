@@ -151,8 +151,13 @@ impl Admissions {
     }
 
     /// When it was opened, or last brought any bytes. On a thin line, one admission can take long.
-    pub(crate) fn heard_at(&self) -> Instant {
+    pub fn heard_at(&self) -> Instant {
         self.heard_at
+    }
+
+    /// Whether a part of a line has come. A new stream would have to begin that again.
+    pub fn is_amid_a_line(&self) -> bool {
+        !self.unread.is_empty()
     }
 
     /// What the last heartbeat said of the very node that gives this stream. One comes whenever that changes.

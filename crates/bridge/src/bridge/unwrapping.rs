@@ -6,7 +6,7 @@ use tidewire_client::{Admission, AdmissionsQuery};
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::Instant;
 
-use super::{ANSWER_TIMEOUT, Bridge, within};
+use super::{ANSWER_TIMEOUT, Bridge, next_of, within};
 use crate::Payment;
 use crate::early::Place;
 use crate::envelope::{is_full, lasts, nearest_step};
@@ -94,7 +94,7 @@ impl Bridge<'_> {
         }
         let began_at = Instant::now();
         while let Some((mut listing, place)) = self.early.listing.take_if(|_| began_at.elapsed() < RELISTING_TIME) {
-            match within(ANSWER_TIMEOUT, listing.next()).await? {
+            match next_of(&mut listing).await? {
                 Ok(Some(admitted)) => {
                     let cursor = admitted.last().map(|last| last.cursor.to_string()).or(place.1);
                     self.early.listing = Some((listing, (place.0, cursor)));
