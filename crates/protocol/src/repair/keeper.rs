@@ -33,10 +33,13 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn asked(&mut self, now: Instant, link: LinkId, round: u64) {
-        if now >= self.doubts_until {
+    /// Returns whether the node still holds what the peer has seen it hold.
+    pub fn asked(&mut self, now: Instant, link: LinkId, round: u64) -> bool {
+        let is_held = now >= self.doubts_until;
+        if is_held {
             self.waiting.insert(link, round);
         }
+        is_held
     }
 
     pub fn damaged(&mut self, context: &mut Context, links: &Links) {

@@ -16,7 +16,11 @@ impl Repair {
     /// Takes a peer's step in its handover, or in this node's.
     pub fn handover_step(&mut self, now: Instant, link: LinkId, step: HandoverStep) {
         match (step, &mut self.handover) {
-            (HandoverStep::Keep(round), _) => self.keeper.asked(now, link, round),
+            (HandoverStep::Keep(round), _) => {
+                if self.keeper.asked(now, link, round) {
+                    self.readiness.handed_over(now, link);
+                }
+            }
             (HandoverStep::Kept(round), Some(handover)) => handover.kept(link, round),
             (HandoverStep::Leaving, Some(handover)) => handover.leaving(link),
             (HandoverStep::Retracted, Some(handover)) => handover.retracted(link),

@@ -45,6 +45,14 @@ impl Readiness {
         is_new
     }
 
+    /// A peer that is stopping has seen that the node holds all that it does. That covers it, on each of its links.
+    pub fn handed_over(&mut self, now: Instant, link: LinkId) {
+        let key = self.witnesses.get(&link).map(|it| it.identity.key);
+        for witness in self.witnesses.values_mut().filter(|it| Some(it.identity.key) == key) {
+            witness.close(now, vec![SliceRange { start: Slice(0), end: SliceRange::END_MAX }]);
+        }
+    }
+
     /// The stamps that linked peers leave unproven. A link that has died is no different before it has been closed.
     pub(super) fn unproven_by_linked(&self) -> Option<SliceRange> {
         let may_hide = self.witnesses.values().any(|it| it.may_hide);

@@ -1,0 +1,28 @@
+//! A node stops for good while its peers are still catching up with it.
+
+use super::*;
+
+/// All have been cut off for 4 s. Alice begins to stop so long after the heal.
+fn retired_after_a_cut(gap: Duration) -> Network {
+    let mut network = Network::mesh(3, |_, _| {});
+    network.load(&[ALICE, BOB, CAROL], 400, seconds(6));
+    network.hold_up(seconds(4));
+    network.load(&[ALICE, BOB, CAROL], 400, seconds(4) + gap);
+    assert!(stop(&mut network, ALICE, |it, time| drop(it.load(&[BOB, CAROL], 400, time))).is_complete());
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    network.load(&[BOB, CAROL], 400, seconds(3));
+    network
+}
+
+/// T105
+#[test]
+fn a_node_that_has_handed_over_leaves_nothing_unproven() {
+    for gap_ms in (0..1000).step_by(60) {
+        let mut network = retired_after_a_cut(milliseconds(gap_ms));
+        network.run_for(seconds(40));
+        for node in [BOB, CAROL] {
+            assert!(network.status(node).unproven_ms.is_empty(), "node {node} refuses, after a gap of {gap_ms} ms");
+        }
+    }
+}
