@@ -1,4 +1,4 @@
-"""T105: with right clocks, a listener that is retired cleanly just after another's short cut leaves all nodes without digests.
+"""T105: With right clocks, a listener that is retired cleanly just after another's short cut leaves all nodes without digests.
 
 Three listeners dial each other, and take 400 payments a second. B is cut off for 5 s. Soon after the heal, A gets SIGTERM,
 says that its pool may be removed, and stays away. B and C hold the same, and refuse whole digests until those stamps expire.

@@ -139,7 +139,7 @@ impl Compactor {
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
         }
         // This is the last chance, since only this run still knows the secret.
-        let _ = self.folder.lock().expect(POISONED).restore_format();
+        let _ = self.folder.lock().expect(POISONED).restore_format(&self.shared.formats_lost);
     }
 
     /// Has the segments repaired whose files have been removed, cut short or replaced. One that was only removed is still open,
@@ -150,7 +150,7 @@ impl Compactor {
             // A rewrite may have been left half done.
             return;
         }
-        if let Err(error) = folder.restore_format() {
+        if let Err(error) = folder.restore_format(&self.shared.formats_lost) {
             self.shared.note_failure(error);
         }
         if folder.check_path().is_err() {

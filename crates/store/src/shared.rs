@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub compactor_bell: Condvar,
     /// When all the records were last [found](crate::proofreading) intact on the device itself.
     pub read_cold_at: Mutex<Option<Instant>>,
+    pub formats_lost: AtomicU64,
     closing: AtomicBool,
 }
 
@@ -64,6 +65,7 @@ impl Shared {
             writer_bell: Condvar::new(),
             compactor_bell: Condvar::new(),
             read_cold_at: Mutex::default(),
+            formats_lost: AtomicU64::new(0),
             closing: false.into(),
         }
     }

@@ -19,9 +19,16 @@ pub struct Stats {
     pub syncs: u64,
     /// Times that a segment was found damaged.
     pub damage_found: u64,
+    /// Times that `format` was, which costs no record.
+    pub formats_lost: u64,
 }
 
 impl Stats {
+    /// Times that a segment or `format` was found damaged.
+    pub fn damaged_files(&self) -> u64 {
+        self.damage_found + self.formats_lost
+    }
+
     pub(crate) fn add(&mut self, share: &Share) {
         self.transactions += u64::from(share.count);
         self.body_bytes += u64::from(share.body_bytes);

@@ -141,7 +141,7 @@ impl Metrics {
         self.gauge("pool_segments", "The pool's files", pool.segments);
         self.gauge("pool_unwritten_bytes", "Memory taken by transactions that wait for the disk", pool.unwritten_bytes);
         self.counter("pool_syncs", "Syncs of the log", pool.syncs);
-        self.counter("pool_damage", "Times that a file of the pool was found damaged", pool.damage_found);
+        self.counter("pool_damage", "Times that a file of the pool was found damaged", pool.damaged_files());
     }
 
     /// The figures that every Prometheus client gives under these names.

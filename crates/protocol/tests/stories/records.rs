@@ -509,3 +509,28 @@ fn what_a_peer_floods_on_one_link_counts_where_it_refuses_on_the_other() {
     network.run_for(milliseconds(200));
     run_undenied(&mut network, &[ALICE], &his, 20);
 }
+
+/// W196. Carol's pause of up to 30 s is played by a cut, after which she dials at once.
+#[test]
+fn a_listener_that_was_long_down_waits_for_a_dialler_of_the_first_release() {
+    let of_first_release = |node, config: &mut Config| {
+        config.features = if node == CAROL { Features::PUSH } else { Features::ALL };
+    };
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], of_first_release);
+    network.run_for(seconds(5));
+    network.pause(ALICE);
+    network.cut_off([ALICE]);
+    let hers = network.load(&[CAROL], 1, seconds(1));
+    network.run_for(seconds(400));
+    network.resume(ALICE);
+    network.run_for(seconds(11));
+    network.restart(ALICE);
+    network.restart(BOB);
+    network.heal();
+    network.cut_off([CAROL]);
+    run_undenied(&mut network, &[ALICE], &hers, 30);
+    network.heal();
+    network.restart(CAROL);
+    run_undenied(&mut network, &[ALICE], &hers, 30);
+    network.assert_everywhere(&hers);
+}

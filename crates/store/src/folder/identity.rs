@@ -4,6 +4,7 @@
 //! nothing counts as synced while either is known to be amiss. The store never writes to another pool's folder.
 
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::names::is_own_name;
@@ -69,14 +70,15 @@ impl Folder {
         self.identity_on_disk().is_ok_and(|found| found == Some(self.identity))
     }
 
-    /// Writes `format` again if it is missing, damaged or another pool's. It uses the draft.
-    pub fn restore_format(&self) -> Result<(), DiskError> {
+    /// Writes `format` again if it is missing, damaged or another pool's, and counts that. It uses the draft.
+    pub fn restore_format(&self, losses: &AtomicU64) -> Result<(), DiskError> {
         self.check_path()?;
         // That file may have been removed or replaced too.
         self.watermark_file.lock().expect(POISONED).take();
         let found = self.identity_on_disk().map_err(DiskError::stalled)?;
         if found != Some(self.identity) {
             if !self.is_format_lost.swap(true, SeqCst) {
+                losses.fetch_add(1, SeqCst);
                 tracing::error!("the pool's `format` file has been removed, damaged or replaced; writing it again");
             }
             if let Some(other) = found {

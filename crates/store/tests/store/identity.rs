@@ -22,6 +22,16 @@ fn a_damaged_format_is_written_again_while_the_store_runs_or_as_it_closes() {
     }
 }
 
+/// W195
+#[test]
+fn that_is_counted_once() {
+    let (disk, ..) = closed_pool(true);
+    let store = open(&disk, START_MS);
+    disk.tamper("format", Vec::clear);
+    (0..2).for_each(|_| store.tidy().unwrap());
+    assert_eq!(store.reader().stats().damaged_files(), 1);
+}
+
 #[test]
 fn nothing_counts_as_synced_until_there_is_room_for_that() {
     let (disk, _, held) = closed_pool(true);
