@@ -8,6 +8,7 @@
   Without holes they are removed, once [a lease has shown](bug-L15-removed-while-being-copied-back.md) that nobody has them open for writing.
 - **Test:** `what_is_set_aside_gives_way_to_a_repair_that_finds_the_disk_full`, and `so_it_should_if_the_file_system_has_no_holes`.
 - **A file that was cut short** is [no longer copied](bug-L15-removed-while-being-copied-back.md), so its repair needs room only for an index.
+- **On any file system,** a full pool can exceed `--max-pool-size` for a while by what is being copied: a segment that is rewritten, or a file that is salvaged. Nothing was tried for that.
 - **Still open:** With neither holes nor leases, a file can give up its room only by going, and nothing tells it from a copy that has paused. To lose that would be worse, so the repair waits for expiry or for the operator to make room.
   For the same reason, a full pool without leases keeps what is not intact of its damaged files, or all of them if it has no holes, and fetches that much less until they are too old. NFS 4 can report every file as open, to the same effect.
   With every segment of a real pool of 16 MiB damaged, it took 27 MB on ramfs, which has neither, and lacked 130 of 6,550 after 75 s. On ext4, with half of each file garbled and another user as its owner, it stayed within its size and lacked 2,265. Before the leases that was mended in 10 s.
