@@ -1,8 +1,11 @@
-# W180: a dialler's burst is denied while it is coming over a thin line
+# W180: a dialler's burst was denied while it was coming over a thin line
 
-- **State:** open. It needs no fault.
+- **State:** fixed. It needed no fault.
 - **Found by:** the attack on the fixes of delivery. It is older than those.
 - **How it showed:** A node that only dials accepted 8,000 payments behind 1 Mbit/s. Its listener, which has two whole outbound peers, denied the rest for 24 s while it got 300 a second. With three listeners it was 46 s.
-- **Cause:** By reading: an inbound peer is heeded only if it pours in about 1,000 a second, or supplies a backlog. A burst that comes by the first hop counts as neither, though the promise asks for only 100 a second.
-- **Tried:** Nothing yet.
-- **Test:** The case `diallers_burst_is_denied_while_it_comes` is expected to fail.
+- **Cause:** An inbound peer was heeded only if pulls brought about 1,000 a second, or while it had claimed over 500 more. What came by the first hop did not count, and it claims only a little ahead.
+- **Fix:** Each payment of a backlog earns an inbound peer 12 ms of belief, so that it takes nearly 100 a second to keep that. Old stamps that are pulled count, and late ones that it floods while its own clients' payments queue.
+  While it is believed and goes on, all stamps are [unresolved](bug-W40-backlog-among-shared-payments.md#a-range-whose-hash-differs). That adds no comparison, and the node stays ready.
+- **Test:** `protocol: bursts.rs`, and the case `diallers_burst_is_denied_while_it_comes`. The last denial comes after about 3 s.
+- **Cost:** 404s and digests come back 3 to 5 s after the last of such a backlog. A stranger can stop them by 84 valid payments a second, or for 30 s by delivering some 500 and leaving.
+- **Left:** A dialler whose line brings fewer, as with large payments, is still not heeded: [W184](bug-W184-what-a-dialler-has-shown.md).

@@ -86,7 +86,8 @@ impl Readiness {
         let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
         let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
         let (mut unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
-        unproven.extend(witness.record.unresolved.owed().filter(|_| self.absence.is_none()).map(Unproven::all_of));
+        let unresolved = witness.record.unresolved.owed(self.present).filter(|_| self.absence.is_none());
+        unproven.extend(unresolved.map(Unproven::all_of));
         match debts.iter_mut().find(|debt| debt.end == end) {
             Some(debt) => debt.unproven = unproven,
             None if unproven.is_empty() => {}

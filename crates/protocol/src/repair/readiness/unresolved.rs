@@ -7,8 +7,10 @@
 //!
 //! A peer whose answers wait, or are refused, may differ anywhere. Most such are merely behind. So that counts only if it owes
 //! what it has announced, or has lately been the first to bring something late, as one does whose line is full of its own clients' payments.
+//! Those that it has announced, and been slow to send, it has shown. They stay owed if it leaves.
 
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use super::absence::TIMEOUT;
 use super::lag::Lag;
@@ -29,6 +31,10 @@ pub(in crate::repair) struct Unresolved {
     /// The same of its oldest open pull, unless that has been proven needless, and when the last such was sent.
     pull: Option<(SliceRange, Instant)>,
     needless_pull_at: Option<Instant>,
+    /// The stamps of its own clients' payments, if it has been heard long after it announced them, and they have not come.
+    submissions: Option<SliceRange>,
+    /// They wait in a queue, whether or not for that long.
+    pub(super) do_submissions_queue: bool,
     overdue: Option<Overdue>,
     /// Some comparison of all stamps has ended on this link.
     has_compared: bool,
@@ -62,6 +68,10 @@ impl Unresolved {
         }
     }
 
+    pub(super) fn forget_differences(&mut self) {
+        self.differing = None;
+    }
+
     /// The node has been seen to hold all that the peer did at that time, but in the ranges that `are_left`.
     pub(super) fn proven(&mut self, as_of: Instant, are_left: impl Fn(SliceRange) -> bool) {
         self.differing.take_if(|&mut (range, since)| since <= as_of && !are_left(range));
@@ -82,13 +92,21 @@ impl Unresolved {
         let as_of = now.min(heard_at + SILENT_AFTER);
         let late =
             self.differing.into_iter().chain(self.pull).filter(|&(_, since)| !is_prompt(as_of - since, round_trip));
-        hull(late.map(|(range, _)| range)).into_iter().for_each(|late| self.note_overdue(now, late));
+        let late = hull(late.map(|(range, _)| range).chain(self.submissions));
+        late.into_iter().for_each(|late| self.note_overdue(now, late));
+    }
+
+    /// Takes the stamps of the submissions that it has announced and that have not come, and when the first were announced.
+    pub fn note_submissions(&mut self, heard_at: Instant, round_trip: Duration, all: Option<(SliceRange, Instant)>) {
+        let waited = all.map_or(Duration::ZERO, |(_, since)| heard_at - since);
+        self.do_submissions_queue = is_queued(waited, round_trip);
+        self.submissions = all.filter(|_| !is_prompt(waited, round_trip)).map(|(range, _)| range);
     }
 
     /// An answer had been waited for so long when the peer was last heard. What is overdue stays so until its queue has gone.
     pub(super) fn note_wait(&mut self, heard_at: Instant, waited: Duration, round_trip: Duration) {
-        let is_queued = waited > ROUND_TRIP_MAX + round_trip.min(ROUND_TRIP_MAX);
-        self.overdue.iter_mut().filter(|_| is_queued).for_each(|it| it.until = it.until.max(heard_at));
+        let overdue = self.overdue.iter_mut().filter(|_| is_queued(waited, round_trip));
+        overdue.for_each(|it| it.until = it.until.max(heard_at));
     }
 
     /// It has many more in this range. On a new link that is a backlog, where later it may be what the flood has missed.
@@ -130,10 +148,16 @@ impl Unresolved {
         self.heeded.filter(|_| self.has_lasted || !must_have_lasted)
     }
 
-    /// What stays so if it leaves for good.
-    pub(super) fn owed(&self) -> Option<SliceRange> {
-        self.heeded.filter(|_| self.is_borne_out && (self.differing.is_some() || self.pull.is_some()))
+    /// What stays so if it leaves for good. It announces a burst only a little ahead, so the rest may reach the `present`.
+    pub(super) fn owed(&self, present: Slice) -> Option<SliceRange> {
+        let burst = self.submissions.map(|it| SliceRange { end: it.end.max(present), ..it });
+        let is_waiting = self.is_borne_out && (self.differing.is_some() || self.pull.is_some());
+        self.heeded.and_then(|heeded| hull(is_waiting.then_some(heeded).into_iter().chain(burst)))
     }
+}
+
+fn is_queued(waited: Duration, round_trip: Duration) -> bool {
+    waited > ROUND_TRIP_MAX + round_trip.min(ROUND_TRIP_MAX)
 }
 
 /// Whether it has taken no longer than a few splits do.
