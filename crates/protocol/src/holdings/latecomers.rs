@@ -91,6 +91,11 @@ impl Latecomers {
         }
     }
 
+    /// No earlier slice has any.
+    pub fn first_slice(&self) -> Option<Slice> {
+        self.slices.keys().next().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }

@@ -82,7 +82,9 @@ impl Readiness {
         let in_open = self.absence.as_ref().and_then(|_| witness.debt_in_open(self.end, self.fetched_at.is_some()));
         // What it was turned away with may lie in stamps that had been covered before.
         let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
-        let has_more = in_open.is_none() && !self.is_excused(witness) || was_turned_away;
+        // A long catch-up has not opened the latest stamps.
+        let is_all_open = in_open.is_some() && !witness.record.has_any_beyond(self.end);
+        let has_more = !is_all_open && !self.is_excused(witness) || was_turned_away;
         let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
         let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
         let (mut unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);

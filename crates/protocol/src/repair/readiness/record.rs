@@ -300,6 +300,11 @@ impl Record {
         self.entries.front().is_some_and(|it| it.shown_at <= time)
     }
 
+    /// Whether it has shown more in a range that reaches beyond this slice.
+    pub(super) fn has_any_beyond(&self, end: Slice) -> bool {
+        self.entries.iter().any(|it| it.range.end > end)
+    }
+
     pub(super) fn is_mute(&self) -> bool {
         self.is_mute && !self.is_written_off
     }

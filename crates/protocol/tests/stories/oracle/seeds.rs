@@ -59,6 +59,9 @@ cured! {
     the_last_count_of_the_floods_slices_is_owed_as_well_as_the_first: 711993,
     a_holder_that_hangs_up_owes_its_counts_beside_what_is_unresolved: 1710677,
     the_tail_of_a_backlog_is_not_denied_when_a_caveat_is_taken_back: 1711695,
+    a_link_comes_up_just_before_a_node_is_ready: 700444,
+    a_debt_has_a_stamp_beyond_those_of_a_long_catch_up: 724589,
+    a_holder_only_floods_for_half_a_minute: 1721018,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
@@ -68,10 +71,7 @@ known_to_fail! {
 
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
-    a_link_comes_up_just_before_a_node_is_ready: 700444 breaks Ready,
     one_miss_hides_in_a_slice_that_keeps_gaining_behind_a_dialler: 724396 breaks Stale,
-    a_debt_has_a_stamp_beyond_those_of_a_long_catch_up: 724589 breaks Shown,
-    a_holder_only_floods_for_half_a_minute: 1721018 breaks Shown,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`

@@ -42,8 +42,8 @@ impl Witness {
         let shown = self.record.counts().into_iter().map(|(range, _)| range);
         let claimed = self.record.samples(self.salt).filter(|_| self.record.lacks_claim());
         let rest = hull(shown.chain(claimed.map(|it| SliceRange::of_slice(it.slice))))?;
-        // Where none of it has come, more may be hidden among the node's own.
-        let start = if self.is_heeded && !self.is_binding { Slice(0) } else { rest.start };
+        // Where no pull has brought any of it, more may be hidden among the node's own.
+        let start = if (self.is_heeded || self.is_flooding) && !self.is_binding { Slice(0) } else { rest.start };
         Some(Unproven::all_of(SliceRange { start, end: rest.end.max(present) }))
     }
 

@@ -39,11 +39,15 @@ impl Witness {
             (self.may_hide, self.hiding_until) = (true, now + TRIAL_BEGINS_WITHIN);
         }
         if is_tardy || matches!(self.trial, Trial::DueFrom(at) if now - at >= OVERDUE) {
-            self.trial = Trial::UnderWay;
-            self.reopen(now, end);
+            self.begin_trial(now, end);
         } else if self.trial == Trial::NotYet {
             self.trial = Trial::DueFrom(now);
         }
+    }
+
+    pub(in crate::repair::readiness) fn begin_trial(&mut self, now: Instant, end: Slice) {
+        self.trial = Trial::UnderWay;
+        self.reopen(now, end);
     }
 
     pub(in crate::repair::readiness) fn is_on_trial(&self) -> bool {
