@@ -62,16 +62,13 @@ cured! {
     a_link_comes_up_just_before_a_node_is_ready: 700444,
     a_debt_has_a_stamp_beyond_those_of_a_long_catch_up: 724589,
     a_holder_only_floods_for_half_a_minute: 1721018,
+    one_miss_hides_in_a_slice_that_keeps_gaining_behind_a_dialler: 724724,
+    and_its_pull_waits_for_the_flood_and_a_cap: 724396,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
 known_to_fail! {
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159 breaks Claimed,
-}
-
-// `journal/bug-W155-more-worlds-that-fail.md`
-known_to_fail! {
-    one_miss_hides_in_a_slice_that_keeps_gaining_behind_a_dialler: 724396 breaks Stale,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
