@@ -63,8 +63,9 @@ impl Unresolved {
     /// A comparison of all stamps has ended, which has followed all that differs, or was prompt.
     pub fn compared(&mut self, now: Instant) {
         self.has_compared = true;
-        if self.differing.take().is_some() {
-            self.overdue.iter_mut().for_each(|it| it.until = now);
+        // A difference that is newer than the last late answer renews nothing, or a trickle of late stamps would for ever.
+        if let Some((_, since)) = self.differing.take() {
+            self.overdue.iter_mut().filter(|it| since <= it.until).for_each(|it| it.until = now);
         }
     }
 

@@ -64,6 +64,7 @@ cured! {
     a_holder_only_floods_for_half_a_minute: 1721018,
     one_miss_hides_in_a_slice_that_keeps_gaining_behind_a_dialler: 724724,
     and_its_pull_waits_for_the_flood_and_a_cap: 724396,
+    a_trickle_of_late_stamps_does_not_keep_up_what_was_once_unresolved: 1901020,
 }
 
 // `journal/bug-W48-backlog-that-comes-by-other-peers.md`
