@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 use tidewire_protocol::{Address, CloseReason, Config, Event, Input, Message, Mismatch, PeerStatus, Traffic};
 
 use crate::network::{Network, address_of};
+use crate::unproven::run_without_404;
 use crate::*;
 
 fn is_outbound(peer: &PeerStatus) -> bool {
@@ -109,6 +110,26 @@ fn nodes_that_change_their_settings_one_by_one_find_each_other_again() {
         }
         network.run_for(seconds(5));
         assert!((1..4).all(|node| network.peers(node, |_| true).len() == 2));
+    }
+}
+
+/// W192. The first knows the listener only from its book, and has no other peer meanwhile.
+#[test]
+fn a_listener_that_changes_its_settings_minutes_after_a_dialler_denies_nothing_that_this_has_accepted() {
+    for pause in (300..360).step_by(7) {
+        let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |node, config| config.listens = node == ALICE);
+        let change = |config: &mut Config| (config.discovers, config.lifetime.ttl_ms) = (true, 10_800_000);
+        let book = network.remembered(BOB);
+        network.restart_without_seeds(BOB);
+        network.restart_with(BOB, change);
+        book.into_iter().for_each(|entry| network.tell(BOB, Input::Recalled(entry)));
+        let payment = [network.transaction()];
+        network.accept(BOB, &payment[0]);
+        network.run_for(seconds(pause));
+        [CAROL, ALICE].into_iter().for_each(|node| network.restart_with(node, change));
+        // A dial that meets the restart may hang for 10 s, before its pause of up to 6.
+        run_without_404(&mut network, ALICE, &payment, 17);
+        assert!(network.holds(ALICE, &payment[0]), "after {pause} s");
     }
 }
 

@@ -78,14 +78,23 @@ impl Missed {
     }
 
     /// Those that the node's next run is to wait for.
-    pub fn diallers<'a>(&'a self, now: Instant, linked: impl Iterator<Item = &'a Witness>) -> Diallers {
+    ///
+    /// One with other settings may have dialled, last `foreign_dial_at`. The next run may have those settings too.
+    pub fn diallers<'a>(
+        &'a self,
+        now: Instant,
+        linked: impl Iterator<Item = &'a Witness>,
+        foreign_dial_at: Option<Instant>,
+    ) -> Diallers {
+        let has_foreign = foreign_dial_at.is_some_and(|at| now - at < TIMEOUT);
         let gone = self.gone.iter().filter(|it| !it.wait.is_outbound);
         let longest = gone.clone().map(|it| &it.wait).chain(&self.unknown).map(|it| it.gone_for(now)).max();
         // Those that seem linked after a pause may have given up at its start.
-        let longest = longest.max((now < self.pause.1).then_some(self.pause.0));
+        let longest =
+            longest.max((now < self.pause.1).then_some(self.pause.0)).max(has_foreign.then_some(Duration::MAX));
         let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
         let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.own_pseudonym())));
-        let has_others = self.unknown.is_some() || all.len() > GONE_MAX;
+        let has_others = self.unknown.is_some() || has_foreign || all.len() > GONE_MAX;
         // They would all be waited for as long anyway, and the list would keep changing.
         all.retain(|_| !has_others);
         all.sort_unstable_by_key(|it| it.key);
