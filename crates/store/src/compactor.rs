@@ -17,6 +17,7 @@ use crate::error::POISONED;
 use crate::expired::Cleared;
 use crate::folder::Folder;
 use crate::foreign::Owner;
+use crate::history::Signature;
 use crate::index::Listing;
 use crate::partial::{Pace, Partials, is_short_of_room};
 use crate::quarantine::{Quarantine, Rule};
@@ -344,6 +345,7 @@ impl Compactor {
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
         folder.save_times(segment.number(), table.count(), segment.rows().times());
+        folder.sign(Signature::of_index(segment.number(), &table));
         let sealed = Segment::sealed(segment.checksum(), segment.file().clone(), table);
         self.shared.catalog().seal(Arc::new(sealed.without(segment.dropped.clone())));
         Ok(())

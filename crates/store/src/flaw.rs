@@ -11,6 +11,8 @@ pub enum Flaw {
     LostBytes(u64),
     /// Its file is gone.
     Missing,
+    /// Its file is another, as from a backup that has gone on by itself.
+    Replaced,
     /// So many of its transactions are in an older segment too.
     Duplicates(u64),
     /// Its index is damaged or unfinished.
@@ -36,6 +38,7 @@ impl fmt::Display for Flaw {
             Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
             Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
             Self::Missing => write!(out, "the file is missing"),
+            Self::Replaced => write!(out, "it is not the file that the pool had under this name"),
             Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),

@@ -20,6 +20,7 @@ pub(crate) use self::unfinished::open_segment;
 use crate::dropped::Dropped;
 use crate::error::POISONED;
 use crate::foreign::Owner;
+use crate::history::Signature;
 use crate::limits::SEGMENTS_UNWRITTEN_MAX;
 use crate::manifest::{self, Manifest, Watermark};
 use crate::partial::{Fingerprint, PartialName};
@@ -121,6 +122,11 @@ impl Folder {
     /// See [`manifest::add_count`].
     pub fn add_count(&self, segment: u64, count: u32) -> io::Result<()> {
         manifest::add_count(&*self.disk, segment, count)
+    }
+
+    /// Without that, only [another history's](crate::history) file could pass for its own, so it need not succeed.
+    pub fn sign(&self, signature: Signature) {
+        let _ = self.disk.create(&signature.name());
     }
 
     /// Notes a sealed segment's times in its entry. They can be found again, so that need neither succeed nor be synced.

@@ -17,9 +17,11 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 
 use crate::folder::open_if_there;
+use crate::history::Signature;
 use crate::record::{Checksum, Position};
 use crate::roll::ROLL;
 use crate::runs::Runs;
+use crate::table::Table;
 use crate::unreadable::Unreadable;
 use crate::{Disk, File, Flaw};
 
@@ -61,6 +63,8 @@ pub(crate) struct Manifest {
     counts: BTreeMap<u64, u32>,
     /// The same but for a rewrite that a crash interrupted, which may not have replaced the file.
     counts_max: BTreeMap<u64, u32>,
+    /// Earlier releases have noted none.
+    signatures: Vec<Signature>,
     /// Those that were being deleted.
     pub expired: BTreeSet<u64>,
     /// This and the next are `None` if they are damaged.
@@ -89,7 +93,8 @@ impl Manifest {
         // Only the first releases had no roll at all. The entries stand in for one that says nothing.
         let has_roll = open_if_there(disk, ROLL)?.is_some_and(|file| !matches!(file.size(), Ok(0)));
         let roll = roll.or_else(|| has_roll.then(|| counts.keys().copied().collect()));
-        Ok(Self { present, counts, counts_max, expired, roll, watermark, has_unread_watermark: false, last_start })
+        let (signatures, has_unread_watermark) = (Signature::list(disk)?, false);
+        Ok(Self { present, counts, counts_max, signatures, expired, roll, watermark, has_unread_watermark, last_start })
     }
 
     pub fn has_watermark(&self) -> bool {
@@ -141,6 +146,16 @@ impl Manifest {
         self.counts_max.get(&segment).is_some_and(|&listed| count > listed)
     }
 
+    /// Whether a segment's file is that of [another history](crate::history). Give its table if it is sealed.
+    pub fn is_replaced(&self, file: &dyn File, checksum: Checksum, table: Option<&Table>) -> bool {
+        let (segment, is_own) = (checksum.segment(), |found| self.signatures.contains(&found));
+        let is_to_read = self.signatures.iter().any(|it| it.segment == segment && it.is_of_first)
+            && !table.is_some_and(|table| is_own(Signature::of_index(segment, table)));
+        // A rewrite enters its count first.
+        table.is_some_and(|table| Some(table.count()) < self.count(segment))
+            || is_to_read && Signature::read(file, checksum).is_some_and(|found| !is_own(found))
+    }
+
     /// Whether a crash has left the count from before a rewrite beside this one. It would hide what a file regains.
     pub fn has_outdated_entry(&self, segment: u64, count: u32) -> bool {
         self.count(segment) == Some(count) && !self.is_whole(segment, count)
@@ -178,7 +193,13 @@ pub(crate) fn begin_deletion(disk: &dyn Disk, segment: u64) -> io::Result<()> {
 
 /// Says how many transactions a finished segment holds, or with `None` that it may go. The folder is not synced.
 pub(crate) fn set_count(disk: &dyn Disk, segment: u64, count: Option<u32>) -> io::Result<()> {
-    count.map(|count| add_count(disk, segment, count)).transpose()?;
+    match count {
+        Some(count) => add_count(disk, segment, count)?,
+        None => Signature::list(disk)?
+            .iter()
+            .filter(|it| it.segment == segment)
+            .try_for_each(|it| disk.remove(&it.name()))?,
+    }
     let is_outdated = |entry: &Entry| entry.segment == segment && (count.is_none() || entry.count != count);
     let mut outdated = list(disk)?.into_iter().filter(is_outdated);
     outdated.try_for_each(|entry| disk.remove(&entry.name()))

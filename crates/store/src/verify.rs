@@ -45,12 +45,15 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     for &number in &manifest.present {
         let (file, checksum) = (folder::open_segment(disk, identity.checksum(number))?, identity.checksum(number));
         let size = file.size()?;
-        let (segment, listings) = match Table::open(&*file, checksum, size) {
-            Ok(Some((table, listings))) => {
+        let sealed = Table::open(&*file, checksum, size).ok().flatten();
+        let is_replaced = manifest.is_replaced(&*file, checksum, sealed.as_ref().map(|(table, _)| table));
+        found.note(number, is_replaced.then_some(Flaw::Replaced));
+        let (segment, listings) = match sealed {
+            Some((table, listings)) => {
                 found.check_sealed(&*file, checksum, &table);
                 (Segment::sealed(checksum, file, table), listings)
             }
-            Ok(None) | Err(_) => {
+            None => {
                 let size = size.min(2 * Position::ORIGIN_LIMIT) as u32;
                 let rows = found.check_unsealed(disk, &*file, checksum, size, &manifest);
                 let listings = rows.listings();

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Folder;
+use crate::history::Signature;
 use crate::manifest::Watermark;
 use crate::segment::Segment;
 use crate::shared::Shared;
@@ -136,6 +137,10 @@ impl Writer {
         self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
         self.tried = self.tried.max(self.written + self.buffer.len() as u32);
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
+        if let Some(signature) = Signature::of_first(self.segment.number(), &self.buffer).filter(|_| self.written == 0)
+        {
+            self.folder.sign(signature);
+        }
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
         Ok(())

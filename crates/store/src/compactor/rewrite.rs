@@ -9,6 +9,7 @@ use super::{Compactor, has_lost_its_name, may_be_copied_in};
 use crate::dropped::Dropped;
 use crate::expired::Cleared;
 use crate::folder::Folder;
+use crate::history::Signature;
 use crate::hollow::has_blank_sector;
 use crate::partial::{Fingerprint, count_room, size_of};
 use crate::record::{RECORD_SIZE_MAX, Scanner};
@@ -109,6 +110,7 @@ impl Compactor {
         let _ = folder.set_count(number, Some(table.count()));
         has_gap.then(|| folder.sync()).transpose().map_err(DiskError::failed)?;
         folder.save_times(number, table.count(), times);
+        folder.sign(Signature::of_index(number, &table));
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table).without(dropped));
         let lost = self.shared.catalog().replace(rewritten, &listings, dead_before);
         if lost > 0 {

@@ -9,6 +9,7 @@ mod damage;
 mod faults;
 mod foreign;
 mod forgery;
+mod histories;
 mod identity;
 mod memory;
 mod misnamed;
