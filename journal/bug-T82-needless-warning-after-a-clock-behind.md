@@ -9,3 +9,5 @@
   It would take a mark in each cursor that its follower began after the clock went wrong, which earlier releases would refuse.
 - **Test:** The case `overdue_after_a_clock_that_was_behind` is expected to fail.
 - **Cost:** None.
+- **Other forms:** The fixes of [W179](bug-W179-no-overdue-for-what-was-owed.md) and [W168](bug-W168-follower-from-a-parted-site.md) warn where a node cannot tell whether something was missed.
+  Under load, the first did in five of six runs in which a peer died for good 0.4 s after the node's start, and in none of three in which all came back. The second did at 4 of 236 moves, all to a node that had just restarted.
