@@ -32,14 +32,14 @@ impl Named {
     fn open(disk: &dyn Disk, checksum: Checksum) -> io::Result<Self> {
         let file = disk.open(&segment_name(checksum.segment()))?;
         let Some(rest) = open_if_there(disk, &rest_name(checksum.segment()))? else { return Ok(Self::Plain(file)) };
-        let (is_sealed, has_segment) = (is_sealed(&*file, checksum).ok(), rest.size()? > 0);
-        // One whose end came first is sealed long before it is done. An earlier release's has no second name.
-        let may_be_watched = !has_segment && file.metadata().is_some_and(|it| it.links > 1);
-        Ok(match is_sealed {
-            Some(true) if !may_be_watched => Self::Plain(file),
-            _ if !has_segment => Self::OnlyWatched,
-            Some(false) => Joined::open(file.clone(), rest, checksum).map_or(Self::Unjoined(file), Self::Joined),
-            _ => Self::Unjoined(file),
+        // Even if it is sealed: its end may have come first, or an earlier release may have taken it for a segment.
+        if rest.size()? == 0 {
+            return Ok(Self::OnlyWatched);
+        }
+        Ok(match is_sealed(&*file, checksum) {
+            Ok(true) => Self::Plain(file),
+            Ok(false) => Joined::open(file.clone(), rest, checksum).map_or(Self::Unjoined(file), Self::Joined),
+            Err(_) => Self::Unjoined(file),
         })
     }
 }

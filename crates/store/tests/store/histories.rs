@@ -3,6 +3,7 @@
 use tidewire_store::{Disk, Flaw};
 use tidewire_transaction::Transaction;
 
+use crate::copying::let_it_work;
 use crate::damage::closed_pool;
 use crate::simulated::{Image, SimulatedDisk};
 use crate::support::*;
@@ -44,4 +45,21 @@ fn what_tells_them_apart_goes_with_its_segment() {
     store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
     store.tidy().unwrap();
     assert_eq!(count(), 0);
+}
+
+/// W197. Earlier releases know no `.rest`, and enter whatever has a segment's name.
+#[test]
+fn a_file_that_has_no_place_in_the_log_does_not_get_one_by_a_run_of_an_earlier_release() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_remove(&name).unwrap();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS + 200, 1, 200);
+    disk.create(&name).unwrap().write(0, &whole[..100]).unwrap();
+    let_it_work(&mut store);
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    drop(store);
+    disk.remove(&name).and_then(|()| disk.create(&name)?.write(0, &whole)).unwrap();
+    disk.remove("roll").and_then(|()| disk.create(&name.replace(".segment", "-100.count"))).unwrap();
+    let given = admitted(&open(&disk, START_MS), Some(cursor));
+    assert!(held.iter().all(|it| given.contains(it)), "a follower skips them");
 }
