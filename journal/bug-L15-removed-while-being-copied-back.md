@@ -1,6 +1,6 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed for a copy that is written in order, even if it gives the file its length first, and for a file that is renamed into place. Open for some others: see "Still open".
+- **State:** fixed for a copy that is written in order, even if it gives the file its length first, for a file that is renamed into place, and for a copy in any order of a file that the node has missed. Open for some others: see "Still open".
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
@@ -28,12 +28,16 @@
 - **Given its length first:** Zeros at the end of a file no longer count, so such a copy ends early like any other. In a full pool the zeros go once nobody has the file open: they are punched out, or cut off where there are no holes, and a copy goes on at its own offset either way.
   The tests are the case `preallocated_copy_goes_on_by_name`, `nor_one_that_gives_it_its_length_first`, `one_that_was_given_its_length_first_gives_up_its_zeros_once_it_is_closed_and_may_go_on_by_name`, and `nor_should_it_if_that_one_has_given_the_file_its_length_first`, which was expected to fail.
   It costs this: if damage has zeroed a segment's end, a backup that reads the file keeps those zeros' room meanwhile.
+- **Out of order, once the node has missed the file:** Such a file has no place in the log, and its records are salvaged anyway. So it now keeps its name if it lacks records at a blank sector, even once it is sealed.
+  The search `nor_one_that_writes_out_of_order_once_the_store_has_missed_the_file` failed before, and passes 300 seeds. A partial file is also read again as soon as its time of modification changes. It costs this: without holes, such a file keeps its room for two to three lifetimes.
 - **Why no way can be enforced:** A write is not put to the node. Root ignores modes, only root can make a file immutable, and a lease lasts only while the node runs. Nor may it refuse, since it promises to cope with a copy straight into place.
   The runbook gives commands that take the place of nothing, and [a plain rename](bug-L53-putting-back-overwrites.md) is safe too.
 - **Still open, and why no fix is possible in a full pool:** Take a file with a blank stretch and something behind it. In one run a disk has lost that page, and in the other a copy that writes out of order has yet to fill it. The store sees the same in both.
   In the first it must fetch what is lost, within its size. Its records then have to lie somewhere else, under the segment's name, where earlier releases look, and without holes the old file has to go. In the second that is just what loses the rest.
   It serves the damage, which takes no mistake by an operator. So such a copy can lose records if it opens the file again by name, or if the pool is full and no lease shows its writer, as through NFS 3. `nor_should_it_if_that_one_writes_out_of_order` is expected to fail.
-  With room to spare the file could keep its name. That was not built: every lost page would then be mended into a `.rest`, and mended again when room got short, and [records in such a file](bug-L63-going-back-loses-a-rest.md) have been lost before.
+  **With room to spare, if the node has not missed the file,** a copy that goes on by name loses the records in which its pieces meet: one to three of 100, in 19 seeds of 24. `nor_should_it_if_the_store_has_not` is expected to fail.
+  An attempt had a start give up the place of any unsealed file with a blank gap, and salvage its records. One seed of the 24 still lost a record, and a file whose end has come is not scanned by a start at all.
+  It was not kept: one lost page would give every follower its whole segment again, and take that room twice. A fix is not shown to be impossible here. The other way, to mend every lost page into a `.rest` and again when room gets short, was not built.
   A copy in order fares the same on a file system without links, if its original is damaged, or if it goes over a file that a running node has open. Only what the node lacks can then be lost.
   A `cp` of an older backup over a segment destroys the only copy of what came later, before the node can know. With room for a second there is [a spare](bug-L64-copy-over-a-segment-written-again.md).
 - **Attacked:** Fifty kills of a loaded node with a nearly full pool left no partial file, and its stop gave the all-clear. 0.1.0 opens a folder that has one, and the reverse works too.

@@ -70,8 +70,10 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     if !manifest.has_watermark() && !manifest.present.is_empty() {
         found.flaws.push((WATERMARK.into(), Flaw::Record));
     }
-    let may_be_enrolled: BTreeSet<_> = manifest.present.iter().chain(&manifest.expired).copied().collect();
-    if roll::is_damaged(disk, identity.checksum(0), &may_be_enrolled)? {
+    // Those that were being deleted may or may not have been struck from it.
+    let present: BTreeSet<_> = manifest.present.iter().copied().collect();
+    let is_damaged = |segments| roll::is_damaged(disk, identity.checksum(0), &segments);
+    if is_damaged(&present | &manifest.expired)? && is_damaged(&present - &manifest.expired)? {
         found.flaws.push((ROLL.into(), Flaw::Record));
     }
     found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));

@@ -137,3 +137,12 @@ fn the_scrub_mends_an_index_in_which_nobody_looks_anything_up() {
         assert_eq!(findings(&disk), (100, vec![]));
     }
 }
+
+/// W198. The writer has entered a segment just after the compactor struck out the only other.
+#[test]
+fn a_roll_that_has_its_new_bytes_and_its_old_length_is_no_damage_during_a_deletion() {
+    let (disk, ..) = crate::damage::closed_pool(true);
+    tidewire_store::Disk::create(&disk, "000000000005-expired.count").unwrap();
+    disk.tamper("roll", |bytes| bytes.truncate(4));
+    assert_eq!(findings(&disk).1, []);
+}
