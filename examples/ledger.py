@@ -109,17 +109,20 @@ def read_first_page(node):
             return page
 
 
-def lack(node, page):
+def lack(node, page, is_last=False):
     """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
     if "behind" in page:
         return page["partial"] + page["behind"]
     # Earlier releases do not say. A gateway may refuse the question, so the status has the last word if it has one.
+    # Before the last page there is no haste, and that page will show whether the node is still there.
+    timeout = 15 if is_last else 1.5
     try:
-        get(f"{node}/readyz", timeout=1.5)
+        get(f"{node}/readyz", timeout)
     except FAILURES as error:
-        is_unready = getattr(error, "code", 500) >= 500
+        code = getattr(error, "code", None)
+        is_unready = code == 503 if is_last else (code or 500) >= 500
         with contextlib.suppress(*FAILURES, KeyError):
-            is_unready = not hasattr(error, "code") or json.loads(get(f"{node}/v1/status", timeout=1.5))["not_ready"]
+            is_unready = not (code or is_last) or json.loads(get(f"{node}/v1/status", timeout))["not_ready"]
         if is_unready:
             return 2
     return page["partial"]
@@ -183,7 +186,7 @@ while True:
             if "behind" in page or was_at_end:
                 break
             # An earlier release has to be asked whether it is cut off, and then once more for what came meanwhile.
-            if not lack(NODES[0], page):
+            if not lack(NODES[0], page, is_last=True):
                 continue
             is_at_end, page["partial"] = False, True
         is_fruitless = page["partial"] and not page["admissions"]

@@ -95,6 +95,10 @@ def random_balancer(path):
 
 
 books("or either request may reach either (N71)", [node([LINE], edit=random_balancer, is_wanted=lambda path: CONTROL or "after=the-new-9" in path)])
+environment = {**os.environ, "TIDEWIRE_API": node([LINE], readyz=502)}
+command = [sys.executable, os.environ.get("LEDGER", "examples/ledger.py"), ROOT / "gateway", "--no-follow", "--patience", "0"]
+verdicts.append(subprocess.run(command, env=environment, stdout=subprocess.DEVNULL).returncode == 0)
+say(f"a gateway fails the question before the end (W182): ended with 0: {verdicts[-1]}")
 with sqlite3.connect(ROOT / "the books have a payment twice (H65)") as doubled:
     doubled.execute("CREATE TABLE payments (payload BLOB PRIMARY KEY, id TEXT)")
     doubled.executemany("INSERT INTO payments VALUES (?, '')", [[bytes(299) + bytes([it])] for it in range(1 if CONTROL else 2)])

@@ -417,6 +417,21 @@ async fn neither_a_listing_nor_a_look_up_ends_on_the_word_of_an_earlier_release_
 }
 
 #[tokio::test]
+async fn but_a_gateway_that_fails_every_other_request_says_nothing_against_its_node() {
+    for failure in [reply(502, ""), b"no HTTP\r\n\r\n".to_vec()] {
+        let gateway = node(move |request, _| match request {
+            _ if request.contains("/v1/transactions/") => not_held(),
+            _ if request.contains("/v1/admissions?") => reply(200, ""),
+            _ => failure.clone(),
+        });
+        let network = Network::new([gateway.await]).with_patience(Duration::ZERO);
+        assert_eq!(network.transaction(payment(0).id()).await.unwrap(), None);
+        let mut listing = network.follow(FollowOptions { stop_at_end: true, ..FollowOptions::default() });
+        assert_eq!(listing.next().await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
 async fn a_gateway_that_refuses_to_say_whether_its_node_is_ready_does_not_end_a_quiet_stream() {
     let asked = Arc::new(AtomicUsize::new(0));
     let count = asked.clone();

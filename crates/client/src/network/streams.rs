@@ -84,12 +84,22 @@ pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: I
 
 /// Fails unless the node's word counts that it has nothing more. An earlier release gives that even while it is cut off.
 pub(super) async fn require_a_sound_word(client: &Client) -> Result<(), Setback> {
-    let Readiness::NotReady(reason) = within(ANSWER_TIMEOUT, readiness(client)).await? else { return Ok(()) };
+    let setback = match within(ANSWER_TIMEOUT, readiness(client)).await {
+        Ok(Readiness::Ready) => return Ok(()),
+        Ok(Readiness::NotReady(reason)) => Setback::NotReady(reason),
+        // A gateway may also refuse by hanging up, or with a 502.
+        Err(Setback::Failed(_)) => {
+            let status = within(ANSWER_TIMEOUT, client.status_json()).await.unwrap_or_default();
+            let Some(reason) = status["not_ready"].as_str() else { return Ok(()) };
+            Setback::NotReady(reason.into())
+        }
+        Err(silence) => silence,
+    };
     // A release whose pages say `behind` withholds its word by itself, and may be unready for another reason.
     let page = client.get_json::<serde_json::Value>("/v1/admissions/page?from=now&limit=1");
     match within(ANSWER_TIMEOUT, page).await {
         Ok(page) if page.get("behind").is_some() => Ok(()),
-        _ => Err(Setback::NotReady(reason)),
+        _ => Err(setback),
     }
 }
 
