@@ -51,9 +51,9 @@ const REREADING_REST: RangeInclusive<Duration> = Duration::from_secs(2)..=Durati
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
-    let mut replays = Replays::new(legacy_address);
+    let (mut replays, mut was_cut_off) = (Replays::new(legacy_address), false);
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays).await;
+        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays, &mut was_cut_off).await;
         // That closes any second link, whose slot the next first one may need.
         replays.begin_anew();
         warn!("starting over: {error:#}");
@@ -61,9 +61,16 @@ pub async fn run(node: Client, legacy_address: &str) -> Infallible {
     }
 }
 
-async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Replays) -> Result<Infallible> {
+/// If the last try heard nothing from the legacy node, the whole site may have been cut off, though its nodes vouch for each other.
+async fn connect_and_carry(
+    node: &Client,
+    legacy_address: &str,
+    replays: &mut Replays,
+    was_cut_off: &mut bool,
+) -> Result<Infallible> {
     let status = status_of(node).await?;
     let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
+    let in_touch_for = if std::mem::replace(was_cut_off, true) { Duration::ZERO } else { status.in_touch_for() };
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
     replays.begin_anew();
@@ -71,7 +78,9 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
     let (sender, inbox) = mpsc::channel(BATCH_LENGTH_MAX);
     let read = async {
         loop {
-            sender.send(reader.receive().await?).await?;
+            let payment = reader.receive().await?;
+            *was_cut_off = false;
+            sender.send(payment).await?;
         }
     };
     let bridge = Bridge {
@@ -88,7 +97,7 @@ async fn connect_and_carry(node: &Client, legacy_address: &str, replays: &mut Re
         read_from: Instant::now(),
         reread_at: None,
         partial_since: None,
-        in_touch: (status.in_touch_for(), Instant::now()),
+        in_touch: (in_touch_for, Instant::now()),
         clock_check: ClockCheck::default(),
         is_clock_in_doubt: false,
         reading: (status.common.time_ms, status.asked),
@@ -158,7 +167,7 @@ struct Bridge<'a> {
     reread_at: Option<Instant>,
     /// Since when the node has been partial although it has caught up.
     partial_since: Option<Instant>,
-    /// For how long the node had been up, and not seen to be behind, at this moment.
+    /// For how long the node had been up, and neither it nor the legacy link seen to be cut off, at this moment.
     in_touch: (Duration, Instant),
     clock_check: ClockCheck,
     is_clock_in_doubt: bool,

@@ -144,7 +144,7 @@ impl Crossing {
         Self::start_between(node, refuses, legacy).await
     }
 
-    async fn start_between(node: &Node, refuses: impl Refuses, legacy: String) -> Self {
+    pub async fn start_between(node: &Node, refuses: impl Refuses, legacy: String) -> Self {
         let (api, address) = listen().await;
         let proxy = Arc::new(Proxy {
             node: node.api_address().into(),
@@ -201,7 +201,7 @@ impl Crossing {
     }
 }
 
-async fn listen() -> (TcpListener, String) {
+pub async fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use tidewire_bridge::{Payment, envelope, legacy};
+use std::time::Duration;
+use tidewire_bridge::{Payment, envelope, legacy, stand_in};
 use tidewire_client::Answer;
 use tidewire_transaction::{Lifetime, Transaction};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::networks::{DEADLINE, now_ms, read_until_all, until};
-use crate::troubles::{Clock, Crossing, client_of, payment, start_node, start_node_with_seeds};
+use crate::troubles::{Clock, Crossing, client_of, listen, payment, start_node, start_node_with_seeds};
 
 /// Each of the chain has no room to name its parent, and so waits for the answer to that. At one a second it would be too late.
 #[tokio::test]
@@ -124,4 +125,26 @@ async fn a_child_names_a_parent_that_is_dated_hours_ahead_which_leaves_only_once
     assert!(now_ms() >= began_ms + 4_900, "it has left at once");
     crossing.pay_on_legacy(std::slice::from_ref(&second)).await;
     assert!(crossing.carrier_of(&second).await.parents().eq([*envelope.id()]));
+}
+
+/// W183. The node is ready throughout, as one with a peer on its side of a cut would be.
+#[tokio::test]
+async fn a_late_payment_gets_time_to_spread_once_a_legacy_link_that_was_cut_is_back() {
+    let ((node, _folder), (listener, address)) = (start_node(&Arc::default()), listen().await);
+    let (late, punctual) = (Payment::new(now_ms() - 65_000, &[], b"late").unwrap(), payment(b"punctual"));
+    let envelopes = [&late, &punctual].map(|it| Transaction::new(it.time_ms(), &[], it.bytes()).unwrap());
+    let crossing = Crossing::start_between(&node, |_, _| false, address.clone()).await;
+    let hang_up = async { while listener.accept().await.is_ok() {} };
+    let cut = async {
+        for envelope in &envelopes {
+            let submit =
+                async || matches!(crossing.client().submit(envelope).await, Ok(Answer::Accepted { .. })).then_some(());
+            until("it is accepted", submit).await;
+        }
+        sleep(Duration::from_secs(16)).await;
+    };
+    tokio::select! { () = hang_up => {}, () = cut => {} }
+    tokio::spawn(stand_in::run(listener, Vec::new()));
+    let (reader, _writer) = legacy::dial(&address).await.unwrap();
+    assert!(read_until_all(reader, std::slice::from_ref(&punctual)).await == [punctual]);
 }
