@@ -1,13 +1,13 @@
 //! Which of `submit`'s lines may be under way, so that those which wait for their parents or their time hold up no others.
 //!
-//! Each line begins in the fast lane. A whole transaction is *held up* once a node has turned it down for itself, or is known
-//! to lack one of its parents. It then goes on as a *straggler*, or else waits for its turn in the slow lane.
+//! Each line begins in the fast lane. A whole transaction that a node has turned down for itself is *held up*, and goes on
+//! as a *straggler* if there is room. Its descendants are held up too, and those that have yet to be sent take the slow lane.
+//! Each lane keeps the order of the input, so no line uses up its patience before its parent is sent.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 use tidewire_client::{Network, Receipt, Setback, SubmitError, Transaction, TransactionId};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Submissions under way at once in one lane, so that they share the node's syncs.
 pub(super) const UNDER_WAY_MAX: usize = 64;
@@ -15,7 +15,7 @@ pub(super) const UNDER_WAY_MAX: usize = 64;
 const UNDER_WAY_BYTES_MAX: usize = 128 << 10;
 /// Stragglers are sent again only now and then. Each counts for at least a 512th of this.
 const STRAGGLER_BYTES_MAX: usize = 256 << 10;
-/// Lines that wait for the slow lane. Each counts for at least 4 KiB. Beyond this they stay in the fast one.
+/// Lines that wait for the slow lane. Each counts for at least 4 KiB. Beyond this they wait in the fast one.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
 
 pub(super) struct Lanes {
@@ -80,70 +80,26 @@ impl Lanes {
         transaction: &Transaction,
         share: &mut Option<Share>,
     ) -> Option<Result<Receipt, SubmitError>> {
-        let mut answer = None;
-        if !self.is_held_up(network, transaction).await {
-            answer = self.persist(network, transaction, share, true).await;
+        let is_held_up = self.lines().held_up.contains(transaction.id());
+        if is_held_up {
+            let _place = self.queue.acquire_many(transaction.size().max(4096) as u32).await;
+            *share = None;
+            *share = Some(self.slow.enter(transaction.size()).await?);
         }
-        if answer.is_none() && self.move_to_slow_lane(transaction, share).await {
-            answer = self.persist(network, transaction, share, false).await;
-        }
-        let Lines { held_up, others } = &mut *self.lines();
-        held_up.remove(transaction.id());
-        others.retain(|other| other.id() != transaction.id());
-        answer
-    }
-
-    /// A node takes 8 s to say that a parent is missing. So while any line is held up, parents are looked up first.
-    async fn is_held_up(&self, network: &Network, transaction: &Transaction) -> bool {
-        let network = network.clone().with_patience(Duration::ZERO);
-        for parent in transaction.parents() {
-            let is_in_doubt = {
-                let Lines { held_up, others } = &*self.lines();
-                if held_up.is_empty() || held_up.contains(transaction.id()) {
-                    break;
-                }
-                others.iter().all(|other| *other.id() != parent)
-            };
-            if is_in_doubt && !matches!(network.transaction(&parent).await, Ok(Some(_))) {
-                self.lines().hold_up(transaction);
-            }
-        }
-        self.lines().held_up.contains(transaction.id())
-    }
-
-    /// If it `may_leave`, that ends with `None` once it is turned down while there are too many stragglers.
-    async fn persist(
-        &self,
-        network: &Network,
-        transaction: &Transaction,
-        share: &mut Option<Share>,
-        may_leave: bool,
-    ) -> Option<Result<Receipt, SubmitError>> {
-        let (must_leave, mut stragglers_share) = (Notify::new(), None);
+        let mut stragglers_share = None;
         let note = |setback: &Setback| {
             if share.is_some() && is_about_the_transaction(setback) {
                 self.lines().hold_up(transaction);
                 let size = transaction.size().max(STRAGGLER_BYTES_MAX / 512);
                 stragglers_share = self.stragglers.try_acquire_many(size as u32).ok();
-                if share.take_if(|_| stragglers_share.is_some()).is_none() {
-                    must_leave.notify_one();
-                }
+                share.take_if(|_| stragglers_share.is_some());
             }
         };
-        tokio::select! {
-            biased;
-            answer = network.submit_transaction_noting(transaction, note) => Some(answer),
-            () = must_leave.notified(), if may_leave => None,
-        }
-    }
-
-    /// Returns whether the line is still to be sent.
-    async fn move_to_slow_lane(&self, transaction: &Transaction, share: &mut Option<Share>) -> bool {
-        if let Ok(_place) = self.queue.try_acquire_many(transaction.size().max(4096) as u32) {
-            *share = None;
-            *share = self.slow.enter(transaction.size()).await;
-        }
-        share.is_some()
+        let answer = network.submit_transaction_noting(transaction, note).await;
+        let Lines { held_up, others } = &mut *self.lines();
+        held_up.remove(transaction.id());
+        others.retain(|other| other.id() != transaction.id());
+        Some(answer)
     }
 
     fn lines(&self) -> MutexGuard<'_, Lines> {

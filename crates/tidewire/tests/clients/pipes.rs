@@ -204,18 +204,22 @@ fn nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them() {
     succeed(&Node::start(""), script);
 }
 
-/// N68. Two of these fill a lane, and six the stragglers' room too.
+/// N68. These are more than may be stragglers.
 #[test]
-fn nor_do_many_large_ones() {
+fn nor_does_a_long_chain_of_them() {
+    use tidewire_client::Transaction;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let child = |parent: &Transaction| Transaction::new(now_ms, &[*parent.id()], b"").ok();
+    let chain = std::iter::successors(Transaction::new(now_ms, &[], b"withheld").ok(), child).skip(1).take(1000);
+    let lines = chain.chain(Transaction::new(now_ms, &[], b"sound"));
+    let input = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&input, String::from_iter(lines.map(|it| data_encoding::HEXLOWER.encode(it.bytes()) + "\n")))
+        .unwrap();
     let script = r#"
-        now=$(date +%s000)
-        for serial in $(seq 10); do
-            printf '01%016x01%016x%064x%0120000x\n01%016x00%08x\n' $now $now $serial 0 $now $serial
-        done >input
-        tidewire submit --whole -f hex --patience 10m input >/dev/null 2>&1 &
-        until [ $(tidewire watch --no-follow | wc -l) = 10 ]; do sleep 0.1; done
+        tidewire submit --whole -f hex --patience 10m INPUT >/dev/null 2>&1 &
+        until [ $(tidewire watch --no-follow | wc -l) = 1 ]; do sleep 0.1; done
         kill $!"#;
-    succeed(&Node::start(""), script);
+    succeed(&Node::start(""), &script.replace("INPUT", input.path().to_str().unwrap()));
 }
 
 #[test]
