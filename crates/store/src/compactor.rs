@@ -167,7 +167,13 @@ impl Compactor {
             let is_longer = |size| segment.has_file() && segment.file().size().is_ok_and(|own| own < size);
             let is_odd = |size| is_longer(size) || has_lost_its_name(&folder, &segment);
             let is_another = |size| !sizes.contains(&size) || is_odd(size) && is_displaced(&folder, &segment);
-            if size.map_or_else(|error| error.kind() == ErrorKind::NotFound, is_another) {
+            let is_gone = |error: std::io::Error| match error.kind() {
+                ErrorKind::PermissionDenied if segment.has_file() => {
+                    folder.has_another_than(segment.number(), &**segment.file())
+                }
+                kind => kind == ErrorKind::NotFound,
+            };
+            if size.map_or_else(is_gone, is_another) {
                 self.shared.report_damage(&segment);
             }
         }

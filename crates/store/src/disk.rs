@@ -17,6 +17,10 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Opens an existing file for reading and writing.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Which file has this name, even if it cannot be opened, if the file system tells.
+    fn inode_of(&self, _name: &str) -> Option<u64> {
+        None
+    }
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Renames a file, replacing any of the new name in one step.
@@ -133,6 +137,10 @@ impl Disk for Directory {
         // What is on a disk that has turned read-only can still be served, and checked.
         let is_read_only = |error: &io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
         Ok(Arc::new(open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) })?))
+    }
+
+    fn inode_of(&self, name: &str) -> Option<u64> {
+        fs::metadata(self.path.join(name)).ok().map(|found| found.ino())
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

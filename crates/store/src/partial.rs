@@ -114,6 +114,8 @@ struct Watched {
     reading_due: Duration,
     /// What the file system said just before its last reading. A change only brings the next one forward.
     modified: Option<SystemTime>,
+    /// Whether this run has found it to fit its name since then.
+    is_read: bool,
     /// The greatest that it has given up room for.
     yielded_to: Need,
 }
@@ -158,8 +160,13 @@ impl Partials {
         let listed = folder.partial_files()?;
         self.watched.retain(|name, _| listed.iter().any(|partial| partial.name == *name));
         for mut partial in listed.into_iter().take_while(|_| !shared.is_closing()) {
-            let new =
-                || Watched { term: Term::begin(), reading_due: Duration::ZERO, modified: None, yielded_to: Need::None };
+            let new = || Watched {
+                term: Term::begin(),
+                reading_due: Duration::ZERO,
+                modified: None,
+                is_read: false,
+                yielded_to: Need::None,
+            };
             let mut watched = self.watched.remove(&partial.name).unwrap_or_else(new);
             let is_in_use = self.retired.iter().any(|(it, file)| *it == partial.segment && file.strong_count() > 0);
             let need = if is_in_use { Need::None } else { watched.need(shared, pace).max(least) };
@@ -200,7 +207,10 @@ impl Watched {
         }
         // Before it is opened, which would count, and before it is read, since a copy may end at any moment.
         let has_writer = (need > self.yielded_to).then(|| has_writer(partial, folder, shared)).flatten();
-        let (file, age) = (folder.open_set_aside(&partial.name)?, self.term.began_at.elapsed());
+        let Ok(file) = folder.open_set_aside(&partial.name) else {
+            return self.note_failed_read(partial, folder, shared);
+        };
+        let age = self.term.began_at.elapsed();
         let need = match has_writer {
             Some(true) => Need::None,
             Some(false) => need,
@@ -212,18 +222,28 @@ impl Watched {
             return Ok(());
         }
         self.reading_due = age + age / READING_FRACTION;
-        match partial.fingerprint.fits(&*file) {
-            Some(false) => {
-                folder.quarantine_again(partial).map_err(|error| io::Error::other(shared.note_failure(error)))
-            }
+        let fits = partial.fingerprint.fits(&*file);
+        self.is_read = fits.unwrap_or(self.is_read && !was_written);
+        match fits {
+            Some(false) => quarantine_again(partial, folder, shared),
+            None => self.note_failed_read(partial, folder, shared),
             Some(true) if need > self.yielded_to => {
                 give_up_room(partial, &*file, folder, need, has_writer == Some(false))?;
                 self.yielded_to = need;
                 count_room(folder, shared)
             }
-            _ => Ok(()),
+            Some(true) => Ok(()),
         }
     }
+
+    /// A copy may have gone on, so nothing that the file could hold may be denied. Nobody else writes to a spare.
+    fn note_failed_read(&self, partial: &PartialName, folder: &Folder, shared: &Shared) -> io::Result<()> {
+        if self.is_read || partial.is_spare { Ok(()) } else { quarantine_again(partial, folder, shared) }
+    }
+}
+
+fn quarantine_again(partial: &PartialName, folder: &Folder, shared: &Shared) -> io::Result<()> {
+    folder.quarantine_again(partial).map_err(|error| io::Error::other(shared.note_failure(error)))
 }
 
 /// The store itself has an unfinished file open if that serves as a segment, so then any other opening counts.

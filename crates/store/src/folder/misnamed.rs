@@ -79,7 +79,11 @@ impl Folder {
 
     /// What a crash has left looks like a segment too, so only its records tell whether it may go.
     pub(super) fn clear_draft(&self) -> io::Result<()> {
-        let Some(file) = open_if_there(&*self.disk, DRAFT)? else { return Ok(()) };
+        let file = match open_if_there(&*self.disk, DRAFT) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return self.rescue(DRAFT),
+            outcome => outcome?,
+        };
+        let Some(file) = file else { return Ok(()) };
         match insist(|| self.identify(&*file)).unwrap_or(Draft::Foreign) {
             Draft::Spent => unless_gone(self.disk.remove(DRAFT)),
             Draft::Of(number) => self.move_durably(DRAFT, &quarantine_name(number)).map_err(io::Error::other),

@@ -61,9 +61,22 @@ pub(super) fn rest_name(number: u64) -> String {
 }
 
 impl Folder {
+    /// One that the store may not open cannot be watched, and waiting would not change that.
+    fn open_to_watch(&self, number: u64) -> io::Result<Option<Arc<dyn File>>> {
+        match open_if_there(&*self.disk, &segment_name(number)) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a segment's name is known to lead to another file than this one, which it can tell without opening that.
+    pub fn has_another_than(&self, number: u64, own: &dyn File) -> bool {
+        self.disk.inode_of(&segment_name(number)).zip(own.metadata()).is_some_and(|(named, own)| named != own.inode)
+    }
+
     /// The file that has a segment's name, if it is this pool's and ends early.
     pub fn unfinished_file(&self, number: u64) -> io::Result<Option<Arc<dyn File>>> {
-        let Some(file) = open_if_there(&*self.disk, &segment_name(number))? else { return Ok(None) };
+        let Some(file) = self.open_to_watch(number)? else { return Ok(None) };
         let checksum = self.checksum(number);
         match ends_early(&*file, checksum)?.then(|| Owner::of(&*file, checksum)) {
             Some(Owner::Unread) => Err(io::Error::other("a segment's file cannot be read")),
@@ -118,13 +131,7 @@ impl Folder {
 
     /// Whether the file that has a segment's name may be a copy that goes on by that name. One that cannot be read may.
     fn may_be_unfinished(&self, number: u64) -> io::Result<bool> {
-        let file = match self.disk.open(&segment_name(number)) {
-            // That would not pass, and such a file cannot be watched.
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
-                return Ok(false);
-            }
-            outcome => outcome?,
-        };
+        let Some(file) = self.open_to_watch(number)? else { return Ok(false) };
         let checksum = self.checksum(number);
         let is_whole = || io::Result::Ok(!ends_early(&*file, checksum)? && !has_a_blank_gap(&*file, checksum)?);
         Ok(!is_whole().unwrap_or(false) && !Owner::of(&*file, checksum).may_be_another())

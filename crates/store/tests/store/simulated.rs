@@ -294,6 +294,10 @@ impl Disk for SimulatedDisk {
         if is_forbidden { Err(io::ErrorKind::PermissionDenied.into()) } else { Ok(self.handle(inode)) }
     }
 
+    fn inode_of(&self, name: &str) -> Option<u64> {
+        self.try_inode(name).map(|inode| inode as u64)
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.change(|image, faults| {
             if faults.has_no_inodes {

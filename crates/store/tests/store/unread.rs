@@ -156,7 +156,7 @@ fn a_file_that_cannot_be_opened_is_neither_vouched_for_nor_deleted() {
     disk.set_faults(Faults { forbidden_files: [inode].into(), ..Faults::default() });
     disk.rename("copy", &name).unwrap();
     let _ = store.tidy();
-    assert!(store.may_have_more());
+    assert!(store.may_have_more() && store.has_unread_files());
     store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
     let _ = store.tidy();
     assert!(disk.list().unwrap().iter().any(|name| disk.try_inode(name) == Some(inode)));
@@ -174,4 +174,23 @@ fn nor_is_what_it_may_hold_denied() {
     disk.set_faults(Faults::default());
     let_it_work(&mut store);
     assert_holds(&store, &held);
+}
+
+#[test]
+fn nor_is_a_copy_that_has_ended_meanwhile_and_cannot_be_read() {
+    for can_be_opened in [false, true] {
+        let paused = Paused::struck(PAUSES[0]);
+        // Else its size would tell.
+        paused.disk.tamper(&paused.name, |bytes| bytes.resize(paused.whole.len(), 0));
+        let_it_work(&mut open(&paused.disk, START_MS));
+        paused.disk.tamper(&paused.name, |bytes| *bytes = paused.whole.clone());
+        paused.fail(&paused.name);
+        let inode = paused.disk.inode(&paused.name);
+        paused.disk.change_faults(|faults| faults.forbidden_files.extend((!can_be_opened).then_some(inode)));
+        let mut store = open(&paused.disk, START_MS);
+        assert!(store.has_unread_files());
+        paused.disk.set_faults(Faults::default());
+        let_it_work(&mut store);
+        assert!(paused.held.iter().all(|it| store.contains(it.id()) == Ok(true)));
+    }
 }
