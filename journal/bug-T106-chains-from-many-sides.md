@@ -8,7 +8,7 @@
   Such a claim is *speculative*, and was dropped for want of budget or of a turn. Without parents that leaves a hole for a sweep. In a chain, the hole holds up all that follows, and keeps the peer's pulls near its oldest orphan.
 - **Fix, in part:** In a catch-up, while a peer delivers and has orphans that wait, its claims up to their newest parent are no longer speculative (`Claim::suspect`).
   In stories, nine nodes at 900 tx/s now take 24 to 31 s, where one seed took 50 s, and 20 s without parents. At 2,250 tx/s they take 31 to 36 s, and 26 s without parents. Over round trips of 100 ms they take 13 s.
-- **What is left:** Twenty nodes over round trips of 400 ms still take over 50 s. Holders still take turns at each slice. That a node with a full room of orphans gains too slowly was suspected too, and was not looked into.
+- **What is left:** The case now ends, but took 43 to 49 s in one run on crowded processors. Twenty nodes over round trips of 400 ms still take over 50 s. Holders still take turns at each slice. That a node with a full room of orphans gains too slowly was suspected too, and was not looked into.
 - **Tried,** on a few seeds of those stories:
   - Not asking that the peer delivers: about 3 s better, but a peer that has long been full could then be asked in vain for slice after slice.
   - Letting a peer with orphans pull slices that another owes: 32 s in place of 50 by itself, no steady gain beside the fix, and peers that hold the same would send it twice.
