@@ -1,7 +1,7 @@
 //! Nodes that have to wait for a processor say `busy` as soon as that makes anything late, and not before.
 
 use std::time::Duration;
-use tidewire_protocol::{Busy, Config, Verdict};
+use tidewire_protocol::{Busy, Config, Event, Verdict};
 
 use crate::network::Network;
 use crate::overload::payment;
@@ -47,4 +47,22 @@ fn nodes_that_wait_for_a_processor_and_fall_behind_with_their_links_are_busy_wit
 fn but_neither_is_a_reason_by_itself() {
     assert_eq!(time_to_busy(milliseconds(150), Duration::ZERO), None);
     assert_eq!(time_to_busy(Duration::ZERO, milliseconds(300)), None);
+}
+
+/// T37. The window that it has earned would shut, and it would take nothing new until its backlog had come.
+#[test]
+fn a_node_whose_answers_queue_for_a_second_in_a_heal_keeps_up_with_the_flood() {
+    let mut network = Network::mesh(4, |_, _| {});
+    let node = network.join(Config { listens: true, ..Config::default() }, &[0, 1, 2, 3]);
+    network.run_for(seconds(5));
+    network.cut_off([node]);
+    network.load(&[0], 6000, seconds(6));
+    network.run_for(seconds(4));
+    network.heal();
+    while network.fetched(node) < 200_000 {
+        network.load(&[0], 1000, milliseconds(100));
+    }
+    network.starve(node, seconds(1));
+    network.load(&[0], 1000, seconds(8));
+    assert_eq!(network.events(node, Event::FellBehind), 0);
 }
