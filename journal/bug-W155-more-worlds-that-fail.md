@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** fixed, for every seed that has been found.
+- **State:** all the seeds that it had are cured. Fresh ones show one more form.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -25,3 +25,9 @@
 - **Test:** Each is in `protocol: oracle/seeds.rs`, and failed before.
 - **Cost:** While no peer vouches, late stamps that fall where an outbound peer withholds something put off the timeout, for as long as such stamps are accepted.
   A slice that keeps gaining can cost one more pull from each peer in 2.5 s.
+
+## Still open
+
+One of 6,000 fresh worlds has a wrong answer: 912751, which has a test that is expected to fail. A node is catching up from a holder behind 5 kB/s, which dies, while a burst comes from another peer.
+The node then denies the holder's rest. By reading, the holder had shown those only in the flood's slices, of which a debt keeps just the count, and the burst has met that. No fix was tried.
+Keeping those slices unproven might cure it, but would do so for every peer that dies during a catch-up under load.

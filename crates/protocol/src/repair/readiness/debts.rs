@@ -112,6 +112,11 @@ impl Debt {
         !self.shown.is_empty() || !self.samples.is_empty()
     }
 
+    fn is_certain_in(&self, stamps: SliceRange) -> bool {
+        self.shown.iter().any(|(range, _)| range.within(stamps).width() > 0)
+            || self.samples.iter().any(|it| stamps.contains(it.slice))
+    }
+
     /// Whether only its debtor can prove anything of it.
     fn is_brief(&self) -> bool {
         matches!(self.unproven[..], [range] if range.count().is_none())
@@ -236,7 +241,9 @@ impl Debts {
                 self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
             let unheard = self.unheard.iter().filter(|it| witness.identity.is(&it.peer)).map(|it| it.peer.key);
             let keys: Vec<_> = debtors.chain(unheard).collect();
-            self.list.retain(|debt| !keys.contains(&debt.debtor.key));
+            // One that cannot read a file leaves that out of its answers, and names its stamps only in its caveat.
+            let is_unread = |debt: &Debt| witness.lasting_caveat().is_some_and(|it| debt.is_certain_in(it));
+            self.list.retain(|debt| !keys.contains(&debt.debtor.key) || is_unread(debt));
             self.met.retain(|debt| !keys.contains(&debt.debtor.key));
             self.unheard.retain(|it| !keys.contains(&it.peer.key));
         }

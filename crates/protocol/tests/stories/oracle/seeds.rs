@@ -72,6 +72,11 @@ known_to_fail! {
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159 breaks Claimed,
 }
 
+// `journal/bug-W155-more-worlds-that-fail.md`
+known_to_fail! {
+    a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751 breaks Shown,
+}
+
 // `journal/bug-T33-unproven-for-a-lifetime.md`
 known_to_fail! {
     a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
