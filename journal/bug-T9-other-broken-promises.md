@@ -27,6 +27,7 @@ These have no test.
 | The bound under siege for a client with a wrong clock | Two small sieges with such clients kept the limit |
 | The bound under siege over an inbound link; `busy` staged by three in four outbound peers | They were found by reading, and no scenario plays them |
 | Minutes for a sweep of a peer that has long been full | It was found by reading, and nothing was tried |
+| An upstream peer's floor of 1,024, in place of 64, while a heal strains the node | It is the cost of a fix of [T37](bug-T37-long-heal-collapses.md), and no attacker has played it |
 | A heal with a crippled flood | [The recorded seeds now pass](bug-N11-thin-backlog-heals-late.md), and no other is known |
 | Overhead at 70 tx/s | It compares two designs on real nodes, and breaks no limit |
 

@@ -33,7 +33,7 @@ A liar gains 2.5 s by the first, and nothing by the others that withholding did 
 
 ## Still open
 
-The first 2.5 s of a few payments, or among late stamps: that is how a payment looks that is on its way.
+The first 2.5 s of a few payments, or among late stamps: that is how a payment looks that is on its way. So is a burst whose holder dies in its first 2.5 s, which is what is left of [W177](bug-W177-burst-of-a-holder-that-dies.md).
 
 And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`, and seed 1000159). No rule can keep both promises there. A liar can send the very same bytes for as long as it likes,
 so a node that believed this one for ever would let any liar among 32 peers stop all its digests.
