@@ -81,6 +81,7 @@ impl Folder {
         let (is_format_lost, watermark_file, roll, peeking, draft) = Default::default();
         let folder = Self { disk, identity, is_format_lost, watermark_file, roll, peeking, draft };
         let disk = &*folder.disk;
+        folder.review_rescued()?;
         folder.clear_draft()?;
         if !has(WATERMARK) && !has_segments {
             // From the start there is one that is intact, so that no crash can look like damage to it.

@@ -71,6 +71,23 @@ impl Folder {
         self.move_durably(old_name, &name).map_err(io::Error::other)
     }
 
+    /// Removes what was kept only because it could not be read, and now proves to be the store's own.
+    pub(super) fn review_rescued(&self) -> io::Result<()> {
+        for name in self.disk.list()? {
+            let Some((old_name, _)) = name.strip_suffix(FOREIGN_SUFFIX).and_then(|it| it.rsplit_once('.')) else {
+                continue;
+            };
+            let is_own = |file: Arc<dyn File>| match number_before(REST_SUFFIX, old_name) {
+                Some(number) => Joined::open(file.clone(), file, self.checksum(number)).is_some(),
+                None => old_name == DRAFT && matches!(self.identify(&*file), Ok(Draft::Spent)),
+            };
+            if self.disk.open(&name).is_ok_and(is_own) {
+                let _ = self.disk.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
     pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {
         self.clear_draft()?;
         let mut own = self.draft.lock().expect(POISONED);

@@ -4,7 +4,7 @@ use tidewire_store::Disk;
 
 use crate::copying::let_it_work;
 use crate::damage::closed_pool;
-use crate::simulated::SimulatedDisk;
+use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
 
 fn put(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
@@ -49,4 +49,20 @@ fn what_a_kill_leaves_of_the_stores_own_work_is_not_taken_for_that() {
             assert!(!store.has_foreign_files(), "moment {moment}");
         }
     }
+}
+
+#[test]
+fn nor_for_long_is_a_rest_or_a_draft_that_could_not_be_read() {
+    let (disk, name, _) = closed_pool(true);
+    let (whole, rest) =
+        (disk.try_tamper(&name, |bytes| bytes.truncate(10_000)).unwrap(), name.replace("segment", "rest"));
+    let_it_work(&mut open(&disk, START_MS));
+    put(&disk, "draft", &whole[..5_000]);
+    disk.set_faults(Faults { unreadable_files: [disk.inode(&rest), disk.inode("draft")].into(), ..Faults::default() });
+    let mut store = open(&disk, START_MS);
+    let_it_work(&mut store);
+    assert!(store.has_foreign_files());
+    drop(store);
+    disk.set_faults(Faults::default());
+    assert!(!open(&disk, START_MS).has_foreign_files());
 }
