@@ -17,6 +17,7 @@ mod wrapping;
 use anyhow::{Context, Result, ensure};
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
+use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewire_client::{
@@ -51,9 +52,9 @@ const REREADING_REST: RangeInclusive<Duration> = Duration::from_secs(2)..=Durati
 
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
 pub async fn run(node: Client, legacy_address: &str) -> Infallible {
-    let (mut replays, mut was_cut_off) = (Replays::new(legacy_address), false);
+    let (mut replays, mut last_try) = (Replays::new(legacy_address), LastTry::default());
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays, &mut was_cut_off).await;
+        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays, &mut last_try).await;
         // That closes any second link, whose slot the next first one may need.
         replays.begin_anew();
         warn!("starting over: {error:#}");
@@ -61,17 +62,27 @@ pub async fn run(node: Client, legacy_address: &str) -> Infallible {
     }
 }
 
-/// If the last try heard nothing from the legacy node, the whole site may have been cut off, though its nodes vouch for each other.
+/// How the last link to the legacy node went.
+#[derive(Default)]
+struct LastTry {
+    /// Then the whole site may have been cut off, though its nodes vouch for each other.
+    heard_nothing: bool,
+    /// If the next dial succeeds all the same, the legacy node is only slow to read.
+    timed_out: bool,
+}
+
 async fn connect_and_carry(
     node: &Client,
     legacy_address: &str,
     replays: &mut Replays,
-    was_cut_off: &mut bool,
+    last_try: &mut LastTry,
 ) -> Result<Infallible> {
     let status = status_of(node).await?;
     let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
-    let in_touch_for = if std::mem::replace(was_cut_off, true) { Duration::ZERO } else { status.in_touch_for() };
+    let last = std::mem::replace(last_try, LastTry { heard_nothing: true, timed_out: false });
+    let in_touch_for = if last.heard_nothing { Duration::ZERO } else { status.in_touch_for() };
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
+    last.timed_out.then(|| legacy.wait_for_a_slow_reader()).transpose()?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
     replays.begin_anew();
     // When this is full the link is not read, and the backlog stays with the legacy node.
@@ -79,7 +90,7 @@ async fn connect_and_carry(
     let read = async {
         loop {
             let payment = reader.receive().await?;
-            *was_cut_off = false;
+            last_try.heard_nothing = false;
             sender.send(payment).await?;
         }
     };
@@ -117,10 +128,12 @@ async fn connect_and_carry(
         following: None,
         read_count: 0,
     };
-    tokio::select! {
+    let Err(error): Result<Infallible> = tokio::select! {
         end = read => end,
         end = bridge.carry() => end,
-    }
+    };
+    last_try.timed_out = error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::TimedOut);
+    Err(error)
 }
 
 async fn within<T>(limit: Duration, request: impl Future<Output = T>) -> Result<T> {
