@@ -421,7 +421,27 @@ fn a_boot_in_1970_brings_back_nothing_whoever_shares_it() {
 /// W181. The reckoning still lacks the first downtime.
 #[test]
 fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
-    for (peers, is_boot) in [(&[0][..], true), (&[], true), (&[0], false), (&[], false)] {
+    lose_the_clock_just_after_a_boot(&[0]);
+}
+
+#[test]
+#[should_panic(expected = "W181")]
+fn nor_should_it_at_a_node_that_has_never_had_a_peer() {
+    lose_the_clock_just_after_a_boot(&[]);
+}
+
+/// Such a node cannot tell that from a boot with the clock ahead, and would go on denying what is alive.
+#[test]
+fn but_there_it_ends_what_a_boot_that_was_ahead_has_hidden() {
+    let mut bench = Bench::start(HOUR_MS, Some(0));
+    bench.run(4);
+    bench.error_ms = LOST_MS;
+    bench.restart(0, true);
+    assert_eq!(bench.errors().0, 0);
+}
+
+fn lose_the_clock_just_after_a_boot(peers: &[i64]) {
+    for is_boot in [true, false] {
         let mut bench = Bench::start(0, Some(-HOUR_MS));
         bench.set_peers(peers, &[]);
         bench.run(4);
@@ -430,7 +450,7 @@ fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
             is_boot.then(|| bench.restart(0, true));
             bench.set_peers(peers, &[]);
             bench.run(15);
-            assert_eq!(bench.errors().0, 0, "{peers:?} and {is_boot}");
+            assert_eq!(bench.errors().0, 0, "W181, by a boot: {is_boot}");
         }
     }
 }
