@@ -3,8 +3,7 @@
 use super::*;
 
 /// All have been cut off for 4 s. Alice begins to stop so long after the heal.
-fn retired_after_a_cut(gap: Duration) -> Network {
-    let mut network = Network::mesh(3, |_, _| {});
+fn retired_after_a_cut(mut network: Network, gap: Duration) -> Network {
     network.load(&[ALICE, BOB, CAROL], 400, seconds(6));
     network.hold_up(seconds(4));
     network.load(&[ALICE, BOB, CAROL], 400, seconds(4) + gap);
@@ -15,14 +14,27 @@ fn retired_after_a_cut(gap: Duration) -> Network {
     network
 }
 
-/// T105
-#[test]
-fn a_node_that_has_handed_over_leaves_nothing_unproven() {
+fn assert_nothing_stays_unproven(new_network: impl Fn() -> Network) {
     for gap_ms in (0..1000).step_by(60) {
-        let mut network = retired_after_a_cut(milliseconds(gap_ms));
+        let mut network = retired_after_a_cut(new_network(), milliseconds(gap_ms));
         network.run_for(seconds(40));
         for node in [BOB, CAROL] {
             assert!(network.status(node).unproven_ms.is_empty(), "node {node} refuses, after a gap of {gap_ms} ms");
         }
     }
+}
+
+/// T105
+#[test]
+fn a_node_that_has_handed_over_leaves_nothing_unproven() {
+    assert_nothing_stays_unproven(|| Network::mesh(3, |_, _| {}));
+}
+
+/// A known issue: `journal/bug-T105-clean-stop-after-a-cut.md`.
+#[test]
+#[should_panic(expected = "refuses, after a gap")]
+fn nor_should_it_at_a_peer_that_it_has_not_asked() {
+    assert_nothing_stays_unproven(|| {
+        Network::new(&[&[CAROL], &[ALICE, CAROL], &[ALICE]], |_, it| it.discovers = false)
+    });
 }
