@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** all the seeds that it had are cured. Fresh ones show one more form.
+- **State:** all the seeds that it had are cured. Fresh ones show four more, which are older than those fixes.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -28,6 +28,10 @@
 
 ## Still open
 
-One of 6,000 fresh worlds has a wrong answer: 912751, which has a test that is expected to fail. A node is catching up from a holder behind 5 kB/s, which dies, while a burst comes from another peer.
+Four of 11,500 fresh worlds have a wrong answer. Each has a test that is expected to fail.
+
+In 912751 a node is catching up from a holder behind 5 kB/s, which dies, while a burst comes from another peer.
 The node then denies the holder's rest. By reading, the holder had shown those only in the flood's slices, of which a debt keeps just the count, and the burst has met that. No fix was tried.
 Keeping those slices unproven might cure it, but would do so for every peer that dies during a catch-up under load.
+
+In 913786 a holder behind 20 kB/s dies while another node fills the same slice, and a node denies its rest. In 914342 a node denies one payment that its peers are waiting for, and in 915752 three that a peer held at its last lapse. None of these three has been traced.

@@ -75,6 +75,9 @@ known_to_fail! {
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
     a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751 breaks Shown,
+    or_while_another_fills_the_same_slice: 913786 breaks Shown,
+    one_payment_is_denied_behind_peers_that_wait_for_it: 914342 breaks Behind,
+    three_that_a_peer_held_are_denied_after_a_lapse: 915752 breaks Lapse,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
