@@ -16,7 +16,7 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | `clock` comes before `missing_parents` | Not for a stamp that grew too old in its wait | Mended: [W165](bug-W165-missing-parents-for-an-aged-stamp.md). A node that has not caught up may not say `clock`, and there the parent did not come in time |
 | A refuted node is `busy` where it could not keep the promise | The runbook: it accepts nothing. The API's page: it accepts in one case | Both now say what the contract does. In that case nothing can be lost |
 | A node with no peers is not busy | It is for 6 s after a silent cut | Broken: [T24](bug-T24-busy-though-no-honest-peer-hears.md) |
-| What has expired is gone within seconds | Up to a lifetime later, and peers can still pull it | It goes by the time that has really passed, so it is not late after a jump. No client sees what is kept for peers, and no node whose clock is right takes it. The rest is broken: [W11](bug-W11-stranger-revives.md), [W106](bug-W106-expiry-waits-for-wrong-peers.md) |
+| What has expired is gone within seconds | Up to a lifetime later, and peers can still pull it | It goes by the time that has really passed, so it is not late after a jump. No client sees what is kept for peers, and no node whose clock is right takes it. The rest is broken: [W11](bug-W11-stranger-revives.md), [W106](bug-W106-expiry-waits-for-wrong-peers.md), [W181](bug-W181-second-boot-in-1970.md) |
 | A full node catches up as expiry makes room | It keeps what has expired for a stranger, or after a reboot | The first is broken: [N16](bug-N16-newcomer-among-full-pools.md). The second ends once peers confirm the time, and without them there is nothing to catch up on |
 | `wait=` answers once its time is up | `busy` after 15 s for a client that has closed its side | Mended: [T103](bug-T103-wait-of-a-half-closed-client.md) |
 | Every payment arrives within 30 s of a heal | If the line can carry it; minutes beside a peer that has long been full | No relay can beat its line. The minutes are broken: [T9](bug-T9-other-broken-promises.md) |
