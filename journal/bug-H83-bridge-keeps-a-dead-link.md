@@ -8,3 +8,4 @@
   That alone had it start over for ever beside a legacy node that reads a few kB a second. So a link that is made at the first try after such an end has no such limit.
 - **Test:** The cases `bridge_with_traffic_keeps_a_dead_link` and `bridge_drops_a_slow_legacy_reader`; `bridge: a_link_whose_other_end_has_vanished_is_given_up_within_half_a_minute`.
 - **Cost:** The bridge starts over once if its legacy node makes no room for 30 s. After that, or a cut of 30 to 45 s, the next cut is noticed as late as before.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -21,3 +21,4 @@
 - **Test:** The store's `unread.rs`, and `a_book_that_a_start_could_not_read_is_not_forgotten`. The case `failed_read_at_a_start_ends_a_paused_copy`, also with `--roll`, which CI runs.
 - **Cost:** A start that cannot read the watermark keeps the newest segment as an unfinished file. A bad sector at the end of a mended segment puts its file in quarantine, where it was only indexed anew.
 - **Left:** A segment whose own file fails for over 5 s while the rest of the disk works is mended without it, and that file goes into quarantine. A copy that then goes on by name is [L15](bug-L15-removed-while-being-copied-back.md)'s damaged original.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** Only a file that is not there counts as none. Any other withholds the all-clear, and goes into quarantine in place of being deleted or replaced. There it is logged, leaves all earlier stamps in doubt, and is tried every 5 s.
 - **Test:** `a_file_that_cannot_be_opened_is_neither_vouched_for_nor_deleted`, and the next.
 - **Cost:** A node now starts beside such a file in quarantine, where it refused to. The file stays until it can be opened.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -9,3 +9,4 @@
 - **Test:** The store's `misnamed.rs`.
 - **Cost:** After a crash during a rewrite, the start reads that segment and its draft once.
 - **Left:** A file that is put in the place of `roll`, `synced`, a `.count` or a `.reach` counts as damage to that.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

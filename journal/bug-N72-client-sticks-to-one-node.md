@@ -7,3 +7,4 @@
 - **Fix:** After any setback at an address, the library dials it anew, once a second at most. `ledger.py` and `wallet.py` keep no connections. Which one a browser uses is not for `wallet.html` to say, so give that two addresses.
 - **Test:** The cases `submit_sticks_to_a_busy_node_behind_a_balancer` and `commands_stick_to_a_cut_off_node_behind_a_balancer`. CI runs the second.
 - **Cost:** New connections while a node is `busy`.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A wait for one transaction costs no work, so the 15 s begin when it has ended. It still has only a seat that nobody else needs. Pages and streams, which can cost work, keep the limit.
 - **Test:** `the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone`.
 - **Cost:** A payee that has gone can keep such a seat for 5 minutes.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A request whose timer fires over a second late gets its time once more.
 - **Test:** The case `paused_get_gives_up`; `client: a_pause_of_the_client_is_not_taken_for_silence`.
 - **Cost:** A client that has been paused takes twice as long to leave a frozen node.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

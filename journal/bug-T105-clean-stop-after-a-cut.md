@@ -9,3 +9,4 @@
 - **Left:** A peer that it has not dialled, whose link is down just then, or that does not get all in the stop's 4 s. `nor_should_it_at_a_peer_that_it_has_not_asked` is expected to fail.
   The case passed three runs and failed the fourth, in one network of its 24. With 24 networks at once on crowded processors, 11 refused, 9 of them after a stop without an all-clear. Handing over to diallers too was not tried.
 - **Cost:** None. It is the peer's word about its own pool, as any answer is.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -16,3 +16,4 @@
 - **Test:** `chains_from_many_sides::the_chains_of_nine_nodes_heal_in_time`. `and_those_of_twenty_over_long_lines` and the case `chains_from_many_sides_never_catch_up` are expected to fail.
 - **Cost:** None in a heal without orphans. With them, some filters are sent in vain. In one simulation of `wallets-partition.toml` with 16 nodes at 2,000 tx/s, the wider rule that was tried first sent 3% more filters
   and 8% more pulls, hashed 1% more IDs, and healed in the same 6 s.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** Each start does, and removes one that proves to be the store's own.
 - **Test:** The case `own_rest_turns_foreign`; `nor_for_long_is_a_rest_or_a_draft_that_could_not_be_read`.
 - **Cost:** The run in which the reads failed still warns at its stop.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

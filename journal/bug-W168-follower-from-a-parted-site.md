@@ -8,3 +8,4 @@
   What had expired before the checkpoint was taken is in no checkpoint, and a site that is parted for so long cannot know of it.
 - **Test:** The case `follower_from_a_parted_site_is_not_told`; `store: a_pool_tells_whether_what_has_expired_since_anothers_checkpoint_was_in_that_one` and the next.
 - **Cost:** Up to 5 MB. A follower that has been away for over 12 s, and moves to a node that has restarted or was new meanwhile, is warned though it may have missed nothing.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -9,3 +9,4 @@
 - **Test:** `protocol: the_rest_of_a_seeds_burst_is_not_denied_however_long_that_has_been_dead`, and the case `burst_is_denied_once_its_holder_dies`.
 - **Cost:** No fingerprint can prove those stamps. So if the holder never comes back, they stay [unproven](bug-T33-unproven-for-a-lifetime.md) until they expire, even if other peers bring the rest.
 - **Left:** A holder that dies in the first 2.5 s, as in [W48](bug-W48-backlog-that-comes-by-other-peers.md).
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

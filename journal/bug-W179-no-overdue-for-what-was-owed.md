@@ -10,3 +10,4 @@
 - **Cost:** After [T33](bug-T33-unproven-for-a-lifetime.md) followers are warned too, though nothing is missing. The node cannot tell the two apart.
 - **Still open:** What a linked peer has shown can expire on its way, as when a cut heals late over a thin line. The case `no_overdue_while_the_holder_stays` is expected to fail.
   Nothing was tried. The same rule for linked peers would also warn in each catch-up on a pool that is expiring, and at a liar's word, so it needs a test of which follower lacks those stamps.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

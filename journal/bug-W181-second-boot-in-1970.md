@@ -8,3 +8,4 @@
 - **Test:** The case `second_boot_in_1970_revives`; `protocol: nor_does_one_just_after_another_boot_nor_a_step_back_then`.
 - **Cost:** None.
 - **Still open:** Without any peer's word, a long downtime looks the same as a boot with the clock ahead. The first form kept hiding there too, and so denied living payments (the case `boot_in_1970_keeps_denying`). To serve what has expired is the lesser harm. `nor_should_it_at_a_node_that_has_never_had_a_peer` is expected to fail.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

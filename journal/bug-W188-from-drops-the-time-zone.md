@@ -7,3 +7,4 @@
 - **Fix:** The command reads the offset itself, and applies it. Any other ending is refused.
 - **Test:** The case `from_drops_the_time_zone`; `tidewire: a_times_offset_is_applied_or_refused`.
 - **Cost:** None.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** Its [caveat](../docs/protocol.md#catching-up) takes in all stamps from the first that it has left out.
 - **Test:** `protocol: nobody_denies_on_its_word_what_it_has_left_out`, and the case `stopping_peer_still_vouches`.
 - **Cost:** A node with no other whole outbound peer refuses 404s for the newest stamps, and whole digests, during that stop and for up to 10 s more.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

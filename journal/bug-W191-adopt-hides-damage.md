@@ -7,3 +7,4 @@
 - **Fix:** It logs as a node does, and ends with a warning if it has met damage. It counts what has expired once that is mended.
 - **Test:** The case `adopt_hides_damage`, which CI runs.
 - **Cost:** None.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

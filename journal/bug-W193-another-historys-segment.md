@@ -1,6 +1,6 @@
 # W193: at a start, a segment from another backup passed for the one that had gone
 
-- **State:** fixed. It was left of L52, which covered only a running node.
+- **State:** open in the corner below, which was found by reading and has no test. The rest is fixed. It was left of L52, which covered only a running node.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** A folder had been restored, so it and the one that it replaced both had a segment 2048. Its own went missing, and the other was put back while the node was stopped.
   `verify` said "Sound", no damage was counted, a follower skipped that file's 50 payments, and 100 children were listed before their parents.
@@ -11,3 +11,4 @@
 - **Test:** The store's `histories.rs`, and the case `other_historys_segment_passes_for_its_own`.
 - **Cost:** Two more empty files for each segment. An earlier release leaves them behind when it deletes that.
 - **Left:** Only its count tells of a segment that an earlier release has written, or of a file whose first record is gone.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

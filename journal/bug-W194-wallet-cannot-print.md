@@ -7,3 +7,4 @@
 - **Fix:** Both say so, and end with 3. The first form still ended with 1 if that message could not be written either.
 - **Test:** The cases `wallet_py_says_not_spread_of_an_accepted_payment` and `wallets_say_not_spread_when_both_outputs_fail`.
 - **Cost:** None.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

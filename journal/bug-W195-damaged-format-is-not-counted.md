@@ -8,3 +8,4 @@
 - **Test:** The case `damaged_format_raises_no_alert`, and `store: that_is_counted_once`.
 - **Left:** Junk in `synced` or `roll` under a running node is not looked for, and so not counted.
 - **Cost:** None.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** A dialler that gave no pseudonym is taken to be of 0.1.0, and is waited for by that pause.
 - **Test:** The case `old_diallers_come_back_too_late`, and the story `a_listener_that_was_long_down_waits_for_a_dialler_of_the_first_release`. Without the fix that denies after 18 s.
 - **Cost:** If such a dialler never comes back, and no outbound peer vouches, the listener gives its first 404 after 33 s, and not 18.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** An empty `.rest` counts whatever the file is. The segment that 0.1.0 has entered counts as lost, and its records are salvaged to the end of the log.
 - **Test:** The case `going_back_revives_a_file_that_was_put_back`; `a_file_that_has_no_place_in_the_log_does_not_get_one_by_a_run_of_an_earlier_release`.
 - **Cost:** That upgrade reports damage. While 0.1.0 runs, it gives such a file its old place, as it does any that is put back.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

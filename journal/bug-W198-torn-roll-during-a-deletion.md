@@ -7,3 +7,4 @@
 - **Fix:** It also tries without.
 - **Test:** `a_roll_that_has_its_new_bytes_and_its_old_length_is_no_damage_during_a_deletion`.
 - **Cost:** None.
+- **Attacked:** Only indirectly, by `verify` after kills. [The list of tests](testing.md) has the finds.

@@ -7,3 +7,4 @@
 - **Fix:** It goes into quarantine, unless this run has read it and it has not been written to since.
 - **Test:** The case `finished_copy_is_denied_after_a_failed_read`, also with `--lasting`; `nor_is_a_copy_that_has_ended_meanwhile_and_cannot_be_read`.
 - **Cost:** A partial file that gets a bad sector leaves its stamps in doubt after the next start.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

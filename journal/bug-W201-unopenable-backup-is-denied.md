@@ -7,3 +7,4 @@
 - **Fix:** If the name now leads to another file, that is damage: the segment is written again, and the other goes into quarantine. A `draft` that may not be opened becomes foreign, and no longer stops a start.
 - **Test:** The case `unopenable_backup_is_denied_in_silence`, which needs root; `a_file_that_cannot_be_opened_is_neither_vouched_for_nor_deleted`.
 - **Cost:** None. A start still refuses a segment that it may not open.
+- **Attacked:** The fix was attacked on real nodes. [The list of tests](testing.md) has the finds.

@@ -896,3 +896,29 @@ Each was read by somebody who had not made it, and so was the stories' driver. T
 | The new test of W167 was rewritten with the second form of its fix | It no longer says what a new follower gets from a node that has never caught up |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` is a plain test again | Stricter. It failed on several commits, and the protocol was changed until it passed. It and its sibling still move with any change |
 | `a_new_folder_refutes_a_clock_from_before_the_program_was_written` is removed with the mechanism that it pinned | A stricter one in `clock/tests/memory.rs` replaces it |
+
+## With the fixes from `8d98c759` on
+
+Up to `a0269a96`, commit by commit, and by reading alone. Each was read by somebody who had not made it. No scenario, rule of the oracle or step of CI was changed.
+
+| Change | Verdict |
+|---|---|
+| `the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone` pinned the 503 that was T103. It asks that of a page now, and that a wait of 17 s for a transaction gets its usual answer | Rightly replaced, but **weaker**: that answer is not timed, so `not_found` at 15 s would pass. Two other tests rule out an answer at once |
+| `nor_do_many_large_ones`, which was new, is removed with the look-ups that it tested (N68) | **Weaker**. The bug is back, and `nor_does_a_long_chain_of_them` has another workload. `submit_whole_few_large_lines_cost_the_rest` is expected to fail again, but CI does not run it |
+| The half without peers of `nor_does_one_just_after_another_boot...`, which was new, is expected to fail, since that part of W181's fix was undone | **Weaker**, and listed as open. It ends at its first failure, so it no longer checks both the boot and the step back. The half with a peer is unchanged |
+| `submit_whole_floods_a_thin_line` is expected to fail (T101). It failed six runs of nine before these fixes | Its checks are the same, but it is **weaker**: H77's 33 lost lines would be expected too. `but_those_that_are_only_slow_still_count_as_under_way` still tests that fix |
+| `clean_stop_after_a_blip_ends_all_digests`, which was new, is expected to fail, after it failed one run of four (T105) | Its checks are the same, but it is **weaker**: it would not show the loss of the fix. `a_node_that_has_handed_over_leaves_nothing_unproven` would, and is unchanged but for a helper |
+| `ban_at_a_listener_that_has_always_been_behind` came into CI as an expected failure, and left it once H78 was fixed, since it allows only 1 s | The case is unchanged, and must now pass. **Weaker** in CI: the node's test in its place checks the disk and a restart, but not that second |
+| `no_crash_during_a_deletion...` failed one run of twelve, and `verify`, by which it judges, now accepts one more form of a torn roll (W198) | The test is unchanged, and the command was wrong. **Looser** only during a deletion, and the checksum must still fit |
+| `Paused::struck` in the new `unread.rs` closes the gap, and then began to use a segment that is not sealed | The first is stricter. The second is **another workload**, with no reason recorded: its three tests have no sealed form. The assertions are the same |
+| `a_node_that_is_behind_after_a_restart...` pinned the allowance of 8 s that was W183 | Stricter: a node that has not caught up gets none |
+| `a_link_whose_other_end_has_vanished...` also checks the limit with traffic, and that it can be lifted (H83) | Stricter. But it checks only the socket, and not when the bridge lifts the limit. CI runs neither case of that |
+| Seeds 700444, 724396, 724589 and 1721018 of the oracle must now pass, as must two new ones | Stricter. 912751 is a new expected failure, which is said to fail before these fixes too |
+| Ten cases are no longer expected to fail. CI runs eleven more cases, four of them as expected failures | Stricter. None of the ten was edited, and CI runs only one of them |
+| `ledger_copes_with_what_earlier_releases_say`, `no_hole_is_punched...` and `a_file_that_cannot_be_opened...` gained checks, and the simulated disk can forbid a file | Stricter |
+| Unit tests of the address book, the bans, the lists, the caveats and the descriptions, and the search of `copying.rs`, follow changed helpers | As strict: the same numbers, seeds and assertions |
+| `audit/cases/run` counts expected failures apart from skipped cases | The verdicts and its exit status are the same |
+| 35 cases came from testers | Each is the tester's own but for the first line of its docstring. None was left out |
+
+Since then, that wait of 17 s is timed too, and the three tests of `Paused::struck` were run once with a sealed segment, and passed.
+W192's new story failed its bound of 10 s before it was committed, since a dial hung across the restart, and allows 17 s. Nobody else has checked that.

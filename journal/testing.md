@@ -69,6 +69,25 @@ The searches and reading also found L69, L70, W165, H70, H76, H80 and T90.
 
 **Not attacked:** L77, W178, and the last two changes for T37. Finds are not falling yet. The new losses each need a file that is copied or moved, a rolling upgrade, or a wrong clock.
 
+## `4adbed13`: new bugs, and attacks on the last fixes
+
+| Part | Minutes | Finds | What held |
+|---|---|---|---|
+| The core | 54 | W190; T105, T106 | About 300 random worlds of up to 20 nodes with disk faults lost nothing. Rolling restarts at the peak |
+| Clients and connectors | 50 | W188, W189, W194; N71 to N74; H83, H84; T104 | Followers through every fault, 1,500 resumptions past expiry, 335,000 payments over bridges, odd HTTP |
+| The operator's tools | 51 | W191 to W193, W195 to W197; N70 | 345 random walks of the runbook at one node, and 59 in loaded networks, across three releases, lost nothing |
+
+Reading the code found L78 to L80, a test's rare failure W198, and reading the documents W184 to W187, H82 and T100 to T103.
+
+| Commit | The fixes of | Minutes | Finds | What held |
+|---|---|---|---|---|
+| `db025e4f` | Clients, the bridge and clocks | 23 | Five that those fixes had caused, in N68 (two), W181, W182 and H83, and all mended or undone. W179, W183 and W194 in other forms | W168, W188, N72, T104. Of H78, W189, N71, N73 and H84 only the cases were run |
+| `db025e4f` | The store, T105 and W196 | 28 | W199, W201, W202. W200 and T107, which those fixes had caused | 1,500 injected failures lost nothing. T103, T105, W191, W195. Of W178 and N70 only the cases were run, and L78 was only read |
+| `02b1127b` | Denials | 23 | T111, which W180's fix had caused, and T112 | W155, W177, W190, W192. T37's first two changes, on four nodes |
+| `a0269a96` | The later fixes | 23 | W202 in another form. T108 and T109, which fixes had caused | W193, W197, W199, W200, T106, T107. Of the second fixes of W181 to W183 and H83 only the cases were run |
+
+**Not attacked:** T108 to T110, and T37's window and pace. The testers found no loss this time, but `4adbed13` has one that W201's fix ends: root renames a copy over the active segment. Wrong answers are not falling.
+
 ## Checks
 
 | Commit | Check | Outcome |
@@ -120,8 +139,13 @@ The searches and reading also found L69, L70, W165, H70, H76, H80 and T90.
 | `4adbed13` | The 94 known cases | 92 kept, three of them only when started again from the right folder. W99 as above, and **T54's could not be set up**, twice |
 | `4adbed13` | 300 random worlds, from seed 852000 | 291 passed, 8 had not settled, 1 was starved, none failed |
 | `4adbed13` | The two crowds, one run each | T55 passed, with 1.8 s. **T37 failed**, with 47.8 s and 9% `busy`, where `de78f2c9` took 30.9 s on the same machine |
-
-Not run: all of `audit/run`, 20,000 small worlds, and growth from 8 links to 32 on real nodes.
+| `4adbed13`, `8d98c759` | `.ci/run` | Passed |
+| `db025e4f` | `.ci/run`, on a crowded machine | All tests passed. **Its test network was overloaded**, so it ended with 2 |
+| Between | 11,500 fresh small worlds | **Four denied wrongly** (W155). 21 stayed unsure after a loss, and 8 were late. All those fail on `4adbed13` too |
+| Between | The store's search of faults, on about 2,000 fresh seeds | **Two failed.** 781757 is a gap in its model. **770094, a denial, is unexplained**, and did not repeat in 1,300 runs |
+| Between | The crowd of T37, 14 runs of eight builds | [Six did not heal](bug-T37-long-heal-collapses.md), among them `de78f2c9` twice. None of those had the flood's window held open |
+| `02b1127b` | T105's case | **Failed**, after three passes on its own branch. T105 is open again |
+@@CHECKS@@
 
 ## Costs
 
@@ -143,13 +167,28 @@ Since `de78f2c9`: **a long heal on crowded processors takes half as long again**
 A node that only dials may flood on. A capped node with chains refused 14% after a cut, where it had refused none, and strangers can leave its clients a fiftieth of the line. Followers repeat more after a cut, and at earlier releases.
 `diallers.txt` and `expiry` have new fields. Nothing is new on the wire.
 
+The whole round, on Kestrel's rig: 120 nodes at the peak, one run each, in turn. Each cell has `9969ad98` and then `a0269a96`. All six passed.
+
+| | Overhead, B | p99, s | CPU, µs | Mean memory, MiB |
+|---|---|---|---|---|
+| 8 links | 4.84, 5.00 | 0.95, 0.93 | 6.3, 6.8 | 40.5, 41.3 |
+| 32 links | 5.16, 5.47 | 1.19, 1.13 | 6.9, 7.4 | 41.5, 42.7 |
+| With `--crash-every 2 --pause-every 3` | 11.0, 7.4 | 2.25, 2.32 | 12.4, 10.2 | 43.7, 44.1 |
+
+With those faults, the time to an OK at p99 was 7.9 and 13.7 s. That was not traced.
+
+Since `4adbed13`: a listener that comes from 0.1.0 waits 33 s for its diallers. A dialler's backlog, or a stranger's 84 payments a second, stops a listener's 404s (T111), and so does a peer's stop, for up to 10 s.
+Followers can warn in vain (T82), a listing takes one more request, and the bridge holds more payments back for 15 s. A node takes up to 5 MB more, and each segment two more empty files. Nothing is new on the wire.
+
 ## Leads
 
-- Seed 1810298 of the small worlds denied wrongly on `0d266b0e`. Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
+@@LEADS@@
+- A `Keep` that is delayed could settle what its sender gained later. A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
+- `wallet.html` once stuck to a cut-off node behind a balancer. An empty `Last-Event-ID` gets 400. A node whose room for orphans is full gains only 2,000 a second. Two walks left an empty file in quarantine after killed starts.
+- Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
 - A data folder that is swapped under a running node has its small files unsynced. A compaction within 5 s of a rename may overwrite a sound backup. A follower that moves within 12 s may miss `overdue`.
 - A stale `debts.mark` after two passes of `rsync`, SIGHUP during a start, and a cursor after a restore under 0.1.0, all by reading. A wiped dialler with `--proxy` left all nodes refusing digests.
-- The documents still promise less than at `9969ad98`, without a mark, about Place, accepting at a tie of votes, when peers' word on the time ends, cursors at 0.1.0, links that a thin uplink resets, and how long denials can be suspended.
-- A segment that is put back under one of the store's other names still gets the all-clear. With a capped dialler, chains and a cut, all sound nodes refused 404s for a whole run.
+- With a capped dialler, chains and a cut, all sound nodes refused 404s for a whole run.
 - Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.
 - World 272313: one 404 from a node that was frozen with its clocks three times in a row, and awake for only milliseconds in between. It passed twice more, here and on `9969ad98`.
 - A peer that refuses and then dies leaves no debt. The judge of `true_time` excuses a denial while orphans wait.

@@ -47,6 +47,9 @@ pub(crate) struct Shared {
     pub compactor_bell: Condvar,
     /// When all the records were last [found](crate::proofreading) intact on the device itself.
     pub read_cold_at: Mutex<Option<Instant>>,
+    /// Held while a rewritten file has a segment's name, and the catalog still has the old one. The count follows each time.
+    pub swapping: Mutex<()>,
+    pub swaps: AtomicU64,
     pub formats_lost: AtomicU64,
     closing: AtomicBool,
 }
@@ -65,6 +68,8 @@ impl Shared {
             writer_bell: Condvar::new(),
             compactor_bell: Condvar::new(),
             read_cold_at: Mutex::default(),
+            swapping: Mutex::default(),
+            swaps: AtomicU64::new(0),
             formats_lost: AtomicU64::new(0),
             closing: false.into(),
         }

@@ -53,6 +53,11 @@ pub(crate) fn cut_off_zeros(file: &dyn File, checksum: Checksum) -> io::Result<(
     if (zeros_from..size).contains(&end) { file.truncate(end.into()) } else { Ok(()) }
 }
 
+/// What stands for the inode of a [`Joined`] file.
+pub(crate) fn joined_inode(head: u64, rest: u64) -> u64 {
+    head.rotate_left(32) ^ rest
+}
+
 struct Ending {
     size: u32,
     /// Of the last one that is intact.
@@ -169,7 +174,7 @@ impl File for Joined {
     fn metadata(&self) -> Option<Metadata> {
         // It is another file if either part is.
         let (head, rest) = self.head.metadata().zip(self.rest.metadata())?;
-        Some(Metadata { inode: head.inode.rotate_left(32) ^ rest.inode, ..rest })
+        Some(Metadata { inode: joined_inode(head.inode, rest.inode), ..rest })
     }
 
     fn is_open_elsewhere(&self) -> Option<bool> {

@@ -132,6 +132,7 @@ fn the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone() {
     let node = TestNode::start(|_| {});
     let one = format!("/v1/transactions/{}?wait=17s", payment(1).id());
     let paths = [&one, "/v1/admissions/page?wait=5m", "/v1/admissions"];
+    let began = std::time::Instant::now();
     let [payee, waiter, mut follower] = paths.map(|path| node.begin("GET", path, 0));
     [&payee, &waiter, &follower].iter().for_each(|client| client.shutdown(Shutdown::Write).unwrap());
     assert_eq!(answer(waiter).unwrap().0, 503);
@@ -139,6 +140,7 @@ fn the_node_does_not_wait_for_ever_for_a_client_that_may_be_gone() {
     let (status, problem) = answer(payee).unwrap();
     let code = serde_json::from_slice::<serde_json::Value>(&problem).unwrap()["code"].take();
     assert!(code == "not_found" || code == "not_ready", "its wait was cut short: {status} {code}");
+    assert!(began.elapsed().as_secs() >= 17, "its wait was cut short");
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use tidewire_transaction::Slice;
 
-use super::{Compactor, has_lost_its_name, may_be_copied_in};
+use super::{Compactor, POISONED, has_lost_its_name, may_be_copied_in};
 use crate::dropped::Dropped;
 use crate::expired::Cleared;
 use crate::folder::Folder;
@@ -73,6 +74,7 @@ impl Compactor {
             }
         }
         let has_gap = skipped > 0 || needs_repair() || written.as_ref().is_ok_and(|survivors| survivors.is_older_form);
+        let mut swapping = None;
         let written = written.and_then(|survivors| {
             let rows = survivors.rows;
             let listings = self.summarised(rows.listings());
@@ -98,6 +100,7 @@ impl Compactor {
                 Some(fingerprint) => Original::Partial(fingerprint),
                 None => Original::Unread,
             };
+            swapping = Some(self.shared.swapping.lock().expect(POISONED));
             self.replace_original(folder, number, original)?;
             Ok((table, listings, rows.times(), dropped))
         });
@@ -113,6 +116,8 @@ impl Compactor {
         folder.sign(Signature::of_index(number, &table));
         let rewritten = Arc::new(Segment::sealed(segment.checksum(), draft, table).without(dropped));
         let lost = self.shared.catalog().replace(rewritten, &listings, dead_before);
+        self.shared.swaps.fetch_add(1, SeqCst);
+        drop(swapping);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
             self.shared.tail().forget_through(number);

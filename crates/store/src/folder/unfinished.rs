@@ -16,7 +16,7 @@ use crate::foreign::Owner;
 use crate::partial::Fingerprint;
 use crate::record::Checksum;
 use crate::recovery::is_full;
-use crate::unfinished::{Joined, ends_early, has_a_blank_gap, is_sealed};
+use crate::unfinished::{Joined, ends_early, has_a_blank_gap, is_sealed, joined_inode};
 use crate::{Disk, DiskError, File};
 
 /// What has a segment's name.
@@ -71,7 +71,11 @@ impl Folder {
 
     /// Whether a segment's name is known to lead to another file than this one, which it can tell without opening that.
     pub fn has_another_than(&self, number: u64, own: &dyn File) -> bool {
-        self.disk.inode_of(&segment_name(number)).zip(own.metadata()).is_some_and(|(named, own)| named != own.inode)
+        let mut named = self.disk.inode_of(&segment_name(number));
+        if own.is_joined() {
+            named = named.zip(self.disk.inode_of(&rest_name(number))).map(|(head, rest)| joined_inode(head, rest));
+        }
+        named.zip(own.metadata()).is_some_and(|(named, own)| named != own.inode)
     }
 
     /// The file that has a segment's name, if it is this pool's and ends early.
