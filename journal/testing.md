@@ -86,6 +86,8 @@ Reading the code found L78 to L80, a test's rare failure W198, and reading the d
 | `02b1127b` | Denials | 23 | T111, which W180's fix had caused, and T112 | W155, W177, W190, W192. T37's first two changes, on four nodes |
 | `a0269a96` | The later fixes | 23 | W202 in another form. T108 and T109, which fixes had caused | W193, W197, W199, W200, T106, T107. Of the second fixes of W181 to W183 and H83 only the cases were run |
 
+The final checks found W203, N75, H85, T110 and T113.
+
 **Not attacked:** T108 to T110, and T37's window and pace. The testers found no loss this time, but `4adbed13` has one that W201's fix ends: root renames a copy over the active segment. Wrong answers are not falling.
 
 ## Checks
@@ -145,7 +147,15 @@ Reading the code found L78 to L80, a test's rare failure W198, and reading the d
 | Between | The store's search of faults, on about 2,000 fresh seeds | **Two failed.** 781757 is a gap in its model. **770094, a denial, is unexplained**, and did not repeat in 1,300 runs |
 | Between | The crowd of T37, 14 runs of eight builds | [Six did not heal](bug-T37-long-heal-collapses.md), among them `de78f2c9` twice. None of those had the flood's window held open |
 | `02b1127b` | T105's case | **Failed**, after three passes on its own branch. T105 is open again |
-@@CHECKS@@
+| `d50f6144` | `.ci/run` | Passed. Its code is that of `a0269a96` |
+| `a0269a96` | The promises, on seeds 967961, 590918 and 806356, by a checker who wrote no code | 53 kept on the first and the last. **On 590918 two broke:** D5 (T4, 18.0 s), and S5 (T110, since fixed) |
+| `a0269a96` | The 94 known cases, and the contract's 50 checks | 93 kept, and W99 as above. All 50 passed |
+| `a0269a96` | 900 random worlds, from seed 960000 | 859 passed, 7 had not settled, 32 were starved. **Two failed:** W203 and N75 |
+| `a0269a96` | All 48 trials of `audit/run`, on a crowded machine | Nothing was lost or denied. **13 failed:** `tumult` (H85), `doubt`, `discovery`, `netgroups`, `nicked` and `payees` (T113), `pairs` and `steps` (T13), `retired` (T105), `wiped` (W187, or T44 again), `upgrade` (H80), `disks` (T11), and `squeezed` in its set-up. All but H85 and T113 are ascribed by their looks |
+| `a0269a96` | All 438 of `audit/cases`, 16 at once on a crowded machine | 416 passed, and 18 failed as expected. **H8's failed**, with 22% of a core where 20 are allowed, and so it does on `4adbed13`. **One each of T26 and T93 failed**, which are open. T4's could not be set up |
+| `a0269a96` | `peak.toml`, and the two crowds | Growth was -1% at listeners and -13% at nodes that only dial. T55 passed, with 1.6 s. **T37 passed once, with 24.9 s, and failed once, with 40.5 s** |
+
+Only CI, and the cases and trials that they concern, have been run since the fixes of T108 to T110. Not run at all: 20,000 small worlds on one commit.
 
 ## Costs
 
@@ -182,7 +192,6 @@ Followers can warn in vain (T82), a listing takes one more request, and the brid
 
 ## Leads
 
-@@LEADS@@
 - A `Keep` that is delayed could settle what its sender gained later. A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
 - `wallet.html` once stuck to a cut-off node behind a balancer. An empty `Last-Event-ID` gets 400. A node whose room for orphans is full gains only 2,000 a second. Two walks left an empty file in quarantine after killed starts.
 - Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
