@@ -5,7 +5,7 @@ use tidewire_transaction::Transaction;
 
 use crate::interceptors::withhold_bodies;
 use crate::network::Network;
-use crate::unproven::{answers_404, run_without_404};
+use crate::unproven::run_without_404;
 use crate::*;
 
 const HOLDER: usize = 3;
@@ -47,7 +47,7 @@ fn a_diallers_burst_is_denied_only_while_it_could_be_on_its_way() {
         network.run_for(seconds(4));
         for tenth in 40.. {
             assert!(tenth < 900, "it has not come");
-            assert!(dialled.iter().all(|&node| !answers_404(&network, node, &burst)), "after {tenth} tenths");
+            dialled.iter().for_each(|&node| network.assert_undenied(node, &burst));
             if dialled.iter().all(|&node| network.holds_all(node, &burst)) {
                 break;
             }

@@ -6,7 +6,7 @@ use tidewire_transaction::{Lifetime, Slice};
 
 use crate::interceptors::behave;
 use crate::network::Network;
-use crate::unproven::{answers_404, described_by_a_holder_that_leaves, run_without_404};
+use crate::unproven::{described_by_a_holder_that_leaves, run_without_404};
 use crate::*;
 
 fn listener() -> Config {
@@ -35,10 +35,10 @@ fn what_is_unproven_is_not_denied_by_the_nodes_for_which_that_one_vouches() {
     let erin = network.join(listener(), &[dave]);
     for _ in 0..300 {
         network.run_for(milliseconds(200));
-        assert!([dave, erin].iter().all(|&node| !answers_404(&network, node, &hers)), "it denies");
+        [dave, erin].iter().for_each(|&node| network.assert_undenied(node, &hers));
     }
     let fresh = [network.transaction()];
-    assert!([dave, erin].iter().all(|&node| network.is_whole(node) && answers_404(&network, node, &fresh)));
+    assert!([dave, erin].iter().all(|&node| network.is_whole(node) && network.denies(node, &fresh)));
     for node in [CAROL, dave] {
         network.restart(node);
         run_without_404(&mut network, erin, &hers, 20);
@@ -138,7 +138,7 @@ fn seed_with_a_strangers_caveat() -> Network {
 fn nor_is_one_heeded_for_stamps_from_after_the_catch_up() {
     let mut network = seed_with_a_strangers_caveat();
     let fresh = [network.transaction()];
-    assert!([ALICE, BOB].iter().all(|&node| answers_404(&network, node, &fresh)));
+    assert!([ALICE, BOB].iter().all(|&node| network.denies(node, &fresh)));
 }
 
 #[test]

@@ -6,9 +6,9 @@ use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::ferry::without_ferries;
 use crate::interceptors::{never_announce, withhold_bodies};
-use crate::network::{Network, machine_of};
+use crate::network::{Answer, Network, Question, machine_of};
 use crate::overload::payment;
-use crate::unproven::{answers_404, described_by_a_holder_that_leaves, run_without_404};
+use crate::unproven::{described_by_a_holder_that_leaves, run_without_404};
 use crate::*;
 
 fn listener() -> Config {
@@ -96,7 +96,7 @@ fn what_is_unproven_at_one_outbound_peer_should_not_be_denied_beside_another() {
     let whole = network.join(listener(), &[seed]);
     let node = network.join(listener(), &[whole, CAROL]);
     network.run_for(seconds(60));
-    assert!(!answers_404(&network, CAROL, &hers), "her stamp is proven");
+    assert_eq!(network.await_answer(CAROL, Question::Id(*hers[0].id())), Answer::NotReady, "her stamp is proven");
     run_without_404(&mut network, node, &hers, 5);
 }
 

@@ -112,10 +112,11 @@ fn nothing_is_denied_while_a_backlog_crosses() {
     network.cut_off([DAVE]);
     let his = network.load(&[DAVE], 1000, seconds(30));
     network.heal();
-    for tenths in 0..300 {
+    for _ in 0..300 {
         network.run_for(milliseconds(100));
-        let has_begun = network.holds(BOB, &his[1000]);
-        assert!(!(has_begun && network.denies_any(BOB, &his)), "he denies after {tenths} tenths of a second");
+        if network.holds(BOB, &his[1000]) {
+            network.assert_undenied(BOB, &his);
+        }
     }
     assert_carried(&mut network, &his, 0);
 }

@@ -157,7 +157,8 @@ fn a_node_that_a_ferry_feeds_stays_ready_meanwhile() {
         accepted.extend(network.load(&[3], 3000, milliseconds(100)));
         assert!(network.status(BOB).caught_up, "he is not ready after {tenths} tenths of a second");
     }
-    assert!(network.holds(BOB, &accepted[0]) && !network.denies_any(BOB, &accepted));
+    assert!(network.holds(BOB, &accepted[0]));
+    network.assert_undenied(BOB, &accepted);
 }
 
 /// A known issue: `journal/bug-T34-ferry-unsettles-sound-peers.md`. Many of the stamps are from before Bob's start.

@@ -3,7 +3,6 @@
 use tidewire_protocol::{Config, Event, Message};
 
 use crate::network::Network;
-use crate::unproven::answers_404;
 use crate::*;
 
 impl Network {
@@ -60,7 +59,7 @@ fn yet_none_of_them_denies_one_payment_that_is_slow_to_leave_its_holder_five_lin
                 network.set_uplink(ALICE, 10_000_000);
             }
             network.load_among_late_stamps(&nodes[1..]);
-            assert!(!nodes.iter().any(|&node| network.denies_any(node, &only)), "at step {step} of {held_up_for}");
+            nodes.iter().for_each(|&node| network.assert_undenied(node, &only));
         }
         assert!(nodes.iter().all(|&node| network.is_whole(node)));
     }
@@ -82,7 +81,7 @@ fn nor_any_that_was_stamped_ahead() {
                 network.set_uplink(ALICE, 10_000_000);
             }
             network.load_among_late_stamps(&nodes[1..]);
-            assert!(!nodes.iter().any(|&node| answers_404(&network, node, &hers)), "at step {step} of {held_up_for}");
+            nodes.iter().for_each(|&node| network.assert_undenied(node, &hers));
         }
         network.assert_everywhere(&hers);
     }
@@ -104,7 +103,7 @@ fn nor_any_of_a_backlog_that_was_stamped_ahead() {
                 network.set_uplink(thin, 10_000_000);
             }
             network.load_among_late_stamps(&nodes[thin + 1..]);
-            assert!(!nodes.iter().any(|&node| answers_404(&network, node, &hers)), "at step {step} of {held_up_for}");
+            nodes.iter().for_each(|&node| network.assert_undenied(node, &hers));
         }
         assert!(nodes.iter().all(|&node| network.is_whole(node)));
     }

@@ -7,15 +7,15 @@ use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
 use crate::network::{Network, ONE_WAY, address_of};
-use crate::unproven::answers_404;
 use crate::*;
 
 #[track_caller]
 fn run_undenied(network: &mut Network, nodes: &[usize], accepted: &[Transaction], duration: u64) {
-    for step in 0..50 * duration {
+    for _ in 0..50 * duration {
         network.run_for(milliseconds(20));
-        let denier = nodes.iter().find(|&&node| answers_404(network, node, accepted));
-        assert_eq!(denier, None, "it denies after {} ms", 20 * step);
+        for &node in nodes {
+            network.assert_undenied(node, accepted);
+        }
     }
 }
 
@@ -371,7 +371,7 @@ fn a_slice_that_keeps_gaining_counts_as_shown() {
     let first = network.load_with(&[ALICE], 2, seconds(6), |network| network.stamped(stamp, &[]));
     for _ in 0..20 {
         network.load_with(&[ALICE], 2, seconds(1), |network| network.stamped(stamp, &[]));
-        assert!(!answers_404(&network, BOB, &first));
+        network.assert_undenied(BOB, &first);
     }
 }
 

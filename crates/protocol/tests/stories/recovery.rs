@@ -86,7 +86,7 @@ fn a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three() {
         let missed = network.load(&[ALICE, CAROL], 360, milliseconds(100 * tenths));
         network.pool(BOB).room = Room::Plenty;
         for _ in 0..28 {
-            assert!(!network.denies_any(BOB, &missed));
+            network.assert_undenied(BOB, &missed);
             network.load(&[ALICE, CAROL], 360, milliseconds(100));
         }
         assert!(network.is_whole(BOB), "after {tenths} tenths of a second");
@@ -123,7 +123,7 @@ fn so_is_one_that_had_none_at_its_return_among_late_stamps() {
     }
     network.pool(BOB).room = Room::Plenty;
     for _ in 0..28 {
-        assert!(!network.denies_any(BOB, &missed));
+        network.assert_undenied(BOB, &missed);
         network.load(&[ALICE, CAROL], 360, milliseconds(100));
     }
     assert!(network.is_whole(BOB));
@@ -140,6 +140,6 @@ fn what_peers_have_shown_to_a_node_without_room_stays_owed() {
     network.pool(BOB).room = Room::Plenty;
     for _ in 0..600 {
         network.run_for(milliseconds(100));
-        assert!(!network.denies_any(BOB, &missed));
+        network.assert_undenied(BOB, &missed);
     }
 }

@@ -7,7 +7,7 @@ use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery, never_announce};
 use crate::network::Network;
-use crate::unproven::{answers_404, run_without_404};
+use crate::unproven::run_without_404;
 use crate::*;
 
 const DAVE: usize = 4;
@@ -26,7 +26,7 @@ fn hidden_behind(slices: u64) -> (Network, [Transaction; 1]) {
     let hers = [network.stamped(first_ms + slices * 64, &[])];
     network.accept(ALICE, &hers[0]);
     network.run_for(seconds(20));
-    assert!(network.is_whole(CAROL) && answers_404(&network, CAROL, &hers));
+    assert!(network.is_whole(CAROL) && network.denies(CAROL, &hers));
     (network, hers)
 }
 
@@ -110,7 +110,7 @@ fn nor_if_it_cannot_read_them() {
     run_without_404(&mut network, CAROL, &hers, 20);
 }
 
-/// Three have dialled each other and Alice, who accepts 25 s of her line at once. Returns when one of them last denied any.
+/// Three have dialled each other and Alice, who accepts 25 s of her line at once. Returns when one of them was last asked for one that it denied.
 fn last_denial_of_a_burst(seed: u64, bytes_per_second: u32, size: usize) -> Duration {
     let mut network = Network::watched(seed);
     for seeds in [&[][..], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2]] {
@@ -123,11 +123,13 @@ fn last_denial_of_a_burst(seed: u64, bytes_per_second: u32, size: usize) -> Dura
     let payment = |at: usize| Transaction::new(network.now_ms(), &[], &at.to_le_bytes().repeat(size / 8)).unwrap();
     let burst = Vec::from_iter((0..25 * bytes_per_second as usize / size).map(payment));
     burst.iter().for_each(|it| network.accept(ALICE, it));
-    let is_denied_by = |_: &u64| {
+    let began_at = network.now();
+    for _ in 1..400 {
         network.run_for(milliseconds(100));
-        (1..4).any(|node| answers_404(&network, node, &burst))
-    };
-    milliseconds(100 * (1..400).filter(is_denied_by).last().unwrap_or(0))
+        (1..4).for_each(|node| _ = network.look_for(node, burst.iter().map(|it| *it.id())));
+    }
+    network.await_answers();
+    network.take_denials().iter().map(|it| it.asked_at - began_at).max().unwrap_or_default()
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tidewire_protocol::{Message, Room};
 
 use crate::bypass::around_a_full_node;
 use crate::network::Network;
-use crate::unproven::{answers_404, run_without_404};
+use crate::unproven::run_without_404;
 use crate::*;
 
 const DAVE: usize = 3;
@@ -34,7 +34,7 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
     }
     network.run_for(milliseconds(200));
     for tenths in 0.. {
-        assert!(![BOB, ERIN].iter().any(|&it| answers_404(&network, it, &his)), "denied after {tenths} tenths");
+        [BOB, ERIN].iter().for_each(|&it| network.assert_undenied(it, &his));
         assert!(tenths < 3000 && network.status(BOB).caught_up);
         if network.holds_all(ERIN, &his) {
             assert!(tenths > 200, "it came too soon to tell");

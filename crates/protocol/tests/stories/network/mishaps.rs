@@ -26,7 +26,9 @@ pub struct Path {
 impl Network {
     /// One with no nodes yet, whose salts come from this seed.
     pub fn watched(seed: u64) -> Self {
-        Self { random: Dice(ChaCha8Rng::seed_from_u64(seed)), mishaps: Some(Mishaps::default()), ..Self::default() }
+        let mut network = Self::default();
+        (network.random, network.mishaps) = (Dice(ChaCha8Rng::seed_from_u64(seed)), Some(Mishaps::default()));
+        network
     }
 
     /// Between two nodes, both ways.
@@ -54,6 +56,7 @@ impl Network {
             self.transmit(link, node, ends[0] + ends[1] - node, Input::Closed(link));
         }
         self.pause(node);
+        self.hang_up_on_clients(node);
         self.mishaps().dead.insert(node);
     }
 

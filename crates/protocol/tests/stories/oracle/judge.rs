@@ -3,6 +3,7 @@
 //! A node's *duties* are the payments that it may not call absent. They follow from what its peers really held, and from
 //! what it has read on its links. The peers that it *goes by* are its outbound ones, or all if it has none.
 
+mod asking;
 mod duties;
 mod watching;
 
@@ -10,7 +11,7 @@ use fixedbitset::FixedBitSet as Set;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use tidewire_protocol::wire::Probe;
-use tidewire_protocol::{LinkId, Status};
+use tidewire_protocol::{LinkId, Status, Ticket};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use super::world::{FOR_GOOD, Fault, Ingredient, World};
@@ -114,6 +115,7 @@ struct Node {
     life: Life,
     life_since: u64,
     status: Status,
+    is_ready: bool,
     held: Set,
     /// In the order of admission, and how many of each slice.
     admitted: Vec<usize>,
@@ -132,11 +134,18 @@ struct Node {
     whole_at: u64,
     /// Since when it has kept on admitting what is overdue, and when it last did.
     gaining: (u64, u64),
+    /// The open questions for what nobody has, when they were asked, and how they and the last have fared.
+    probes: Vec<Ticket>,
+    probed_at: u64,
+    was_probe_refused: bool,
+    gives_answers: bool,
 }
 
 pub struct Judge<'a> {
     pub now: u64,
     pub failures: Failures,
+    /// A question for a duty has got past a node's first refusal, and so may have changed the course of things.
+    pub has_asked: bool,
     world: &'a World,
     lifetime: Lifetime,
     start_ms: u64,
@@ -165,13 +174,14 @@ impl<'a> Judge<'a> {
         let loads = world.ingredients.iter().map(|it| if let Ingredient::Load(time, _) = it { end(time) } else { 0 });
         let quiet_at = loads.fold(calm_at, u64::max) + 5000;
         let nothing = Moment { held: vec![Set::new(); world.size], known: vec![Set::new(); world.size] };
-        let (now, failures, payments, places, slices, alive, probes, bytes, unsettled_at) = Default::default();
+        let (now, failures, has_asked, payments, places, slices, alive, probes, bytes, unsettled_at) =
+            Default::default();
         let nodes = (0..world.size).map(|_| Node::default()).collect();
         let (past, trace) =
             (vec![nothing; (ON_ITS_WAY / LOOK) as usize].into(), is_traced.then(|| vec![String::new(); world.size]));
         #[rustfmt::skip]
         let mut judge = Self {
-            now, failures, world, lifetime, start_ms, nodes, payments, places, slices, alive, past, probes, calm_at, quiet_at, bytes, unsettled_at, trace,
+            now, failures, has_asked, world, lifetime, start_ms, nodes, payments, places, slices, alive, past, probes, calm_at, quiet_at, bytes, unsettled_at, trace,
         };
         (0..world.size).for_each(|node| judge.lapse(node, true));
         judge
@@ -236,9 +246,8 @@ impl<'a> Judge<'a> {
             .for_each(|(node, link, message)| self.overhear(network, node, link, message));
         (0..self.nodes.len()).for_each(|node| self.note_admissions(network, node));
         (0..self.nodes.len()).for_each(|node| self.note_status(network, node));
-        for (node, duties) in self.duties().into_iter().enumerate() {
-            self.judge_answers(node, &duties);
-        }
+        let duties = self.duties();
+        self.judge_answers(network, &duties);
         if self.now >= self.calm_at && self.now.is_multiple_of(200) {
             (0..self.nodes.len()).for_each(|node| self.judge_progress(node));
         }

@@ -12,7 +12,7 @@ use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use super::judge::{Failures, Judge, LOOK, Life, Rule};
 use super::world::{Fault, Ingredient, Load, PLOTS_FROM, Parents, Stamps, World};
 use crate::milliseconds;
-use crate::network::{Network, address_of, machine_of};
+use crate::network::{Form, Network, address_of, machine_of};
 
 /// A client offers a node 10,000 a second at most.
 const OFFERS_MAX: u64 = 10 * LOOK;
@@ -20,9 +20,23 @@ const OFFERS_MAX: u64 = 10 * LOOK;
 const NOWHERE: usize = 100;
 const WIDE_LINE: u64 = 1_000_000_000;
 
-/// To its end, or `until` that rule is broken.
-pub fn play(world: &World, until: Option<Rule>, is_traced: bool) -> Failures {
+/// To its end, or `until` that rule is broken, once for each form. A question in one form may fetch what the other would have
+/// denied. If none has got past a first refusal, the next play would be the same, and is left out.
+pub fn play(world: &World, forms: &[Form], until: Option<Rule>, is_traced: bool) -> Failures {
+    let mut failures = Failures::new();
+    for &form in forms {
+        let judge = play_once(world, form, until, is_traced);
+        judge.failures.into_iter().for_each(|(rule, how)| _ = failures.entry(rule).or_insert(how));
+        if !judge.has_asked || until.is_some_and(|rule| failures.contains_key(&rule)) {
+            break;
+        }
+    }
+    failures
+}
+
+fn play_once(world: &World, form: Form, until: Option<Rule>, is_traced: bool) -> Judge<'_> {
     let (mut network, lifetime) = set_up(world);
+    network.judge_only(form);
     let mut judge = Judge::new(world, lifetime, network.now_ms(), is_traced);
     let mut clients = Vec::new();
     for ingredient in &world.ingredients {
@@ -39,7 +53,7 @@ pub fn play(world: &World, until: Option<Rule>, is_traced: bool) -> Failures {
         network.run_for(milliseconds(LOOK));
         judge.look(&mut network);
     }
-    judge.failures
+    judge
 }
 
 fn set_up(world: &World) -> (Network, Lifetime) {

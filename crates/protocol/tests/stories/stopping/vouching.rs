@@ -3,7 +3,7 @@
 use tidewire_protocol::Config;
 
 use crate::network::Network;
-use crate::unproven::{answers_404, run_without_404};
+use crate::unproven::run_without_404;
 use crate::*;
 
 /// W190.
@@ -16,7 +16,7 @@ fn nobody_denies_on_its_word_what_it_has_left_out() {
     network.run_for(milliseconds(700));
     let newcomer = network.join(Config { discovers: false, ..Config::default() }, &[BOB]);
     for _ in 0..40 {
-        assert!(!answers_404(&network, CAROL, &payment) && !answers_404(&network, newcomer, &payment));
+        [CAROL, newcomer].iter().for_each(|&node| network.assert_undenied(node, &payment));
         network.run_for(milliseconds(100));
     }
     network.restart(BOB);

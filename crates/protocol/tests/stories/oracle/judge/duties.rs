@@ -1,8 +1,8 @@
-//! What each node may not call absent, and whether it does.
+//! What each node may not call absent.
 
 use fixedbitset::FixedBitSet as Set;
 
-use super::{HEAL, Judge, Life, Moment, Node, ON_ITS_WAY, Rule, SILENCE, Word, in_at_least, is_whole, without};
+use super::{Judge, Life, Moment, ON_ITS_WAY, Rule, Word, in_at_least, is_whole, without};
 
 impl Judge<'_> {
     pub(super) fn duties(&mut self) -> Vec<Vec<(Rule, Set)>> {
@@ -84,25 +84,5 @@ impl Judge<'_> {
         let lacking =
             duties.into_iter().map(|(rule, set)| (rule, &without(&set, &self.nodes[node].held) & &self.alive));
         lacking.filter(|it| !it.1.is_clear()).collect()
-    }
-
-    /// A digest or a listing is given only if every stamp in it would be denied, so those need no rule of their own.
-    pub(super) fn judge_answers(&mut self, node: usize, duties: &[(Rule, Set)]) {
-        let Node { status, lapses, gaining, .. } = &self.nodes[node];
-        let is_denied = |&place: &usize| {
-            let stamp = self.payments[place].0.id().created_ms;
-            stamp >= status.unverified_before_ms.unwrap_or(0) && !status.unproven_ms.contains(&stamp)
-        };
-        let must_wait = |rule| match rule {
-            Rule::Lapse => lapses.iter().flatten().all(|it| self.now - it.ended_at < HEAL - SILENCE),
-            _ => rule == Rule::Stale && gaining.1 - gaining.0 > SILENCE && gaining.1 == self.now,
-        };
-        let wrong = duties.iter().filter(|_| status.caught_up).find_map(|(rule, set)| {
-            match set.ones().any(|it| is_denied(&it)) {
-                true => Some((*rule, "denies", set.ones().filter(is_denied).collect())),
-                false => must_wait(*rule).then(|| (Rule::Ready, "is ready without", set.clone())),
-            }
-        });
-        wrong.into_iter().for_each(|(rule, what, set)| self.fail(rule, node, what, &set));
     }
 }

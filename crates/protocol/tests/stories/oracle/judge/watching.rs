@@ -4,11 +4,11 @@ use fixedbitset::FixedBitSet as Set;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewire_protocol::wire::{Method, Parts};
-use tidewire_protocol::{LinkId, Message, Pool, Room, Status};
+use tidewire_protocol::{LinkId, Message, Pool, Room};
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::{HEAL, Judge, Lapse, Life, ON_ITS_WAY, Rule, SILENCE, Shown, Word, is_whole, without};
-use crate::network::Network;
+use crate::network::{Network, is_ready};
 use crate::oracle::world::{Fault, World};
 
 impl Judge<'_> {
@@ -127,9 +127,10 @@ impl Judge<'_> {
     pub(super) fn note_status(&mut self, network: &mut Network, node: usize) {
         let (now, it) = (self.now, &mut self.nodes[node]);
         if it.life != Life::Running {
-            return it.status = Status::default();
+            return (it.status, it.is_ready) = Default::default();
         }
         it.status = network.status(node);
+        it.is_ready = is_ready(&it.status);
         let has_outbound = it.status.peers.iter().any(|it| it.dialled.is_some());
         let peers = it.status.peers.iter().map(|it| (it.dialled.is_some(), network.peer_on(it.link, node), it.link));
         it.has_met.extend(peers.clone().map(|it| it.1));
@@ -151,11 +152,12 @@ impl Judge<'_> {
         } else {
             it.room_at = now
         }
-        if is_whole(&it.status) && it.status.unproven_ms.is_empty() {
-            it.whole_at = now;
+        if is_whole(&it.status) && it.status.unproven_ms.is_empty() && self.gives_answers(network, node) {
+            self.nodes[node].whole_at = now;
         }
+        let it = &self.nodes[node];
         let (is_silent, is_full) = (now - it.heard_at > SILENCE, now - it.room_at.max(it.life_since) > 200);
-        if is_silent && it.status.caught_up {
+        if is_silent && it.is_ready {
             self.fail(Rule::Unheard, node, "is ready after a silence", &Set::new());
         }
         [(is_silent, true), (is_full, false)].into_iter().filter(|it| it.0).for_each(|it| self.lapse(node, it.1));

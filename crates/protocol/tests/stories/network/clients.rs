@@ -1,0 +1,265 @@
+//! Clients that ask a node for a payment, for a digest, or whether it is ready. They are answered as the API would answer them.
+//!
+//! An answer can take round trips. So a story that forbids a denial does not wait for it: it goes on at its own pace, and fails
+//! when the denial comes, at the latest as its network is dropped.
+//!
+//! `FORM=404` or `FORM=digest` has them ask in only that way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::panic::Location;
+use std::time::Duration;
+use tidewire_protocol::{Instant, Status, Ticket};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use super::Network;
+
+/// A client gives up after so long.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A way of saying that a payment is absent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Form {
+    /// A digest of its slice that leaves it out.
+    Digest,
+    NotFound,
+}
+
+impl Form {
+    /// Those that are judged.
+    pub fn all() -> Vec<Self> {
+        match std::env::var("FORM").as_deref() {
+            Ok("404") => vec![Self::NotFound],
+            Ok("digest") => vec![Self::Digest],
+            _ => vec![Self::Digest, Self::NotFound],
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Question {
+    Id(TransactionId),
+    /// Of these stamps.
+    Digest(Range<u64>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    Found,
+    /// A 404, or a digest, which denies all that it leaves out.
+    Denied,
+    NotReady,
+}
+
+/// A node has called a living payment absent.
+#[derive(Debug, Clone, Copy)]
+pub struct Denial {
+    pub node: usize,
+    pub id: TransactionId,
+    pub form: Form,
+    pub asked_at: Instant,
+}
+
+pub(super) struct Clients {
+    forms: Vec<Form>,
+    /// In the order in which they were made.
+    open: BTreeMap<Ticket, Request>,
+    /// What those are looking for, at which node.
+    sought: BTreeSet<(usize, Form, TransactionId)>,
+    answers: BTreeMap<Ticket, Answer>,
+    denials: Vec<Denial>,
+}
+
+struct Request {
+    node: usize,
+    question: Question,
+    asked_at: Instant,
+    /// Payments that exist, and that the answer is about.
+    sought: Vec<TransactionId>,
+    /// Where a story has forbidden their denial.
+    forbidden_at: Option<&'static Location<'static>>,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        let (open, sought, answers, denials) = Default::default();
+        Self { forms: Form::all(), open, sought, answers, denials }
+    }
+}
+
+impl Question {
+    fn form(&self) -> Form {
+        if matches!(self, Self::Id(_)) { Form::NotFound } else { Form::Digest }
+    }
+
+    fn stamps(&self) -> Range<u64> {
+        match self {
+            Self::Id(id) => id.created_ms..id.created_ms + 1,
+            Self::Digest(stamps) => stamps.clone(),
+        }
+    }
+}
+
+impl Network {
+    /// From now on, [`look_for`](Self::look_for) and all that builds on it ask in only this way.
+    pub fn judge_only(&mut self, form: Form) {
+        self.clients.forms = vec![form];
+    }
+
+    pub fn is_ready(&self, node: usize) -> bool {
+        is_ready(&self.status(node))
+    }
+
+    /// Asks, and goes on. See [`answer`](Self::answer).
+    pub fn ask(&mut self, node: usize, question: Question) -> Ticket {
+        let is_open = is_open(&self.status(node), question.stamps());
+        self.request(Request { node, question, asked_at: self.now, sought: Vec::new(), forbidden_at: None }, is_open)
+    }
+
+    /// `None` until it has come. It can be taken once.
+    pub fn answer(&mut self, ticket: Ticket) -> Option<Answer> {
+        self.give_up_overdue();
+        self.clients.answers.remove(&ticket)
+    }
+
+    /// Asks, and runs until the answer has come.
+    pub fn await_answer(&mut self, node: usize, question: Question) -> Answer {
+        let ticket = self.ask(node, question);
+        self.await_answers();
+        self.answer(ticket).expect("nothing is open")
+    }
+
+    /// Asks for each of these that a node lacks, and for a digest of each slice that has one, unless that is being asked already.
+    /// Goes on at once. See [`take_denials`](Self::take_denials). Returns whether any got past the node's first refusal.
+    pub fn look_for(&mut self, node: usize, ids: impl IntoIterator<Item = TransactionId>) -> bool {
+        self.seek(node, ids, None)
+    }
+
+    /// Those that have come since the last call.
+    pub fn take_denials(&mut self) -> Vec<Denial> {
+        std::mem::take(&mut self.clients.denials)
+    }
+
+    /// Looks for these now. The story fails as soon as one is denied.
+    #[track_caller]
+    pub fn assert_undenied(&mut self, node: usize, accepted: &[Transaction]) {
+        self.seek(node, accepted.iter().map(|it| *it.id()), Some(Location::caller()));
+    }
+
+    /// Looks for these, and runs until all answers have come. Returns whether one was denied, in every form that is judged.
+    pub fn denies(&mut self, node: usize, accepted: &[Transaction]) -> bool {
+        self.await_answers();
+        self.look_for(node, accepted.iter().map(|it| *it.id()));
+        self.await_answers();
+        let denials = self.take_denials();
+        self.clients.forms.iter().all(|&form| denials.iter().any(|it| it.node == node && it.form == form))
+    }
+
+    /// Runs until no client is waiting.
+    pub fn await_answers(&mut self) {
+        while !self.clients.open.is_empty() {
+            self.run_for(Duration::from_millis(10));
+            self.give_up_overdue();
+        }
+    }
+
+    /// Its clients lose their connections.
+    pub(super) fn hang_up_on_clients(&mut self, node: usize) {
+        let tickets = self.clients.open.iter().filter(|(_, it)| it.node == node).map(|(&ticket, _)| ticket);
+        Vec::from_iter(tickets).into_iter().for_each(|ticket| self.conclude(ticket, false));
+    }
+
+    fn seek(
+        &mut self,
+        node: usize,
+        ids: impl IntoIterator<Item = TransactionId>,
+        forbidden_at: Option<&'static Location<'static>>,
+    ) -> bool {
+        self.give_up_overdue();
+        let status = self.status(node);
+        let is_exposed = |id: &TransactionId| is_open(&status, Question::Id(*id).stamps()) && self.lacks(node, id);
+        let mut ids = Vec::from_iter(ids.into_iter().filter(is_exposed));
+        ids.sort_unstable_by_key(|id| (id.slice(), *id));
+        for form in self.clients.forms.clone() {
+            let new = Vec::from_iter(ids.iter().copied().filter(|&id| self.clients.sought.insert((node, form, id))));
+            for sought in new.chunk_by(|one, next| form == Form::Digest && one.slice() == next.slice()) {
+                let question = match form {
+                    Form::NotFound => Question::Id(sought[0]),
+                    Form::Digest => Question::Digest(sought[0].slice().start_ms()..sought[0].slice().next().start_ms()),
+                };
+                self.request(
+                    Request { node, question, asked_at: self.now, sought: sought.to_vec(), forbidden_at },
+                    true,
+                );
+            }
+        }
+        !ids.is_empty()
+    }
+
+    fn request(&mut self, request: Request, is_open: bool) -> Ticket {
+        self.serial += 1;
+        let ticket = Ticket(self.serial);
+        self.clients.open.insert(ticket, request);
+        self.conclude(ticket, is_open);
+        ticket
+    }
+
+    /// Answers a client. `is_nothing_more` says whether the relay knows of nothing that its pool lacks.
+    fn conclude(&mut self, ticket: Ticket, is_nothing_more: bool) {
+        let Some(Request { node, question, asked_at, sought, forbidden_at }) = self.clients.open.remove(&ticket) else {
+            return;
+        };
+        let answer = match &question {
+            Question::Id(id) if !self.lacks(node, id) => Answer::Found,
+            _ if is_nothing_more && is_open(&self.status(node), question.stamps()) => Answer::Denied,
+            _ => Answer::NotReady,
+        };
+        if sought.is_empty() {
+            self.clients.answers.insert(ticket, answer);
+        }
+        let (form, lifetime) = (question.form(), self.nodes[node].config.lifetime);
+        for id in sought {
+            self.clients.sought.remove(&(node, form, id));
+            let has_just_expired = asked_at < self.now && id.created_ms < lifetime.oldest_alive_ms(self.now_ms());
+            if answer == Answer::Denied && self.lacks(node, &id) && !has_just_expired {
+                let denial = Denial { node, id, form, asked_at };
+                if let Some(at) = forbidden_at {
+                    panic!("it denies what {at} forbids: {denial:?}");
+                }
+                self.clients.denials.push(denial);
+            }
+        }
+    }
+
+    fn give_up_overdue(&mut self) {
+        while let Some((&ticket, _)) =
+            self.clients.open.first_key_value().filter(|it| self.now - it.1.asked_at > PATIENCE)
+        {
+            self.conclude(ticket, false);
+        }
+    }
+
+    fn lacks(&self, node: usize, id: &TransactionId) -> bool {
+        self.nodes[node].relay.pool().get(id).is_none()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if !std::thread::panicking() && self.clients.open.values().any(|it| it.forbidden_at.is_some()) {
+            self.await_answers();
+        }
+    }
+}
+
+/// What `/readyz` says of catching up.
+pub fn is_ready(status: &Status) -> bool {
+    status.caught_up
+}
+
+/// The API's own check, which it makes before and after all else.
+fn is_open(status: &Status, stamps: Range<u64>) -> bool {
+    status.caught_up
+        && stamps.start >= status.unverified_before_ms.unwrap_or(0)
+        && stamps.start.max(status.unproven_ms.start) >= stamps.end.min(status.unproven_ms.end)
+}
