@@ -1,7 +1,7 @@
 //! A clean stop. The node may never come back, so what it has accepted must not stay on its disk alone.
 //!
 //! 1. Submissions are refused, children stop waiting for their parents, and `/readyz` fails. Reading goes on, but nothing more is admitted from peers.
-//! 2. The API waits until those under way have their answers, and every outbound peer says that it holds the whole pool.
+//! 2. The API waits until those under way have their answers, and every outbound peer has been seen to hold the whole pool.
 //! 3. The *last call*: whoever still waits is told `busy`, and each connection is closed once its answer is written.
 //!    Meanwhile the driver closes its links, and waits until the peers have read them to the end.
 

@@ -13,7 +13,6 @@ mod feeds;
 mod harness;
 mod operating;
 mod overload;
-mod promising;
 mod quarantine;
 mod relayed;
 mod second_copies;

@@ -1,17 +1,11 @@
 //! A file that cannot be read may hold the only copy of a payment, whatever peers say.
 
-use std::cell::OnceCell;
-use std::collections::VecDeque;
-use std::io::{self, Write};
 use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
-use tidewire_node::{Config, Interceptor, POOL_FOLDER, StartError, SystemClock, WallClock};
-use tidewire_protocol::wire::HandoverStep;
-use tidewire_protocol::{Input, Message, Now, Output};
+use tidewire_node::{POOL_FOLDER, StartError, SystemClock, WallClock};
 use tidewire_store::Store;
 use tidewire_transaction::Transaction;
 
-use crate::disk::{dial, status_of};
+use crate::disk::status_of;
 use crate::harness::{Health, TestNode, eventually, forward, payment};
 
 /// Too old to be taken anew.
@@ -20,9 +14,9 @@ fn old_payment() -> Transaction {
 }
 
 /// A node that has given up reading its copy of a payment, and can reach a peer only once the port is forwarded.
-fn robbed_of(held: &Transaction, log: &Log) -> (TestNode, TcpListener) {
+fn robbed_of(held: &Transaction) -> (TestNode, TcpListener) {
     let detour = TcpListener::bind("127.0.0.1:0").unwrap();
-    let node = TestNode::start_behind(Some(log.listener()), |config| {
+    let node = TestNode::start(|config| {
         let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
         let mut pool = Store::open(&config.data_dir.join(POOL_FOLDER), limits, 0).unwrap();
         pool.insert(held, held.id().created_ms);
@@ -40,7 +34,7 @@ fn robbed_of(held: &Transaction, log: &Log) -> (TestNode, TcpListener) {
 #[test]
 fn a_node_that_has_caught_up_denies_all_but_what_its_unread_file_may_hold() {
     let (peer, held) = (TestNode::start(|_| {}), old_payment());
-    let (node, detour) = robbed_of(&held, &Log::default());
+    let (node, detour) = robbed_of(&held);
     forward(detour, peer.node.listen_address().unwrap());
     let (stamp_ms, status) = (held.id().created_ms, |path: &str| node.request("GET", path, b"").0);
     let older = Transaction::new(stamp_ms - 1_000, &[], b"").unwrap();
@@ -60,38 +54,17 @@ fn a_node_that_has_caught_up_denies_all_but_what_its_unread_file_may_hold() {
 
 #[test]
 fn a_file_that_stays_unreadable_is_done_without_once_a_peer_has_made_up_for_it() {
-    let (held, log) = (Transaction::new(SystemClock.unix_ms() - 10_000, &[], b"").unwrap(), Log::default());
+    let held = Transaction::new(SystemClock.unix_ms() - 10_000, &[], b"").unwrap();
     let peer = TestNode::start(|_| {});
     peer.accept(&held);
-    let (node, detour) = robbed_of(&held, &log);
+    let (node, detour) = robbed_of(&held);
     forward(detour, peer.node.listen_address().unwrap());
     eventually("it sums up its pool", || node.json("GET", "/v1/digest", b"")["count"] == 1);
-    assert!(!log.of_stop(node).contains("could not be read, and so"));
-}
-
-#[test]
-fn a_node_with_an_unread_file_neither_promises_to_keep_a_pool_nor_gives_its_own_the_all_clear() {
-    let (peer, log, leavers_log) = (TestNode::start(|_| {}), Log::default(), Log::default());
-    let (node, detour) = robbed_of(&old_payment(), &log);
-    forward(detour, peer.node.listen_address().unwrap());
-    let leaver = TestNode::start_behind(Some(leavers_log.listener()), |config: &mut Config| {
-        dial(config, &node);
-        (config.listen, config.relay.discovers) = (None, false);
-    });
-    let new = payment(100);
-    leaver.accept(&new);
-    peer.wait_for(&new);
-    // For a while after damage, no node promises anything.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    assert!(!leavers_log.of_stop(leaver).contains(KEPT));
-
-    let words = log.of_stop(node);
-    assert!(words.contains("do not remove it") && !words.contains("may be removed"), "{words}");
 }
 
 #[test]
 fn nor_does_its_pool_pass_for_an_empty_one_that_takes_any_settings() {
-    let (node, _) = robbed_of(&old_payment(), &Log::default());
+    let (node, _) = robbed_of(&old_payment());
     let faults = node.faults.clone();
     node.restart(|config| {
         let mut other = config.clone();
@@ -105,7 +78,7 @@ fn nor_does_its_pool_pass_for_an_empty_one_that_takes_any_settings() {
 /// The file may hold what the new settings forbid, and would bring that back unchecked.
 #[test]
 fn new_settings_are_not_adopted_until_a_file_in_quarantine_has_been_read() {
-    let (node, _) = robbed_of(&old_payment(), &Log::default());
+    let (node, _) = robbed_of(&old_payment());
     let faults = node.faults.clone();
     node.restart(|config| {
         config.relay.lifetime.ttl_ms /= 2;
@@ -115,56 +88,4 @@ fn new_settings_are_not_adopted_until_a_file_in_quarantine_has_been_read() {
         faults.set_disk(Health::Sound);
         assert_eq!(adopt().unwrap().kept, 1);
     });
-}
-
-const KEPT: &str = "a peer has promised";
-
-/// What one node's protocol thread logs, and a line for each promise that it gets.
-#[derive(Clone, Default)]
-struct Log(Arc<Mutex<String>>);
-
-thread_local!(static LOG: OnceCell<Log> = const { OnceCell::new() });
-
-impl Log {
-    fn listener(&self) -> Box<dyn Interceptor> {
-        let _ = tracing_subscriber::fmt().with_writer(|| ThisThread).try_init();
-        Box::new(Listener(self.clone(), VecDeque::new()))
-    }
-
-    fn of_stop(&self, node: TestNode) -> String {
-        // Another test may have met the same lines before there was a subscriber.
-        tracing::callsite::rebuild_interest_cache();
-        node.node.stop().unwrap();
-        self.0.lock().unwrap().clone()
-    }
-}
-
-struct Listener(Log, VecDeque<Output>);
-
-impl Interceptor for Listener {
-    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
-        LOG.with(|log| _ = log.get_or_init(|| self.0.clone()));
-        if let Input::Received { message: Message::Handover(HandoverStep::Kept(_)), .. } = input {
-            writeln!(ThisThread, "{KEPT}").unwrap();
-        }
-        self.1.extend(protocol(input));
-    }
-
-    fn poll_output(&mut self) -> Option<Output> {
-        self.1.pop_front()
-    }
-}
-
-struct ThisThread;
-
-impl Write for ThisThread {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let _ =
-            LOG.try_with(|log| log.get().map(|log| log.0.lock().unwrap().push_str(&String::from_utf8_lossy(bytes))));
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

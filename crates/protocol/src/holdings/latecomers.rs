@@ -1,6 +1,6 @@
 //! What peers send to a node that is stopping.
 //!
-//! It does not admit them, since the promises that its handover gets would not cover them, and under load
+//! It does not admit them, since its handover would not cover them, and under load
 //! it could never begin again often enough. It only notes their IDs. With those it can still show that a peer, which has
 //! them, also has all that the node itself holds in the same slice.
 

@@ -10,10 +10,6 @@
 //! a peer with room begins such a crossing, so they cost nothing where all are full. Every other one [stops] on the way,
 //! at a node that gives from its own pool.
 //!
-//! A peer of an older release can be a giver, but no taker. It is sent splits in place of surveys. Nothing
-//! crosses back to it, so a taker that such peers kept busy could give nothing. Hence they take turns apart, one at a time,
-//! and the others get a round in between.
-//!
 //! A peer is in one crossing or passage, and is asked one thing at a time. So one that is slow, or does not read, is sent no more until it has answered.
 
 mod crossing;
@@ -77,16 +73,11 @@ pub(super) struct Ferry {
     awaited: BTreeMap<LinkId, Awaited>,
     last_turn: Option<LinkId>,
     due_at: Instant,
-    /// The same for peers of an older release.
-    last_older_turn: Option<LinkId>,
-    older_due_at: Instant,
 }
 
 #[derive(PartialEq, Eq)]
 enum Awaited {
     Survey,
-    /// A split in place of a survey, with its queries until it has been sent.
-    Split(Option<Vec<Query>>),
     Order,
     /// It may send so many more.
     Load(usize),
@@ -118,54 +109,34 @@ impl Ferry {
         }
         self.stops.tell(context, links, is_full);
         self.tick_passages(context, links, is_pulled_from);
-        let can_begin = |ferry: &Self, context: &mut Context| {
-            ferry.crossings.len() < CROSSINGS_MAX && context.may_upload(Class::Repair)
-        };
-        let peers = |is_able| {
-            links.iter().filter(move |(_, peer)| peer.features.has(Features::FERRY) == is_able).map(|(link, _)| link)
-        };
-        if now >= self.due_at && can_begin(self, context) {
-            self.due_at = now + INTERVAL_MIN.max(ROUND / peers(true).count().max(1) as u32);
-            if let Some(giver) = self.next_free(peers(true), self.last_turn) {
+        if now >= self.due_at && self.crossings.len() < CROSSINGS_MAX && context.may_upload(Class::Repair) {
+            let peers = || links.iter().filter(|(_, peer)| peer.features.has(Features::FERRY)).map(|(link, _)| link);
+            self.due_at = now + INTERVAL_MIN.max(ROUND / peers().count().max(1) as u32);
+            let free = peers().filter(|&link| self.is_free(link));
+            if let Some(giver) = free.min_by_key(|&link| (Some(link) <= self.last_turn, link)) {
                 self.last_turn = Some(giver);
                 self.begin(context, links, giver, &zones);
             }
         }
-        if !is_full || self.crossings.iter().any(|crossing| crossing.kind == Kind::Older) {
-            self.older_due_at = now + ROUND;
-        }
-        if now >= self.older_due_at
-            && can_begin(self, context)
-            && let Some(giver) = self.next_free(peers(false), self.last_older_turn)
-            && self.begin(context, links, giver, &zones)
-        {
-            self.last_older_turn = Some(giver);
-        }
     }
 
-    /// Whose turn it is among these.
-    fn next_free(&self, peers: impl Iterator<Item = LinkId>, last: Option<LinkId>) -> Option<LinkId> {
-        peers.filter(|&link| self.is_free(link)).min_by_key(|&link| (Some(link) <= last, link))
-    }
-
-    /// Returns whether a taker was free.
+    /// Begins a crossing from a giver, if a taker is free.
     fn begin(
         &mut self,
         context: &mut Context,
         links: &Links,
         giver: LinkId,
         zones: impl Fn(&Context, [LinkId; 2]) -> Vec<Query>,
-    ) -> bool {
+    ) {
         let has_room = !self.refusing.contains(&giver);
         let others = others(links, giver).filter(|&link| self.is_free(link)).collect();
-        let Some(taker) = self.draw(context, giver, others, has_room) else { return false };
+        let Some(taker) = self.draw(context, giver, others, has_room) else { return };
         self.met_at.insert(pair(giver, taker), context.now);
         let zones = zones(context, [giver, taker]);
-        let is_older = links.get(giver).is_some_and(|peer| !peer.features.has(Features::FERRY));
-        let (mut ends, mut kind) = ([giver, taker], if is_older { Kind::Older } else { Kind::BothWays });
-        if has_room && self.can_extend(links, taker) {
+        let (mut ends, mut kind) = ([giver, taker], Kind::BothWays);
+        if has_room && self.refusing.contains(&taker) {
             let resumes_at = |depth| self.routes.get(&([taker, giver], Kind::Stop(depth)))?.resumes_at;
-            let stop = if is_older { None } else { self.stops.next(ends, |depth| resumes_at(depth).is_some()) };
+            let stop = self.stops.next(ends, |depth| resumes_at(depth).is_some());
             if let Some(depth) = stop {
                 (ends, kind) = ([taker, giver], Kind::Stop(depth));
             }
@@ -173,13 +144,12 @@ impl Ferry {
         }
         let zones_back = if kind == Kind::BothWays { zones.clone() } else { Vec::new() };
         self.cross(context, (ends, kind), zones, zones_back);
-        true
     }
 
     /// Begins a crossing in one direction, where the last one on its route has ended.
     fn cross(&mut self, context: &mut Context, (ends, kind): ([LinkId; 2], Kind), zones: Vec<Query>, back: Vec<Query>) {
         let is_extended = ends.iter().any(|&end| self.is_extended(end));
-        // A passage of an earlier release takes no more than the usual.
+        // A passage takes no more than the usual.
         let may_be_wide = !is_extended && self.crossings.iter().filter(|it| it.is_wide).count() < WIDE_MAX;
         let is_in_use = self.routes.iter().any(|(([giver, _], _), it)| *giver == ends[0] && it.is_in_use(context.now));
         let route = self.routes.entry((ends, kind)).or_insert_with(|| Route::new(context.now));
@@ -192,30 +162,6 @@ impl Ferry {
 
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
         self.answered(link, Awaited::Survey)?;
-        self.described(context, link, parts)
-    }
-
-    /// Sends the splits that stand in for surveys, to peers that owe the answer to no other. So theirs come first.
-    pub fn send_splits(&mut self, context: &mut Context, is_splitting: impl Fn(LinkId) -> bool) {
-        for (&link, awaited) in self.awaited.iter_mut().filter(|&(&link, _)| !is_splitting(link)) {
-            if let Awaited::Split(queries) = awaited {
-                queries.take().into_iter().for_each(|queries| context.send(link, Message::Split(queries)));
-            }
-        }
-    }
-
-    /// Whether a peer's oldest open split is such a one.
-    pub fn is_splitting(&self, link: LinkId) -> bool {
-        self.awaited.get(&link) == Some(&Awaited::Split(None))
-    }
-
-    /// Takes the answer to that.
-    pub fn split(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
-        self.answered(link, Awaited::Split(None))?;
-        self.described(context, link, parts)
-    }
-
-    fn described(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
         if let Some(passage) = self.passage_to(link) {
             passage.surveyed(context, parts)?;
         } else if let Some(at) = self.find(link) {
@@ -234,7 +180,6 @@ impl Ferry {
     pub fn ordered(
         &mut self,
         context: &mut Context,
-        links: &Links,
         link: LinkId,
         order: Pull,
         is_pulled_from: impl Fn(LinkId) -> bool,
@@ -244,10 +189,8 @@ impl Ferry {
             passage.ordered(context, order);
         } else if let Some(at) = self.find(link) {
             let giver = self.crossings[at].giver();
-            let can_walk = links.get(giver).is_some_and(|it| it.features.has(Features::CHAINS));
             let (crossing, route) = self.with_route(context.now, at);
-            let step =
-                if is_pulled_from(giver) { Step::End } else { crossing.ordered(context, route, order, can_walk) };
+            let step = if is_pulled_from(giver) { Step::End } else { crossing.ordered(context, route, order) };
             self.take_step(context, at, step);
         }
         Ok(())
@@ -339,17 +282,12 @@ impl Ferry {
 
     fn take_step(&mut self, context: &mut Context, at: usize, step: Step) {
         let (giver, taker) = (self.crossings[at].giver(), self.crossings[at].taker());
-        let is_older = self.crossings[at].kind == Kind::Older;
         let mut ask = |link, awaited, message| {
             self.awaited.insert(link, awaited);
             context.send(link, message);
         };
         match step {
             Step::Wait => {}
-            Step::Survey(salt, queries) if is_older => {
-                ask(taker, Awaited::Survey, Message::Survey { salt, queries: queries.clone() });
-                self.awaited.insert(giver, Awaited::Split(Some(queries)));
-            }
             Step::Survey(salt, queries) => {
                 ask(giver, Awaited::Survey, Message::Survey { salt, queries: queries.clone() });
                 ask(taker, Awaited::Survey, Message::Survey { salt, queries });

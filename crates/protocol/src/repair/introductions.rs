@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Repair;
 use crate::context::Context;
 use crate::links::{Links, Peer};
-use crate::wire::{Features, Folder, Place, Pseudonym};
+use crate::wire::{Folder, Place, Pseudonym};
 use crate::{Instant, LinkId, Message};
 
 impl Repair {
@@ -21,37 +21,29 @@ impl Repair {
 
     /// It must go before all else by which a peer may know the node again, since it can refute that.
     pub(super) fn tell_place(&self, context: &mut Context, link: LinkId, peer: &Peer) {
-        if let Some(place) = context.config.place.filter(|_| peer.features.has(Features::PLACE)) {
+        if let Some(place) = context.config.place {
             context.send(link, Message::Place(place.as_told_to(peer.link.dialled.as_ref())));
         }
     }
 
     /// Tells a listener that the node has dialled what it calls itself there.
     pub(super) fn tell_pseudonym(&self, context: &mut Context, link: LinkId, peer: &Peer) {
-        if let Some(address) = peer.link.dialled.as_ref().filter(|_| peer.features.has(Features::DOUBT)) {
+        if let Some(address) = &peer.link.dialled {
             context.send(link, Message::Pseudonym(self.secret.pseudonym_at(address)));
         }
     }
 
-    /// A listener has said for how long it has been running.
-    pub fn peer_uptime(&mut self, link: LinkId, uptime: Duration) {
-        self.readiness.peer_uptime(link, uptime);
-    }
-
-    /// The same, and which folder it has.
+    /// A listener has said for how long it has been running, and which folder it has.
     pub fn peer_folder(&mut self, now: Instant, link: LinkId, uptime: Duration, folder: Folder) {
-        self.readiness.peer_uptime(link, uptime);
-        self.readiness.peer_folder(now, link, folder);
+        self.readiness.peer_folder(now, link, uptime, folder);
     }
 
     /// A listener tells those that it has dialled too, since they may have dialled it as well.
-    pub(super) fn tell_uptime_and_folder(&self, context: &mut Context, link: LinkId, peer: &Peer) {
-        let uptime_s = self.readiness.uptime(context.now).as_secs();
-        if context.config.listens && peer.features.has(Features::FOLDER) {
-            context
-                .send(link, Message::Folder(uptime_s, Folder { age_s: self.folder.age_s + uptime_s, ..self.folder }));
-        } else if context.config.listens && peer.features.has(Features::UPTIME) {
-            context.send(link, Message::Uptime(uptime_s));
+    pub(super) fn tell_folder(&self, context: &mut Context, link: LinkId) {
+        if context.config.listens {
+            let uptime_s = self.readiness.uptime(context.now).as_secs();
+            let folder = Folder { age_s: self.folder.age_s + uptime_s, ..self.folder };
+            context.send(link, Message::Folder(uptime_s, folder));
         }
     }
 }

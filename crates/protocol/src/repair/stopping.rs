@@ -1,11 +1,16 @@
 //! What passes between the repair and the [handover](super::handover), at both ends.
 
+use std::time::Duration;
+
 use super::Repair;
 use super::handover::Handover;
 use crate::context::Context;
 use crate::links::Links;
 use crate::wire::HandoverStep;
-use crate::{HandoverProgress, Instant, LinkId};
+use crate::{HandoverProgress, Instant, LinkId, Message};
+
+/// Longer than a handover lasts. A peer that is done sooner after damage may have compared what has been lost since.
+const DOUBT_AFTER_DAMAGE: Duration = Duration::from_secs(5);
 
 impl Repair {
     /// The node holds more than its earlier comparisons covered: a client's transaction, or what a wrong clock hid.
@@ -13,25 +18,26 @@ impl Repair {
         self.handover.iter_mut().for_each(|handover| handover.begin_again(now));
     }
 
-    /// Takes a peer's step in its handover, or in this node's.
+    /// Takes the word of a peer that is stopping.
     pub fn handover_step(&mut self, now: Instant, link: LinkId, step: HandoverStep) {
-        match (step, &mut self.handover) {
-            (HandoverStep::Keep(round), _) => {
-                if self.keeper.asked(now, link, round) {
-                    self.readiness.handed_over(now, link);
-                }
-            }
-            (HandoverStep::Kept(round), Some(handover)) => handover.kept(link, round),
-            (HandoverStep::Leaving, Some(handover)) => handover.leaving(link),
-            (HandoverStep::Retracted, Some(handover)) => handover.retracted(link),
-            (_, None) => {}
+        match step {
+            HandoverStep::Done if self.damaged_at.is_some_and(|at| now - at < DOUBT_AFTER_DAMAGE) => {}
+            HandoverStep::Done => self.readiness.handed_over(now, link),
+            HandoverStep::Leaving => self.handover.iter_mut().for_each(|handover| handover.leaving(link)),
+        }
+    }
+
+    /// Must go before each echo, so that no two nodes that are stopping count on each other.
+    pub fn tell_if_leaving(&self, context: &mut Context, link: LinkId) {
+        if self.handover.is_some() {
+            context.send(link, Message::Handover(HandoverStep::Leaving));
         }
     }
 
     /// The node has lost something that a peer may have seen it hold, or got back something that no peer has.
-    pub fn damaged(&mut self, context: &mut Context, links: &Links) {
-        self.hand_over_again(context.now);
-        self.keeper.damaged(context, links);
+    pub fn damaged(&mut self, now: Instant) {
+        self.hand_over_again(now);
+        self.damaged_at = Some(now);
     }
 
     /// Begins the handover, unless it has begun.

@@ -53,10 +53,10 @@ impl World {
 
     /// It starts with a part of each of these slices.
     fn add_node(&mut self, stock: &[Vec<Transaction>]) {
-        let (node, oldest_features) = (self.nodes.len(), Features(Features::PUSH.0 | Features::DIAL_BACK.0));
+        let (node, fewest_features) = (self.nodes.len(), Features::REQUIRED);
         let config = Config {
             lifetime: self.lifetime,
-            features: if self.chance(150) { oldest_features } else { Features::ALL },
+            features: if self.chance(150) { fewest_features } else { Features::ALL },
             listens: node < 2 || self.chance(600),
             advertised: Some(address(node)),
             discovers: self.chance(500),

@@ -1,6 +1,6 @@
 //! A listener that shares a debtor's address, behind a load balancer, does not settle its debt.
 
-use tidewire_protocol::wire::{Features, Place};
+use tidewire_protocol::wire::Place;
 use tidewire_protocol::{Config, Debt, MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
@@ -9,11 +9,9 @@ use crate::network::{Network, machine_of};
 use crate::unproven::run_without_404;
 use crate::*;
 
-const OLDER: Features = Features(Features::ALL.0 & !(Features::UPTIME.0 | Features::FOLDER.0));
-
 /// Carol's seed leads to Alice, who shows her payments and delivers none. No listener says where it runs.
-fn owed_by(features: Features) -> (Network, Vec<Transaction>) {
-    owed_among(|node, config| config.features = if node == ALICE { features } else { Features::ALL })
+fn owed() -> (Network, Vec<Transaction>) {
+    owed_among(|_, _| {})
 }
 
 /// The same where they do.
@@ -33,7 +31,7 @@ fn owed_among(configure: impl Fn(usize, &mut Config)) -> (Network, Vec<Transacti
 
 /// Then Alice is gone, and it leads to Bob.
 fn led_to_another() -> (Network, Vec<Transaction>) {
-    let (mut network, hers) = owed_by(Features::ALL);
+    let (mut network, hers) = owed();
     lead_to_bob(&mut network);
     (network, hers)
 }
@@ -87,7 +85,7 @@ fn a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it() {
 #[test]
 #[should_panic(expected = "network.is_whole(CAROL)")]
 fn so_it_should_if_it_does_not_say_where_it_runs() {
-    assert_settled_with_an_empty_folder(owed_by(Features::ALL));
+    assert_settled_with_an_empty_folder(owed());
 }
 
 fn assert_settled_with_an_empty_folder((mut network, hers): (Network, Vec<Transaction>)) {
@@ -102,7 +100,7 @@ fn assert_settled_with_an_empty_folder((mut network, hers): (Network, Vec<Transa
 
 #[test]
 fn with_the_same_key_it_does() {
-    let (mut network, hers) = owed_by(Features::ALL);
+    let (mut network, hers) = owed();
     network.balance(ALICE, &[BOB]);
     network.restart(ALICE);
     run_without_404(&mut network, CAROL, &hers, 10);
@@ -148,25 +146,9 @@ fn nor_after_the_node_itself_has_restarted() {
 
 #[test]
 fn nor_one_that_joined_while_the_debtor_was_linked() {
-    let (mut network, hers) = owed_by(Features::ALL);
+    let (mut network, hers) = owed();
     replace_folder(&mut network, BOB);
     network.run_for(seconds(10));
-    lead_to_bob(&mut network);
-    network.restart_with_new_key(BOB);
-    run_without_404(&mut network, CAROL, &hers, 60);
-}
-
-#[test]
-fn nor_one_of_an_older_release() {
-    let (mut network, hers) = led_to_another();
-    network.restart_with(BOB, |config| config.features = OLDER);
-    run_without_404(&mut network, CAROL, &hers, 60);
-    assert_fetched_when_led_to_her(&mut network, &hers);
-}
-
-#[test]
-fn nor_if_the_debtor_is_of_an_older_release() {
-    let (mut network, hers) = owed_by(OLDER);
     lead_to_bob(&mut network);
     network.restart_with_new_key(BOB);
     run_without_404(&mut network, CAROL, &hers, 60);
@@ -197,7 +179,7 @@ fn nor_one_with_a_new_folder_before_that() {
 #[test]
 #[should_panic(expected = "it denies")]
 fn nor_should_it_if_the_listeners_do_not_say_where_they_run() {
-    assert_not_settled_by_a_new_folder(owed_by(Features::ALL));
+    assert_not_settled_by_a_new_folder(owed());
 }
 
 #[test]
@@ -218,7 +200,7 @@ fn a_debtor_with_an_address_of_its_own_settles_it_in_a_new_container_with_a_new_
 }
 
 #[test]
-fn places_are_kept_in_words_that_earlier_releases_pass_over() {
+fn places_are_kept_with_a_debt() {
     let (mut network, _) = owed_with_places();
     let debt = network.pool(CAROL).recorded_debts()[0].to_string();
     assert!(debt.contains(" claimed ") && debt.split(' ').rev().take(3).all(|it| it.starts_with("0/")), "{debt}");
@@ -239,10 +221,10 @@ fn nor_a_clone_of_the_debtor() {
 }
 
 #[test]
-fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_has_restarted_or_been_upgraded() {
-    for (features, restarts) in [(Features::ALL, false), (Features::ALL, true), (OLDER, false), (OLDER, true)] {
-        let (mut network, _) = owed_by(features);
-        network.restart_with(ALICE, |config| config.features = Features::ALL);
+fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_has_restarted() {
+    for restarts in [false, true] {
+        let (mut network, _) = owed();
+        network.restart(ALICE);
         replace_folder(&mut network, ALICE);
         network.cut_off([ALICE]);
         network.run_for(seconds(20));
@@ -263,7 +245,7 @@ fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_p
 #[test]
 #[should_panic(expected = "it is not settled")]
 fn and_so_it_should_then_if_it_does_not_say_where_it_runs() {
-    assert_settled_though_wiped_in_a_pause(|| owed_by(Features::ALL));
+    assert_settled_though_wiped_in_a_pause(owed);
 }
 
 fn assert_settled_though_wiped_in_a_pause(owed: fn() -> (Network, Vec<Transaction>)) {

@@ -1,6 +1,6 @@
 //! A node does not vouch for stamps that are unproven, and that spreads no further than it must.
 
-use tidewire_protocol::wire::{Caveat, Features};
+use tidewire_protocol::wire::Caveat;
 use tidewire_protocol::{Config, Debt, Message, Pool, SliceRange};
 use tidewire_transaction::{Lifetime, Slice};
 
@@ -96,15 +96,6 @@ fn neither_a_stranger_nor_one_of_two_outbound_peers_can_make_stamps_unproven() {
         network.run_for(seconds(5));
         assert!(has_all_proven(&network, victim), "{liar} against {victim}");
     }
-}
-
-#[test]
-fn a_peer_without_the_feature_is_told_no_caveat() {
-    let mut network = started_after_damage(&[&[BOB], &[]]);
-    let old = network.join(Config { features: Features::ALL.without(Features::CAVEAT), ..listener() }, &[ALICE]);
-    let told = network.overhear(ALICE, move |to, it| to == old && matches!(it, Message::Caveat(_)));
-    network.run_for(seconds(10));
-    assert!(network.is_whole(old) && told.borrow().is_empty());
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Where a rule knowingly gives up a promise, for the sake of another. Each story demands the promise, and is expected to fail.
 
-use tidewire_protocol::wire::Features;
 use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
 use tidewire_transaction::{Lifetime, Transaction};
 
@@ -74,17 +73,6 @@ fn the_word_that_a_node_is_behind_is_heeded_sixteen_links_away() {
 #[should_panic(expected = "it denies")]
 fn so_it_should_be_further_away() {
     run_behind_a_full_node(17, |_, _| {});
-}
-
-/// A known issue: `journal/bug-W185-doubt-fades.md`.
-#[test]
-#[should_panic(expected = "it denies")]
-fn and_beyond_a_peer_of_the_first_release() {
-    run_behind_a_full_node(2, |node, config| {
-        if node == CAROL {
-            config.features = Features::PUSH;
-        }
-    });
 }
 
 /// A known issue: `journal/bug-W185-doubt-fades.md`.

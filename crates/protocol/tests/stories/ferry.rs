@@ -14,7 +14,7 @@ const DAVE: usize = 3;
 /// Alice is full, and all that links Dave with Bob, who also has Carol. He dials Alice, or she dials him.
 const LAYOUTS: [&[&[usize]]; 2] = [&[&[], &[ALICE, CAROL], &[], &[ALICE]], &[&[BOB], &[CAROL], &[], &[ALICE]]];
 
-/// For stories of what a full node does not let past, as when one of the peers is of an older release.
+/// For stories of what a full node does not let past.
 pub fn without_ferries(_node: usize, config: &mut Config) {
     config.features = config.features.without(Features::FERRY);
 }
@@ -44,24 +44,6 @@ fn payments_cross_it_both_ways_within_ten_seconds_and_no_link_is_the_worse() {
         assert_no_link_lost(&network);
         network.run_for(seconds(30));
         assert!(network.is_whole(BOB) && network.is_whole(CAROL));
-    }
-}
-
-#[test]
-fn so_do_the_chains_of_an_older_release_while_its_link_is_compared_in_other_ways_too() {
-    for seeds in LAYOUTS {
-        let mut network = around_a_full_node(seeds, |node, config| {
-            if node == DAVE {
-                without_ferries(node, config);
-            }
-        });
-        let mut last = None;
-        let accepted = network.load_with(&[DAVE], 200, seconds(20), |network| {
-            let child = network.child_of(&Vec::from_iter(&last));
-            last.insert(child).clone()
-        });
-        assert_carried(&mut network, &accepted, 10);
-        assert_no_link_lost(&network);
     }
 }
 

@@ -7,7 +7,6 @@ use tidewire_protocol::{Message, Room, Traffic};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::bypass::around_a_full_node;
-use crate::ferry::without_ferries;
 use crate::network::Network;
 use crate::*;
 
@@ -92,25 +91,6 @@ fn orphans_that_a_liar_has_had_ferried_do_not_count_against_the_ferry_for_long()
     network.run_for(seconds(1));
     assert!(network.holds_all(BOB, &chain));
     assert_eq!(network.status(BOB).orphan_bytes, 0);
-}
-
-/// Alice is full, and Carol's only peer. The older ones are linked with Bob too, so each has something for Carol.
-#[test]
-fn peers_of_an_older_release_do_not_keep_a_taker_from_giving() {
-    let seeds = [&[&[][..], &[ALICE], &[ALICE]][..], &[&[ALICE, BOB][..]; 20]].concat();
-    let mut network = around_a_full_node(&seeds, |node, config| {
-        config.discovers = false;
-        if node > CAROL {
-            without_ferries(node, config);
-        }
-    });
-    network.load(&[BOB], 100, seconds(5));
-    for _ in 0..3 {
-        let hers = network.transaction();
-        network.accept(CAROL, &hers);
-        network.load(&[BOB], 100, seconds(10));
-        assert!(network.holds(BOB, &hers));
-    }
 }
 
 #[test]

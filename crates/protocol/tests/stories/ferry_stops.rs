@@ -1,13 +1,11 @@
-//! What only a full node holds, or one of an older release, which take nothing back.
+//! What only a full node holds, which takes nothing back.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::Room;
-use tidewire_protocol::wire::Features;
 use tidewire_transaction::Transaction;
 
 use crate::bypass::around_a_full_node;
-use crate::ferry::without_ferries;
 use crate::network::Network;
 use crate::one_stamp::{family, time_to_hold};
 use crate::passages::row_of;
@@ -76,24 +74,8 @@ fn a_full_holder_gives_all_that_it_has_though_it_has_fewer_in_every_slice() {
 }
 
 #[test]
-fn so_does_one_of_an_older_release() {
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
-        if node == BOB {
-            without_ferries(node, config);
-        }
-    });
-    let his = fewer_in_every_slice(&mut network);
-    network.run_for(seconds(30));
-    assert!(network.holds_all(CAROL, &his));
-}
-
-#[test]
 fn also_where_it_has_just_as_many_by_chance() {
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
-        if node == BOB {
-            without_ferries(node, config);
-        }
-    });
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
     let (mut random, now_ms) = (ChaCha8Rng::seed_from_u64(1), network.now_ms());
     let mut late = |it: &mut Network| it.stamped(now_ms - random.random_range(0..60_000), &[]);
     let [his, _] = [BOB, CAROL].map(|node| network.load_with(&[node], 1000, milliseconds(300), &mut late));
@@ -103,11 +85,7 @@ fn also_where_it_has_just_as_many_by_chance() {
 
 #[test]
 fn also_in_the_only_second_of_many_in_which_it_has_any() {
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
-        if node == BOB {
-            without_ferries(node, config);
-        }
-    });
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
     let start = network.now_ms() - 50_000;
     let hers = Vec::from_iter((0..48).map(|at| network.stamped(start + 1024 * at, &[])));
     let his = [10_300, 30_300].map(|at| network.stamped(start + at, &[]));
@@ -120,11 +98,7 @@ fn also_in_the_only_second_of_many_in_which_it_has_any() {
 /// Whenever Carol is invited, the present has moved on to some more of Bob's, which she leaves to the flood.
 #[test]
 fn stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past() {
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |node, config| {
-        if node == BOB {
-            without_ferries(node, config);
-        }
-    });
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
     network.set_clock_error(CAROL, 8000);
     let mut lead_ms = 0;
     let mut ahead = |it: &mut Network| {
@@ -136,56 +110,6 @@ fn stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past() {
     network.accept(BOB, &late);
     network.load_with(&[BOB], 1000, seconds(30), &mut ahead);
     assert!(network.holds(CAROL, &late));
-}
-
-/// All but the first node are full, and the second is of a release that names no stops.
-fn behind_an_earlier_release() -> Network {
-    let mut network = row_of(2, |node, it| it.features = it.features.without([Features(0), Features::ROWS][node % 2]));
-    network.pool(3).room = Room::Full;
-    network
-}
-
-#[test]
-fn a_full_nodes_submissions_get_past_a_full_neighbour_that_names_no_stops() {
-    let mut network = behind_an_earlier_release();
-    let accepted = apart(&mut network, 2, |it| it.load(&[2], 10, seconds(15)));
-    network.run_for(seconds(60));
-    assert!(network.holds_all(0, &accepted));
-}
-
-#[test]
-fn so_does_what_it_was_only_handed() {
-    let mut network = behind_an_earlier_release();
-    network.run_for(seconds(10));
-    let payment = network.transaction();
-    network.salvage(2, &payment);
-    network.run_for(seconds(60));
-    assert!(network.holds(0, &payment), "it has not crossed");
-}
-
-/// The same for a longer row. Returns whether what its last node is handed crosses in so many seconds.
-fn crosses_from_the_end(length: usize, within: u64) -> bool {
-    let mut network = row_of(length, |node, it| {
-        it.features = it.features.without([Features(0), Features::ROWS][usize::from(node == 1)])
-    });
-    network.pool(length + 1).room = Room::Full;
-    network.run_for(seconds(10));
-    let payment = network.transaction();
-    network.salvage(length, &payment);
-    network.run_for(seconds(within));
-    network.holds(0, &payment)
-}
-
-#[test]
-fn and_what_one_further_down_the_row_was() {
-    assert!(crosses_from_the_end(3, 600));
-}
-
-/// A known issue: `journal/bug-N42-full-holder-behind-a-full-node.md`.
-#[test]
-#[should_panic(expected = "it is late")]
-fn that_should_take_no_more_than_thirty_seconds() {
-    assert!((8..=16).all(|length| crosses_from_the_end(length, 30)), "it is late");
 }
 
 /// Bob drops most of what the flood brings him out of order, and so sends no receipt. Alice is full, and has a cap.

@@ -9,7 +9,7 @@ use crate::network::Network;
 use crate::*;
 
 /// A node with these announces even its first submissions, as any does that has used up its credit.
-const NO_PUSH: Features = Features(0);
+const NO_PUSH: Features = Features::REQUIRED;
 
 /// Four listeners that never pull, and a node that dials them all.
 fn network_with_submitter() -> (Network, usize) {

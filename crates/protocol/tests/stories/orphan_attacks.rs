@@ -1,7 +1,7 @@
 //! Strangers who send children of parents that come late, or never.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Features, Fingerprint, Outcome, Reason, SliceFingerprint};
+use tidewire_protocol::wire::{Fingerprint, Outcome, Reason, SliceFingerprint};
 use tidewire_protocol::{Config, Event, Message};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
@@ -146,10 +146,10 @@ fn forged_orphans_hide_no_payment_in_their_slice() {
     assert!(network.holds_all(BOB, &payments));
 }
 
-/// Its only outbound peer passes for one of 0.1.0 whose clock is ahead, and has children of a parent that has expired by that.
+/// Its only outbound peer has a clock that is ahead, and has children of a parent that has expired by that.
 #[test]
-fn a_peer_that_stages_a_race_with_its_expiry_cannot_take_more_memory_than_a_node_is_given() {
-    let mut network = Network::line_with(2, |node, config| config.features = [Features::PUSH, Features::ALL][node]);
+fn a_peer_that_stages_a_race_with_its_expiry_cannot_take_more_than_the_orphans_room() {
+    let mut network = Network::line(2);
     let oldest_ms = Lifetime::default().oldest_alive_ms(network.now_ms());
     let parent = TransactionId { created_ms: oldest_ms + 100_000, hash: [0; 32] };
     for number in 0..6000_u64 {
@@ -163,5 +163,5 @@ fn a_peer_that_stages_a_race_with_its_expiry_cannot_take_more_memory_than_a_node
         network.status(BOB).orphan_bytes
     };
     let most = (0..60).map(size_after_a_second).max().unwrap();
-    assert!((64 << 20..=128 << 20).contains(&most), "the orphans took {} MiB", most >> 20);
+    assert!((8 << 20..=32 << 20).contains(&most), "the orphans took {} MiB", most >> 20);
 }

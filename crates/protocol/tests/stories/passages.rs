@@ -134,7 +134,7 @@ fn a_ring_of_full_nodes_beside_one_with_room_costs_little() {
 
 #[test]
 fn a_peer_without_the_feature_is_asked_for_none() {
-    let lacking = [Features(0), Features(0), Features::PASSAGE, Features(0)];
+    let lacking = [Features(0), Features(0), Features::FERRY, Features(0)];
     let mut network = row_of(2, |node, it| it.features = it.features.without(lacking[node]));
     let extensions = network.overhear(1, |_, it| matches!(it, Message::Extend(_)));
     network.run_for(seconds(10));

@@ -1,7 +1,7 @@
 //! Only an answer is evidence, nothing that a peer has shown is forgotten, and no peer drops out unasked.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Features, Fingerprint, Parts, Reason, SliceFingerprint};
+use tidewire_protocol::wire::{Fingerprint, Parts, Reason, SliceFingerprint};
 use tidewire_protocol::{Config, Input, Message, Policy, Pool, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
@@ -439,9 +439,10 @@ fn a_peers_wrong_clock_closes_no_stamps_unasked() {
 /// W127. Her expiry ignores the step, so she holds it for another half minute.
 #[test]
 fn nor_does_a_step_within_what_is_allowed() {
-    for features in [Features::ALL, Features::ALL.without(Features::KEEPING)] {
+    for says_so in [true, false] {
         let lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 40_000 };
-        let mut network = Network::new(&[&[]], |_, config| (config.lifetime, config.features) = (lifetime, features));
+        let mut network = Network::new(&[&[]], |_, config| config.lifetime = lifetime);
+        network.intercept(ALICE, move |_, it| (says_so || !matches!(it, Message::Keeping(_))).then_some(it));
         let hers = network.load(&[ALICE], 1, seconds(1));
         network.run_for(seconds(69));
         network.set_clock_error(ALICE, 35_000);
@@ -508,29 +509,4 @@ fn what_a_peer_floods_on_one_link_counts_where_it_refuses_on_the_other() {
     assert!(network.holds(ALICE, &his[0]));
     network.run_for(milliseconds(200));
     run_undenied(&mut network, &[ALICE], &his, 20);
-}
-
-/// W196. Carol's pause of up to 30 s is played by a cut, after which she dials at once.
-#[test]
-fn a_listener_that_was_long_down_waits_for_a_dialler_of_the_first_release() {
-    let of_first_release = |node, config: &mut Config| {
-        config.features = if node == CAROL { Features::PUSH } else { Features::ALL };
-    };
-    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], of_first_release);
-    network.run_for(seconds(5));
-    network.pause(ALICE);
-    network.cut_off([ALICE]);
-    let hers = network.load(&[CAROL], 1, seconds(1));
-    network.run_for(seconds(400));
-    network.resume(ALICE);
-    network.run_for(seconds(11));
-    network.restart(ALICE);
-    network.restart(BOB);
-    network.heal();
-    network.cut_off([CAROL]);
-    run_undenied(&mut network, &[ALICE], &hers, 30);
-    network.heal();
-    network.restart(CAROL);
-    run_undenied(&mut network, &[ALICE], &hers, 30);
-    network.assert_everywhere(&hers);
 }

@@ -253,7 +253,7 @@ fn what_comes_after_the_pool_has_filled_is_not_admitted() {
 fn what_expires_on_its_way_is_not_admitted() {
     let mut network = Network::mesh(2, |_, config| {
         (config.lifetime.ttl_ms, config.lifetime.max_clock_error_ms) = (500, 500);
-        config.features = Features(0);
+        config.features = Features::REQUIRED;
     });
     let transaction = request_one(&mut network);
     network.hold_up(milliseconds(1500));

@@ -2,12 +2,11 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::wire::{Features, Reason};
+use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Message, Room};
 
 use crate::bypass::around_a_full_node;
 use crate::network::Network;
-use crate::unproven::run_without_404;
 use crate::*;
 
 const DAVE: usize = 3;
@@ -44,41 +43,6 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
     }
     network.run_for(seconds(21));
     assert!(denies_all(&network, BOB) && denies_all(&network, ERIN));
-}
-
-#[test]
-fn nor_is_what_lies_beyond_a_full_node_of_the_first_release_while_that_is_seen_to_take_nothing() {
-    let mut network = around_a_full_node(BESIDE_A_WHOLE_PEER, |node, config| {
-        config.discovers = false;
-        config.features =
-            if node == ALICE { Features(Features::PUSH.0 | Features::DIAL_BACK.0) } else { Features::ALL };
-    });
-    let his = network.load(&[DAVE], 10, seconds(1));
-    network.load(&[CAROL], 10, seconds(8));
-    for _ in 0..60 {
-        network.load(&[CAROL], 10, milliseconds(100));
-        run_without_404(&mut network, BOB, &his, 1);
-    }
-    network.pool(ALICE).room = Room::Plenty;
-    network.run_for(seconds(30));
-    assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
-}
-
-/// Each payment is three seconds late, so Bob may ask about it while it is still on its way to Alice.
-#[test]
-fn one_that_merely_has_all_its_downstream_peers_leaves_no_stamp_unproven() {
-    let mut network = Network::line_with(2, |node, config| {
-        if node == ALICE {
-            (config.features, config.max_downstream) = (Features(Features::PUSH.0 | Features::DIAL_BACK.0), 1);
-        }
-    });
-    network.run_for(seconds(15));
-    for round in 0..100 {
-        let late = network.stamped(network.now_ms() - 3000, &[]);
-        network.accept(BOB, &late);
-        network.run_for(milliseconds(3110));
-        assert!(denies_all(&network, BOB), "in round {round}");
-    }
 }
 
 #[test]

@@ -18,9 +18,9 @@ const UNKNOWN: Message = Message::Unknown { kind: 200, size: 100 };
 /// The second adds a version, pushes, and a feature and a message that this crate knows nothing of. The third drops the
 /// old version.
 const RELEASES: [(RangeInclusive<u64>, Features); 3] = [
-    (3..=3, Features(0)),
-    (3..=4, Features(Features::PUSH.0 | 1 << 40)),
-    (4..=5, Features(Features::PUSH.0 | 1 << 40)),
+    (3..=3, Features::REQUIRED),
+    (3..=4, Features(Features::REQUIRED.0 | Features::PUSH.0 | 1 << 40)),
+    (4..=5, Features(Features::REQUIRED.0 | Features::PUSH.0 | 1 << 40)),
 ];
 
 fn install(release: usize, config: &mut Config) {
@@ -135,4 +135,17 @@ fn a_dialler_of_an_older_version_is_told_this_one() {
     network.run_for(seconds(1));
     assert_eq!(network.close_reasons(ALICE)[0], CloseReason::Incompatible(Mismatch::Versions(2, 2)));
     assert!(network.received(BOB, Traffic::Control) > 0);
+}
+
+#[test]
+fn a_peer_of_the_first_release_is_refused_whichever_end_dials_and_the_operator_is_told_why() {
+    for seeds in [[&[][..], &[ALICE]], [&[BOB], &[]]] {
+        let features = [Features::ALL, Features(Features::PUSH.0 | Features::DIAL_BACK.0)];
+        let mut network = Network::new(&seeds, |node, config| config.features = features[node]);
+        network.run_for(seconds(5));
+        let reason = network.close_reasons(ALICE)[0];
+        assert_eq!(reason, CloseReason::Incompatible(Mismatch::Outdated));
+        assert!(reason.to_string().contains("too old to link with; upgrade it"));
+        assert!([ALICE, BOB].iter().all(|&node| network.status(node).peers.is_empty()));
+    }
 }

@@ -37,20 +37,7 @@ fn beside_node(seed: &Node, script: &str) -> String {
 }
 
 const PAY: &str = "printf payment | tidewire submit > id || exit 8; touch data/pool/witness";
-const UNTIL_READY: &str = "until tidewire status > /dev/null; do sleep 0.1; done";
 const OUTCOME: &str = "[ -e data/pool/witness ] && echo kept || echo removed";
-
-#[test]
-fn a_pool_is_removed_once_a_peer_has_it() {
-    for removal in removals() {
-        let peer = Node::start("--listen {ip}:17400");
-        // A stop may run out of time on a busy machine. The documents then say to try again.
-        let again = format!("rm -f following gone; systemctl start tidewire; {UNTIL_READY}");
-        let script = format!("{PAY}\nwhile [ -e data/pool/witness ]; do {again}\n{removal}\ndone\n{OUTCOME}");
-        assert_eq!(beside_node(&peer, &script), "removed");
-        assert_eq!(succeed(&peer, "tidewire watch --no-follow --partial -f lines"), "payment\n");
-    }
-}
 
 #[test]
 fn a_pool_that_no_peer_has_is_kept() {
@@ -71,16 +58,6 @@ fn a_pool_that_the_clock_hides_does_not_pass_for_an_empty_one() {
     let take_over = format!("end_node KILL; rm -r data; cp -r {folder} data; touch data/pool/witness; start_node");
     let script = [&take_over, &procedure(RUNBOOK, "rm -r"), OUTCOME].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "kept");
-}
-
-#[test]
-fn the_pool_of_a_node_that_is_killed_is_kept_whatever_an_earlier_stop_said() {
-    let all_clear = "end_node TERM; grep 'may be removed' log.1 || exit 8; start_node";
-    for removal in removals() {
-        for kill in ["end_node KILL", "stopped_by=KILL"] {
-            assert_eq!(beside_node(&Node::absent(""), &[all_clear, PAY, kill, &removal, OUTCOME].join("\n")), "kept");
-        }
-    }
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_file_that_never_answers_a_reload_does_not_hold_up_the_stop() {
     // Opening a pipe waits for the reader, which then waits for its end.
     let _writer = fs::File::options().write(true).open(&seeds).unwrap();
     assert_eq!(node.stop(), Some(0));
-    assert!(fs::read_to_string(log).unwrap().contains("may be removed"));
+    assert!(fs::read_to_string(log).unwrap().contains("the handover has ended"));
 }
 
 #[test]

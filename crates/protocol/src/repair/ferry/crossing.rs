@@ -3,7 +3,7 @@
 //! 1. Both are surveyed under one salt, and what differs is split until it is slices.
 //! 2. The taker is invited to order those. If an order brings nothing, the giver may only be behind, so the slices in which
 //!    it has fewer are dropped. Whatever is new in them is the giver's surplus once it has had the crossing back.
-//!    A giver that is full, or of an older release, has none. So all its slices that differ are ordered.
+//!    A giver that is full has none. So all its slices that differ are ordered.
 //! 3. The order is a pull, which goes to the giver. Its answer, the *load*, goes to the taker. That is repeated.
 //!
 //! What takes more than one crossing is kept in the [route](super::route).
@@ -45,9 +45,7 @@ pub(super) enum Step {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
     BothWays,
-    /// The giver is of an older release. It answers under its link's own salt, and cannot take anything back.
-    Older,
-    /// Nor can this one, which is the full node at this depth of a row.
+    /// The giver is the full node at this depth of a row, and cannot take anything back.
     Stop(u8),
 }
 
@@ -124,18 +122,13 @@ impl Crossing {
             // The crossing back would find no more.
             self.zones_back.retain(|zone| !self.queries.contains(zone));
         }
-        let (mut parts, mut newest) = (Vec::new(), None);
+        let mut parts = Vec::new();
         for (query, answers) in self.queries.iter().zip(givers.iter().zip(takers)) {
             match answers {
                 (Parts::Ranges(givers), Parts::Ranges(takers)) => {
-                    // Equal counts prove nothing beside others that differ.
-                    let is_mixed = givers.iter().zip(takers).any(|(it, other)| it.count != other.count);
                     let each = query.parts().zip(givers.iter().zip(takers));
-                    for (range, (giver, taker)) in each.filter(|(_, (giver, _))| giver.count > 0) {
-                        let differs = if self.kind == Kind::Older { is_mixed } else { giver != taker };
-                        parts.extend(differs.then_some(Query { range, ..*query }));
-                        newest = Some(Query { range, ..*query });
-                    }
+                    let differing = each.filter(|(_, (giver, taker))| giver.count > 0 && giver != taker);
+                    parts.extend(differing.map(|(range, _)| Query { range, ..*query }));
                 }
                 (Parts::Slices(givers), Parts::Slices(takers)) => {
                     let each = query.range.slices().zip(givers.iter().zip(takers));
@@ -152,8 +145,7 @@ impl Crossing {
         let is_refused = |at: &usize| givers[*at] == Parts::Refused || takers[*at] == Parts::Refused;
         let answered = (0..self.queries.len()).find(|at| !is_refused(at)).unwrap_or(0);
         self.later.extend((answered..self.queries.len()).filter(is_refused).map(|at| self.queries[at]));
-        // Counts may be equal by chance. One that is cut off shows it where it has last gained.
-        let parts = self.follow(parts, newest.filter(|_| self.kind == Kind::Older));
+        let parts = self.follow(parts);
         self.round_trip = ROUND_TRIP_MAX.min(context.now - self.asked_at);
         if !parts.is_empty() {
             return Ok(self.survey(context.now, parts));
@@ -164,20 +156,15 @@ impl Crossing {
         Ok(self.invite(context, route))
     }
 
-    /// Chooses which of the parts that differ are surveyed next, beside one that is `wanted` anyway. The oldest go first,
-    /// since parents have to.
-    fn follow(&mut self, mut parts: Vec<Query>, wanted: Option<Query>) -> Vec<Query> {
-        parts.retain(|&part| Some(part) != wanted);
-        let most = if self.is_wide { WIDE_QUERIES_MAX } else { QUERIES_MAX } - usize::from(wanted.is_some());
+    /// Chooses which of the parts that differ are surveyed next. The oldest go first, since parents have to.
+    fn follow(&mut self, mut parts: Vec<Query>) -> Vec<Query> {
+        let most = if self.is_wide { WIDE_QUERIES_MAX } else { QUERIES_MAX };
         parts.sort_unstable_by_key(|query| query.range);
         self.later.extend(parts.drain(most.min(parts.len())..));
-        parts.extend(wanted);
-        parts.sort_unstable_by_key(|query| query.range);
         parts
     }
 
-    /// `can_walk` says whether the giver can send a slice in its own order.
-    pub fn ordered(&mut self, context: &mut Context, route: &mut Route, mut order: Pull, can_walk: bool) -> Step {
+    pub fn ordered(&mut self, context: &mut Context, route: &mut Route, mut order: Pull) -> Step {
         if load::is_walk(&order) || !order.slices.iter().all(|held| self.slices.contains_key(&held.slice)) {
             return self.turn_back();
         }
@@ -188,7 +175,7 @@ impl Crossing {
             return self.turn_back();
         };
         self.slices.retain(|slice, _| *slice > last || order.slices.iter().any(|held| held.slice == *slice));
-        let paged = load::first_if_paged(&order).filter(|_| can_walk);
+        let paged = load::first_if_paged(&order);
         let place = paged.and_then(|slice| route.place(context.now, slice, self.slices[&slice]));
         self.walking = paged.filter(|_| place.is_some());
         (self.load.capacity, self.load.is_wide) = (route.capacity, self.is_wide);
@@ -210,9 +197,6 @@ impl Crossing {
         route.loaded(context.now, self.load.capacity, is_empty);
         self.has_carried |= !is_empty;
         if let Some(slice) = self.walking.take() {
-            if self.is_extended && outcomes == [Outcome::Refused] {
-                route.refused(slice);
-            }
             route.walked(context.now, slice, self.load.passed, outcomes == [Outcome::Done] && !has_overflowed);
         }
         // A giver that cuts a load short without sending anything would otherwise have order after order made for it.
@@ -221,13 +205,9 @@ impl Crossing {
         }
         let has_more = |at| !is_empty && (has_overflowed || outcomes.get(at) == Some(&Outcome::Truncated));
         let ordered = order.into_iter().flat_map(|order| order.slices).enumerate();
-        let done = ordered.filter(|&(at, _)| !has_more(at)).filter_map(|(_, held)| self.slices.remove(&held.slice));
-        let unequal = done.filter(|[giver, taker]| giver != taker).count();
-        match self.kind {
-            Kind::BothWays if is_empty => self.slices.retain(|_, [giver, taker]| giver >= taker),
-            // So its equal counts are no chance.
-            Kind::Older if is_empty && unequal == 0 => self.slices.retain(|_, [giver, taker]| giver != taker),
-            _ => {}
+        ordered.filter(|&(at, _)| !has_more(at)).for_each(|(_, held)| _ = self.slices.remove(&held.slice));
+        if self.kind == Kind::BothWays && is_empty {
+            self.slices.retain(|_, [giver, taker]| giver >= taker);
         }
         self.invite(context, route)
     }
@@ -268,7 +248,7 @@ impl Crossing {
         if self.slices.is_empty() {
             let later =
                 if std::mem::take(&mut self.has_carried) { std::mem::take(&mut self.later) } else { Vec::new() };
-            let parts = self.follow(later, None);
+            let parts = self.follow(later);
             return self.survey(context.now, parts);
         }
         (self.asked_at, self.is_held_back) = (context.now, !context.may_upload(Class::Repair));

@@ -34,8 +34,7 @@ pub(super) struct Passage {
     load: Load,
     /// How many of the far end's last order the asker may still bring.
     due: usize,
-    /// The far end can send a slice in its own order. No crossing asks for that before a survey has been answered.
-    can_walk: bool,
+    /// No crossing asks for a slice in the giver's own order before a survey has been answered.
     is_surveyed: bool,
 }
 
@@ -49,23 +48,11 @@ enum State {
 impl Passage {
     pub fn new(context: &mut Context, asker: LinkId, hops: u8) -> Self {
         let state = State::Waiting { until: context.now + context.random.random_range(PATIENCE[0]..PATIENCE[1]) };
-        let (question, fruitless, due, can_walk, is_surveyed) = Default::default();
-        Self {
-            asker,
-            hops,
-            state,
-            question,
-            asked_at: context.now,
-            fruitless,
-            load: Load::default(),
-            due,
-            can_walk,
-            is_surveyed,
-        }
+        let (question, fruitless, due, is_surveyed) = Default::default();
+        Self { asker, hops, state, question, asked_at: context.now, fruitless, load: Load::default(), due, is_surveyed }
     }
 
-    pub fn open(&mut self, now: Instant, far_end: LinkId, can_walk: bool) {
-        self.can_walk = can_walk;
+    pub fn open(&mut self, now: Instant, far_end: LinkId) {
         self.state = State::Open { far_end, until: now + OPEN_TIME_MAX };
     }
 
@@ -95,7 +82,7 @@ impl Passage {
             }
             Message::Invite(slices) if slices.len() <= INVITED_MAX => Some(question.clone()),
             Message::Pull(pull) if pull.slices.len() <= INVITED_MAX => {
-                let is_allowed = !load::is_walk(pull) || self.can_walk && self.is_surveyed;
+                let is_allowed = !load::is_walk(pull) || self.is_surveyed;
                 self.load.begin(context, pull.clone()).filter(|_| is_allowed).map(Message::Pull)
             }
             _ => None,

@@ -1,32 +1,18 @@
 //! Asking full peers for [passages](super::passage), and finding far ends for theirs.
 
-use rand::Rng;
-
 use super::passage::Passage;
 use super::stops::depth_of;
 use super::{Awaited, Ferry, HOPS_MAX, ROUND, others};
 use crate::context::{Context, Violation};
 use crate::links::Links;
-use crate::wire::{Features, Reason, STOP};
+use crate::wire::Reason;
 use crate::{LinkId, Message};
 
 const OPEN_MAX: usize = 4;
-/// An asker of an earlier release names no stop. So the node takes one of so many crossings for its own submissions, and has
-/// one of so many stop anywhere in its row. Each such node on the way does, so more would cut a long row.
-const OWN_STOP_EVERY: u32 = 4;
-const UNNAMED_STOP_EVERY: u32 = 8;
 
 impl Ferry {
     /// A peer wants its next questions answered by a peer of this node, or with no `hops`, by this node again.
-    /// `has_unbroadcast` says whether the node has submissions that no peer is known to hold.
-    pub fn extension_asked(
-        &mut self,
-        context: &mut Context,
-        links: &Links,
-        asker: LinkId,
-        hops: u8,
-        has_unbroadcast: bool,
-    ) {
+    pub fn extension_asked(&mut self, context: &mut Context, links: &Links, asker: LinkId, hops: u8) {
         self.stopped.remove(&asker);
         if let Some(mut last) = self.passages.remove(&asker) {
             last.close();
@@ -44,9 +30,6 @@ impl Ferry {
             return;
         }
         let hops = if depth_of(hops).is_some() { hops } else { hops.min(HOPS_MAX) };
-        let names_stops = links.get(asker).is_some_and(|peer| peer.features.has(Features::ROWS));
-        let hops =
-            if names_stops { hops } else { self.draw_stop(context, links, asker, has_unbroadcast).unwrap_or(hops) };
         if self.far_ends(links, asker, hops).is_empty() {
             self.stopped.insert(asker);
         } else {
@@ -54,14 +37,6 @@ impl Ferry {
             self.passages.insert(asker, passage);
             self.open_if_able(context, links, asker);
         }
-    }
-
-    fn draw_stop(&self, context: &mut Context, links: &Links, asker: LinkId, has_unbroadcast: bool) -> Option<u8> {
-        if has_unbroadcast && context.random.random_ratio(1, OWN_STOP_EVERY) {
-            return Some(STOP + 1);
-        }
-        let length = HOPS_MAX.min(1 + others(links, asker).map(|link| self.stops.row_of(link)).max().unwrap_or(0));
-        context.random.random_ratio(1, UNNAMED_STOP_EVERY).then(|| STOP + context.random.random_range(1..=length))
     }
 
     /// Whether a peer's surveys are to be answered though the node is full.
@@ -121,10 +96,6 @@ impl Ferry {
         }
     }
 
-    pub(super) fn can_extend(&self, links: &Links, link: LinkId) -> bool {
-        self.refusing.contains(&link) && links.get(link).is_some_and(|peer| peer.features.has(Features::PASSAGE))
-    }
-
     pub(super) fn extend(&mut self, context: &mut Context, link: LinkId, hops: u8) {
         self.extended.insert(link, hops);
         context.send(link, Message::Extend(hops));
@@ -151,8 +122,8 @@ impl Ferry {
 
     fn far_ends(&self, links: &Links, asker: LinkId, hops: u8) -> Vec<LinkId> {
         let leads_on = |&link: &LinkId| match depth_of(hops) {
-            Some(depth) => (1..=self.stops.row_of(link)).contains(&(depth - 1)) && self.can_extend(links, link),
-            None => !self.refusing.contains(&link) || hops > 1 && self.can_extend(links, link),
+            Some(depth) => (1..=self.stops.row_of(link)).contains(&(depth - 1)) && self.refusing.contains(&link),
+            None => !self.refusing.contains(&link) || hops > 1,
         };
         others(links, asker).filter(leads_on).collect()
     }
@@ -175,8 +146,7 @@ impl Ferry {
         if self.refusing.contains(&far_end) {
             self.extend(context, far_end, hops - 1);
         }
-        let can_walk = links.get(far_end).is_some_and(|peer| peer.features.has(Features::CHAINS));
-        self.passages.entry(asker).and_modify(|passage| passage.open(context.now, far_end, can_walk));
+        self.passages.entry(asker).and_modify(|passage| passage.open(context.now, far_end));
         self.passed_at.insert(asker, context.now);
     }
 

@@ -156,13 +156,6 @@ impl Route {
         }
     }
 
-    /// A walk has been refused by a full giver. If that was its first step, it is a passage of an earlier release, which takes only filters.
-    pub fn refused(&mut self, slice: Slice) {
-        if let Some((walk, _)) = self.walks.get_mut(&slice) {
-            walk.take_if(|walk| matches!(walk, Walk::Rest { received: 0, .. } | Walk::Whole(0)));
-        }
-    }
-
     /// So many more have been carried in a walk, and the giver may have no more.
     pub fn walked(&mut self, now: Instant, slice: Slice, count: usize, is_done: bool) {
         let Some((walk, at)) = self.walks.get_mut(&slice) else { return };

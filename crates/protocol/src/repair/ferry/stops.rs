@@ -54,7 +54,7 @@ impl Stops {
         let longest_but = |key| rows.iter().filter(|it| Some(it.1) != key).max().copied();
         let longest = longest_but(None);
         let second = longest_but(longest.map(|(_, key)| key));
-        for (link, peer) in links.iter().filter(|(_, peer)| peer.features.has(Features::ROWS)) {
+        for (link, peer) in links.iter().filter(|(_, peer)| peer.features.has(Features::FERRY)) {
             let beyond = longest.filter(|&(_, key)| key != peer.link.key).or(second);
             let length = HOPS_MAX.min(1 + beyond.map_or(0, |(length, _)| length));
             if self.told.insert(link, length) != Some(length) {

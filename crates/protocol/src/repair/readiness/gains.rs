@@ -94,7 +94,7 @@ impl Readiness {
     pub(super) fn share_out_gains(&mut self) {
         let slices = self.absence.as_mut().map(|it| std::mem::take(&mut it.gains.slices)).unwrap_or_default();
         for (&link, witness) in &mut self.witnesses {
-            if witness.told.is_none_or(|it| it == DOUBT_MAX) {
+            if witness.told == DOUBT_MAX {
                 witness.unoffered.clear();
             } else if witness.doubt > 0 {
                 witness
@@ -106,8 +106,7 @@ impl Readiness {
 
     /// The slices that are to be offered to a peer now.
     pub fn take_offer(&mut self, now: Instant, link: LinkId) -> BTreeSet<Slice> {
-        let is_due =
-            |it: &Witness| it.unoffered.len() >= UNOFFERED_MAX || it.told > Some(self.own_doubt_for(now, link));
+        let is_due = |it: &Witness| it.unoffered.len() >= UNOFFERED_MAX || it.told > self.own_doubt_for(now, link);
         let is_due = self.witnesses.get(&link).is_some_and(|it| !it.unoffered.is_empty() && is_due(it));
         self.witnesses.get_mut(&link).filter(|_| is_due).map(|it| std::mem::take(&mut it.unoffered)).unwrap_or_default()
     }

@@ -23,7 +23,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::wire::{Features, Folder, Place, Pseudonym};
+use crate::wire::{Folder, Place, Pseudonym};
 use crate::{Address, Instant, NodeKey, SliceRange};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -80,7 +80,7 @@ impl Run {
     }
 }
 
-/// What tells a listener from others at its address. As text it is `@name@slice@is_shared`, where the name may be `-`.
+/// What tells a listener from others at its address. As text it is `@name@slice@is_shared`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Listener {
     name: Name,
@@ -97,8 +97,6 @@ enum Name {
     /// It comes before any answer, so such a peer can neither leave a debt nor settle one.
     #[default]
     Awaited,
-    /// The peer is of an older release.
-    Lacking,
     Given(u64),
 }
 
@@ -111,16 +109,16 @@ impl Listener {
     }
 
     fn is_other_than(self, other: Self) -> bool {
-        let is_known_by_name = self.name == other.name && self.name != Name::Lacking;
         ![self.name, other.name].contains(&Name::Awaited)
-            && !is_known_by_name
+            && self.name != other.name
             && (self.is_shared || other.is_shared || self.was_beside(other))
     }
 
     pub fn parse(text: &str) -> Option<Self> {
         let mut parts = text.splitn(3, '@');
         let name = match parts.next()? {
-            "-" => Name::Lacking,
+            // A saved debt may be of a peer that gave none.
+            "-" => Name::Given(0),
             hex => Name::Given(u64::from_str_radix(hex, 16).ok()?),
         };
         let slice = parts.next()?.parse().ok().map(Slice).filter(|&slice| slice <= SliceRange::END_MAX)?;
@@ -132,7 +130,6 @@ impl fmt::Display for Listener {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self.name {
             Name::Awaited => return Ok(()),
-            Name::Lacking => write!(out, "@-")?,
             Name::Given(name) => write!(out, "@{name:x}")?,
         }
         write!(out, "@{}@{}", self.alive.slice.0, u8::from(self.is_shared))
@@ -186,10 +183,9 @@ impl Identity {
     }
 
     /// A link with it has come up.
-    pub fn link(&mut self, now: Moment, features: Features) {
-        let name = if features.has(Features::FOLDER) { Name::Awaited } else { Name::Lacking };
+    pub fn link(&mut self, now: Moment) {
         self.run = Some(Run { linked: now, uptime: Duration::ZERO });
-        self.listener = Listener { name, alive: now, ..Listener::default() };
+        self.listener = Listener { alive: now, ..Listener::default() };
     }
 
     /// It is from the node's last run, and the steady clock has begun anew.

@@ -13,7 +13,7 @@ use super::absence::TIMEOUT;
 use super::identity::Identity;
 use super::witness::Witness;
 use crate::Instant;
-use crate::links::{SILENCE_MAX, time_to_be_dialled, time_to_be_dialled_by_first_release, time_to_redial};
+use crate::links::{SILENCE_MAX, time_to_be_dialled, time_to_redial};
 use crate::wire::Pseudonym;
 
 const GONE_MAX: usize = 32;
@@ -56,11 +56,6 @@ impl Wait {
     }
 }
 
-/// Only 0.1.0 gives no pseudonym.
-fn pace_of(dialler: &Identity) -> fn(Duration) -> Duration {
-    if dialler.own_pseudonym().is_some() { time_to_be_dialled } else { time_to_be_dialled_by_first_release }
-}
-
 impl Missed {
     /// The node listens, and has been down for so long. It may not know who had dialled it.
     pub fn expect_diallers(&mut self, now: Instant, downtime: Duration, diallers: Option<Diallers>) {
@@ -68,12 +63,8 @@ impl Missed {
             diallers.unwrap_or(Diallers { all: Vec::new(), has_others: true, gone: 0 });
         let gone_for = downtime.saturating_add(GONE_FOR[gone].1);
         let wait = Wait { is_outbound: false, time_to_link: time_to_be_dialled, gone_for: (gone_for, now), until: now };
-        self.gone
-            .extend(all.into_iter().map(|peer| Gone { wait: Wait { time_to_link: pace_of(&peer), ..wait }, peer }));
-        // Of others it is not known for how long they have been gone, but it is for the downtime at least.
-        let is_slow = time_to_be_dialled_by_first_release(downtime) > time_to_be_dialled(gone_for);
-        let time_to_link = if is_slow { time_to_be_dialled_by_first_release } else { time_to_be_dialled };
-        self.unknown = has_others.then_some(Wait { time_to_link, ..wait });
+        self.gone.extend(all.into_iter().map(|peer| Gone { wait, peer }));
+        self.unknown = has_others.then_some(wait);
         self.returned(now);
     }
 
@@ -105,12 +96,8 @@ impl Missed {
     pub fn add(&mut self, now: Instant, witness: &Witness, is_awaited: bool) {
         let gone_for = if now < self.pause.1 { self.pause.0 } else { Duration::ZERO };
         let is_outbound = witness.is_outbound();
-        let time_to_link = match is_outbound {
-            // It is dialled as a lost peer, almost without pause. A pin is not.
-            true if !witness.is_pinned => time_to_redial,
-            true => time_to_be_dialled,
-            false => pace_of(&witness.identity),
-        };
+        // An outbound one is dialled as a lost peer, almost without pause. A pin is not.
+        let time_to_link = if is_outbound && !witness.is_pinned { time_to_redial } else { time_to_be_dialled };
         let mut wait = Wait { is_outbound, time_to_link, gone_for: (gone_for, now), until: now };
         if is_awaited {
             wait.begin(now);

@@ -29,7 +29,7 @@ impl Place {
     }
 }
 
-/// How a number of a place begins in a debt. Earlier releases take that for a sample that has long expired.
+/// How a number of a place begins in a debt.
 pub(super) const PLACE_WORD: &str = "0/0/";
 
 impl Identity {

@@ -32,15 +32,12 @@ impl Readiness {
         }
     }
 
-    /// A listener has said for how long it has been running. That may show that it is not one that owes something.
-    pub fn peer_uptime(&mut self, link: LinkId, uptime: Duration) {
-        self.witnesses.entry(link).and_modify(|witness| witness.identity.note_uptime(uptime));
-    }
-
-    /// A listener has said which folder it has. That may show the same, and so that its address leads to several.
-    pub fn peer_folder(&mut self, now: Instant, link: LinkId, folder: Folder) {
+    /// A listener has said for how long it has been running, and which folder it has. That may show that it is not one
+    /// that owes something, and so that its address leads to several.
+    pub fn peer_folder(&mut self, now: Instant, link: LinkId, uptime: Duration, folder: Folder) {
         let moment = self.moment(now);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        witness.identity.note_uptime(uptime);
         if !witness.identity.note_folder(moment, folder) {
             return;
         }

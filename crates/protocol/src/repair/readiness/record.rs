@@ -96,7 +96,7 @@ enum Finding {
 }
 
 impl Claim {
-    /// A peer of an older release ends a pull in Done even if its reads fail, so that takes the sample as well.
+    /// A pull that has ended is only the peer's word, so that takes the sample as well.
     fn find(&mut self, holdings: &mut Holdings<impl Pool>, salt: Salt) -> Finding {
         let (slice, theirs, ours) = (self.slice, self.theirs, holdings.pool.count(self.slice));
         if slice < holdings.span().start || ours >= theirs.whole.count && holdings.is_stuffed(slice) {

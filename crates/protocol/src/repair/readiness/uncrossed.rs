@@ -2,7 +2,6 @@
 //!
 //! A full peer's [ferry](crate::repair::ferry) brings only what has no other way to the node. It goes oldest first, and at its
 //! own pace. So once it has brought something, the stamps from there on are [unproven](super::unproven) for a while.
-//! A full peer of 0.1.0 has no ferry, so all stamps are for as long as it is seen to be full.
 //! Anyone may dial in and bring a valid transaction now and then, so that is only for a peer that the node trusts.
 
 use std::collections::VecDeque;

@@ -35,7 +35,7 @@ impl Witness {
         if !lag::is_old(slice, present) || self.is_binding || self.is_on_trial() {
             return;
         }
-        if self.heeds_doubt() && self.doubt > 0 {
+        if self.doubt > 0 {
             (self.may_hide, self.hiding_until) = (true, now + TRIAL_BEGINS_WITHIN);
         }
         if is_tardy || matches!(self.trial, Trial::DueFrom(at) if now - at >= OVERDUE) {
