@@ -1,6 +1,6 @@
-"""H75: a node neither starts, nor can be verified, on a disk that has gone read-only, as ext4 does after an error. So the only copies on it are never handed on.
+"""H75: the only copies on a disk that has gone read-only, as ext4 does after an error, are handed on by an import.
 
-A lone node accepts 20 payments and is killed. Its tmpfs is remounted read-only, and it is started with a peer. In the control the disk is full instead, of blocks and of inodes. Needs `unshare`.
+A lone node accepts 20 payments and is killed. Its tmpfs is remounted read-only, and imported into a peer. In the control the disk is full instead, of blocks and of inodes. Needs `unshare`.
 """
 
 from harness import *
@@ -18,9 +18,7 @@ else:
     run(f"mount -o remount,ro {node.folder}")
 say("`verify` exits with", subprocess.run([BINARY, "verify", "--data-dir", node.folder]).returncode)
 peer = Node("peer", listens=True).start()
-node.launch(peer)
-until(lambda: node.process.poll() is not None or all(map(peer.holds, payments)), 30)
-say(node.log.read_text().splitlines()[-1])
+status = subprocess.run([BINARY, "import", node.folder, "--api", peer.api]).returncode
 arrived = sum(map(peer.holds, payments))
-say(f"running: {node.process.poll() is None}; {arrived} of 20 have reached the peer")
-sys.exit(0 if arrived == 20 else 1)
+say(f"`import` exits with {status}; {arrived} of 20 have reached the peer")
+sys.exit(0 if status == 0 and arrived == 20 else 1)

@@ -26,6 +26,7 @@ mod admissions;
 mod client;
 mod clock;
 mod endpoint;
+mod import;
 mod network;
 mod replies;
 

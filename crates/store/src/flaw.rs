@@ -21,6 +21,8 @@ pub enum Flaw {
     Quarantined,
     /// It is one of the small files that a pool or its owner keeps, and fails its checksum or its form.
     Record,
+    /// It is a folder whose `format` or manifest cannot be read, so nothing tells whether a file is missing.
+    Unchecked,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
@@ -43,6 +45,9 @@ impl fmt::Display for Flaw {
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),
             Self::Record => write!(out, "it is damaged or cannot be read, but holds no transactions"),
+            Self::Unchecked => {
+                write!(out, "its `format` or manifest cannot be read, so it cannot be checked for losses")
+            }
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }
     }

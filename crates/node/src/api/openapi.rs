@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, admin, admissions, health, metrics, page, read, submit};
+use super::{Api, admin, admissions, health, import, metrics, page, read, submit};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -33,6 +33,8 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     let (routes, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(submit::one))
         .routes(routes!(submit::batch))
+        .routes(routes!(import::batch))
+        .routes(routes!(import::lacking))
         .routes(routes!(read::transaction))
         .routes(routes!(read::digest))
         .routes(routes!(admissions::stream))
@@ -54,7 +56,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
             if !super::token::is_open(path) {
                 describe_token(operation);
             }
-            let refusal = Response::new(match path.starts_with("/v1/admin/") {
+            let refusal = Response::new(match ["/v1/admin/", "/v1/imports"].iter().any(|it| path.starts_with(it)) {
                 true => {
                     "`forbidden`: it lacks the admin token, or there is none and it is from afar, or it is a web page's"
                 }

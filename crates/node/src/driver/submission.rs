@@ -14,11 +14,21 @@ use crate::limiter::Loan;
 /// The loans go with it, since work that the driver has begun goes on even if the client hangs up.
 pub(crate) struct Submission {
     pub transactions: Vec<Transaction>,
+    pub terms: Terms,
     /// Ends once the protocol has seen them.
     pub for_bodies: Loan,
     /// Comes back with the judgement.
     pub for_answers: Loan,
     pub reply: oneshot::Sender<Judgement>,
+}
+
+/// How a batch is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// By a peer's rules, in place of a client's.
+    pub is_import: bool,
+    /// Whether its children wait for parents that are not among them.
+    pub waits_for_parents: bool,
 }
 
 /// One thread's right to take a submission out of its slot. Dropping it withdraws one that is still there.

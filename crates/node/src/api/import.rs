@@ -1,0 +1,80 @@
+//! `POST /v1/imports` and `POST /v1/imports/lacking`: how an operator gives a node what another pool holds.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use serde::Serialize;
+use tidewire_transaction::TransactionId;
+use utoipa::ToSchema;
+
+use super::answer::{Binary, JSON, Problem, respond, to_json};
+use super::batch::BATCH_MEMBERS_MAX;
+use super::operator::Operator;
+use super::submit::{Options, Results, receive, respond_with};
+use super::{Query, Shared};
+use crate::driver::Terms;
+use crate::limiter::Client;
+
+/// Import a batch
+///
+/// As a batch, but judged as if from a peer: any unexpired stamp is taken, and a parent that has expired is not waited
+/// for. `accepted` promises the sync, and no more life than the stamp has left. `clock` means that it has expired, or
+/// is stamped further ahead than a peer could send. Peers get it when they next compare their pools with this node's.
+#[utoipa::path(post, path = "/v1/imports", operation_id = "import", tag = "Operating", params(Options),
+    request_body(content = inline(Binary), content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "Each has been judged, which is not to say accepted", body = Results),
+        (status = 400, description = "`invalid`: the framing or a parameter is wrong, and none is taken"),
+        (status = 413, description = "`invalid`: too many or too long, and none is taken"),
+        (status = 503, description = "`busy`: none is taken"),
+    )
+)]
+pub(super) async fn batch(
+    _: Operator,
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    Query(options): Query<Options>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let judged = api.submit_batch(&client, &headers, body, Terms { is_import: true, ..options.terms() }).await?;
+    Ok(respond_with(&client, api.conclude(&client, judged, &options).await))
+}
+
+#[derive(Serialize, ToSchema)]
+struct Lacking {
+    /// The places, from 0, of the IDs that are worth importing. All others are synced here, and have just been read back.
+    lacking: Vec<usize>,
+}
+
+/// Ask what an import need not send
+///
+/// The body is up to 1,000 IDs of 40 bytes each, end to end. This denies nothing: the node may hold one that it lists,
+/// and only have yet to sync it.
+#[utoipa::path(post, path = "/v1/imports/lacking", operation_id = "import_lacking", tag = "Operating",
+    request_body(content = inline(Binary), content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "Those that are not safely on this node's disk", body = Lacking),
+        (status = 400, description = "`invalid`: the body ends within an ID"),
+        (status = 413, description = "`invalid`: too many"),
+        (status = 503, description = "`busy`: ask again later"),
+    )
+)]
+pub(super) async fn lacking(
+    _: Operator,
+    State(api): Shared,
+    Extension(client): Extension<Client>,
+    body: Body,
+) -> Result<Response, Problem> {
+    let size_max = BATCH_MEMBERS_MAX * TransactionId::SIZE;
+    let (bytes, _loan) = api.before_last_call(receive(&client, body, "list of IDs", size_max)).await?;
+    let (ids, []) = bytes.as_chunks() else {
+        return Err(Problem::invalid(format_args!("the body must be IDs of {} bytes each", TransactionId::SIZE)));
+    };
+    let (ids, pool) = (Vec::from_iter(ids.iter().map(TransactionId::from_bytes)), api.pool.clone());
+    let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
+    let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
+    Ok(respond(JSON, to_json(&Lacking { lacking })))
+}
