@@ -41,6 +41,7 @@ impl Omissions {
                 receipt.take_if(|_| std::mem::take(&mut self.in_push));
             }
             Reason::Pulled | Reason::Ferried => self.in_pull |= is_short,
+            Reason::Fetched { .. } => {}
         }
         Message::Bodies { reason, transactions }
     }

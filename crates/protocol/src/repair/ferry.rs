@@ -160,6 +160,11 @@ impl Ferry {
         self.take_step(context, self.crossings.len() - 1, step);
     }
 
+    /// Whether a peer owes it an answer, or would pass a survey on.
+    pub fn is_busy_with(&self, link: LinkId) -> bool {
+        self.awaited.contains_key(&link) || self.is_extended(link)
+    }
+
     pub fn surveyed(&mut self, context: &mut Context, link: LinkId, parts: Vec<Parts>) -> Result<(), Violation> {
         self.answered(link, Awaited::Survey)?;
         if let Some(passage) = self.passage_to(link) {

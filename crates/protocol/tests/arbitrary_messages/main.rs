@@ -8,7 +8,7 @@ use tidewire_protocol::Event;
 use trial::{START_MS, Trial};
 
 /// Raise this with each new kind of message, or the older ones are tried less often.
-const STEPS: usize = 1950;
+const STEPS: usize = 2050;
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]

@@ -230,6 +230,7 @@ impl World {
         while let Some(output) = self.machines[node].relay.poll_output() {
             match output {
                 Output::Answer { verdict, .. } => answer = Some(verdict),
+                Output::Found { .. } => unreachable!("no client asks here"),
                 Output::Dial(address) => self.dial(node, address),
                 Output::Send { link, message } => self.transmit(link, node, Input::Received { link, message }),
                 Output::Serve { link, body_batch } => {

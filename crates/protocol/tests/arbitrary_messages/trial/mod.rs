@@ -8,6 +8,7 @@
 
 mod fields;
 mod peers;
+mod questions;
 
 use bytes::BytesMut;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -122,6 +123,7 @@ impl Trial {
                 false => self.say(link, Self::rudeness),
             },
             (16, Some(link)) if self.random.random_ratio(1, 30) => self.pester(link),
+            (38..40, _) => (0..self.pick([1, 1, 1, 20])).for_each(|_| self.ask()),
             (16..40, Some(link)) => self.say(link, Self::remark),
             (_, Some(_)) if self.happens(self.mood.sloth) => {}
             (_, Some(link)) => (0..self.pick([1, 1, 4, 20])).for_each(|_| self.attend(link)),
@@ -139,7 +141,9 @@ impl Trial {
         self.relay.handle(self.now, input);
         while let Some(output) = self.relay.poll_output() {
             match output {
-                Output::Answer { ticket, .. } => assert!(self.unanswered.remove(&ticket), "a second answer"),
+                Output::Answer { ticket, .. } | Output::Found { ticket, .. } => {
+                    assert!(self.unanswered.remove(&ticket), "a second answer")
+                }
                 Output::Dial(address) => self.dials.push(address),
                 Output::Send { link, message } => self.sent(link, message),
                 Output::Serve { link, body_batch } => {

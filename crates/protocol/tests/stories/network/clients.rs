@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::Location;
 use std::time::Duration;
-use tidewire_protocol::{Instant, Status, Ticket};
+use tidewire_protocol::{Input, Instant, Status, Subject, Ticket};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use super::Network;
@@ -199,13 +199,19 @@ impl Network {
     fn request(&mut self, request: Request, is_open: bool) -> Ticket {
         self.serial += 1;
         let ticket = Ticket(self.serial);
+        let (node, question) = (request.node, request.question.clone());
         self.clients.open.insert(ticket, request);
-        self.conclude(ticket, is_open);
+        match question {
+            Question::Id(id) if is_open && self.lacks(node, &id) => {
+                self.handle(node, Input::Asked { ticket, subject: Subject::Id(id) })
+            }
+            _ => self.conclude(ticket, is_open),
+        }
         ticket
     }
 
     /// Answers a client. `is_nothing_more` says whether the relay knows of nothing that its pool lacks.
-    fn conclude(&mut self, ticket: Ticket, is_nothing_more: bool) {
+    pub(super) fn conclude(&mut self, ticket: Ticket, is_nothing_more: bool) {
         let Some(Request { node, question, asked_at, sought, forbidden_at }) = self.clients.open.remove(&ticket) else {
             return;
         };

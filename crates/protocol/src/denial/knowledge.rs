@@ -1,0 +1,47 @@
+//! What questions take from the node's other machines. It is all plain values, read at the moment of a question.
+
+use tidewire_transaction::Slice;
+
+use crate::wire::{HalfId, Proof, Word};
+use crate::{Instant, LinkId, SliceRange};
+
+pub(crate) trait Knowledge {
+    /// What the node can say of itself to this peer. What it lacks only of that very peer is left out.
+    fn standing(&self, now: Instant, asker: LinkId) -> Standing;
+
+    fn role(&self, now: Instant, link: LinkId) -> Role;
+
+    /// The proofs of the transactions with this half ID that a peer has named, and that the node may not hold.
+    fn named(&self, id: HalfId) -> Vec<Proof>;
+
+    /// Whether the flood may still be bringing transactions of this slice.
+    fn is_live(&self, slice: Slice) -> bool;
+
+    /// Whether the next survey that this peer answers may be the ferry's.
+    fn is_ferrying(&self, link: LinkId) -> bool;
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Standing {
+    /// [`Word::Sure`] if it has caught up, and else [`Word::Neutral`].
+    pub word: Word,
+    /// Any of its peers may hold more than it does, so it forwards questions to all.
+    pub may_lack: bool,
+    /// The stamps of which there may be more at a node that it cannot ask.
+    pub unsure: Option<SliceRange>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Role {
+    /// It has dialled in, and has never been of use.
+    pub is_stranger: bool,
+    /// It is bringing transactions that should have come before.
+    pub is_delivering: bool,
+    /// Its being unsure stops a denial, unless an outbound peer is sure.
+    pub is_heeded: bool,
+    /// It may hold, or lead to, what the node lacks. So even a node that keeps up forwards questions to it.
+    pub gives_cause: bool,
+    /// What it has last said of itself, which stands for the word of a peer that can only be surveyed.
+    pub word: Word,
+    pub unsure: Option<SliceRange>,
+}

@@ -1,0 +1,134 @@
+//! What each peer has been asked, and how it has been replying.
+//!
+//! A peer can keep its link alive and never reply. So each outbound one has an *allowance* of time for which it may keep clients
+//! from an answer. Inbound ones share one, since anyone can dial again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::{WAIT, cost};
+use crate::links::Links;
+use crate::measure::TokenBucket;
+use crate::{Instant, LinkId};
+
+/// The bytes of questions that a peer may owe replies to: 5,000 IDs a second on a round trip of over a second.
+const WINDOW: f64 = 64_000.0;
+/// A peer may have dropped a question. Surveys are never forgotten, since their answers are known only by their order.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+const ALLOWANCE: Duration = Duration::from_secs(30);
+const ALLOWANCE_RENEWED_AFTER: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Peers {
+    accounts: BTreeMap<LinkId, Account>,
+    inbound_allowance: Allowance,
+}
+
+struct Account {
+    /// Oldest first, which is the order of the first replies.
+    owed: VecDeque<Owed>,
+    allowance: Allowance,
+    /// Its share of what the node forwards.
+    forwarding: TokenBucket,
+}
+
+struct Owed {
+    wave: u64,
+    since: Instant,
+    size: f64,
+    /// Empty unless it is a survey.
+    slices: Vec<Slice>,
+}
+
+#[derive(Default)]
+struct Allowance {
+    spent: Duration,
+    last_at: Option<Instant>,
+}
+
+impl Allowance {
+    fn spent(&self, now: Instant) -> Duration {
+        if self.last_at.is_some_and(|at| now - at < ALLOWANCE_RENEWED_AFTER) { self.spent } else { Duration::ZERO }
+    }
+
+    /// Waves that overlap count once.
+    fn spend(&mut self, now: Instant) {
+        self.spent = self.spent(now) + self.last_at.map_or(WAIT, |at| WAIT.min(now - at));
+        self.last_at = Some(now);
+    }
+}
+
+impl Peers {
+    pub fn link_up(&mut self, link: LinkId, forwarding: TokenBucket) {
+        self.accounts.insert(link, Account { owed: VecDeque::new(), allowance: Allowance::default(), forwarding });
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.accounts.remove(&link);
+    }
+
+    /// The links to ask on. Two listeners may each have dialled the other, and then the outbound link will do while it works.
+    pub fn one_link_each(&self, now: Instant, links: &Links) -> Vec<LinkId> {
+        let working =
+            links.outbound().filter(|(link, peer)| self.owed_since(*link).is_none_or(|at| !peer.is_silent(at, now)));
+        let dialled = BTreeSet::from_iter(working.map(|(_, peer)| peer.link.key));
+        links
+            .iter()
+            .filter(|(_, peer)| peer.is_outbound() || !dialled.contains(&peer.link.key))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    pub fn has_room(&mut self, now: Instant, link: LinkId) -> bool {
+        let Some(Account { owed, .. }) = self.accounts.get_mut(&link) else { return false };
+        while owed.pop_front_if(|it| it.slices.is_empty() && now - it.since > FORGOTTEN_AFTER).is_some() {}
+        owed.iter().map(|it| it.size).sum::<f64>() < WINDOW
+    }
+
+    /// A peer has been sent a question about so many IDs, or a survey of these slices.
+    pub fn asked(&mut self, now: Instant, link: LinkId, wave: u64, ids: usize, slices: Vec<Slice>) {
+        if let Some(account) = self.accounts.get_mut(&link) {
+            account.owed.push_back(Owed { wave, since: now, size: cost(ids, 1), slices });
+        }
+    }
+
+    pub fn replied(&mut self, link: LinkId, wave: u64) {
+        let Some(Account { owed, .. }) = self.accounts.get_mut(&link) else { return };
+        if let Some(at) = owed.iter().position(|it| it.wave == wave && it.slices.is_empty()) {
+            owed.drain(..=at);
+        }
+    }
+
+    pub fn owes_survey(&self, link: LinkId) -> bool {
+        self.accounts.get(&link).and_then(|it| it.owed.front()).is_some_and(|it| !it.slices.is_empty())
+    }
+
+    /// The wave and the slices of the survey that a peer has just answered.
+    pub fn surveyed(&mut self, link: LinkId) -> Option<(u64, Vec<Slice>)> {
+        self.accounts.get_mut(&link)?.owed.pop_front().map(|it| (it.wave, it.slices))
+    }
+
+    /// When the oldest question left to which it has not replied.
+    pub fn owed_since(&self, link: LinkId) -> Option<Instant> {
+        self.accounts.get(&link)?.owed.front().map(|it| it.since)
+    }
+
+    /// A wave has ended without its reply, which was needed.
+    pub fn held_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
+        match self.accounts.get_mut(&link) {
+            Some(account) if is_outbound => account.allowance.spend(now),
+            _ => self.inbound_allowance.spend(now),
+        }
+    }
+
+    /// Whether it has used up its allowance.
+    pub fn is_tiresome(&self, now: Instant, link: LinkId, is_outbound: bool) -> bool {
+        let own = self.accounts.get(&link).filter(|_| is_outbound).map(|it| &it.allowance);
+        own.unwrap_or(&self.inbound_allowance).spent(now) >= ALLOWANCE
+    }
+
+    pub fn forwarding(&mut self, link: LinkId) -> Option<&mut TokenBucket> {
+        self.accounts.get_mut(&link).map(|it| &mut it.forwarding)
+    }
+}

@@ -1,0 +1,84 @@
+//! Asking a peer of the last release, which knows no questions, by a survey of each ID's slice.
+//!
+//! It has said "no" once its fingerprint is that of the node's own slice, or of a subset. Otherwise it is surveyed again, while the
+//! flood and the repair bring what differs. It forwards nothing, so what it has last said of itself stands for its word.
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::wave::Leg;
+use super::{Denial, Node};
+use crate::context::{Context, Violation};
+use crate::holdings::is_subset;
+use crate::links::Peer;
+use crate::wire::{HalfId, Method, Parts, Query, Word};
+use crate::{LinkId, Message, Pool, SliceRange};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the slices that it has asked about.
+pub(super) fn send(context: &mut Context, (link, peer): (LinkId, &Peer), ids: &[HalfId], leg: &mut Leg) -> Vec<Slice> {
+    let mut slices = Vec::from_iter(ids.iter().map(surveyed_slice).filter(|slice| !leg.cleared.contains(slice)));
+    slices.dedup();
+    slices.truncate(Query::MAX);
+    let queries = slices.iter().map(|&slice| Query { range: SliceRange::of_slice(slice), method: Method::Sum });
+    context.send(link, Message::Survey { salt: peer.salt, queries: queries.collect() });
+    leg.sent();
+    slices
+}
+
+/// No query reaches beyond the last slice, where no node holds anything.
+fn surveyed_slice(id: &HalfId) -> Slice {
+    id.slice.min(Slice(SliceRange::END_MAX.0 - 1))
+}
+
+impl Denial {
+    /// Whether the next survey that a peer answers is one of these.
+    pub fn awaits_survey(&self, link: LinkId) -> bool {
+        self.peers.owes_survey(link)
+    }
+
+    pub fn surveyed(&mut self, node: &mut Node<impl Pool>, link: LinkId, parts: &[Parts]) -> Result<(), Violation> {
+        let (Some((number, slices)), Some(peer)) = (self.peers.surveyed(link), node.links.get(link)) else {
+            return Ok(());
+        };
+        if parts.len() != slices.len() {
+            return Err(Violation("an answer that does not fit its survey"));
+        }
+        let (now, Some(wave)) = (node.context.now, self.waves.get_mut(&number)) else { return Ok(()) };
+        let Some(leg) = wave.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Ok(()) };
+        let role = node.knowledge.role(now, link);
+        // A peer that is full refuses, and one that is catching up may hold any subset. It has said that it is unsure anyway.
+        let is_behind = role.word == Word::Unsure;
+        leg.due_at = Some(now);
+        for (slice, part) in slices.into_iter().zip(parts) {
+            let is_cleared = match part {
+                Parts::Slices(theirs) if theirs.len() == 1 && self.work.allows(link, now) => {
+                    let theirs = theirs[0].whole;
+                    theirs.count == 0
+                        || is_behind && theirs.count < node.holdings.pool.count(slice)
+                        || node.holdings.hashes(slice, &peer.salt).is_ok_and(|own| is_subset(theirs, &own))
+                }
+                _ if is_behind => true,
+                _ => {
+                    leg.word = Some(Word::Unable);
+                    break;
+                }
+            };
+            self.work.charge(link, now, node.holdings.take_work());
+            if is_cleared {
+                leg.cleared.insert(slice);
+            } else {
+                leg.due_at = Some(now + INTERVAL);
+            }
+        }
+        if wave.ids.iter().all(|id| leg.cleared.contains(&surveyed_slice(id))) {
+            let is_unsure = |id: &HalfId| role.unsure.is_some_and(|stamps| stamps.contains(id.slice));
+            leg.unsure.extend((0..).zip(&wave.ids).filter(|(_, id)| is_unsure(id)).map(|(index, _)| index));
+            leg.word = Some(role.word);
+        }
+        self.send_legs(node, number);
+        self.review(node, number);
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! Hands clients' and peers' questions to [`Denial`], and what it fetches to the pool.
+
+use tidewire_transaction::Transaction;
+
+use super::Relay;
+use crate::context::Violation;
+use crate::denial::{Denial, Node};
+use crate::uploads::Uploads;
+use crate::wire::{Inquiry, Parts, Reason};
+use crate::{Event, LinkId, Pool};
+
+impl<P: Pool> Relay<P> {
+    pub(super) fn with_denial<T>(&mut self, work: impl FnOnce(&mut Denial, &mut Node<P>, &mut Uploads) -> T) -> T {
+        let Self { context, links, holdings, repair, .. } = self;
+        work(&mut self.denial, &mut Node { context, links, holdings, knowledge: repair }, &mut self.uploads)
+    }
+
+    pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {
+        self.with_denial(|denial, node, uploads| denial.receive(node, uploads, link, inquiry))
+    }
+
+    pub(super) fn receive_surveyed(&mut self, link: LinkId, parts: &[Parts]) -> Result<(), Violation> {
+        self.with_denial(|denial, node, _| denial.surveyed(node, link, parts))
+    }
+
+    pub(super) fn receive_fetched(
+        &mut self,
+        link: LinkId,
+        bodies: Vec<Transaction>,
+        is_last: bool,
+    ) -> Result<(), Violation> {
+        let ready = self.with_denial(|denial, node, _| denial.fetched(node, link, bodies, is_last))?;
+        let taken = self.take(link, Reason::Fetched { is_last }, &ready);
+        self.spread_admissions();
+        self.context.count(Event::Repaired, taken?);
+        Ok(())
+    }
+}

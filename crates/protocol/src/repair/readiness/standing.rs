@@ -1,0 +1,51 @@
+//! What [questions](crate::denial) take from readiness.
+
+use tidewire_transaction::Slice;
+
+use crate::denial::{Knowledge, Role, Standing};
+use crate::repair::Repair;
+use crate::wire::{HalfId, Proof, Word};
+use crate::{Instant, LinkId, SliceRange};
+
+impl Knowledge for Repair {
+    fn standing(&self, now: Instant, asker: LinkId) -> Standing {
+        let (readiness, witness) = (&self.readiness, &self.readiness.witnesses[&asker]);
+        let is_unheard =
+            readiness.awaits_dials || readiness.debts.binds(now, readiness.is_vouched(), Some(witness.identity.key));
+        let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
+        Standing {
+            word: if readiness.is_whole() { Word::Sure } else { Word::Neutral },
+            may_lack: readiness.unverified_before().is_some(),
+            unsure: if is_unheard && !readiness.is_whole() { Some(all) } else { witness.caveats.own_as_told() },
+        }
+    }
+
+    fn role(&self, now: Instant, link: LinkId) -> Role {
+        let it = &self.readiness.witnesses[&link];
+        let is_supplying = if it.is_outbound() { it.lag.bears_out(now) } else { it.lag.is_supplying(now) };
+        Role {
+            is_stranger: it.is_stranger,
+            is_delivering: is_supplying,
+            is_heeded: it.is_outbound() || it.caveats.dates_from_catch_up(),
+            gives_cause: !it.is_stranger && (it.record.is_overdue(now) || it.is_outbound() && it.is_behind()),
+            word: match it.doubt {
+                _ if it.is_behind() => Word::Unsure,
+                0 if it.unfed == 0 => Word::Sure,
+                _ => Word::Neutral,
+            },
+            unsure: it.caveats.own_as_heard(),
+        }
+    }
+
+    fn named(&self, _: HalfId) -> Vec<Proof> {
+        Vec::new()
+    }
+
+    fn is_live(&self, slice: Slice) -> bool {
+        self.zones.live().contains(slice)
+    }
+
+    fn is_ferrying(&self, link: LinkId) -> bool {
+        self.ferry.is_busy_with(link)
+    }
+}

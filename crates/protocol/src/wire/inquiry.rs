@@ -1,0 +1,101 @@
+//! The messages by which a node asks its peers before it tells a client that something is absent.
+
+use tidewire_transaction::{Slice, TransactionId};
+
+use crate::{Key, SliceRange};
+
+/// One step of a question. All steps share the random number of its *wave*, however far it is forwarded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Inquiry {
+    /// Tell me about this, within the terms.
+    Ask { wave: u64, terms: Terms, topic: Topic },
+    /// The answer. Each remark has the index of its ID in the question, and an ID without one is unknown to me.
+    Reply { wave: u64, word: Word, remarks: Vec<(u16, Remark)> },
+    /// Send me these ahead of any pull. They are in ascending order.
+    Fetch(Vec<HalfId>),
+}
+
+impl Inquiry {
+    /// The most IDs in one question.
+    pub const IDS_MAX: usize = 1024;
+    /// The most remarks in one reply. Several transactions can share half an ID.
+    pub const REMARKS_MAX: usize = 4 * Self::IDS_MAX;
+    /// The most IDs in one fetch.
+    pub const FETCHED_MAX: usize = 64;
+}
+
+/// How far the receiver may forward a question.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Terms {
+    /// About how many more messages it may cause.
+    pub fuel: u64,
+    /// When the last reply must leave.
+    pub within_ms: u64,
+    /// The receiver is the sender's only outbound peer.
+    pub is_sole_source: bool,
+}
+
+/// What is asked.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Topic {
+    /// Do you know these? They are in ascending order.
+    Ids(Vec<HalfId>),
+}
+
+/// A transaction's slice and the first 64 bits of its hash. Only a node that knows the ID can give the next 64, the *proof*.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the type explains its fields")]
+pub struct HalfId {
+    pub slice: Slice,
+    pub prefix: [u8; 8],
+}
+
+/// The 64 bits of a hash that follow those in a [`HalfId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Proof(pub [u8; 8]);
+
+impl HalfId {
+    /// The half of an ID that a question gives.
+    pub fn of(id: &TransactionId) -> Self {
+        Self { slice: id.slice().min(SliceRange::END_MAX), prefix: id.hash.as_chunks().0[0] }
+    }
+
+    /// The proof, if a key of this slice is one that is asked for.
+    pub(crate) fn proof_in(&self, Key([prefix, proof]): Key) -> Option<Proof> {
+        (prefix.to_le_bytes() == self.prefix).then_some(Proof(proof.to_le_bytes()))
+    }
+}
+
+impl Proof {
+    /// The half of an ID that a "yes" gives.
+    pub fn of(id: &TransactionId) -> Self {
+        Self(id.hash.as_chunks().0[1])
+    }
+}
+
+/// What a reply's "no" is worth, from the most to the least.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    /// The sender has caught up, and so has one of its outbound peers, if it had to ask them.
+    Sure,
+    /// It knows of no reason for doubt, but does not outweigh a peer that does.
+    Neutral,
+    /// It speaks for its own pool, and there may be more beyond it.
+    Unsure,
+    /// It speaks for its own pool, and is asking its peers. Another reply follows.
+    Pending,
+    /// It is out of budget.
+    Unable,
+}
+
+/// What is said of one ID.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Remark {
+    /// The sender holds it.
+    Held(Proof),
+    /// The sender has seen it or had it named, or a node beyond it has.
+    Known(Proof),
+    /// As [`Word::Unsure`], for this ID alone.
+    Unsure,
+}
