@@ -11,6 +11,7 @@ data:
   TIDEWIRE_MAX_POOL_SIZE: 32GiB
   TIDEWIRE_LOG_FORMAT: json
   TIDEWIRE_API_TOKEN_FILE: /run/secrets/tidewire/token
+  TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/tidewire/admin-token
 ---
 # For wallets: any node that is ready.
 apiVersion: v1

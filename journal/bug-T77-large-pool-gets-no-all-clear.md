@@ -6,7 +6,7 @@
   All is handed on as ever. After a reading of over half a second, a peer also gives no promise from 5 s later until its rest is over.
 - **Cause:** A peer promises only what it has just read, and a stop takes 5 s at most.
 - **Tried:** Promising the rest unread, which was L24. To read on after the stop, for a second one, would have every restart make 32 peers read 20 GB, and leave minutes for damage to go unseen.
-  [Setting the pool aside](../docs/runbook.md#without-that-proof) needs no proof, and costs its room for two hours.
+  [Setting the pool aside](../docs/runbook.md#starting-afresh) needs no proof, and costs its room for two hours.
 - **Why no stop can have it:** Take two runs that differ only in that one record of the peer's rots just before the signal. Until the peer reads that record it acts alike in both, and an all-clear loses the payment in the second.
   So an all-clear needs every record read after the signal, and a stop has 5 s: 4 GB/s at the peak, where the case's disk has 5 MB/s. To go by the scrub, by a file's times or by an earlier stop's reading is L24 again.
   Asking only about what the node itself accepted is too, since its copy of another's payment may be the last sound one. Nor may the warning go, since older instructions take its absence for an all-clear.

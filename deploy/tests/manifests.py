@@ -29,6 +29,8 @@ def start(network, name, environment):
     keys = re.findall(r"^(?:# ?)?([a-z-]+) = ", run(network.binary, "config"), re.MULTILINE)
     assert environment.keys() <= {"TIDEWIRE_" + key.upper().replace("-", "_") for key in keys}, environment
     local = {"DATA_DIR": network.folder / name, "API": network.api[name], "API_TOKEN_FILE": network.token_file}
+    local["ADMIN_TOKEN_FILE"] = network.folder / "admin-token"
+    local["ADMIN_TOKEN_FILE"].write_text("an-admin-token-for-this-test")
     local = {f"TIDEWIRE_{key}": value for key, value in (local | {"SEED": network.listen["first"]}).items()}
     environment = {key: str(local.get(key, value)) for key, value in environment.items()}
     process = subprocess.Popen([network.binary, "node"], env=environment, start_new_session=True)
@@ -57,6 +59,9 @@ def check_names(network):
     paths = {mount["name"]: mount["mountPath"] for mount in CONTAINER["volumeMounts"]}
     assert paths["pool"] == IMAGE_ENVIRONMENT["TIDEWIRE_DATA_DIR"]
     assert paths["token"] + "/token" == KUBERNETES["ConfigMap"]["data"]["TIDEWIRE_API_TOKEN_FILE"]
+    job = yaml.safe_load((DEPLOY / "kubernetes-retire.yaml").read_text())["spec"]["template"]["spec"]["containers"][0]
+    assert job["image"] == CONTAINER["image"] and job["args"][:2] == ["import", paths["pool"]]
+    assert "--admin-token-file=" + KUBERNETES["ConfigMap"]["data"]["TIDEWIRE_ADMIN_TOKEN_FILE"] in job["args"]
     assert IMAGE_ENVIRONMENT["TIDEWIRE_API"] == f"0.0.0.0:{CONTAINER['ports'][0]['containerPort']}"
 
 

@@ -20,15 +20,16 @@ fn procedure(document: &str, words: &str) -> String {
 }
 
 fn removals() -> [String; 2] {
-    [procedure(RUNBOOK, "rm -r"), procedure(INSTALLING, "kubectl delete")]
+    [procedure(RUNBOOK, "$successor"), procedure(INSTALLING, "kubectl delete")]
 }
 
-/// Starts a node with this seed, and runs a script beside it. Returns the last line that it prints.
+/// Starts a node with this seed and successor, and runs a script beside it. Returns the last line that it prints.
 fn beside_node(seed: &Node, script: &str) -> String {
-    let (api, seed) = (Node::absent("").api(), seed.address());
+    let (api, successor, seed) = (Node::absent("").api(), seed.api(), seed.address());
     let set_up = format!(
         "printf %064d 7 > token
         printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'seed = [\"{seed}\"]' > node.toml
+        successor={successor} successor_token=token
         start_node"
     );
     let (status, output, errors) = shell("", &[include_str!("procedures.sh"), &set_up, script].join("\n"));
@@ -38,6 +39,19 @@ fn beside_node(seed: &Node, script: &str) -> String {
 
 const PAY: &str = "printf payment | tidewire submit > id || exit 8; touch data/pool/witness";
 const OUTCOME: &str = "[ -e data/pool/witness ] && echo kept || echo removed";
+
+#[test]
+fn a_pool_is_removed_once_its_successor_has_it_however_the_node_has_ended() {
+    for removal in removals() {
+        for end in ["", "end_node KILL", "stopped_by=KILL"] {
+            // It does not listen, so only the import can have brought the payment.
+            let mut successor = Node::start("");
+            assert_eq!(beside_node(&successor, &[PAY, end, &removal, OUTCOME].join("\n")), "removed");
+            successor.restart();
+            assert_eq!(succeed(&successor, "tidewire watch --no-follow --partial -f lines"), "payment\n");
+        }
+    }
+}
 
 #[test]
 fn a_pool_that_no_peer_has_is_kept() {
@@ -56,16 +70,16 @@ fn a_pool_that_the_clock_hides_does_not_pass_for_an_empty_one() {
     succeed(&earlier, &format!("echo {payment} | tidewire submit --whole -f hex"));
     earlier.kill();
     let take_over = format!("end_node KILL; rm -r data; cp -r {folder} data; touch data/pool/witness; start_node");
-    let script = [&take_over, &procedure(RUNBOOK, "rm -r"), OUTCOME].join("\n");
-    assert_eq!(beside_node(&Node::absent(""), &script), "kept");
+    let is_kept =
+        "[ -e data/pool.*/witness ] || tidewire watch --no-follow --partial -f lines | grep -q payment; echo $?";
+    let script = [&take_over, &procedure(RUNBOOK, "$aside"), is_kept].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "0");
 }
 
 #[test]
-fn a_pool_that_is_set_aside_can_be_listed_first_and_moved_back() {
-    let (list, set_aside) = (procedure(RUNBOOK, "held.json"), procedure(RUNBOOK, "mv --no-target-directory"));
-    let is_listed = "grep --file id held.json && [ ! -e data/pool/witness ] || exit 8";
-    let move_back = "end_node KILL; rm -r data/pool; mv data/pool.* data/pool; start_node; tidewire get < id";
-    let script = [PAY, &list, "end_node KILL", &set_aside, is_listed, move_back].join("\n");
+fn starting_afresh_loses_nothing() {
+    let is_new = "[ ! -e data/pool/witness ] && [ ! -e \"$aside\" ] || exit 8";
+    let script = [PAY, "stopped_by=KILL", &procedure(RUNBOOK, "$aside"), is_new, "tidewire get < id"].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "payment");
 }
 
@@ -75,20 +89,11 @@ fn the_look_for_damage_gets_past_the_token() {
     assert_eq!(beside_node(&Node::absent(""), &script), "0");
 }
 
-/// From quarantine it would be copied, which takes its room twice.
 #[test]
-fn a_file_that_is_put_back_gets_its_own_name_if_that_is_free() {
-    let take_away = "end_node KILL; file=$(basename data/pool/*.segment); mv data/pool/$file .";
-    let script =
-        [PAY, take_away, &procedure(RUNBOOK, "incoming"), "cmp $file data/pool/$file && echo there"].join("\n");
-    assert_eq!(beside_node(&Node::absent(""), &script), "there");
-}
-
-#[test]
-fn a_file_that_is_put_back_takes_the_place_of_nothing() {
-    let take_away = "file=$(basename data/pool/*.segment); cp data/pool/$file .";
-    let pay_again = "printf later | tidewire submit >> id; end_node KILL";
-    let put_back = procedure(RUNBOOK, "incoming");
-    let script = [PAY, take_away, pay_again, &put_back, "start_node; tidewire get -f lines < id | xargs"].join("\n");
+fn a_backup_that_is_restored_takes_the_place_of_nothing() {
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let lose_and_pay = "end_node KILL; rm -r data/pool; start_node; printf later | tidewire submit >> id";
+    let read = "end_node KILL; start_node; tidewire get -f lines < id | xargs";
+    let script = [PAY, "backup=backup", &back_up, lose_and_pay, &restore, read].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "payment later");
 }

@@ -23,35 +23,18 @@ systemctl() {
     case $* in
         'start tidewire') [ -n "$node" ] || start_node ;;
         'stop tidewire') end_node "${stopped_by:-TERM}" ;;
-        'show --property InvocationID --value tidewire') cat run ;;
-        *) exit 9 ;;
-    esac
-}
-
-journalctl() {
-    case $* in
-        --sync) ;;
-        _SYSTEMD_INVOCATION_ID=*) cat "log.${1#*=}" ;;
         *) exit 9 ;;
     esac
 }
 
 kubectl() {
     case $* in
-        'logs --follow --tail 0 tidewire-2')
-            local log=log.$(cat run)
-            local lines=$(wc -l < "$log")
-            touch following
-            until [ -e gone ]; do sleep 0.05; done
-            tail --lines "+$((lines + 1))" "$log"
+        'scale statefulset tidewire --replicas 2') end_node "${stopped_by:-TERM}" ;;
+        'create --filename deploy/kubernetes-retire.yaml') ;;
+        'wait --for condition=complete --timeout 1h job/tidewire-retire')
+            tidewire import data --api "$successor" --admin-token-file "$successor_token"
             ;;
-        'scale statefulset tidewire --replicas 2')
-            # As long as the pod's preStop hook is.
-            until [ -e following ]; do sleep 0.05; done
-            end_node "${stopped_by:-TERM}"
-            touch gone
-            ;;
-        'delete persistentvolumeclaim pool-tidewire-2') rm -r data ;;
+        'delete job/tidewire-retire persistentvolumeclaim/pool-tidewire-2') rm -r data ;;
         *) exit 9 ;;
     esac
 }
