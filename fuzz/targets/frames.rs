@@ -10,6 +10,7 @@ mod frame;
 use bytes::BytesMut;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use snow::StatelessTransportState;
+use std::num::NonZeroU64;
 
 #[derive(Debug, Arbitrary)]
 enum Step<'a> {
@@ -26,7 +27,8 @@ const SEND_SIZE_MAX: usize = 2 * frame::PAYLOAD_MAX + 1;
 
 libfuzzer_sys::fuzz_target!(|script: [Option<Step>; 16]| {
     let (sender, receiver) = shake_hands().expect("the handshake is sound");
-    let (mut sealer, mut opener) = (frame::split(sender).0, frame::split(receiver).1);
+    let split = |state| frame::split(frame::Keys { state, frames_per_key: NonZeroU64::new(2) });
+    let (mut sealer, mut opener) = (split(sender).0, split(receiver).1);
     let (mut sent, mut wire, mut plain, mut is_spliced) = (Vec::new(), Vec::new(), BytesMut::new(), false);
     for step in script.into_iter().flatten() {
         match step {

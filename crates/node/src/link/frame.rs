@@ -1,10 +1,14 @@
 //! A byte stream, cut into encrypted frames: a 2-byte length, the bytes, and a 16-byte tag.
 //!
 //! Frames know nothing of messages. One may carry many, and a long message spans several.
+//!
+//! AES-GCM is safe for a few hundred GiB under one key, which a link can carry in a day. So each direction changes its key
+//! after a fixed number of frames, which both ends count.
 
 use bytes::BytesMut;
 use snow::StatelessTransportState;
-use std::sync::Arc;
+use std::num::NonZeroU64;
+use std::sync::{Arc, Mutex};
 
 pub(super) const LENGTH_SIZE: usize = 2;
 const TAG_SIZE: usize = 16;
@@ -13,15 +17,29 @@ pub(super) const OVERHEAD: usize = LENGTH_SIZE + TAG_SIZE;
 /// The most that one frame carries. Noise limits a message, with its tag, to what the length can say.
 pub(super) const PAYLOAD_MAX: usize = u16::MAX as usize - TAG_SIZE;
 
-/// The two directions of a link whose handshake is done.
-pub(super) fn split(keys: StatelessTransportState) -> (Sealer, Opener) {
-    let keys = Arc::new(keys);
+/// What a handshake leaves for the frames.
+pub(super) struct Keys {
+    pub state: StatelessTransportState,
+    /// `None` with a peer that cannot change keys.
+    pub frames_per_key: Option<NonZeroU64>,
+}
+
+impl Keys {
+    /// Whether the frame with this nonce is the last under its key.
+    fn is_spent_by(&self, nonce: u64) -> bool {
+        self.frames_per_key.is_some_and(|frames| (nonce + 1) % frames == 0)
+    }
+}
+
+/// The two directions of a link whose handshake is done. One task drives both, so neither ever waits for the lock.
+pub(super) fn split(keys: Keys) -> (Sealer, Opener) {
+    let keys = Arc::new(Mutex::new(keys));
     (Sealer { keys: keys.clone(), nonce: 0 }, Opener { keys, nonce: 0, partial: Vec::new() })
 }
 
 /// Makes frames.
 pub(super) struct Sealer {
-    keys: Arc<StatelessTransportState>,
+    keys: Arc<Mutex<Keys>>,
     nonce: u64,
 }
 
@@ -30,11 +48,14 @@ impl Sealer {
     pub fn seal<'a>(&mut self, plain: &[u8], buffer: &'a mut Vec<u8>) -> Result<&'a [u8], snow::Error> {
         let size = plain.len() + plain.len().div_ceil(PAYLOAD_MAX) * OVERHEAD;
         buffer.resize(size.max(buffer.len()), 0);
-        let wire = &mut buffer[..size];
+        let (wire, mut keys) = (&mut buffer[..size], self.keys.lock().expect("panics abort"));
         for (payload, frame) in plain.chunks(PAYLOAD_MAX).zip(wire.chunks_mut(PAYLOAD_MAX + OVERHEAD)) {
             let (length, sealed) = frame.split_at_mut(LENGTH_SIZE);
-            let size = self.keys.write_message(self.nonce, payload, sealed)?;
+            let size = keys.state.write_message(self.nonce, payload, sealed)?;
             length.copy_from_slice(&(size as u16).to_be_bytes());
+            if keys.is_spent_by(self.nonce) {
+                keys.state.rekey_outgoing();
+            }
             self.nonce += 1;
         }
         Ok(wire)
@@ -43,7 +64,7 @@ impl Sealer {
 
 /// Opens frames, however the network has cut them up.
 pub(super) struct Opener {
-    keys: Arc<StatelessTransportState>,
+    keys: Arc<Mutex<Keys>>,
     nonce: u64,
     /// The start of a frame whose end has not come. Between frames it holds no memory.
     partial: Vec<u8>,
@@ -58,13 +79,16 @@ impl Opener {
             joined.extend_from_slice(received);
             wire = &joined;
         }
-        let mut frames = 0;
+        let (mut frames, mut keys) = (0, self.keys.lock().expect("panics abort"));
         while let Some((sealed, rest)) = split_frame(wire) {
             let start = plain.len();
             // With room for the tag too, snow decrypts in place.
             plain.resize(start + sealed.len(), 0);
-            let size = self.keys.read_message(self.nonce, sealed, &mut plain[start..])?;
+            let size = keys.state.read_message(self.nonce, sealed, &mut plain[start..])?;
             plain.truncate(start + size);
+            if keys.is_spent_by(self.nonce) {
+                keys.state.rekey_incoming();
+            }
             (self.nonce, frames, wire) = (self.nonce + 1, frames + 1, rest);
         }
         // A frame that trickles in grows where it is, rather than being copied again for each byte.
@@ -83,9 +107,36 @@ mod tests {
     use super::*;
     use crate::link::handshake::tests::shake_hands;
 
+    /// Its key changes after every third frame.
     async fn one_direction() -> (Sealer, Opener) {
         let (dialler, listener) = shake_hands().await;
-        (split(dialler.keys).0, split(listener.keys).1)
+        let frames_per_key = NonZeroU64::new(3);
+        (split(Keys { frames_per_key, ..dialler.keys }).0, split(Keys { frames_per_key, ..listener.keys }).1)
+    }
+
+    #[tokio::test]
+    async fn the_first_key_opens_only_the_agreed_number_of_frames_in_either_direction() {
+        for is_from_dialler in [true, false] {
+            let (dialler, listener) = shake_hands().await;
+            let (sender, receiver) = if is_from_dialler { (dialler, listener) } else { (listener, dialler) };
+            let agreed = sender.keys.frames_per_key.unwrap().get() as usize;
+            let (mut sealer, mut opener) =
+                (split(sender.keys).0, split(Keys { frames_per_key: None, ..receiver.keys }).1);
+            let is_opened =
+                |_: &usize| opener.open(sealer.seal(b"a", &mut Vec::new()).unwrap(), &mut BytesMut::new()).is_ok();
+            assert_eq!((0..2 * agreed).take_while(is_opened).count(), agreed);
+        }
+    }
+
+    #[tokio::test]
+    async fn each_direction_changes_its_key_by_itself() {
+        let (dialler, listener) = shake_hands().await;
+        let frames_per_key = NonZeroU64::new(3);
+        let mut ends = [dialler.keys, listener.keys].map(|keys| split(Keys { frames_per_key, ..keys }));
+        for from in (0..40).map(|turn| usize::from(turn % 3 == 0)) {
+            let (wire, mut plain) = (ends[from].0.seal(b"payment", &mut Vec::new()).unwrap().to_vec(), BytesMut::new());
+            assert_eq!((ends[1 - from].1.open(&wire, &mut plain), &plain[..]), (Ok(1), &b"payment"[..]));
+        }
     }
 
     #[tokio::test]

@@ -1,18 +1,23 @@
 //! Noise XX: three messages, after which each end knows the other's key and how far away it is.
 
-use snow::{HandshakeState, StatelessTransportState};
+use snow::HandshakeState;
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 use tidewire_protocol::NodeKey;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::frame::LENGTH_SIZE;
+use super::frame::{Keys, LENGTH_SIZE};
 use super::{LinkError, Meter};
 use crate::identity::Identity;
 
 const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
 /// Both ends mix this into their keys, so a handshake with any other protocol fails.
 const PROLOGUE: &[u8] = b"tidewire transport 1";
-/// Ours are 32, 96 and 64 bytes long. The rest is room for payloads, which this version ignores.
+/// The bit of a payload's first byte by which an end offers to change keys. They change only if both have offered.
+const REKEY: u8 = 1;
+/// So a key seals at most 1 GiB.
+const FRAMES_PER_KEY: NonZeroU64 = NonZeroU64::new(1 << 14).unwrap();
+/// Ours are 32, 97 and 65 bytes long. The rest is room for longer payloads.
 const MESSAGE_SIZE_MAX: usize = 256;
 /// Enough for a round trip and a half to anywhere, with a packet or two lost.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,7 +33,7 @@ pub(super) enum Role {
 pub(crate) struct Session {
     pub peer: NodeKey,
     pub round_trip: Duration,
-    pub(super) keys: StatelessTransportState,
+    pub(super) keys: Keys,
 }
 
 /// Runs the handshake, reading nothing beyond it.
@@ -43,7 +48,7 @@ pub(super) async fn perform(
         Role::Dialler => builder.build_initiator()?,
         Role::Listener => builder.build_responder()?,
     };
-    tokio::time::timeout(TIMEOUT, take_turns(stream, noise, meter)).await?
+    tokio::time::timeout(TIMEOUT, take_turns(stream, noise, &[REKEY], meter)).await?
 }
 
 fn builder(secret: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
@@ -53,14 +58,18 @@ fn builder(secret: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
 async fn take_turns(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     mut noise: HandshakeState,
+    offer: &[u8],
     meter: &Meter,
 ) -> Result<Session, LinkError> {
     let mut buffer = [0; LENGTH_SIZE + MESSAGE_SIZE_MAX];
     // At either end, the last message read is the answer to one of ours.
     let (mut written_at, mut round_trip) = (Instant::now(), Duration::ZERO);
+    let mut their_offer = 0;
     while !noise.is_handshake_finished() {
         if noise.is_my_turn() {
-            let size = noise.write_message(&[], &mut buffer[LENGTH_SIZE..])?;
+            // The first message is not encrypted, so it offers nothing.
+            let payload = if noise.is_initiator() && noise.get_remote_static().is_none() { &[] } else { offer };
+            let size = noise.write_message(payload, &mut buffer[LENGTH_SIZE..])?;
             buffer[..LENGTH_SIZE].copy_from_slice(&(size as u16).to_be_bytes());
             written_at = Instant::now();
             stream.write_all(&buffer[..LENGTH_SIZE + size]).await?;
@@ -73,11 +82,15 @@ async fn take_turns(
             stream.read_exact(&mut buffer[..size]).await?;
             round_trip = written_at.elapsed();
             meter.count_transport_received(LENGTH_SIZE + size);
-            noise.read_message(&buffer[..size], &mut [0; MESSAGE_SIZE_MAX])?;
+            let mut payload = [0; MESSAGE_SIZE_MAX];
+            let size = noise.read_message(&buffer[..size], &mut payload)?;
+            their_offer = payload[..size].first().copied().unwrap_or(0);
         }
     }
     let peer = noise.get_remote_static().and_then(|key| key.try_into().ok()).ok_or(LinkError::Stranger)?;
-    Ok(Session { peer: NodeKey(peer), round_trip, keys: noise.into_stateless_transport_mode()? })
+    let frames_per_key = offer.first().filter(|&ours| ours & their_offer & REKEY != 0).and(Some(FRAMES_PER_KEY));
+    let keys = Keys { state: noise.into_stateless_transport_mode()?, frames_per_key };
+    Ok(Session { peer: NodeKey(peer), round_trip, keys })
 }
 
 #[cfg(test)]
@@ -100,6 +113,21 @@ pub(super) mod tests {
         assert_eq!(listener.peer, Identity::from_secret([1; 32]).key);
     }
 
+    #[tokio::test]
+    async fn keys_change_only_if_both_ends_offer_that() {
+        let cases: [(&[u8], &[u8], bool); 5] =
+            [(&[1], &[1], true), (&[1], &[], false), (&[], &[1], false), (&[2], &[1], false), (&[1], &[255, 7], true)];
+        for (diallers, listeners, is_agreed) in cases {
+            let ((mut near, mut far), meter) = (tokio::io::duplex(1024), Meter::default());
+            let (dialler, listener) = tokio::join!(
+                take_turns(&mut near, builder(&[1; 32]).unwrap().build_initiator().unwrap(), diallers, &meter),
+                take_turns(&mut far, builder(&[2; 32]).unwrap().build_responder().unwrap(), listeners, &meter),
+            );
+            let agreed = [dialler, listener].map(|end| end.unwrap().keys.frames_per_key);
+            assert_eq!(agreed, [is_agreed.then_some(FRAMES_PER_KEY); 2], "{diallers:?} and {listeners:?}");
+        }
+    }
+
     #[test]
     fn the_frames_are_those_of_the_specification() {
         let expect = |name: String, frame: &[u8]| {
@@ -116,7 +144,8 @@ pub(super) mod tests {
             expect(format!("Handshake {number}"), &[&(size as u16).to_be_bytes(), &buffer[..size]].concat());
         }
         for (name, end) in ["dialler", "listener"].into_iter().zip(ends) {
-            let (mut sealer, _) = crate::link::frame::split(end.into_stateless_transport_mode().unwrap());
+            let keys = Keys { state: end.into_stateless_transport_mode().unwrap(), frames_per_key: None };
+            let (mut sealer, _) = crate::link::frame::split(keys);
             for place in ["first", "second"] {
                 expect(format!("The {name}'s {place} frame"), sealer.seal(&[1, 4], &mut Vec::new()).unwrap());
             }
