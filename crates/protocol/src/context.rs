@@ -1,6 +1,7 @@
 //! What every machine may use while it handles an event.
 
-use foldhash::fast::FixedState;
+use foldhash::SharedSeed;
+use foldhash::fast::SeedableRandomState;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use std::collections::VecDeque;
@@ -109,13 +110,27 @@ impl Context {
         Salt(self.random.random())
     }
 
-    /// Peers choose the keys of the node's tables, so each is hashed under a secret from its seed.
-    pub fn new_hasher(&mut self) -> FixedState {
-        FixedState::with_seed(self.random.random())
+    /// Peers choose the keys of the node's tables, so each is hashed under secrets: one from the node's seed, and one of
+    /// the process. The second differs between runs, so no output may depend on the order of a table.
+    pub fn new_hasher(&mut self) -> SeedableRandomState {
+        SeedableRandomState::with_seed(self.random.random(), SharedSeed::global_random())
     }
 
     /// A moment between half and one and a half times `mean` from now, so that nodes do not act in step.
     pub fn after_about(&mut self, mean: Duration) -> Instant {
         self.now + mean.mul_f64(self.random.random_range(0.5..1.5))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::hash::BuildHasher;
+
+    #[test]
+    fn no_table_is_hashed_under_the_seed_that_foldhash_publishes() {
+        let mut context = Context::new(Config::default(), [1; 32], Instant::default());
+        let public = SeedableRandomState::with_seed(context.random.clone().random(), SharedSeed::global_fixed());
+        assert_ne!(context.new_hasher().hash_one(7_u32), public.hash_one(7_u32));
     }
 }

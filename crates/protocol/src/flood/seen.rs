@@ -3,7 +3,7 @@
 //! Each slice has a small table of its own. The few that the flood is in stay in the processor's cache, and an old one is
 //! dropped whole.
 
-use foldhash::fast::FixedState;
+use foldhash::fast::SeedableRandomState;
 use hashbrown::HashTable;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -58,8 +58,8 @@ pub(super) struct Seen {
     records: VecDeque<Record>,
     /// The index of the first record. The numbers wrap.
     first: u32,
-    tables: HashMap<Slice, Table, FixedState>,
-    hasher: FixedState,
+    tables: HashMap<Slice, Table, SeedableRandomState>,
+    hasher: SeedableRandomState,
     /// When the records up to each index had come.
     marks: VecDeque<(Instant, u32)>,
     holders: Vec<Option<LinkId>>,
@@ -80,7 +80,7 @@ struct Record {
 }
 
 impl Seen {
-    pub fn new(naming: Naming, hasher: FixedState) -> Self {
+    pub fn new(naming: Naming, hasher: SeedableRandomState) -> Self {
         let (records, marks, holders) = Default::default();
         Self { naming, records, first: 0, tables: HashMap::with_hasher(hasher.clone()), hasher, marks, holders }
     }
@@ -126,7 +126,8 @@ impl Seen {
     /// It counts as having it from now on.
     pub fn resolve(&mut self, short_id: ShortId, holder: Holder) -> Option<(u64, bool)> {
         // A peer names each transaction once, so of two that collide it means the one that it has not named.
-        let at = self.collisions(short_id).min_by_key(|&at| self.records[at].holders & holder.0)?;
+        // Ties go to the oldest, since the order of a table differs between runs.
+        let at = self.collisions(short_id).min_by_key(|&at| (self.records[at].holders & holder.0, at))?;
         let is_repeat = holder.0 != 0 && self.records[at].holders & holder.unnamed().0 == holder.0;
         self.records[at].holders |= holder.0 | FLOODED;
         Some((self.records[at].long_id, is_repeat))

@@ -3,7 +3,7 @@
 //! Several peers announce each transaction, and their announcements are gone through at every message until it comes.
 //! So they note which request it is owed under, and ask only whether that still holds, which takes no hashing.
 
-use foldhash::fast::FixedState;
+use foldhash::fast::SeedableRandomState;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use tidewire_transaction::Slice;
 
@@ -14,7 +14,7 @@ use crate::ShortId;
 pub(super) struct Hold(u32);
 
 pub(super) struct Owed {
-    short_ids: HashMap<ShortId, Hold, FixedState>,
+    short_ids: HashMap<ShortId, Hold, SeedableRandomState>,
     slices: BTreeMap<Slice, usize>,
     /// Whether each hold lasts, from the oldest that does. None lasts more than a few seconds.
     holds: VecDeque<bool>,
@@ -22,7 +22,7 @@ pub(super) struct Owed {
 }
 
 impl Owed {
-    pub fn new(hasher: FixedState) -> Self {
+    pub fn new(hasher: SeedableRandomState) -> Self {
         Self { short_ids: HashMap::with_hasher(hasher), slices: BTreeMap::new(), holds: VecDeque::new(), first: 0 }
     }
 

@@ -7,7 +7,7 @@ use crate::testing::*;
 const NARROW: Naming = Naming { bits: 8, ..NAMING };
 
 fn empty() -> Seen {
-    Seen::new(NARROW, FixedState::with_seed(1))
+    Seen::new(NARROW, SeedableRandomState::random())
 }
 
 #[test]
@@ -18,6 +18,17 @@ fn a_peer_that_names_a_short_id_twice_means_two_transactions() {
     collisions.iter().for_each(|id| _ = seen.add(id, Holder::default()));
     let meant = [(); 2].map(|()| seen.resolve(NARROW.short_id(&collisions[0]), seen.holder(ALICE)).unwrap().0);
     assert_eq!(BTreeSet::from(meant), collisions.iter().map(|id| NARROW.long_id(id)).collect());
+}
+
+/// Or a seeded run could not be replayed.
+#[test]
+fn which_of_several_is_meant_does_not_depend_on_the_hasher() {
+    let ids = Vec::from_iter(collisions(NARROW).take(COLLISIONS_MAX).map(|collision| *collision.id()));
+    for _ in 0..100 {
+        let mut seen = empty();
+        ids.iter().for_each(|id| _ = seen.add(id, Holder::default()));
+        assert_eq!(seen.resolve(NARROW.short_id(&ids[0]), Holder::default()).unwrap().0, NARROW.long_id(&ids[0]));
+    }
 }
 
 /// Entries with one hash make a table as slow as a list.
@@ -51,7 +62,7 @@ struct Naive {
 proptest! {
     #[test]
     fn it_agrees_with_a_list(first: bool, steps in prop::collection::vec((0..10, 0..40usize, 0..4u64), 1..300)) {
-        let (mut seen, mut now) = (Seen::new(NAMING, FixedState::with_seed(1)), at(0));
+        let (mut seen, mut now) = (Seen::new(NAMING, SeedableRandomState::random()), at(0));
         seen.first = if first { 0 } else { u32::MAX - 20 };
         let (mut list, mut tracked) = (Vec::<Naive>::new(), BTreeSet::new());
         for (kind, number, link) in steps {
@@ -96,7 +107,7 @@ proptest! {
 
 #[test]
 fn the_table_of_a_slice_that_is_stuffed_without_end_stays_small() {
-    let (mut seen, per_second) = (Seen::new(NAMING, FixedState::with_seed(1)), 4000u64);
+    let (mut seen, per_second) = (Seen::new(NAMING, SeedableRandomState::random()), 4000u64);
     for number in 0..100 * per_second {
         let mut id = TransactionId { created_ms: 0, hash: [0; 32] };
         id.hash[..8].copy_from_slice(&number.to_le_bytes());
