@@ -4,12 +4,13 @@ import contextlib
 import math
 import os
 import random
+import shutil
 import signal
 
 from compound import spend_the_last
-from crossed import ask_for, finish, retire, watch
+from crossed import ask_for, finish, is_imported, retire, watch
 from history import DELIVERY_S, HEAL_S
-from network import Network
+from network import Member, Network
 from node import NO_ANSWER, PEER_PORT
 from payees import Rover
 from record import Trial, check, log, now, sleep, spawn, together, until
@@ -333,13 +334,19 @@ def doubt_until(history, node, ids, deadline):
 
 
 def upgrade():
-    """A network of 0.1.0 is upgraded node by node through crashes and a partition. One node goes back, and forth again."""
+    """A loaded network of the last release is upgraded node by node, through crashes and a partition. One goes back.
+
+    All along, each node is asked for what it has listed itself, and for what any node accepted long enough ago.
+    """
     if not (old := os.environ.get("TIDEWIRE_OLD")):
         return log("summary", "skipped, since TIDEWIRE_OLD is not set")
-    network = Network(5, rate=200, flags=lambda node: setattr(node, "program", old) or [])
-    a, b, c, d, e = random.sample(network.nodes, 5)
+    network = Network(6, rate=300, flags=lambda node: setattr(node, "program", old) or [])
+    a, f = random.sample(network.nodes[:-1], 2)
+    b, c, d, e = random.sample([node for node in network.nodes if node not in (a, f)], 4)
     network.clients += [spawn(latecomer, network, 100), spawn(spend_the_last, network, e)]
+    network.clients += [spawn(patient_sceptic, network, node, HEAL_S + 15) for node in network.nodes]
     rovers = [Rover(network, manner) for manner in (Rover.pages, Rover.events)]
+    watch(network)
     sleep(DELIVERY_S + 2)
 
     def install(node, program, how):
@@ -348,18 +355,50 @@ def upgrade():
         sleep(3)
 
     with network.fault("upgrade", *network.nodes, settles_s=HEAL_S):
-        install(a, Trial.binary, "power")
-        network.clients += [spawn(patient_sceptic, network, a, HEAL_S + 15)]
-        install(b, Trial.binary, "empty folder")
-        check("beside 0.1.0, a node gives a digest", until(lambda: b.code_of("/v1/digest") == 200, SETTLE_S), b)
+        install(a, Trial.binary, "SIGTERM")
+        install(b, Trial.binary, "power")
+        hand_over_across(network, f, a)
+        hand_over_across(network, a, f)
         network.wires.cut_off([a, c])
         sleep(5)
         install(c, Trial.binary, "kill")
         sleep(5)
         network.wires.cut_off([])
         sleep(DELIVERY_S)
-        install(b, old, "power")
-        for node, how in (d, "SIGTERM"), (b, "power"), (e, "kill"):
+        go_back(network, b, a, old)
+        install(f, Trial.binary, "empty folder")
+        for node in f, b:
+            check("among both releases, a wiped node gives a digest", until(lambda: node.code_of("/v1/digest") == 200, SETTLE_S), node)
+        for node, how in (d, "SIGTERM"), (e, "kill"), (b, "power"):
             install(node, Trial.binary, how)
     settle(network)
     finish(network, rovers)
+    for node in network.nodes:
+        discord = [line for line in node.said().splitlines() if "broke the protocol" in line or "too old to link" in line]
+        check("neither release turns the other away", not discord, (node, discord[:1]))
+
+
+def go_back(network: Network, node: Member, heir: Member, old: str) -> None:
+    """As the changelog says: its pool is imported into an upgraded node, and it starts with an empty folder."""
+    node.takes_clients = False
+    node.stop()
+    sleep(0.3)
+    check("a pool can be imported during an upgrade", is_imported(node, heir), (node, heir))
+    network.alter_folder(node, "afresh")
+    shutil.rmtree(node.folder)
+    node.program = old
+    node.start().takes_clients = True
+
+
+def hand_over_across(network: Network, leaver: Member, heir: Member) -> None:
+    """A node stops with payments that only it holds, and can reach just one peer, which is of the other release."""
+    network.wires.cut_off([leaver])
+    only = network.stock(leaver, 500)
+    network.wires.cut_off([leaver, heir])
+    said = len(leaver.said())
+    leaver.stop()
+    check("a stop hands over to the other release", until(lambda: holds(heir, only), 3), (leaver, heir))
+    check("no stop says on this release's word that a pool may be removed", "may be removed" not in leaver.said()[said:], leaver)
+    leaver.start()
+    network.wires.cut_off([])
+    sleep(DELIVERY_S)

@@ -11,8 +11,6 @@ from record import check, log, now, sleep, spawn, together, until
 from recovery import holds
 from transactions import id_of, make, stamp
 
-ALL_CLEARS = "every peer that was asked says", "may be removed"
-
 
 def chains():
     """Wallets always spend their last payment: through a heal, and past a `ttl`, after which nodes are wiped."""
@@ -97,7 +95,7 @@ def brim():
 
 
 def exodus():
-    """Nodes stop together under load, and each loses its pool if its log allows that. No OK is excused."""
+    """Nodes stop together under load, and each loses its pool if its log says that it has handed over. No OK is excused."""
     network = Network(4, rate=480)
     a, b, c, d = network.nodes
     sleep(DELIVERY_S + 2)
@@ -109,8 +107,8 @@ def exodus():
             said = {node: len(node.said()) for node in leavers}
             together(*[(node.stop,) for node in leavers])
             sleep(0.3)
-            wiped = [node for node in leavers if any(words in node.said()[said[node] :] for words in ALL_CLEARS)]
-            log("all-clear", [node.number for node in wiped])
+            wiped = [node for node in leavers if "unfinished=0" in node.said()[said[node] :]]
+            log("handed over", [node.number for node in wiped])
             cleared += len(wiped)
             owed = [id for node in wiped for id in node.confirmed]
             for node in leavers:
@@ -120,11 +118,11 @@ def exodus():
             network.wires.cut_off([])
             together(*[(node.start,) for node in leavers])
         check("a linked node becomes ready", until(lambda: all(node.is_ready() for node in network.nodes), HEAL_S))
-        check("an all-clear loses nothing", until(lambda: all(holds(node, owed) for node in wiped), HEAL_S), (leavers, wiped))
+        check("a handover that has ended loses nothing", until(lambda: all(holds(node, owed) for node in wiped), HEAL_S), (leavers, wiped))
         for node in leavers:
             node.takes_clients = True
         sleep(3)
-    check("some stop gave an all-clear", cleared > 0)
+    check("some stop handed over", cleared > 0)
     network.finish()
     network.stop()
 

@@ -7,10 +7,10 @@ import math
 import random
 import signal
 
-from compound import ALL_CLEARS, spend_the_last
+from compound import spend_the_last
 from history import DELIVERY_S, HEAL_S
-from network import Network
-from node import NO_ANSWER, parse_lines
+from network import Member, Network
+from node import NO_ANSWER, command, parse_lines
 from payees import Rover
 from record import check, log, now, sleep, spawn, together, until
 from recovery import holds
@@ -51,13 +51,19 @@ def watch(network, witness=None):
     network.clients += [spawn(sceptic, network, node, witness or node) for node in network.nodes]
 
 
+def is_imported(leaver: Member, heir: Member) -> bool:
+    """Whether `tidewire import` says that a stopped node's pool may be removed."""
+    status, output, errors = command("import", leaver.folder, "--api", heir.api, "--patience", "3s")
+    log("import", leaver.number, heir.number, status, output.decode(), errors)
+    return status == 0
+
+
 def retire(network, node):
-    """The runbook's fresh start, as far as the removal of the pool. Gives whether the log allowed that."""
-    said = len(node.said())
+    """The runbook's fresh start, as far as the removal of the pool. Gives whether the import allowed that."""
     node.stop()
     sleep(0.3)
-    is_cleared = any(words in node.said()[said:] for words in ALL_CLEARS)
-    log("all-clear", node.number, is_cleared)
+    heirs = [it for it in network.nodes if it.takes_clients and it.is_ready()]
+    is_cleared = bool(heirs) and is_imported(node, heirs[0])
     if is_cleared:
         network.alter_folder(node, "afresh")
     return is_cleared
@@ -220,7 +226,7 @@ def damage(network, node, victims, is_running):
 
 
 def bequest():
-    """A node is retired under load while it, or its peers, are in trouble. At its all-clear all the others lose power."""
+    """A node is retired under load while it, or its peers, are in trouble. As soon as its pool is imported, all the others lose power."""
     network = Network(3, rate=450)
     rovers = [Rover(network, manner) for manner in (Rover.events, Rover.lines)]
     sleep(DELIVERY_S + 2)
@@ -235,8 +241,8 @@ def bequest():
         for node in network.nodes:
             node.takes_clients, node.unreadable_until = True, now() + 3
         sleep(1)
-    log("summary", f"{cleared} all-clears")
-    check("some stop gave an all-clear", cleared > 0)
+    log("summary", f"{cleared} imports ended with 0")
+    check("some import ended with 0", cleared > 0)
     sleep(5)
     finish(network, rovers)
 
@@ -253,11 +259,10 @@ def bequeath(network, leaver, heirs, ailing, dials):
         node.afflict(**dials)
     network.wires.isolate(leaver, False)
     sleep(random.uniform(0, 1))
-    said, confirmed = len(leaver.said()), leaver.confirmed
+    confirmed = leaver.confirmed
     leaver.stop()
+    is_cleared = is_imported(leaver, heirs[0])
     together(*[(node.kill,) for node in heirs])
-    is_cleared = any(words in leaver.said()[said:] for words in ALL_CLEARS)
-    log("all-clear", leaver.number, is_cleared)
     for node in network.nodes:
         node.takes_clients = False
         network.wires.isolate(node)
@@ -268,7 +273,7 @@ def bequeath(network, leaver, heirs, ailing, dials):
         node.start()
     if is_cleared:
         lost = set(confirmed).difference(*(node.ids() for node in heirs))
-        check("an all-clear outlasts a loss of power at every peer", not lost, (leaver, ailing, dials, len(lost)))
+        check("an import outlasts a loss of power at every peer", not lost, (leaver, ailing, dials, len(lost)))
     for node in network.nodes:
         network.wires.isolate(node, False)
     return is_cleared

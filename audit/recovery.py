@@ -98,7 +98,7 @@ def retired():
         sleep(1)
         said = len(b.said())
         b.stop()
-        check("a stop that strands transactions says so", "no peer is known to hold" in b.said()[said:], b.said()[said:])
+        check("a stop that strands transactions says so", "has reached no peer" in b.said()[said:], b.said()[said:])
         b.start()
         network.wires.isolate(b, False)
     # The runbook: start it again, and stop it once it is ready. Then it may be emptied.

@@ -39,7 +39,7 @@ def doubt():
         sleep(5)
         said = len(holder.said())
         holder.stop()
-        check("a stop that strands transactions says so", "no peer is known to hold" in holder.said()[said:], holder.said()[said:])
+        check("a stop that strands transactions says so", "has reached no peer" in holder.said()[said:], holder.said()[said:])
         holder.afflict()
         holder.start().takes_clients = True
     sleep(HEAL_S + 5)

@@ -1,7 +1,7 @@
 """T105: With right clocks, a listener that is retired cleanly just after another's short cut leaves all nodes without digests.
 
 Three listeners dial each other, and take 400 payments a second. B is cut off for 5 s. Soon after the heal, A gets SIGTERM,
-says that its pool may be removed, and stays away. B and C hold the same, and refuse whole digests until those stamps expire.
+hands over, and stays away. B and C hold the same, and refuse whole digests until those stamps expire.
 It is a race, so six such networks run side by side. With --control, A is stopped 10 s after the heal.
 """
 
@@ -68,10 +68,10 @@ def play(a, b, c, is_open, gap):
     [it.join() for it in wallets]
     is_whole = until(lambda: all(node.ask("/v1/digest")[0] == 200 for node in (b, c)), 60, 0.5)
     are_same = b.ask("/v1/digest?partial=true") == c.ask("/v1/digest?partial=true")
-    all_clear = "may be removed" in a.log.read_text()
+    is_handed_over = a.has_handed_over()
     statuses = [node.ask("/v1/digest")[0] for node in (b, c)]
-    say(f"stopped {10 if CONTROL else gap} s after the heal; all-clear: {all_clear}; same pools: {are_same}; digests: {statuses}")
-    verdicts.append(all_clear and are_same and not is_whole)
+    say(f"stopped {10 if CONTROL else gap} s after the heal; handed over: {is_handed_over}; same pools: {are_same}; digests: {statuses}")
+    verdicts.append(is_handed_over and are_same and not is_whole)
 
 
 networks, verdicts, always = [], [], threading.Event()

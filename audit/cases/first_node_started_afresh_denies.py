@@ -25,7 +25,7 @@ id = one.pay(payment)
 time.sleep(7)
 for name, node, peer in [("control, the second node", two, one), ("the first node", one, two)]:
     assert until(lambda: one.is_ready() and two.is_ready(), 60) and node.stop() == 0
-    assert "every peer that was asked" in node.log.read_text().splitlines()[-2]
+    assert node.has_handed_over()
     shutil.rmtree(node.pool)
     peer.process.send_signal(signal.SIGSTOP)
     node.start(*flags[node])

@@ -1,4 +1,4 @@
-"""L6: A clean stop logs that every peer holds the whole pool, with no warning, while no peer holds any of what the node
+"""L6: A clean stop logs that it has handed over, with no warning, while no peer holds any of what the node
 accepted.
 
 The handover compares only the stamps that can be alive by the wall clock.
@@ -26,8 +26,8 @@ for case in ["behind", "ahead"]:
     node.set_clock_error(-hours if case == "behind" else 0).start(peer)
     was_ready = until(node.is_ready, 20)
     node.stop()
-    is_all_clear = "every peer that was asked says that it holds the whole pool" in node.log.read_text()
+    is_handed_over = node.has_handed_over()
     held = peer.status()["transactions"]
-    print(f"{case}: ready {was_ready}, all clear {is_all_clear}, and the peer holds {held} of 100")
-    failures += is_all_clear and held < 100
+    print(f"{case}: ready {was_ready}, handed over {is_handed_over}, and the peer holds {held} of 100")
+    failures += is_handed_over and held < 100
 sys.exit(1 if failures else 0)

@@ -1,6 +1,6 @@
 """T62: a node that is the only link between two loaded listeners mostly fails to hand over, though both are healthy.
 
-All three take 400 payments a second. The node is stopped, five times, in a new network each time. At least four stops must give the all-clear.
+All three take 400 payments a second. The node is stopped, five times, in a new network each time. At least four stops must hand over.
 In the control the listeners are also linked to each other.
 """
 
@@ -26,7 +26,7 @@ for turn in range(5):
     [it.join() for it in payers]
     pool = b"".join(it.read_bytes() for it in node.segments())
     lacking = sum(it in pool and not (a.holds(it) and b.holds(it)) for it in sent[::10]) * 10
-    outcomes.append("may be removed" in node.log.read_text())
-    say(f"all-clear: {outcomes[-1]}; about {lacking} of its payments are not at both peers")
+    outcomes.append(node.has_handed_over())
+    say(f"handed over: {outcomes[-1]}; about {lacking} of its payments are not at both peers")
     a.kill(), b.kill()
 sys.exit(0 if sum(outcomes) >= 4 else 1)

@@ -1,9 +1,7 @@
-"""L5: Two nodes that are stopped together each log that "every peer ... holds the whole pool", on the word of the
-other.
+"""L5: Two nodes that are stopped together each log that they have handed over, on the word of the other.
 
-docs/runbook.md: that "proves: nothing is lost, if even one of them is honest". Both are honest. Start both afresh,
-or retire both, as the runbook then allows, and the payment is gone. A StatefulSet that is scaled down, or a
-playbook, stops nodes together. Control: stopped one after the other, the second warns.
+Neither would then hand on to a third. If both say so, their pools are removed, and the payment must not be gone.
+Control: stopped one after the other, the second warns.
 """
 
 import shutil
@@ -29,7 +27,7 @@ def trial(name, is_together):
         node.process.terminate()
         is_together or node.process.wait()
     assert [node.process.wait() for node in [one, two]] == [0, 0]
-    if not all("every peer that was asked" in node.log.read_text().splitlines()[-2] for node in [one, two]):
+    if not all(node.has_handed_over() for node in [one, two]):
         return False
     for node in [one, two]:
         shutil.rmtree(node.pool)
@@ -42,5 +40,5 @@ def trial(name, is_together):
 
 assert not trial("control", False)
 losses = sum(trial(number, True) for number in range(10))
-say(f"both logs said that nothing could be lost, and the payment was lost, in {losses} of 10 trials")
+say(f"both logs said that they had handed over, and the payment was lost, in {losses} of 10 trials")
 sys.exit(1 if losses else 0)

@@ -1,15 +1,12 @@
-"""L60: The node's clock is put right by a reboot. Its stop says that the pool may be removed, though no peer has the payments.
+"""L58: the operator puts the node's clock right and stops it. The stop says that it has handed over, though no peer has the payments.
 
-As in L58, a node accepts payments while its three peers are down. Its clock jumps 3 h, with that of the one peer that comes back. It hides the payments,
-and keeps them. Its machine is rebooted, and comes up with the right time. $WAIT seconds later it is stopped, and its pool is removed if the log allows.
-In the control it is only restarted with the right time, with no reboot.
+A node has three outbound peers, one on its own host. All go down, and the node accepts payments. The clocks of the node and of that peer jump 3 h, and the peer
+comes back. The node hides the payments, and keeps them. Its clock is put right, and $WAIT seconds later it is stopped. Its pool is removed if the log says so.
+Then all come back with right clocks. In the control the peer's clock is put right at the same time.
 """
-
-import uuid
 
 from harness import *
 
-isolate()
 FLAGS, ERROR_MS = ["--no-discovery"], 10_800_000
 right = [Node("right", *FLAGS, listens=True).start() for _ in range(2)]
 twin = Node("twin", *FLAGS, listens=True).set_clock_error().start()
@@ -21,22 +18,16 @@ time.sleep(1)
 node.set_clock_error(ERROR_MS)
 twin.set_clock_error(ERROR_MS).start()
 time.sleep(20)
-node.stop()
-need("may be removed" not in node.log.read_text(), "L56 is back")
-if not CONTROL:
-    (ROOT / "boot_id").write_text(f"{uuid.uuid4()}\n")
-    run(f"mount --bind {ROOT / 'boot_id'} /proc/sys/kernel/random/boot_id")
-    atexit.register(run, "umount /proc/sys/kernel/random/boot_id")
-node.set_clock_error(0).start()
-time.sleep(float(os.environ.get("WAIT", 15)))
+[it.set_clock_error(0) for it in ([node, twin] if CONTROL else [node])]
+time.sleep(float(os.environ.get("WAIT", 2)))
 say(f"the node answers {node.get(paid[0])} and its peer {twin.get(paid[0])}; readiness: {node.ask('/readyz')}")
 node.stop()
 need(node.holds_on_disk(paid[0]), "they had been deleted already")
 say(node.log.read_text().splitlines()[-2], "| on the peer's disk:", twin.holds_on_disk(paid[0]))
-if "may be removed" in node.log.read_text():
+if node.has_handed_over():
     shutil.rmtree(node.pool)
 twin.stop()
-twin.set_clock_error(0)
+[it.set_clock_error(0) for it in (node, twin)]
 [it.start() for it in (*right, twin, node)]
 time.sleep(15)
 lost = [it for it in paid if not any(holder.holds(it) for holder in NODES)]

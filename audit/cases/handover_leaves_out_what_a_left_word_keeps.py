@@ -1,7 +1,7 @@
-"""L56: A stop says that the pool may be removed, while the node is keeping the only copies of payments there because it doubts its clock.
+"""L56: A stop says that it has handed over, while the node is keeping the only copies of payments there because it doubts its clock.
 
 A node has three outbound peers, one on its own host. All go down, and the node accepts payments. The host's clock jumps 3 h, and the peer
-on that host comes back. The node hides the payments, but does not delete them (T58). It is stopped, and its pool is removed if the log allows.
+on that host comes back. The node hides the payments, but does not delete them (T58). It is stopped, and its pool is removed if the log says so.
 Then the clocks are put right and all come back. In the control the peer's clock stays right. With --more a later payment is made too.
 """
 
@@ -23,7 +23,7 @@ if "--more" in sys.argv:
 node.stop()
 need(node.holds_on_disk(paid[0]), "they had been deleted already")
 say(node.log.read_text().splitlines()[-2])
-if "may be removed" in node.log.read_text():
+if node.has_handed_over():
     shutil.rmtree(node.pool)
 twin.stop()
 [it.set_clock_error(0) for it in (node, twin)]
