@@ -3,10 +3,9 @@
 //! What a pool holds is never checked again. Under another name it would pour into that network, under a shorter `ttl`
 //! it would be deleted, and under another rule peers would hang up on the node that sent it.
 //!
-//! The settings are the pool's label, so they go wherever it is moved. Earlier releases know only the file `network`, beside
-//! the pool. That is kept too, and names the pool that it speaks of. One that names none is an earlier release's word on
-//! whichever pool was there at the time, so it counts as well as the label. Once a pool's settings have been
-//! changed the file no longer stands in for its label, since a pool that has none may be a backup from before.
+//! The settings are the pool's label, so they go wherever it is moved. The file `network`, beside the pool, names the pool
+//! that it speaks of, and stands in for a label that is lost. Once a pool's settings have been changed it no longer does,
+//! since a pool that has no label may be a backup from before.
 
 use std::io;
 use std::num::NonZeroU64;
@@ -21,15 +20,13 @@ use tracing::warn;
 
 use crate::error::{Change, Changes};
 use crate::time_file::TimeFile;
-use crate::{Config, StartError, second_copy, small_file};
+use crate::{Config, StartError, migrate, second_copy, small_file};
 
 pub(crate) const NAME: &str = "network";
-/// Earlier releases recorded only the rule, if there was one, in a file of this name.
-const RULE_FILE: &str = "rule";
 const NO_RULE: &str = "(none)";
 const UNKNOWN: &str = "not recorded";
 const POOL: &str = "pool";
-/// Follows the tag of a pool that has had other settings, in the name of an empty file. Earlier releases would drop it from theirs.
+/// Follows the tag of a pool that has had other settings, in the name of an empty file.
 const ADOPTED_SUFFIX: &str = ".adopted";
 const RULE: &str = "rule";
 const TTL: &str = "ttl";
@@ -154,12 +151,6 @@ fn rule_for_adoption(config: &Config, changes: &Changes) -> (Rule, Arc<AtomicBoo
     (Box::new(rule), has_put_off)
 }
 
-/// Whether the file's text is not as any release writes it.
-pub(crate) fn is_damaged(text: &str) -> bool {
-    // 0.1.0 writes no checksum.
-    !second_copy::is_sealed(text) && !text.starts_with("network ")
-}
-
 fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
@@ -200,28 +191,20 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
     if records.is_empty() && adopted_path(config, store).exists() {
         records.extend(unknown());
     }
-    match recorded(config)?.filter(|text| records.is_empty() || !is_damaged(text)) {
-        Some(text) => match value_of(POOL, &text) {
-            Some(_) if !records.is_empty() => {}
-            Some(tag) if tag != tag_of(store) => records.extend(unknown()),
-            _ => records.push(text),
-        },
-        None if records.is_empty() => {
-            let rule = small_file::read(&config.data_dir.join(RULE_FILE))?;
-            records.push(format!("rule {}", rule.as_deref().unwrap_or(NO_RULE)));
+    if let Some(text) = migrate::network(&config.data_dir)? {
+        records.push(text);
+    } else if records.is_empty() {
+        match second_copy::read_sealed(&path(config)) {
+            Ok(None) => records.push(format!("rule {NO_RULE}")),
+            Ok(Some(text)) if value_of(POOL, &text) == Some(&tag_of(store)) => records.push(text),
+            _ => records.extend(unknown()),
         }
-        None => {}
     }
     let changes = settings(config).into_iter().filter_map(|(setting, is)| {
         let was = records.iter().filter_map(|text| value_of(setting, text)).find(|was| *was != is)?;
         Some(Change { setting, was: was.into(), is })
     });
     Ok(Changes(changes.collect()))
-}
-
-fn recorded(config: &Config) -> io::Result<Option<String>> {
-    // 0.1.0 leaves the copy as it was.
-    Ok(second_copy::read(&path(config), |text, _| is_damaged(text))?.or_else(|| second_copy::of(&path(config))))
 }
 
 fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {

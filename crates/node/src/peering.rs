@@ -5,28 +5,26 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tidewire_protocol::{Address, BanTarget, PeerAddress, Policy};
 use tracing::warn;
 
-use crate::{Config, StartError, second_copy, small_file};
+use crate::ban_file::{self, Bans};
+use crate::{Config, StartError};
 
-pub(crate) const BANS_FILE: &str = "bans.txt";
 /// Each is a link beyond the node's slots, and is looked at in every tick.
 const PINS_MAX: usize = 64;
 /// The whole file is written at each change: 80 kB at most.
 const BANS_MAX: usize = 1024;
-/// The two clocks are not read at the same moment, and they drift. A ban's end is moved only by more than this.
-const BAN_SLACK_MS: u64 = 2000;
-/// Damage to more bytes than this hardly ever leaves each of them a digit.
-const ROTTEN_BYTES_MAX: usize = 4;
+/// How often the time that the bans have left is saved. A crash lengthens them by no more.
+const COUNTDOWN_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Peering {
     lists: Mutex<Lists>,
-    /// Held while the file is written, so that an older list cannot overwrite a newer.
-    ban_file: Mutex<PathBuf>,
+    /// Held while the bans are written, so that an older list cannot overwrite a newer.
+    data_dir: Mutex<PathBuf>,
 }
 
 #[derive(Default)]
@@ -35,12 +33,10 @@ struct Lists {
     /// The pins of the settings, when those were last read.
     configured: Vec<PeerAddress>,
     pins: BTreeMap<Address, Pin>,
-    /// When each ends, in milliseconds since 1970. One that has stays until its room is needed, as the clock may be wrong.
-    bans: BTreeMap<BanTarget, u64>,
-    /// When those of this run were made, and for how long. That holds whatever the clock showed.
-    terms: BTreeMap<BanTarget, (Instant, Duration)>,
-    /// The time by which they were last judged.
-    unix_ms: u64,
+    /// When each began to be counted down, and from how much. No wall clock has a say, since any may be wrong.
+    bans: BTreeMap<BanTarget, (Instant, Duration)>,
+    /// When the file is to be written next, unless it is known to have no ban.
+    save_at: Option<Instant>,
     /// Whether the protocol has yet to hear of them.
     is_changed: bool,
 }
@@ -61,18 +57,21 @@ pub enum TooMany {
 }
 
 impl Peering {
-    /// A file of bans that cannot be read, and has no copy, keeps the node from starting, rather than let in whom it was to keep out.
-    pub fn load(config: &Config) -> Result<Self, StartError> {
-        let path = config.data_dir.join(BANS_FILE);
-        let bans = load_bans(&path).map_err(|error| StartError::Bans(path.clone(), error))?;
-        let peering = Self { lists: Mutex::new(Lists { bans, ..Lists::default() }), ban_file: Mutex::new(path) };
+    /// If both copies of the bans are damaged the node does not start, rather than let in whom it was to keep out.
+    pub fn load(config: &Config, now_ms: u64) -> Result<Self, StartError> {
+        let failure = |error| StartError::Bans(config.data_dir.join(ban_file::NAME), error);
+        let (bans, now) = (ban_file::load(&config.data_dir, now_ms).map_err(failure)?, Instant::now());
+        let save_at = (!bans.is_empty()).then(|| now + COUNTDOWN_INTERVAL);
+        let bans = bans.into_iter().map(|(target, left)| (target, (now, left))).collect();
+        let lists = Mutex::new(Lists { bans, save_at, ..Lists::default() });
+        let peering = Self { lists, data_dir: Mutex::new(config.data_dir.clone()) };
         peering.configure(config)?;
         Ok(peering)
     }
 
     /// Whether a node could start with the pins of these settings.
     pub fn check(config: &Config) -> Result<(), TooMany> {
-        Self { lists: Mutex::default(), ban_file: Mutex::default() }.configure(config)
+        Self { lists: Mutex::default(), data_dir: Mutex::default() }.configure(config)
     }
 
     /// Takes the seeds and pins of the settings, in place of their earlier ones. On an error nothing has changed.
@@ -113,66 +112,72 @@ impl Peering {
         self.lock().pinned()
     }
 
-    /// For so long from now, which is thought to be this time.
-    pub fn ban(&self, target: BanTarget, now_ms: u64, duration: Duration) -> Result<(), TooMany> {
-        let Lists { bans, terms, unix_ms, .. } = &mut *self.change();
-        if bans.len() >= BANS_MAX && !bans.contains_key(&target) {
-            let first = bans.iter().min_by_key(|(_, until_ms)| **until_ms);
-            let (&ended, _) = first.filter(|(_, until_ms)| **until_ms <= *unix_ms).ok_or(TooMany::Bans)?;
-            bans.remove(&ended);
-            terms.remove(&ended);
+    /// For so much of the node's running time.
+    pub fn ban(&self, target: BanTarget, duration: Duration) -> Result<(), TooMany> {
+        let (mut lists, now) = (self.change(), Instant::now());
+        lists.end_bans();
+        if lists.bans.len() >= BANS_MAX && !lists.bans.contains_key(&target) {
+            return Err(TooMany::Bans);
         }
-        bans.insert(target, now_ms.saturating_add(duration.as_millis() as u64));
-        terms.insert(target, (Instant::now(), duration));
+        lists.bans.insert(target, (now, duration));
+        lists.save_at = Some(now + COUNTDOWN_INTERVAL);
         Ok(())
-    }
-
-    /// Peers bear out this time, so the bans of this run end when their terms do by that. Returns whether any has moved.
-    pub fn confirm_time(&self, unix_ms: u64) -> bool {
-        let (Lists { bans, terms, is_changed, .. }, now) = (&mut *self.lock(), Instant::now());
-        let mut has_moved = false;
-        terms.retain(|target, &mut (made_at, duration)| {
-            let end_ms = (unix_ms + duration.as_millis() as u64).saturating_sub((now - made_at).as_millis() as u64);
-            if let Some(until_ms) = bans.get_mut(target).filter(|until_ms| until_ms.abs_diff(end_ms) > BAN_SLACK_MS) {
-                (*until_ms, has_moved) = (end_ms, true);
-            }
-            end_ms > unix_ms
-        });
-        *is_changed |= has_moved;
-        has_moved
     }
 
     /// Returns whether it was banned.
     pub fn unban(&self, target: BanTarget) -> bool {
         let mut lists = self.change();
-        lists.terms.remove(&target);
-        lists.bans.remove(&target).is_some_and(|until_ms| until_ms > lists.unix_ms)
+        lists.end_bans();
+        lists.bans.remove(&target).is_some()
     }
 
-    pub fn bans(&self) -> BTreeMap<BanTarget, u64> {
-        self.lock().bans_in_force().collect()
+    pub fn bans(&self) -> Bans {
+        let mut lists = self.lock();
+        lists.end_bans();
+        lists.bans.iter().map(|(&target, &(from, term))| (target, term.saturating_sub(from.elapsed()))).collect()
     }
 
     /// Waits for the disk.
     pub fn save_bans(&self) -> io::Result<()> {
-        let path = self.ban_file.lock().expect("panics abort");
-        let text = text_of(&self.lock().bans);
-        if second_copy::of(&path).is_some_and(|copy| are_bans_damaged(&text, &copy)) {
-            // Else a crash between the two would pass for damage.
-            second_copy::discard(&path);
+        let (data_dir, bans) = (self.data_dir.lock().expect("panics abort"), self.bans());
+        ban_file::save(&data_dir, &bans)?;
+        let mut lists = self.lock();
+        if bans.is_empty() && lists.bans.is_empty() {
+            lists.save_at = None;
         }
-        small_file::replace(&path, &text).inspect(|()| second_copy::keep(&path, &text))
+        Ok(())
     }
 
-    /// The policy, if it has changed since the last call, or the bans that are in force have.
-    pub fn take_update(&self, unix_ms: u64) -> Option<Policy> {
+    /// Saves in the background how long the bans have left, if that is due.
+    pub fn save_if_due(self: &Arc<Self>) {
+        let now = Instant::now();
+        if let Some(save_at) = self.lock().save_at.as_mut().filter(|save_at| now >= **save_at) {
+            *save_at = now + COUNTDOWN_INTERVAL;
+            drop(self.save_in_background());
+        }
+    }
+
+    /// Saves for the last time.
+    pub async fn close(self: &Arc<Self>) {
+        if self.lock().save_at.is_some() {
+            let _ = self.save_in_background().await;
+        }
+    }
+
+    fn save_in_background(self: &Arc<Self>) -> tokio::task::JoinHandle<()> {
+        let peering = self.clone();
+        let save = move || peering.save_bans().unwrap_or_else(|error| warn!("cannot save the bans: {error}"));
+        tokio::task::spawn_blocking(save)
+    }
+
+    /// The policy, if it has changed since the last call.
+    pub fn take_update(&self) -> Option<Policy> {
         let mut lists = self.lock();
-        let count = lists.bans_in_force().count();
-        lists.unix_ms = unix_ms;
-        (std::mem::take(&mut lists.is_changed) || lists.bans_in_force().count() != count).then(|| Policy {
+        lists.end_bans();
+        std::mem::take(&mut lists.is_changed).then(|| Policy {
             seeds: lists.seeds.clone(),
             pinned: lists.pinned(),
-            banned: lists.bans_in_force().map(|(target, _)| target).collect(),
+            banned: lists.bans.keys().copied().collect(),
         })
     }
 
@@ -188,8 +193,12 @@ impl Peering {
 }
 
 impl Lists {
-    fn bans_in_force(&self) -> impl Iterator<Item = (BanTarget, u64)> {
-        self.bans.iter().map(|(&target, &until_ms)| (target, until_ms)).filter(|&(_, until_ms)| until_ms > self.unix_ms)
+    fn end_bans(&mut self) {
+        let (now, count) = (Instant::now(), self.bans.len());
+        self.bans.retain(|_, (from, term)| now - *from < *term);
+        if self.bans.len() < count {
+            (self.is_changed, self.save_at) = (true, Some(now));
+        }
     }
 
     fn pinned(&self) -> Vec<PeerAddress> {
@@ -197,59 +206,14 @@ impl Lists {
     }
 }
 
-/// Nothing tells damage from a slip in an edit. So a bad file yields all that it still says, besides the copy's bans, and
-/// is left for the operator to see until the next change.
-fn load_bans(path: &Path) -> io::Result<BTreeMap<BanTarget, u64>> {
-    let (mut legible, earlier) = (Vec::new(), second_copy::of(path).unwrap_or_default());
-    let is_damaged = |text: &str, copy: &str| {
-        if let Err(error) = parse_bans(text) {
-            warn!(path = %path.display(), "{error}");
-        }
-        legible.extend(text.lines().filter_map(parse_ban));
-        are_bans_damaged(text, copy)
-    };
-    let text = second_copy::read(path, is_damaged)?.unwrap_or_default();
-    let mut bans = parse_bans(&text)?;
-    for (target, _) in earlier.lines().filter_map(parse_ban).filter(|(target, _)| !bans.contains_key(target)) {
-        warn!(path = %path.display(), "the ban of {target} is no longer in the file, and so is lifted");
-    }
-    second_copy::keep(path, &text);
-    for (target, until_ms) in legible {
-        bans.entry(target).and_modify(|known_ms| *known_ms = until_ms.max(*known_ms)).or_insert(until_ms);
-    }
-    Ok(bans)
-}
-
-/// Whether it is malformed, or is what rot or a cut within a line would leave of its copy. An edit that looks the same
-/// adds its bans, and lifts none.
-pub(crate) fn are_bans_damaged(text: &str, copy: &str) -> bool {
-    let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| one != other).count();
-    let has_rotted = text.len() == copy.len() && (1..=ROTTEN_BYTES_MAX).contains(&differing);
-    let is_cut = text.len() < copy.len() && differing == 0 && !text.is_empty() && !text.ends_with('\n');
-    // Earlier releases kept the copy in their own spelling.
-    parse_bans(text).ok().is_none_or(|bans| (has_rotted || is_cut) && parse_bans(copy).ok() != Some(bans))
-}
-
-fn parse_bans(text: &str) -> io::Result<BTreeMap<BanTarget, u64>> {
-    let flaw = |number: usize| io::Error::other(format!("line {number} is not like `192.0.2.0/24 1800000000000`"));
-    (1..).zip(text.lines()).map(|(number, line)| parse_ban(line).ok_or_else(|| flaw(number))).collect()
-}
-
-fn parse_ban(line: &str) -> Option<(BanTarget, u64)> {
-    line.split_once(' ').and_then(|(target, until_ms)| target.parse().ok().zip(until_ms.parse().ok()))
-}
-
-fn text_of(bans: &BTreeMap<BanTarget, u64>) -> String {
-    bans.iter().map(|(target, until_ms)| format!("{target} {until_ms}\n")).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::path::Path;
 
     #[test]
     fn a_pin_without_a_key_never_takes_the_place_of_one_with() {
-        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
+        let peering = Peering { lists: Mutex::default(), data_dir: Mutex::default() };
         let [keyed, bare]: [PeerAddress; 2] =
             [format!("{}@192.0.2.1:7400", "5a".repeat(32)), "192.0.2.1:7400".into()].map(|it| it.parse().unwrap());
         peering.pin(keyed.clone()).unwrap();
@@ -261,7 +225,7 @@ mod tests {
 
     #[test]
     fn of_two_keys_for_an_address_the_one_that_was_given_later_stands() {
-        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
+        let peering = Peering { lists: Mutex::default(), data_dir: Mutex::default() };
         let [old, new, newest]: [PeerAddress; 3] =
             ["11", "22", "33"].map(|it| format!("{}@192.0.2.1:7400", it.repeat(32)).parse().unwrap());
         let reload = |pin: &PeerAddress| {
@@ -277,16 +241,13 @@ mod tests {
     }
 
     #[test]
-    fn a_full_list_makes_room_by_the_one_ban_that_ended_first() {
-        let peering = Peering { lists: Mutex::default(), ban_file: Mutex::default() };
-        let target = |number: u64| format!("10.0.{}.{}", number / 256, number % 256).parse().unwrap();
-        (0..BANS_MAX as u64).for_each(|number| peering.ban(target(number), 1000 + number, Duration::ZERO).unwrap());
-        assert!(peering.ban(target(5000), 9000, Duration::ZERO).is_err());
-
-        // The clock is far ahead for a moment.
-        peering.take_update(8000);
-        peering.ban(target(5000), 9000, Duration::ZERO).unwrap();
-        peering.take_update(1000);
+    fn a_full_list_has_room_only_once_a_ban_has_ended() {
+        let peering = Peering { lists: Mutex::default(), data_dir: Mutex::default() };
+        let target = |number: usize| format!("10.0.{}.{}", number / 256, number % 256).parse().unwrap();
+        (0..BANS_MAX).for_each(|number| peering.ban(target(number), Duration::MAX).unwrap());
+        assert!(peering.ban(target(5000), Duration::MAX).is_err());
+        peering.ban(target(7), Duration::ZERO).unwrap();
+        peering.ban(target(5000), Duration::MAX).unwrap();
         assert_eq!(peering.bans().len(), BANS_MAX);
     }
 }

@@ -1,7 +1,7 @@
-//! A second copy, with a checksum, of each small file that a node cannot start without: its bans, its network and its key.
+//! A second copy, with a checksum, of each small file that a node needs: its bans, its network, its clock and its key.
 //!
-//! Operators and earlier releases change those files and know nothing of the copy. So the file's owner takes it at its
-//! word unless it is plainly damaged, and then brings the copy up to date.
+//! The files that only the node writes have a checksum too. A key file is the operator's, and is taken at its word unless
+//! it is plainly damaged.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -26,9 +26,29 @@ pub(crate) fn read(path: &Path, is_damaged: impl FnOnce(&str, &str) -> bool) -> 
     Ok(Some(copy))
 }
 
-/// The text of a file's copy, if that is intact.
+/// The text of a [sealed] file, or else of its copy. `None` if there is neither, and an error if neither is intact.
+pub(crate) fn read_sealed(path: &Path) -> io::Result<Option<String>> {
+    if let Some(text) = read_if_intact(path) {
+        return Ok(Some(text));
+    }
+    if let Some(text) = of(path) {
+        error!(path = %path.display(), "a file is damaged, or was edited; going by its second copy");
+        return Ok(Some(text));
+    }
+    match small_file::read(path)?.or(small_file::read(&path_of(path))?) {
+        Some(_) => Err(io::Error::other("it is damaged, or was edited, and has no intact copy")),
+        None => Ok(None),
+    }
+}
+
+/// The text of a [sealed] file, if that is intact.
+pub(crate) fn read_if_intact(path: &Path) -> Option<String> {
+    unsealed(&small_file::read(path).ok()??).map(Into::into)
+}
+
+/// The same of a file's copy.
 pub(crate) fn of(path: &Path) -> Option<String> {
-    unsealed(&small_file::read(&path_of(path)).ok()??).map(Into::into)
+    read_if_intact(&path_of(path))
 }
 
 /// Call it once the file itself has this text. If it fails there is no copy, which is safer than an old one.
@@ -58,7 +78,7 @@ pub(crate) fn is_sealed(whole: &str) -> bool {
     unsealed(whole).is_some()
 }
 
-fn path_of(path: &Path) -> PathBuf {
+pub(crate) fn path_of(path: &Path) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(SUFFIX);
     name.into()

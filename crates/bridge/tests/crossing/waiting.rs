@@ -94,7 +94,11 @@ async fn one_that_another_bridge_would_stamp_later_goes_to_the_legacy_node_only_
 #[tokio::test]
 async fn the_time_for_which_its_node_was_cut_off_does_not_count_as_that() {
     let (clock, late) = (Arc::<Clock>::default(), Payment::new(now_ms() - 65_000, &[], b"late").unwrap());
-    let (node, _folder) = start_node_with_seeds(&clock, &["127.0.0.1:1"]);
+    let seed_folder = tempfile::tempdir().unwrap();
+    let seed = tidewire_node::Node::start(tidewire_node::Config::local(seed_folder.path())).unwrap();
+    let (node, _folder) = start_node_with_seeds(&clock, &[&seed.listen_address().unwrap().to_string()]);
+    until("it has been told the time", async || client_of(&node).status().await.ok()?.clock_ahead_ms).await;
+    drop(seed);
     let (stranger, carrier) = (payment(b"stranger"), Transaction::new(late.time_ms(), &[], late.bytes()).unwrap());
     for envelope in [carrier, wrap(&stranger, &[])].map(|it| [it]) {
         let is_accepted = async || {

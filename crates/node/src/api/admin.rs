@@ -95,7 +95,8 @@ pub(super) async fn drop_link(
     (status = 200, description = "Those in force", body = Vec<Ban>),
 ))]
 pub(super) async fn bans(_: Operator, State(api): Shared, Extension(client): Extension<Client>) -> Response {
-    let ban = |(target, until_ms): (BanTarget, _)| Ban { target: target.to_string(), until_ms };
+    let until_ms = |left: Duration| api.clock.unix_ms().saturating_add(left.as_millis() as u64);
+    let ban = |(target, left): (BanTarget, _)| Ban { target: target.to_string(), until_ms: until_ms(left) };
     let bans: Vec<_> = api.peering.bans().into_iter().map(ban).collect();
     client.make_room(Purpose::Reading);
     respond(JSON, client.lend_until_sent(Purpose::Reading, to_json(&bans)))
@@ -126,7 +127,7 @@ pub(super) async fn ban(_: Operator, State(api): Shared, Query(ban): Query<NewBa
     let parse = |text: String| parse_duration(&text).ok().filter(|it| !it.is_zero() && *it <= BAN_MAX);
     let duration = ban.duration.map_or(Some(BAN_DEFAULT), parse);
     let duration = duration.ok_or_else(|| Problem::invalid("a duration is written like 90m or 7d, up to 99y"))?;
-    api.peering.ban(target, api.clock.unix_ms().saturating_add(api.milestones.clock_lag_ms()), duration)?;
+    api.peering.ban(target, duration)?;
     info!(peer = %target, duration = %humantime::format_duration(duration), "banned");
     api.save_bans().await
 }
@@ -149,8 +150,6 @@ pub(super) struct WhichBan {
 pub(super) async fn unban(_: Operator, State(api): Shared, Query(it): Query<WhichBan>) -> Result<StatusCode, Problem> {
     let target: BanTarget = it.target.parse().map_err(Problem::invalid)?;
     if !api.peering.unban(target) {
-        // One that has ended is gone too, and must not come back with a clock that is put right.
-        let _ = api.save_bans().await;
         return Err(Problem::not_found(format_args!("there is no ban for exactly {target}")));
     }
     info!(peer = %target, "lifted a ban");

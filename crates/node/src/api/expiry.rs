@@ -1,4 +1,4 @@
-//! Showing nothing that has expired while the relay was not running.
+//! Showing nothing that has expired while the relay was not running, or that may have, by a clock that is in dispute.
 //!
 //! Only the relay's thread moves expiry on. After a pause the API may run first, and that thread can also hang on the disk.
 
@@ -22,16 +22,30 @@ impl Api {
         self.wait_for_expiry(|lag_ms| self.pool.has_expired(oldest_ms.saturating_sub(lag_ms))).await?;
         let alive_from_ms = self.pool.expired_before_ms();
         found.retain(|admission| created_ms(admission) >= alive_from_ms);
+        found.iter().try_for_each(|admission| self.require_undisputed(created_ms(admission)))
+    }
+
+    /// What has expired by one credible time, and not by another, is neither served nor denied. Ask after reading the
+    /// pool, since a dispute can bring back what was hidden.
+    pub(super) fn require_undisputed(&self, created_ms: u64) -> Result<(), Problem> {
+        if created_ms < self.milestones.disputed_before_ms() {
+            return Err(Problem::not_ready("this node's clock is in dispute, so that may have expired; ask another"));
+        }
         Ok(())
     }
 
-    /// Waits until expiry has caught up, if that may take any of what is held with these stamps.
+    /// Waits until expiry has caught up, if that may take any of what is held with these stamps. Fails if any is in dispute.
     pub(super) async fn let_expire(&self, from_ms: u64, to_ms: u64) -> Result<(), Problem> {
         let is_overdue = |lag_ms: u64| {
             let end_ms = self.pool.expired_before_ms().saturating_add(lag_ms).min(to_ms);
             from_ms < end_ms && self.pool.holds_more_than(0, from_ms..end_ms)
         };
-        self.wait_for_expiry(is_overdue).await
+        self.wait_for_expiry(is_overdue).await?;
+        let disputed = from_ms.max(self.pool.expired_before_ms())..to_ms.min(self.milestones.disputed_before_ms());
+        match !disputed.is_empty() && self.pool.holds_more_than(0, disputed.clone()) {
+            true => self.require_undisputed(disputed.start),
+            false => Ok(()),
+        }
     }
 
     /// `matters` is told by how many milliseconds expiry lags.

@@ -41,14 +41,44 @@ fn assert_denies_nothing(node: &TestNode, lacking: &Transaction) {
     assert_eq!(node.json("GET", "/v1/status", b"")["partial"], true);
 }
 
-/// A known issue: `journal/bug-W128-clock-for-a-repeat-stamped-ahead.md`. The next test has why it is so.
+/// W128. Another node's clock may be ahead of this one's, and its wallet's ahead of that.
 #[test]
-#[should_panic(expected = "`clock` goes before `busy`")]
-fn a_stamp_that_is_too_new_should_get_clock_also_before_a_catch_up() {
+fn before_a_catch_up_a_stamp_that_is_too_new_gets_clock_only_if_no_node_could_have_taken_it() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let node = TestNode::start(|config| config.seeds = vec![silent.local_addr().unwrap().into()]);
-    let ahead = Transaction::new(SystemClock.unix_ms() + 230_000, &[], b"never sent").unwrap();
-    assert_eq!(node.submit(&ahead), "clock", "`clock` goes before `busy`");
+    let node = TestNode::start(|config| config.seeds = vec![silent.local_addr().unwrap().into()]).once_told();
+    let code = |ahead_ms| node.submit(&Transaction::new(SystemClock.unix_ms() + ahead_ms, &[], b"ahead").unwrap());
+    node.accept(&payment(100));
+    assert_eq!([230_000, 300_000].map(code), ["busy", "clock"]);
+}
+
+/// L10. A machine without a battery comes up with the time at which it went down.
+#[test]
+fn a_node_with_a_seed_accepts_only_once_a_peer_has_told_it_the_time_since_the_boot() {
+    let assert_is_untold = |node: &TestNode| {
+        for ahead_ms in [0, 3 * 3_600_000] {
+            let stamped = Transaction::new(SystemClock.unix_ms() + ahead_ms, &[], b"early").unwrap();
+            eventually("it says why its dial failed", || {
+                let answer = node.json("POST", "/v1/transactions", stamped.bytes());
+                assert_eq!(answer["code"], "busy");
+                ["the time since", "could not dial"].iter().all(|it| answer["detail"].as_str().unwrap().contains(it))
+            });
+        }
+        for member in ["busy", "not_ready"] {
+            assert!(node.json("GET", "/v1/status", b"")[member].as_str().unwrap().contains("could not dial"));
+        }
+    };
+    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
+    assert_is_untold(&node);
+    let (peer, dead) = (TestNode::start(|_| {}), node.config.seeds.clone());
+    let node = node.restart(|config| config.seeds = vec![peer.node.listen_address().unwrap().into()]);
+    node.accept(&payment(100));
+    drop(peer);
+    let (node, held) = (node.restart(|config| config.seeds = dead), payment(100));
+    node.accept(&held);
+    let node = node.restart(|config| crate::harness::reboot(&config.data_dir));
+    assert_is_untold(&node);
+    node.accept(&held);
+    node.wait_for(&held);
 }
 
 #[test]
@@ -58,7 +88,8 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     let wiped = TestNode::start(|config| {
         shorten_clock_error(config);
         (config.seeds, config.listen) = (vec![detour.local_addr().unwrap().into()], None);
-    });
+    })
+    .once_told();
     eventually("the stamp is too old", || SystemClock.unix_ms() > earlier.id().created_ms + CLOCK_ERROR_MS + 100);
 
     assert_denies_nothing(&wiped, &earlier);

@@ -45,49 +45,30 @@ fn a_ban_outlasts_a_restart_and_then_runs_out() {
 
     let node = node.restart(|_| {});
     assert_eq!(node.json("GET", "/v1/admin/bans", b"")[0]["target"], "127.0.0.0/8");
-    node.faults.clock_ahead_ms.store(3_600_000, SeqCst);
+    for target in ["127.0.0.9/8", "::1"] {
+        assert_eq!(admin(&node, "PUT", &format!("bans?target={target}&duration=2s")), 204);
+    }
+    let node = node.restart(|_| {});
     eventually("they are linked again", || status(&node)["peers"]["outbound"] == 1);
-    assert_eq!(status(&node)["bans"], 0);
+    eventually("both have ended", || status(&node)["bans"] == 0);
+    assert_eq!(status(&node.restart(|_| {}))["bans"], 0);
 }
 
+/// H74 and H78.
 #[test]
-fn a_ban_that_a_wrong_clock_ended_is_back_once_that_is_put_right() {
-    let node = TestNode::start(|_| {});
+fn no_change_of_the_clock_ends_or_lengthens_a_ban_whether_the_node_runs_or_not() {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    let mut node = TestNode::start_ahead(DAY_MS, |_| {});
     assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
-    node.faults.clock_ahead_ms.store(3 * 3_600_000, SeqCst);
-    assert_eq!(status(&node)["bans"], 0);
-    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.2&duration=1h"), 204);
-    node.faults.clock_ahead_ms.store(0, SeqCst);
-    assert_eq!(status(&node)["bans"], 2);
-    assert_eq!(status(&node.restart(|_| {}))["bans"], 2);
-}
-
-#[test]
-fn one_that_is_made_while_the_clock_is_known_to_be_behind_outlasts_its_correction() {
-    const LAG_MS: u64 = 48 * 3_600_000;
-    let peer = TestNode::start_ahead(LAG_MS, |_| {});
-    let node = peer.start_dialler(None);
-    eventually("it knows", || status(&node)["clock_ahead_ms"].as_i64().is_some_and(|ahead_ms| ahead_ms < -3_600_000));
-    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
-    let until_ms = node.json("GET", "/v1/admin/bans", b"")[0]["until_ms"].as_u64().unwrap();
-    assert!(until_ms > status(&peer)["time_ms"].as_u64().unwrap() + 3_000_000);
-}
-
-/// H78. A dialler's word alone moves no ban, but it can bear out the clock once that has been put right.
-#[test]
-fn so_does_one_at_a_listener_that_has_always_been_behind_and_on_its_disk_too() {
-    const LAG_MS: u64 = 48 * 3_600_000;
-    let node = TestNode::start(|_| {});
-    let seed = node.node.listen_address().unwrap().to_string().parse().unwrap();
-    let peer = TestNode::start_ahead(LAG_MS, |config| (config.seeds, config.listen) = (vec![seed], None));
-    assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
-    node.faults.clock_ahead_ms.store(LAG_MS, SeqCst);
-    let time_ms = status(&peer)["time_ms"].as_u64().unwrap();
-    eventually("its end has moved", || {
-        let saved = std::fs::read_to_string(node.config.data_dir.join("bans.txt")).unwrap();
-        saved.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap().abs_diff(time_ms + 3_600_000) < 60_000
-    });
-    assert_eq!(status(&node.restart(|_| {}))["bans"], 1);
+    for (days, is_stopped) in [(3, false), (0, false), (5, true), (0, true)] {
+        let faults = node.faults.clone();
+        match is_stopped {
+            true => node = node.restart(|_| faults.clock_ahead_ms.store(days * DAY_MS, SeqCst)),
+            false => faults.clock_ahead_ms.store(days * DAY_MS, SeqCst),
+        }
+        let until_ms = node.json("GET", "/v1/admin/bans", b"")[0]["until_ms"].as_u64().unwrap();
+        assert!((3_400_000..=3_600_000).contains(&(until_ms - status(&node)["time_ms"].as_u64().unwrap())));
+    }
 }
 
 #[test]
@@ -95,8 +76,7 @@ fn a_ban_that_is_lifted_while_the_clock_is_wrong_stays_lifted() {
     let node = TestNode::start(|_| {});
     assert_eq!(admin(&node, "PUT", "bans?target=192.0.2.1&duration=1h"), 204);
     node.faults.clock_ahead_ms.store(3 * 3_600_000, SeqCst);
-    assert_eq!(status(&node)["bans"], 0);
-    assert_eq!(admin(&node, "DELETE", "bans?target=192.0.2.1"), 404);
+    assert_eq!(admin(&node, "DELETE", "bans?target=192.0.2.1"), 204);
     node.faults.clock_ahead_ms.store(0, SeqCst);
     assert_eq!(status(&node.restart(|_| {}))["bans"], 0);
 }

@@ -75,7 +75,9 @@ fn a_batch_that_waits_for_a_parent_does_not_accept_a_member_that_damage_has_take
 fn waiting_for_receipts_does_not_end_in_an_ok_for_what_damage_has_taken_meanwhile() {
     let (victim, witness) = (payment(400), payment(400));
     let nobody = TcpListener::bind("127.0.0.1:0").unwrap();
-    let node = restarted_with(&[&victim]).restart(|config| config.seeds = vec![nobody.local_addr().unwrap().into()]);
+    let node = restarted_with(&[&victim])
+        .once_told()
+        .restart(|config| config.seeds = vec![nobody.local_addr().unwrap().into()]);
     let wallet = send_batch(&node, "?until=relayed", &[&witness, &victim]);
     eventually("it waits for receipts", || node.metric("tidewire_submission_duration_seconds_count") > 0);
     lose(&node, &victim, 1);
@@ -88,7 +90,7 @@ fn a_child_is_not_accepted_while_the_parent_that_came_back_cannot_be_synced() {
     let child = Transaction::new(parent.id().created_ms, &[*parent.id()], b"child").unwrap();
     let (peer, detour) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
     [&parent, &child].into_iter().for_each(|it| peer.accept(it));
-    let node = restarted_with(&[&parent, &child]);
+    let node = restarted_with(&[&parent, &child]).once_told();
     lose(&node, &parent, 1);
     let node = node.restart(|config| config.seeds = vec![detour.local_addr().unwrap().into()]);
 

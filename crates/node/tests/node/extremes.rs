@@ -66,7 +66,12 @@ fn any_recorded_time_lets_a_node_run() {
     let mut node = TestNode::start(|config| config.listen = None);
     node.accept(&payment(100));
     for number in NUMBERS {
-        node = node.restart(|config| std::fs::write(config.data_dir.join("time"), format!("{number}\n")).unwrap());
+        node = node.restart(|config| {
+            for name in ["clock", "clock.tidewire-copy"] {
+                std::fs::remove_file(config.data_dir.join(name)).unwrap();
+            }
+            std::fs::write(config.data_dir.join("time"), format!("{number}\n")).unwrap();
+        });
         let uptime = || node.json("GET", "/v1/status", b"")["uptime_ms"].as_u64().unwrap();
         eventually("it has run for some ticks", || uptime() > 300);
         node.submit(&payment(100));

@@ -228,7 +228,7 @@ fn a_single_move_gives_a_cursor_that_earlier_releases_take() {
 
 #[test]
 fn a_node_that_is_behind_says_so_ahead_of_its_lines_and_in_its_pages() {
-    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]);
+    let node = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]).once_told();
     node.accept(&payment(100));
     let lines = Lines::open(&node, "/v1/admissions?heartbeats=true").take(2);
     assert!(lines[0]["behind"] == true && lines[0]["partial"] == true && lines[1]["id"].is_string(), "{lines:?}");

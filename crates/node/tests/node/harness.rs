@@ -54,6 +54,11 @@ impl TestNode {
         Self::start_in(self.folder, None, self.config, self.faults)
     }
 
+    /// Restarts it as if a peer had told it the time since the boot, so that it accepts while its seeds are down.
+    pub fn once_told(self) -> Self {
+        self.restart(|config| edit_clock_record(&config.data_dir, "told never", "told since-boot"))
+    }
+
     fn start_in(
         folder: TempDir,
         interceptor: Option<Box<dyn Interceptor>>,
@@ -151,6 +156,19 @@ pub fn answer(mut client: TcpStream) -> Option<(u16, Vec<u8>)> {
     client.read_to_end(&mut reply).ok()?;
     let head_size = reply.windows(4).position(|window| window == b"\r\n\r\n")? + 4;
     Some((str::from_utf8(&reply[9..12]).unwrap().parse().unwrap(), reply.split_off(head_size)))
+}
+
+/// Makes a stopped node's folder show that its machine has been booted since.
+pub fn reboot(data_dir: &std::path::Path) {
+    edit_clock_record(data_dir, "\nuptime ", "\nuptime another-");
+}
+
+fn edit_clock_record(data_dir: &std::path::Path, from: &str, to: &str) {
+    for name in ["clock", "clock.tidewire-copy"] {
+        let text = std::fs::read_to_string(data_dir.join(name)).unwrap();
+        let rest = text.split_once('\n').unwrap().1.replace(from, to);
+        std::fs::write(data_dir.join(name), format!("crc32 {:08x}\n{rest}", crc32fast::hash(rest.as_bytes()))).unwrap();
+    }
 }
 
 /// For a test that opens very many sockets. Such tests take turns, since all share the process's limit on open files.

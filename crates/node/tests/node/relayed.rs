@@ -28,7 +28,7 @@ fn is_relayed(node: &TestNode, transaction: &Transaction) -> bool {
 fn cut_off() -> (TestNode, TcpListener) {
     let detour = TcpListener::bind("127.0.0.1:0").unwrap();
     let seeds = vec![detour.local_addr().unwrap().into()];
-    (TestNode::start(|config| (config.seeds, config.listen) = (seeds, None)), detour)
+    (TestNode::start(|config| (config.seeds, config.listen) = (seeds, None)).once_told(), detour)
 }
 
 #[test]

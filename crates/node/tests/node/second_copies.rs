@@ -255,10 +255,9 @@ fn verify_names_each_small_file_that_is_damaged() {
             flaws.filter(|(_, flaw)| flaw.is_damage()).map(|(name, _)| name).collect()
         };
         assert!(flawed().is_empty());
-        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy", "expiry.tidewire-copy"];
-        for name in ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt", "time", "expiry"]
-            .iter()
-            .chain(&copies)
+        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy", "clock.tidewire-copy"];
+        for name in
+            ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt", "clock"].iter().chain(&copies)
         {
             let path = config.data_dir.join(name);
             let sound = fs::read(&path);
@@ -282,52 +281,42 @@ fn ban_outlasts(injure: impl Fn(&mut Vec<u8>)) -> bool {
     node.json("GET", "/v1/admin/bans", b"").to_string().contains("192.0.2.1/32")
 }
 
+/// H36.
 #[test]
-fn a_ban_outlasts_damage_that_leaves_its_line_well_formed() {
-    assert!(ban_outlasts(|bytes| bytes["192.0.".len()] ^= 1));
-    assert!(ban_outlasts(|bytes| bytes["192.0.2.1/32 ".len()] ^= 1));
+fn a_ban_outlasts_damage_that_leaves_the_file_well_formed() {
+    let line_at = |bytes: &[u8]| String::from_utf8_lossy(bytes).find("192.0.2.1/32").unwrap();
+    for offset in ["192.0.".len(), "192.0.2.1/32 ".len()] {
+        assert!(ban_outlasts(|bytes| {
+            let at = line_at(bytes) + offset;
+            bytes[at] ^= 1;
+        }));
+    }
     assert!(ban_outlasts(|bytes| bytes.truncate(bytes.len() - 3)));
+    assert!(ban_outlasts(|bytes| bytes.truncate(line_at(bytes))));
+    assert!(ban_outlasts(Vec::clear));
 }
 
-/// A known issue: `journal/bug-H36-damaged-ban-is-lifted.md`.
+/// Each start mends the copy that is damaged, or the next damage would meet no intact one.
 #[test]
-#[should_panic(expected = "the ban is lifted")]
-fn so_it_should_if_the_file_loses_whole_lines() {
-    assert!(ban_outlasts(Vec::clear), "the ban is lifted");
-}
-
-#[test]
-fn bans_outlast_damage_to_either_copy_and_can_still_be_edited() {
+fn bans_outlast_any_change_to_either_copy_and_a_node_does_not_start_with_neither() {
     let mut node = TestNode::start(|_| {});
     assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
-    for (name, text, banned) in [
-        ("bans.txt", "\0\0\0", &["192.0.2.1"][..]),
-        ("bans.txt", "192.0.2.1 1\n192.0.2.2 9000000000000\n192.0.2.3 soon\n", &["192.0.2.1", "192.0.2.2"]),
-        ("bans.txt", "192.0.2.3 9000000000000\n", &["192.0.2.3"]),
-        ("bans.txt.tidewire-copy", "\0", &["192.0.2.3"]),
-        ("bans.txt", "\0", &["192.0.2.3"]),
-        ("bans.txt", "", &[]),
-    ] {
-        node = node.restart(|config| fs::write(config.data_dir.join(name), text).unwrap());
-        let bans = node.json("GET", "/v1/admin/bans", b"");
-        let targets = bans.as_array().unwrap().iter().map(|ban| ban["target"].as_str().unwrap().replace("/32", ""));
-        assert_eq!(targets.collect::<Vec<_>>(), banned, "{text:?}");
+    let paths = ["bans.txt", "bans.txt.tidewire-copy"].map(|name| node.config.data_dir.join(name));
+    for text in [Some("\0\0\0"), Some("192.0.2.3 9000000000000\n"), Some(""), None] {
+        for path in &paths {
+            node = node.restart(|_| text.map_or_else(|| fs::remove_file(path), |text| fs::write(path, text)).unwrap());
+            let bans = node.json("GET", "/v1/admin/bans", b"");
+            assert_eq!(Vec::from_iter(bans.as_array().unwrap().iter().map(|ban| &ban["target"])), ["192.0.2.1/32"]);
+        }
     }
-}
-
-/// A copy is removed before it is written, so a kill in between would leave none.
-#[test]
-fn the_copy_of_the_bans_is_left_alone_while_it_is_the_only_sound_one() {
-    let mut node = TestNode::start(|_| {});
-    assert_eq!(node.request("PUT", "/v1/admin/bans?target=192.0.2.1", b"").0, 204);
-    let mut copies = Vec::new();
-    for _ in 0..2 {
-        node = node.restart(|config| {
-            copies.push(fs::read_to_string(config.data_dir.join("bans.txt.tidewire-copy")).unwrap());
-            fs::write(config.data_dir.join("bans.txt"), "192.0.2.2 9000000000000\n\0").unwrap();
-        });
-    }
-    assert_eq!(copies[0], copies[1]);
+    let node = node.restart(|config| {
+        for text in ["", "\0"] {
+            paths.iter().for_each(|path| fs::write(path, text).unwrap());
+            assert!(matches!(Node::start(config.clone()), Err(StartError::Bans(..))));
+        }
+        paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    });
+    assert_eq!(node.json("GET", "/v1/status", b"")["bans"], 0);
 }
 
 #[test]
@@ -361,14 +350,14 @@ fn a_key_outlasts_damage_and_can_still_be_replaced() {
     assert!(![key, new_key].contains(&public_key(&path).unwrap()));
 }
 
-/// A known issue: `journal/bug-H33-damaged-bans-stop-the-start.md`.
+/// H33. It has no copy, and a node with another key would be a stranger to all that have pinned it.
 #[test]
-#[should_panic(expected = "it has no key")]
-fn so_should_one_that_is_kept_elsewhere() {
+fn one_that_is_kept_elsewhere_and_damaged_stops_the_start() {
     let folder = tempfile::tempdir().unwrap();
     let (link, path) = (folder.path().join("link"), folder.path().join("key"));
     fs::write(&path, "5a".repeat(32)).and_then(|()| std::os::unix::fs::symlink(&path, &link)).unwrap();
     public_key(&link).unwrap();
     fs::write(&path, "\0").unwrap();
-    assert!(public_key(&link).is_ok(), "it has no key");
+    assert!(matches!(public_key(&link), Err(StartError::Key(..))));
+    assert_eq!(fs::read(&path).unwrap(), b"\0");
 }

@@ -40,7 +40,7 @@ fn all_that_was_accepted_up_to_a_stop_reaches_a_peer() {
 #[test]
 fn a_stopping_node_turns_clients_away_and_waits_for_a_peer() {
     let (peer, detour) = (TestNode::start(|_| {}), TcpListener::bind("127.0.0.1:0").unwrap());
-    let leaver = TestNode::start(|config| config.seeds = vec![detour.local_addr().unwrap().into()]);
+    let leaver = TestNode::start(|config| config.seeds = vec![detour.local_addr().unwrap().into()]).once_told();
     let (api, stranded) = (leaver.node.api_address(), payment(100));
     leaver.accept(&stranded);
     assert_eq!(leaver.json("GET", "/v1/status", b"")["unbroadcast"], 1);

@@ -163,13 +163,13 @@ fn payees_that_resume_together_after_a_restart_share_one_reading_of_the_log() {
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
-/// As after a reboot, it cannot tell that from a long downtime, and so hides all that it holds.
+/// It has lost its record of the time, so it cannot tell that from a long downtime, and hides all that it holds.
 fn restart_a_day_ahead(node: TestNode) -> TestNode {
     let faults = node.faults.clone();
     node.restart(|config| {
         faults.clock_ahead_ms.store(DAY_MS, SeqCst);
-        for name in ["uptime", "expiry", "expiry.tidewire-copy"] {
-            let _ = std::fs::remove_file(config.data_dir.join(name));
+        for name in ["clock", "clock.tidewire-copy"] {
+            std::fs::remove_file(config.data_dir.join(name)).unwrap();
         }
     })
 }
@@ -190,7 +190,7 @@ fn a_lone_node_whose_uptime_shows_that_its_clock_was_set_ahead_hides_nothing() {
 #[test]
 fn nor_if_that_came_before_the_time_of_its_first_payment_was_saved() {
     let (node, held) = (TestNode::start(|config| config.listen = None), payment(100));
-    let files = ["time", "uptime", "expiry", "expiry.tidewire-copy"].map(|name| node.config.data_dir.join(name));
+    let files = ["clock", "clock.tidewire-copy"].map(|name| node.config.data_dir.join(name));
     let before = files.each_ref().map(|path| std::fs::read(path).ok());
     node.accept(&held);
     let faults = node.faults.clone();
@@ -203,8 +203,24 @@ fn nor_if_that_came_before_the_time_of_its_first_payment_was_saved() {
     assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 200);
 }
 
+/// L10. No peer has told it the time, so the clock may as well have been put right, or have come up ahead.
 #[test]
-fn nor_does_it_revive_what_it_hid_after_a_reboot() {
+fn nor_if_that_came_with_a_reboot() {
+    let (mut node, held) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&held);
+    for (days, is_reboot) in [(1, true), (1, false), (2, true)] {
+        let faults = node.faults.clone();
+        node = node.restart(|config| {
+            faults.clock_ahead_ms.store(days * DAY_MS, SeqCst);
+            is_reboot.then(|| crate::harness::reboot(&config.data_dir));
+        });
+        assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 200);
+        node.accept(&Transaction::new(SystemClock.unix_ms() + days * DAY_MS, &[], b"").unwrap());
+    }
+}
+
+#[test]
+fn nor_does_it_revive_what_it_hid_without_a_record() {
     let (node, expired) = (TestNode::start(|config| config.listen = None), payment(100));
     node.accept(&expired);
     let node = restart_a_day_ahead(node).restart(|_| {});

@@ -3,11 +3,16 @@
 //! Within one boot the machine's uptime tells how long the node was down, and all is carried forward by that. After a reboot
 //! only the wall clock tells, and it may be wrong. **So nothing lapses by that.** Each time that was known still shows how early
 //! it cannot be. Besides, what differed from the wall clock is taken to differ as much, unless that has gone back.
+//!
+//! A node that no peer has told the time may have accepted by a wrong clock, which the reboot has put right. So there the
+//! downtime is treated as a step of the clock: it shortens no life until peers confirm it.
 
 use std::time::Duration;
 
 use super::poll::Word;
-use super::{Clock, DRIFT_DIVISOR, Evidence, JITTER_MS, Stance, Testimony, Witness, longest_life, offset};
+use super::{
+    Clock, DRIFT_DIVISOR, Evidence, JITTER_MS, Setting, Stance, Testimony, Told, Witness, longest_life, offset,
+};
 use crate::Instant;
 
 impl Clock {
@@ -18,7 +23,8 @@ impl Clock {
             time_ms: self.read(clock),
             lasts_ms: (lapses_at - self.now.instant).as_millis() as u64,
         };
-        let own = self.settings.iter().map(|&(clock, lapses_at)| testimony(Witness::Own, clock, lapses_at));
+        let witness = |setting: &Setting| if setting.was_credible { Witness::Own } else { Witness::Uptime };
+        let own = self.settings.iter().map(|it| testimony(witness(it), it.clock, it.lapses_at));
         let promise = self.promise.map(|(clock, lapses_at)| testimony(Witness::Promise, clock, lapses_at));
         let said = |it: &Word| testimony(Witness::Peers(it.voters, it.stance), it.clock, it.lapses_at);
         Evidence {
@@ -28,6 +34,7 @@ impl Clock {
             passed_over_ms: 0,
             gained_ms: self.gained_ms,
             testimonies: own.chain(promise).chain(self.poll.words().iter().map(said)).collect(),
+            told: self.told,
             age_ms: None,
         }
     }
@@ -49,19 +56,25 @@ impl Clock {
                 Witness::Peers(_, Stance::Floor | Stance::Left) => false,
                 _ => !tolerance.agrees(then, offset(it.time_ms, now.instant)),
             };
+            self.told = self.told.min(Told::BeforeBoot);
             if self.wall >= then - self.step_min_ms() {
                 let passed_ms = now.unix_ms.saturating_sub(*wall_ms);
                 testimonies.iter().filter(differed).for_each(|it| self.carry_forward(it, passed_ms));
             }
+            if self.told == Told::Never {
+                self.settings.clear();
+                let own = testimonies.iter().filter(|it| matches!(it.witness, Witness::Own | Witness::Uptime));
+                own.for_each(|&it| self.carry_forward(&Testimony { witness: Witness::Uptime, ..it }, 0));
+            }
         }
-        self.settings.sort_unstable();
+        self.settings.sort_unstable_by_key(|setting| setting.clock);
     }
 
     /// Takes it over as if no time had passed. If it `was_earlier` than either of the node's clocks, deleting still waits for it.
     fn keep_as_floor(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, was_earlier: bool) {
         let (clock, lapses_at) = (offset(time_ms, self.now.instant), self.lapse_in(lasts_ms));
         match witness {
-            Witness::Own => {}
+            Witness::Own | Witness::Uptime => {}
             Witness::Promise => self.promise = Some((clock, lapses_at)),
             Witness::Peers(voters, stance) => {
                 let holds_back = stance == Stance::Left || was_earlier && stance != Stance::Floor;
@@ -76,8 +89,10 @@ impl Clock {
         let (clock, lapses_at) = (offset(time_ms.saturating_add(passed_ms), self.now.instant), self.lapse_in(left_ms));
         let is_step = self.wall - clock > self.step_min_ms() + (passed_ms / DRIFT_DIVISOR) as i64;
         match witness {
-            Witness::Own if is_step && self.reckoned.is_some() => self.settings.push((clock, lapses_at)),
-            Witness::Own => {}
+            Witness::Own | Witness::Uptime if is_step && self.reckoned.is_some() => {
+                self.settings.push(Setting { clock, lapses_at, was_credible: witness == Witness::Own });
+            }
+            Witness::Own | Witness::Uptime => {}
             // There is only one, so it takes the place of its floor for as long as that would have counted.
             Witness::Promise => self.promise = Some((clock, self.promise.map_or(lapses_at, |floor| floor.1))),
             Witness::Peers(voters, stance) => self.poll.add(Word { clock, voters, stance, lapses_at }),

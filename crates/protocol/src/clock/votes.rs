@@ -45,15 +45,19 @@ pub(super) struct Votes {
     readings: BTreeMap<LinkId, Reading>,
 }
 
-struct Reading {
-    voter: Voter,
-    clock: Offset,
-    heard_at: Instant,
+/// What a peer has said of the time.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub voter: Voter,
+    pub clock: Offset,
+    pub heard_at: Instant,
+    /// Its own expiry has not followed its clock, as after a step.
+    pub is_keeping: bool,
 }
 
 impl Votes {
-    pub fn heard(&mut self, now: Instant, link: LinkId, voter: Voter, clock: Offset) {
-        self.readings.insert(link, Reading { voter, clock, heard_at: now });
+    pub fn heard(&mut self, link: LinkId, reading: Reading) {
+        self.readings.insert(link, reading);
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -66,9 +70,21 @@ impl Votes {
 
     /// Two clocks for each outbound vote, so that a netgroup which is evenly divided gives half a vote to each side.
     pub fn outbound_halves(&self) -> Vec<Offset> {
+        self.halves_by(|reading| reading.clock)
+    }
+
+    fn halves_by(&self, clock_of: impl Fn(&Reading) -> Offset) -> Vec<Offset> {
         let mut voters = BTreeMap::<_, Vec<_>>::new();
-        self.outbound().for_each(|reading| voters.entry(reading.voter).or_default().push(reading.clock));
+        self.outbound().for_each(|reading| voters.entry(reading.voter).or_default().push(clock_of(reading)));
         voters.into_values().filter_map(Estimate::of).flat_map(Estimate::ends).collect()
+    }
+
+    /// The time that most votes have reached with no step of their own. Peers that were stepped along with this node show
+    /// only that no more time has passed for them than for it.
+    pub fn reached_without_a_step(&self) -> Offset {
+        let clock_of = |reading: &Reading| if reading.is_keeping { Offset::MIN } else { reading.clock };
+        let inbound = || Estimate::of(self.readings.values().map(clock_of).collect());
+        Estimate::of(self.halves_by(clock_of)).or_else(inbound).map_or(Offset::MIN, |it| it.earliest)
     }
 
     /// The inbound peers' clocks. An earlier time is not credible once one of them confirms the wall clock, since it would

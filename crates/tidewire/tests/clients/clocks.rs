@@ -20,8 +20,11 @@ fn blames_the_clock(answer: &Answer) -> bool {
 /// Stops it, and leaves it unable to tell a step of its clock from a downtime.
 fn reboot(node: &mut Node) {
     node.kill();
-    for name in ["uptime", "expiry", "expiry.tidewire-copy"] {
-        let _ = std::fs::remove_file(node.folder().join(name));
+    for name in ["clock", "clock.tidewire-copy"] {
+        let text = std::fs::read_to_string(node.folder().join(name)).unwrap();
+        let rest = text.split_once('\n').unwrap().1.replace("\nuptime ", "\nuptime another-");
+        std::fs::write(node.folder().join(name), format!("crc32 {:08x}\n{rest}", crc32fast::hash(rest.as_bytes())))
+            .unwrap();
     }
 }
 
@@ -40,15 +43,20 @@ async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
     assert_eq!(node.client().status().await.unwrap().transactions, held);
 }
 
+/// One peer's word against its own clock is a dispute. Two settle it.
 #[tokio::test]
-async fn a_node_that_starts_hours_ahead_serves_what_it_accepted_once_a_peer_refutes_its_clock() {
-    let mut peer = Node::absent("--listen {ip}:17400");
-    let mut node = Node::start(&format!("--seed {}", peer.address()));
+async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_two_peers_refute_its_clock() {
+    let [mut first, mut second] = [(); 2].map(|()| Node::absent("--listen {ip}:17400 --no-discovery"));
+    let mut node = Node::absent(&format!("--seed {} --seed {}", first.address(), second.address())).once_told();
+    node.restart();
     let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
     reboot(&mut node);
     node.restart_with_clock_error(8 * HOUR_MS);
-    peer.restart();
-    until_status(&peer, "transactions", |count| count == 1).await;
+    first.restart();
+    until_status(&first, "transactions", |count| count == 1).await;
+    assert!(node.client().transaction(&id).await.is_err_and(|error| error.to_string().contains("in dispute")));
+    second.restart();
+    until_status(&second, "transactions", |count| count == 1).await;
     assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
 }
 
@@ -90,13 +98,15 @@ async fn a_node_that_is_alone_knows_from_its_folder_that_its_clock_is_behind() {
 
 #[tokio::test]
 async fn what_a_correction_expires_is_counted() {
-    let mut node = Node::absent("");
+    let mut node = Node::absent("--listen {ip}:17400");
     node.restart_with_clock_error(-3 * HOUR_MS);
     while !matches!(submit_by_its_clock(&node).await, Answer::Accepted { .. }) {}
     let held = node.client().status().await.unwrap().transactions;
     reboot(&mut node);
     node.restart();
     let expected = format!("tidewire_clock_expired_transactions_total {held}");
+    let _peer = Node::start(&format!("--seed {}", node.address()));
+    until_status(&node, "transactions", |count| count == 0).await;
     assert!(node.client().metrics().await.unwrap().lines().any(|line| line == expected));
 }
 
@@ -121,14 +131,29 @@ async fn a_client_does_not_pay_again_on_the_word_of_a_clock_that_is_ahead() {
     assert!(matches!(&outcome, Err(SubmitError::Unconfirmed { sent, .. }) if sent.len() == 1), "{outcome:?}");
 }
 
-/// The machine's clock stands for one that is three hours behind. To the node and the client this is exactly a right clock
-/// and three hours of downtime, after which the payment must be gone: see `journal/bug-L10-one-wrong-clock.md`.
-#[tokio::test]
-#[should_panic(expected = "the payment has vanished")]
-async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had() {
-    let mut node = Node::start("");
+/// L10. The machine's clock stands for one that is three hours behind.
+async fn correct_the_only_clock() -> (Node, tidewire_client::TransactionId) {
+    let mut node = Node::start("--listen {ip}:17400");
     let id = network(&[&node]).submit(&[], b"payment").await.unwrap().id;
     reboot(&mut node);
     node.restart_with_clock_error(3 * HOUR_MS);
-    assert!(matches!(node.client().transaction(&id).await, Ok(Some(_))), "the payment has vanished");
+    (node, id)
+}
+
+#[tokio::test]
+async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had() {
+    let (node, id) = correct_the_only_clock().await;
+    assert!(holds(&node, &id).await);
+}
+
+/// To all three this is exactly a right clock and three hours of downtime, after which the payment must be gone.
+/// A known issue: `journal/bug-L10-one-wrong-clock.md`.
+#[tokio::test]
+#[should_panic(expected = "the payment has not spread")]
+async fn and_should_reach_the_first_peer_of_that_node() {
+    let (node, id) = correct_the_only_clock().await;
+    let mut peer = Node::absent(&format!("--seed {}", node.address()));
+    peer.restart_with_clock_error(3 * HOUR_MS);
+    until_status(&peer, "partial", |partial| partial == false).await;
+    assert!(matches!(peer.client().transaction(&id).await, Ok(Some(_))), "the payment has not spread");
 }

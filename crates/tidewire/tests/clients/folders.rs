@@ -143,7 +143,7 @@ fn so_does_one_whose_log_hangs() {
 /// A stop with no warning could be taken for one that has handed everything on.
 #[test]
 fn one_whose_log_is_only_slow_does_not_end_before_it_has_warned() {
-    let (mut node, (reader, mut log)) = (Node::absent("--seed {ip}:1"), std::io::pipe().unwrap());
+    let (mut node, (reader, mut log)) = (Node::absent("--seed {ip}:1").once_told(), std::io::pipe().unwrap());
     node.restart_logging_to(log.try_clone().unwrap());
     assert_eq!(shell(&node.api(), "echo payment | tidewire submit").0, 0);
     std::thread::spawn(move || log.write_all(&vec![0; 2 << 20]));

@@ -40,6 +40,16 @@ impl Node {
         Self { ip, flags, folder: tempfile::tempdir().unwrap(), process: None, embedded: None }
     }
 
+    /// Has a peer tell it the time, so that it accepts while its seeds are down. Both are stopped afterwards.
+    pub fn once_told(mut self) -> Self {
+        let peer = Self::start("--listen {ip}:17400");
+        self.restart_as([self.arguments(), vec![format!("--seed={}", peer.address())]].concat(), Stdio::inherit());
+        let record = || std::fs::read_to_string(self.folder().join("clock.tidewire-copy")).unwrap_or_default();
+        until("it has been told the time", || record().contains("since-boot"));
+        self.stop();
+        self
+    }
+
     /// A listener, and a node that dials it.
     pub fn pair() -> (Self, Self) {
         let first = Self::start("--listen {ip}:17400");

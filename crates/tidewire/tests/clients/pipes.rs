@@ -112,7 +112,8 @@ fn the_exit_status_says_whether_to_try_again() {
 
 #[test]
 fn a_node_that_has_not_caught_up_passes_off_no_part_as_the_whole() {
-    let node = Node::start("--seed 127.0.0.1:1");
+    let mut node = Node::absent("--seed 127.0.0.1:1").once_told();
+    node.restart();
     let id = succeed(&node, "printf payment | tidewire submit");
     for command in ["watch --no-follow", &format!("get {}", "0".repeat(80))] {
         let (status, output, errors) = shell(&node.api(), &format!("tidewire {command} --patience 0s"));
@@ -229,7 +230,9 @@ fn nor_does_one_that_a_node_cannot_judge_before_it_has_caught_up_end_the_input()
         printf '01%016x00\n' 1 >&${COPROC[1]}; read answer <&${COPROC[0]}
         printf '01%016x00%s\n' $(date +%s000) 6f6b >&${COPROC[1]}; read id <&${COPROC[0]}
         echo $answer $(tidewire get $id)"#;
-    assert_eq!(shell(&Node::start("--seed 127.0.0.1:1").api(), script).1, "- ok\n");
+    let mut node = Node::absent("--seed 127.0.0.1:1").once_told();
+    node.restart();
+    assert_eq!(shell(&node.api(), script).1, "- ok\n");
 }
 
 /// H77. This node takes the small ones at once, and is still receiving the large ones, as on a thin line.

@@ -160,6 +160,8 @@ fn the_first_ok_after_each_reboot_has_to_wait_for_its_record_and_no_other() {
     }
     bench.clock.accepted();
     bench.set_peers(&[-15_000], &[]);
+    bench.run(1);
+    assert!(bench.clock.accepted().1, "a crash must not forget that it has been told the time");
     for _ in 0..20 {
         bench.run(1);
         assert!(!bench.clock.accepted().1);
@@ -372,21 +374,6 @@ fn nor_do_they_end_any_evidence() {
             bench.run(15);
         }
         assert!(bench.clock.refusal().is_some(), "{outbound:?} and {inbound:?}");
-    }
-}
-
-/// H78. Each has left by then.
-#[test]
-fn how_far_a_clock_is_behind_rests_on_its_past_and_on_outbound_peers_alone() {
-    for (recorded_ms, outbound, inbound, lag_ms) in
-        [(Some(0), &[][..], &[][..], HOUR_MS), (None, &[0], &[], HOUR_MS), (None, &[], &[0], 0)]
-    {
-        let mut bench = Bench::start(-HOUR_MS, recorded_ms);
-        for (outbound, inbound) in [(outbound, inbound), (&[], &[])] {
-            bench.set_peers(outbound, inbound);
-            bench.run(5);
-        }
-        assert_eq!(bench.clock.known_lag_ms(), lag_ms as u64);
     }
 }
 

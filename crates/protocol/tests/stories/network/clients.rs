@@ -216,6 +216,7 @@ impl Network {
             return;
         };
         let answer = match &question {
+            Question::Id(id) if self.nodes[node].relay.pool().is_disputed(id) => Answer::NotReady,
             Question::Id(id) if !self.lacks(node, id) => Answer::Found,
             _ if is_nothing_more && is_open(&self.status(node), question.stamps()) => Answer::Denied,
             _ => Answer::NotReady,

@@ -1,0 +1,166 @@
+//! The small files of 0.1.0 and of the build `c1710f9c`. No other module knows their forms.
+//!
+//! This only reads them. Each file's owner then saves what they said in today's form, so a start that is killed, or finds
+//! the disk full, leaves the old files for the next.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+use tidewire_protocol::{Evidence, Stance, Testimony, Told, Witness};
+use tidewire_transaction::Lifetime;
+use tracing::warn;
+
+use crate::ban_file::{self, Bans};
+use crate::downtime::Uptime;
+use crate::evidence_file::{self, Record};
+use crate::{network_file, second_copy, small_file};
+
+const TIME_FILES: [&str; 5] = ["time", "uptime", "expiry", "expiry.tidewire-copy", "wrong-clock"];
+
+/// What they knew of the time. 0.1.0 has only `time`.
+pub(crate) fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
+    let (reckoning, evidence) = (reckoning(data_dir), evidence(data_dir));
+    let mut evidence = evidence.or_else(|| {
+        let ((time_ms, age_ms), lasts_ms) =
+            (reckoning?, lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms));
+        let testimonies = vec![Testimony { witness: Witness::Own, time_ms, lasts_ms }];
+        Some(Evidence { wall_ms: time_ms, certain_ms: time_ms, testimonies, age_ms, ..Evidence::default() })
+    })?;
+    // The two were saved at different moments.
+    let reckoned_ms = reckoning.map(|(time_ms, age_ms)| match age_ms.zip(evidence.age_ms) {
+        Some((its_ms, others_ms)) => time_ms.saturating_add(its_ms).saturating_sub(others_ms),
+        None => time_ms,
+    });
+    let told = |it: &Testimony| match it.witness {
+        // A reboot leaves no word for the wall clock.
+        Witness::Peers(_, Stance::For) if it.time_ms.abs_diff(evidence.wall_ms) <= lifetime.max_clock_error_ms => {
+            Told::SinceBoot
+        }
+        Witness::Peers(..) => Told::BeforeBoot,
+        _ => Told::Never,
+    };
+    let has_had_peers = data_dir.join("has-had-peers").exists() || !text(data_dir, "addresses.txt").is_empty();
+    let at_least = if has_had_peers { Told::BeforeBoot } else { Told::Never };
+    evidence.told = evidence.testimonies.iter().map(told).fold(at_least, Told::max);
+    Some(Record { reckoned_ms, evidence })
+}
+
+/// Call it once the file `clock` has been saved.
+pub(crate) fn remove_time_files(data_dir: &Path) {
+    TIME_FILES.into_iter().for_each(|name| _ = fs::remove_file(data_dir.join(name)));
+}
+
+/// The number in `time`, or else its copy in `uptime`, and how long ago it was saved. Its checksum, if it has one, is a
+/// second line in which each bit is a space or a tab.
+fn reckoning(data_dir: &Path) -> Option<(u64, Option<u64>)> {
+    let (time, uptime) = (text(data_dir, "time"), text(data_dir, "uptime"));
+    let in_time = time.split_once('\n').and_then(|(number, blanks)| {
+        let checksum = format!("{:032b}", crc32fast::hash(format!("{number}\n").as_bytes()));
+        let is_intact = blanks.is_empty() || blanks == checksum.replace('0', " ").replace('1', "\t");
+        number.parse().ok().filter(|_| is_intact)
+    });
+    let mut readings = intact_lines(&uptime).filter_map(reading);
+    match in_time {
+        Some(time_ms) => Some(readings.find(|it| it.0 == time_ms).unwrap_or((time_ms, None))),
+        None => readings.next().filter(|_| data_dir.join("time").exists()),
+    }
+}
+
+/// A time, and the age of the machine's uptime that follows it.
+fn reading(line: &str) -> Option<(u64, Option<u64>)> {
+    let (time_ms, uptime) = line.split_once(' ')?;
+    Some((time_ms.parse().ok()?, Uptime::age_of(uptime)))
+}
+
+/// From the first copy of `expiry` of which every line is intact.
+fn evidence(data_dir: &Path) -> Option<Evidence> {
+    let numbers = |line: &str| Vec::from_iter(line.split(' ').filter_map(|word| word.parse::<u64>().ok()));
+    ["expiry", "expiry.tidewire-copy"].into_iter().find_map(|name| {
+        let text = text(data_dir, name);
+        let [first, times, middle @ .., last] = &Vec::from_iter(intact_lines(&text))[..] else { return None };
+        let [wall_ms, certain_ms, expiry_ms, count] = numbers(times)[..] else { return None };
+        let [passed_over_ms, gained_ms] = numbers(last.strip_prefix("passed ")?)[..] else { return None };
+        let testimonies = middle.iter().map(|line| evidence_file::parse_testimony(line)).collect::<Option<Vec<_>>>()?;
+        let (age_ms, told) = (reading(first).and_then(|(_, age_ms)| age_ms), Told::Never);
+        (testimonies.len() as u64 == count).then_some(Evidence {
+            wall_ms,
+            certain_ms,
+            expiry_ms,
+            passed_over_ms,
+            gained_ms,
+            testimonies,
+            told,
+            age_ms,
+        })
+    })
+}
+
+/// The fields of each line that ends with their checksum.
+fn intact_lines(text: &str) -> impl Iterator<Item = &str> {
+    let is_intact =
+        |(fields, checksum): &(&str, &str)| format!("{:08x}", crc32fast::hash(fields.as_bytes())) == *checksum;
+    text.lines().filter_map(move |line| Some(line.rsplit_once(' ').filter(is_intact)?.0))
+}
+
+/// A file that is missing, or cannot be read, is as good as empty.
+fn text(data_dir: &Path, name: &str) -> String {
+    small_file::read(&data_dir.join(name)).ok().flatten().unwrap_or_default()
+}
+
+/// The settings, if 0.1.0 has recorded them. It names no pool and writes no checksum, so they count beside any label.
+pub(crate) fn network(data_dir: &Path) -> io::Result<Option<String>> {
+    Ok(match small_file::read(&data_dir.join(network_file::NAME)) {
+        Ok(Some(text)) => Some(text).filter(|text| text.starts_with("network ")),
+        Ok(None) => small_file::read(&data_dir.join("rule"))?.map(|rule| format!("rule {rule}")),
+        Err(_) => None,
+    })
+}
+
+/// The bans, unless they are in today's form. Each was a line with the time at which it ends, and operators could edit those.
+///
+/// The clock may have changed since, so what is left of each is reckoned from when the node last ran.
+pub(crate) fn bans(data_dir: &Path, now_ms: u64) -> io::Result<Option<Bans>> {
+    let Some(ends) = old_bans(data_dir)? else { return Ok(None) };
+    let last_ms = evidence(data_dir).map(|it| it.wall_ms).or(reckoning(data_dir).map(|it| it.0)).unwrap_or(now_ms);
+    let mut bans = Bans::new();
+    for (target, until_ms) in ends.lines().filter_map(ban_file::parse_line).filter(|(_, until_ms)| *until_ms > last_ms)
+    {
+        let left = bans.entry(target).or_default();
+        *left = Duration::from_millis(until_ms - last_ms).max(*left);
+    }
+    Ok(Some(bans))
+}
+
+/// Lines of which some are bans. The file outranks its copy, unless it is malformed, or looks like that copy with a few
+/// bytes rotted or the end of a line cut off. Then the bans of both count.
+fn old_bans(data_dir: &Path) -> io::Result<Option<String>> {
+    let path = data_dir.join(ban_file::NAME);
+    let (text, copy) = (small_file::read(&path), second_copy::of(&path));
+    if second_copy::read_if_intact(&path).is_some() || copy.as_ref().is_some_and(|it| it.starts_with(ban_file::HEADING))
+    {
+        return Ok(None);
+    }
+    let is_list = |text: &str| text.lines().all(|line| ban_file::parse_line(line).is_some());
+    let Some(copy) = copy else {
+        // An empty file beside a damaged copy may be what is left of today's.
+        return Ok(text?.filter(|text| is_list(text) && !(text.is_empty() && second_copy::path_of(&path).exists())));
+    };
+    let Ok(text) = text.map(Option::unwrap_or_default) else { return Ok(Some(copy)) };
+    let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| one != other).count();
+    let has_rotted = text.len() == copy.len() && (1..=4).contains(&differing);
+    let is_cut = copy.starts_with(&text) && text.len() < copy.len() && !text.is_empty() && !text.ends_with('\n');
+    if is_list(&text) && !has_rotted && !is_cut {
+        return Ok(Some(text));
+    }
+    warn!(path = %path.display(), "the bans are damaged, or were edited wrongly; keeping those of the second copy too");
+    Ok(Some(format!("{text}\n{copy}")))
+}
+
+/// Whether this small file is sound, and has yet to be migrated.
+pub(crate) fn is_pending(data_dir: &Path, name: &str) -> bool {
+    match name {
+        ban_file::NAME => old_bans(data_dir).is_ok_and(|old| old == Some(text(data_dir, name))),
+        network_file::NAME => text(data_dir, name).starts_with("network "),
+        _ => false,
+    }
+}
