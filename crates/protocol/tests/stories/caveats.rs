@@ -67,8 +67,30 @@ fn nor_by_a_listener_that_has_caught_up_with_no_other() {
 }
 
 #[test]
+fn nodes_that_dial_each_other_overrule_one_that_is_unsure() {
+    let network = started_after_damage(&[&[], &[ALICE, 3], &[BOB], &[CAROL]]);
+    assert!(!has_all_proven(&network, ALICE) && (1..4).all(|node| has_all_proven(&network, node)));
+}
+
+/// In a heal no peer is whole, so for a moment all go by her word, whether they have dialled her or she them.
+#[test]
+fn a_heal_leaves_one_nodes_caveat_with_that_node() {
+    for her_dialler in [&[ALICE][..], &[]] {
+        let seeds = [[BOB, CAROL, 3], [CAROL, 3, 4], [BOB, 3, 4], [BOB, CAROL, 4], [BOB, CAROL, 3]];
+        let seeds = seeds.map(|it| [&it, her_dialler].concat());
+        let mut network = started_after_damage(&seeds.each_ref().map(Vec::as_slice));
+        network.cut_off([3, 4]);
+        let accepted = network.load(&[BOB, 4], 500, seconds(15));
+        network.heal();
+        network.run_for(seconds(30));
+        network.assert_everywhere(&accepted);
+        assert!(!has_all_proven(&network, ALICE) && (1..5).all(|node| has_all_proven(&network, node)));
+    }
+}
+
+#[test]
 fn a_ring_keeps_no_caveat_alive() {
-    let mut network = started_after_damage(&[&[], &[ALICE, 3], &[BOB], &[CAROL]]);
+    let mut network = started_after_damage(&[&[3], &[ALICE], &[BOB], &[CAROL]]);
     assert!((0..4).all(|node| !has_all_proven(&network, node)));
     network.pool(ALICE).record_debts(Vec::new());
     network.restart(ALICE);
@@ -152,7 +174,7 @@ fn mesh_with_a_caveat_for(duration: u64) -> Network {
 }
 
 #[test]
-fn a_rolling_restart_does_not_spread_a_caveat_that_has_long_been_overruled() {
+fn a_rolling_restart_does_not_spread_a_caveat() {
     let mut network = mesh_with_a_caveat_for(20);
     for node in [BOB, CAROL, BOB] {
         network.restart(node);
@@ -162,21 +184,12 @@ fn a_rolling_restart_does_not_spread_a_caveat_that_has_long_been_overruled() {
 }
 
 #[test]
-fn but_it_counts_if_it_is_recent_or_changes_or_the_node_has_been_away() {
-    let nothing: fn(&mut Network) = |_| {};
-    let change: fn(&mut Network) = |network| network.forge(ALICE, CAROL, of_everything());
-    let absence: fn(&mut Network) = |network| {
-        network.pause(CAROL);
-        network.run_for(seconds(3));
-        network.resume(CAROL);
-    };
-    for (case, (age, event)) in [(7, nothing), (20, change), (20, absence)].into_iter().enumerate() {
+fn but_it_counts_once_no_other_outbound_peer_is_left() {
+    for age in [7, 20] {
         let mut network = mesh_with_a_caveat_for(age);
         network.restart(BOB);
         network.cut_off([BOB]);
-        network.run_for(seconds(1));
-        event(&mut network);
         network.run_for(seconds(45));
-        assert!(network.is_whole(CAROL) && !has_all_proven(&network, CAROL), "case {case}");
+        assert!(network.is_whole(CAROL) && !has_all_proven(&network, CAROL), "after {age} s");
     }
 }
