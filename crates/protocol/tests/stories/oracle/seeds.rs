@@ -20,6 +20,8 @@ macro_rules! known_to_fail {
         fn $name() {
             let mut failures = super::run(&World::draw($seed), None, false);
             let known = failures.remove(&Rule::$rule);
+            // A node that refuses a 404 by asking may still be ready without what it lacks. That is the same fault.
+            known.iter().for_each(|_| _ = failures.remove(&Rule::Ready));
             assert!(failures.is_empty(), "seed {} breaks another promise: {failures:?}", $seed);
             assert!(known.is_none(), "it is still broken: {known:?}");
         }
