@@ -383,7 +383,7 @@ def go_back(network: Network, node: Member, heir: Member, old: str) -> None:
     node.takes_clients = False
     node.stop()
     sleep(0.3)
-    check("a pool can be imported during an upgrade", is_imported(node, heir), (node, heir))
+    check("a pool can be imported during an upgrade", is_imported(node, heir, HEAL_S), (node, heir))
     network.alter_folder(node, "afresh")
     shutil.rmtree(node.folder)
     node.program = old

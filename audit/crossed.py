@@ -6,11 +6,12 @@ import itertools
 import math
 import random
 import signal
+import subprocess
 
 from compound import spend_the_last
 from history import DELIVERY_S, HEAL_S
 from network import Member, Network
-from node import NO_ANSWER, command, parse_lines
+from node import NO_ANSWER, launch, parse_lines
 from payees import Rover
 from record import check, log, now, sleep, spawn, together, until
 from recovery import holds
@@ -51,11 +52,13 @@ def watch(network, witness=None):
     network.clients += [spawn(sceptic, network, node, witness or node) for node in network.nodes]
 
 
-def is_imported(leaver: Member, heir: Member) -> bool:
-    """Whether `tidewire import` says that a stopped node's pool may be removed."""
-    status, output, errors = command("import", leaver.folder, "--api", heir.api, "--patience", "3s")
-    log("import", leaver.number, heir.number, status, output.decode(), errors)
-    return status == 0
+def is_imported(leaver: Member, heir: Member, patience_s: float = 4) -> bool:
+    """Whether `tidewire import` says in that time that a stopped node's pool may be removed. Otherwise it is killed."""
+    process = launch("import", leaver.folder, "--api", heir.api, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    until(lambda: process.poll() is not None, patience_s)
+    process.kill()
+    log("import", leaver.number, heir.number, process.communicate()[1].decode(), process.returncode)
+    return process.returncode == 0
 
 
 def retire(network, node):

@@ -1,6 +1,6 @@
 # N16: a new node whose clock is behind did not catch up from peers that were nearly full
 
-- **State.** Partly fixed. From peers of 0.1.0 alone, a newcomer catches up only if its clock is behind by under 20 s of the peak. And if what a peer keeps is over 3% of its pool, it can turn clients away for that.
+- **State.** Fixed. Peers of 0.1.0 are now [refused](refusing-old-peers.md), so the orphans' added room and its stories, which this page describes, are gone. That what a peer keeps can take its clients' room is now [T114](bug-T114-kept-for-peers-takes-clients-room.md).
 - **How it showed.** At 7,000 tx/s in chains that are older than the `ttl`, a new node whose clock was 9.9 s behind held nothing after a minute, and had fetched 434 MB.
   It began once the clock was behind by more traffic than the orphans' room holds, which is from 5 s at that rate.
 - **Cause.** The oldest parents have expired at its peers but not by its own clock, so all their descendants are orphans. Somebody has to keep as much traffic as the clock is behind.

@@ -1,6 +1,6 @@
 # N42: what a full node held never got past a full neighbour
 
-- **State.** Fixed, but for a neighbour of an earlier release, behind which it [can take minutes](#behind-an-earlier-release).
+- **State.** Fixed. What was left needed a neighbour of an earlier release. Those are now [refused](refusing-old-peers.md), so the drawn stops of the last section and their stories are gone.
 - **Found by** testing of delivery.
 - **How it showed.** A node accepted 2,000 payments during a cut, and was filled after the heal. Its only peer was full too. The node with room beyond that never got them, and denied them.
 - **Cause.** A full node refused every survey. Asked for a passage, it stood in only for its other peers, and never for its own pool.

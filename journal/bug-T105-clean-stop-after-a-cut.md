@@ -1,6 +1,6 @@
 # T105: a clean stop just after a short cut left all nodes without digests
 
-- **State:** open, as a form of [T33](bug-T33-unproven-for-a-lifetime.md). It is fixed for the peers that the node hands over to.
+- **State:** open, as a form of [T33](bug-T33-unproven-for-a-lifetime.md). It is fixed for the peers that the node hands over to. The request below is now [a notice, Done](a-stop-claims-nothing.md), which needs no answer. A node of `c1710f9c` sends none to an upgraded peer.
 - **Found by:** Testing of the core.
 - **How it showed:** Three listeners dialled each other, with right clocks. One was cut off for 5 s, and another was retired within a second of the heal, with its all-clear. The other two held the same, and refused whole digests until expiry, in half of the runs.
 - **Cause:** The one that left had described a slice in which it lacked some of the others' backlog. They could not guess which of their payments it had held. Its handover had shown that they held them all, and they did not use that.

@@ -1,6 +1,6 @@
 # W202: a listener that came from 0.1.0 did not wait for its diallers
 
-- **State:** open if the listener is restarted during its first wait, and otherwise fixed.
+- **State:** fixed. Diallers of 0.1.0 are now [refused](refusing-old-peers.md), and all others are back within the 18 s that a listener waits. The longer wait and both cases of this page are gone. `peer_of_the_first_release_is_refused` shows the refusal.
 - **Found by:** The attack on the fix of [W196](bug-W196-old-diallers-come-back-too-late.md).
 - **How it showed:** A listener of 0.1.0 was down for 321 s, and was upgraded by the runbook. Once its first dialler was back, it denied for up to 14 s what the others held.
 - **Cause:** [W172's fix](bug-W172-no-list-passes-for-linked.md) knows that a folder has run by its saved time, and 0.1.0 saves none.

@@ -32,7 +32,7 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | The README's figures are of this release | They were of 0.1.0 | The README says which release each is of |
 | No child comes before its parent | It does in a `partial` listing | Broken: [W51](bug-W51-partial-listing-gives-an-orphan.md) |
 | Overhead grows by at most 30% | Only under normal traffic | The condition is gone. Broken: [T8](bug-T8-growth-from-8-links-to-32.md) |
-| The API only gains, and each release reads the other's folder | New messages, 503s in place of 404s, refused settings, no way back beside a file in quarantine | No member or endpoint has gone. Those 404s were wrong, those settings could end the node or were misread, and 0.1.0 does open that folder. [The changelog](../CHANGELOG.md#before-you-upgrade) begins with them. Cursors are broken: [H80](bug-H80-cursor-refused-after-going-back.md) |
+| The API only gains, and each release reads the other's folder | New messages, 503s in place of 404s, refused settings, no way back beside a file in quarantine | No member or endpoint has gone. Those 404s were wrong, those settings could end the node or were misread, and 0.1.0 does open that folder. [The changelog](../CHANGELOG.md#upgrading) begins with them. Cursors are broken: [H80](bug-H80-cursor-refused-after-going-back.md) |
 | `--max-pool-size` is the most that the pool takes | It can be exceeded | Broken: [N33](bug-N33-repair-on-a-full-disk.md), [T41](bug-T41-debts-beside-a-full-pool.md) |
 | Change nothing in the folder while the node runs | Files may be put back meanwhile | Both hold: the rule now excepts what the runbook allows |
 | A healthy node logs four lines | Its stop warns beside peers of 0.1.0 | That warning is the third of those lines. Beside large pools it is broken: [T77](bug-T77-large-pool-gets-no-all-clear.md) |

@@ -1,7 +1,7 @@
 """W190: a node that is stopping admits nothing more, and says `not_ready` itself. But it goes on vouching, so its peers deny.
 
-Relay dials Holder and Other, and Behind dials Relay. Other is paused, so that Relay's stop takes its 4 s, as each does at
-the peak (T77). Holder accepts a payment just after Relay's SIGTERM. Behind stays ready and denies it, also when all that
+Relay dials Holder and Other, and Behind dials Relay. Other is paused, so that Relay's stop takes its 4 s.
+Holder accepts a payment just after Relay's SIGTERM. Behind stays ready and denies it, also when all that
 are running have held or been sent it for over 3 s. So does Newcomer, which is started only after the OK.
 With --control, Relay is not stopped.
 """

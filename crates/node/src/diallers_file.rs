@@ -1,18 +1,13 @@
 //! When the list of those who have dialled a listener was true, and whether that was in its last run.
 //!
 //! It has a date of its own, since the next run reckons its downtime from that, and a kill can come between the saves of two files.
-//!
-//! Earlier releases leave it as it is, but every release saves its address book. So this one touches the list each time it has.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::str::FromStr;
-use std::time::SystemTime;
 use tidewire_protocol::Diallers;
-
-use crate::address_file;
 
 pub(crate) const NAME: &str = "diallers.txt";
 /// A file that has come into its place so long after it was written is from a backup.
@@ -50,36 +45,21 @@ impl FromStr for Dated {
     }
 }
 
-/// If that fails, the next run only waits longer.
-pub(crate) fn touch_beside(address_book: &Path) {
-    let Ok(saved_at) = fs::metadata(address_book).and_then(|it| it.modified()) else { return };
-    let file = File::options().write(true).open(address_book.with_file_name(NAME));
-    let _ = file.and_then(|file| file.set_modified(SystemTime::now().max(saved_at)));
-}
-
 pub(crate) fn is_stale(data_dir: &Path) -> bool {
-    let Ok(list) = fs::metadata(data_dir.join(NAME)) else { return false };
-    let book_saved_at = fs::metadata(data_dir.join(address_file::NAME)).and_then(|it| it.modified()).ok();
-    book_saved_at > list.modified().ok() || list.ctime() - list.mtime() > PUT_BACK_AFTER_S
+    fs::metadata(data_dir.join(NAME)).is_ok_and(|list| list.ctime() - list.mtime() > PUT_BACK_AFTER_S)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
+    use std::time::{Duration, SystemTime};
 
     #[test]
-    fn a_list_is_stale_after_another_release_has_run_or_once_it_has_been_put_back() {
+    fn a_list_is_stale_once_it_has_been_put_back() {
         let folder = tempfile::tempdir().unwrap();
-        let [list, book] = [NAME, address_file::NAME].map(|name| folder.path().join(name));
-        let write = |path, at| File::create(path).unwrap().set_modified(at).unwrap();
-        let (now, minute) = (SystemTime::now(), Duration::from_secs(60));
-        for (list_at, book_at) in [(now, now + minute), (now - minute, now - minute)] {
-            write(&list, list_at);
-            write(&book, book_at);
-            assert!(is_stale(folder.path()));
-            touch_beside(&book);
-            assert!(!is_stale(folder.path()));
-        }
+        let list = fs::File::create(folder.path().join(NAME)).unwrap();
+        assert!(!is_stale(folder.path()));
+        list.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+        assert!(is_stale(folder.path()));
     }
 }
