@@ -10,8 +10,7 @@ use crate::{Instant, LinkId, SliceRange};
 impl Knowledge for Repair {
     fn standing(&self, now: Instant, asker: LinkId) -> Standing {
         let (readiness, witness) = (&self.readiness, &self.readiness.witnesses[&asker]);
-        let is_unheard =
-            readiness.awaits_dials || readiness.debts.binds(now, readiness.is_vouched(), Some(witness.identity.key));
+        let is_unheard = readiness.awaits_dials || readiness.is_owed(now, Some(witness.identity.key));
         let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
         Standing {
             word: if readiness.is_whole() { Word::Sure } else { Word::Neutral },
