@@ -112,7 +112,7 @@ impl Debt {
         !self.shown.is_empty() || !self.samples.is_empty()
     }
 
-    fn is_certain_in(&self, stamps: SliceRange) -> bool {
+    pub(super) fn is_certain_in(&self, stamps: SliceRange) -> bool {
         self.shown.iter().any(|(range, _)| range.within(stamps).width() > 0)
             || self.samples.iter().any(|it| stamps.contains(it.slice))
     }
@@ -131,7 +131,7 @@ impl Debt {
         self.debtor.dialled.is_some() || self.debtor.key == NOBODY || !is_vouched
     }
 
-    fn unproven(&self) -> Option<SliceRange> {
+    pub(super) fn unproven(&self) -> Option<SliceRange> {
         hull(self.unproven.iter().map(|it| it.range.within(SliceRange { start: Slice(0), end: self.end })))
     }
 }
@@ -241,10 +241,10 @@ impl Debts {
                 self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
             let unheard = self.unheard.iter().filter(|it| witness.identity.is(&it.peer)).map(|it| it.peer.key);
             let keys: Vec<_> = debtors.chain(unheard).collect();
-            // One that cannot read a file leaves that out of its answers, and names its stamps only in its caveat.
-            let is_unread = |debt: &Debt| witness.lasting_caveat().is_some_and(|it| debt.is_certain_in(it));
-            self.list.retain(|debt| !keys.contains(&debt.debtor.key) || is_unread(debt));
-            self.met.retain(|debt| !keys.contains(&debt.debtor.key));
+            // One that cannot read a file leaves that out of its answers, and only says which stamps it has.
+            let is_left = |debt: &Debt| !keys.contains(&debt.debtor.key) || witness.leaves_out_some_of(debt);
+            self.list.retain(is_left);
+            self.met.retain(is_left);
             self.unheard.retain(|it| !keys.contains(&it.peer.key));
         }
         let alive_from = holdings.span().start;
