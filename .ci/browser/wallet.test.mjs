@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { describe, it } from "node:test";
-import { open, shows, startNode } from "./harness.mjs";
+import { open, pause, shows, startNode } from "./harness.mjs";
 
 /** Returns its origin. */
 async function serveWallet(test) {
@@ -45,6 +45,44 @@ describe("a wallet in a browser", { concurrency: true }, () => {
     await shows(page, "#arrived li", "Cy pays Ada 4");
     assert.equal(await page.locator("#arrived li").count(), 2);
     if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/wallet.png` });
+  });
+
+  // The nodes have no link, as if the first had died before it could relay any of it.
+  it("sends a whole chain again when its node dies with it", async (test) => {
+    const origin = await serveWallet(test);
+    const [node, spare] = [await startNode(test, "--api-allow-origin=*"), await startNode(test, "--api-allow-origin=*")];
+    const { page } = await openWallet(test, origin, node, spare);
+    // A lone node would wait 10 s for a receipt, and the page would then try the spare one.
+    await page.route(`${node.url}v1/batches*`, async (route) => {
+      const answer = await (await route.fetch({ url: `${node.url}v1/batches` })).json();
+      await route.fulfill({ json: { results: [{ ...answer.results[0], relayed: true }] }, headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    await page.getByLabel("It spends the change").check();
+    for (let link = 0; link < 5; link++) {
+      await pay(page, `link ${link}`);
+      await shows(page, "#sent li", `link ${link} accepted`);
+    }
+    await page.unrouteAll();
+    await node.stop("SIGKILL");
+    await pay(page, "the next");
+    await shows(page, "#arrived li", "the next");
+    assert.equal((await (await fetch(`${spare.url}v1/status`)).json()).transactions, 6);
+  });
+
+  it("needs no code of its own to go on following when a node is not ready", async (test) => {
+    const other = await startNode(test);
+    let cursor = "";
+    for (; !cursor.includes("~"); await pause()) cursor = (await (await fetch(`${other.url}v1/admissions/page`)).json()).next;
+    const { page } = await openWallet(test, await serveWallet(test), other);
+    // For its first 5 s, a node that has yet to reach its seed takes over no other node's follower.
+    const node = await startNode(test, "--api-allow-origin=*", "--seed=127.0.0.1:1");
+    const follow = (url) =>
+      new Promise((resolve) => {
+        const events = new EventSource(url);
+        events.addEventListener("heartbeat", () => resolve("it follows"));
+        events.addEventListener("error", () => events.readyState === EventSource.CLOSED && resolve("it has given up"));
+      });
+    assert.equal(await page.evaluate(follow, `${node.url}v1/admissions/events?after=${cursor}`), "it follows");
   });
 
   it("says when a payment has not left its node", async (test) => {
