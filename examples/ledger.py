@@ -5,6 +5,10 @@
 
 It ends with status 0 only after --no-follow has reached the end of a node that has caught up. It ends with 1 if every node
 finds fault with the request, and with 3 if none has served it for --patience. It warns if payments may have expired unread.
+
+With --sponsored, a payer who signs one serial number for different terms has spent it twice. A relay carries both, in any
+order. The one with the least ID, and so the earliest stamp, is booked, even if that takes the other's place. The others go
+to the table `conflicts`, and are reported. So all ledgers that have read the same payments have the same books.
 """
 
 import argparse, base64, contextlib, http.client, json, os, pathlib, sqlite3, sys, time
@@ -31,14 +35,13 @@ books.execute("CREATE TABLE IF NOT EXISTS payments (payload BLOB PRIMARY KEY, id
 # Signatures cover the stamp, so they differ if a payment is signed again. The payer's key and the serial number do not.
 # The index is not unique, since books that were kept without --sponsored may have a payment twice.
 PAYER_AND_SERIAL = "substr({0}, -192, 32), substr({0}, 41, 8)"
-IS_BOOKED = f"SELECT 1 FROM payments WHERE ({PAYER_AND_SERIAL.format('payload')}) = ({PAYER_AND_SERIAL.format(':new')})"
+IS_RIVAL = f"({PAYER_AND_SERIAL.format('payload')}) = ({PAYER_AND_SERIAL.format(':new')})"
+SIGNATURES_SIZE = 192
 if flags.sponsored:
+    books.execute("CREATE TABLE IF NOT EXISTS conflicts (payload BLOB PRIMARY KEY, id TEXT)")
     books.execute(f"CREATE INDEX IF NOT EXISTS once ON payments ({PAYER_AND_SERIAL.format('payload')})")
+    books.execute(f"CREATE INDEX IF NOT EXISTS twice ON conflicts ({PAYER_AND_SERIAL.format('payload')})")
 books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor TEXT)")
-
-
-def get(url, timeout=15):
-    return urllib.request.urlopen(urllib.request.Request(url, headers=HEADERS), timeout=timeout).read()
 
 
 def is_final(error):
@@ -46,49 +49,10 @@ def is_final(error):
     return getattr(error, "code", None) in (400, 401, 403, 405)
 
 
-def ask_for_page(node, timeout, query):
-    encoded = urllib.parse.urlencode({name: value for name, value in query.items() if value})
-    return json.loads(get(f"{node}/v1/admissions/page?{encoded}", timeout))
-
-
 def read_page(node, timeout=15, **query):
-    place, checkpoint, *bookmarks = (query.get("after") or "").split("~") + [""]
-    try:
-        page = ask_for_page(node, timeout, query)
-    except urllib.error.HTTPError as refusal:
-        if refusal.code != 400 or not any(bookmarks):
-            raise
-        # Earlier releases refuse the places in other nodes' logs that follow a cursor's second "~".
-        page = ask_for_page(node, timeout, query | {"after": f"{place}~{checkpoint}".rstrip("~")})
-    else:
-        if "behind" in page or place[:8] in ("", page["next"][:8]):
-            return page
-    # Nor do they keep the place that a cursor has come from. Behind a load balancer those are the only progress, so they
-    # are put back until the end is reached: the last 16, and one for each first 8 digits, which tell the node.
-    if page["more"]:
-        kept = {it[:8]: it for it in [*bookmarks, place.partition("_")[0]] if it}
-        new_place, new_checkpoint = (page["next"] + "~").split("~")[:2]
-        # A node that was not shown its own place has begun anew.
-        if (last_there := kept.pop(new_place[:8], None)) and new_place[:8] != place[:8]:
-            new_place = last_there
-        page["next"] = "~".join([new_place, new_checkpoint, *list(kept.values())[-16:]]).rstrip("~")
-    return page
-
-
-def read_first_page_of_earlier_release(node):
-    """Unless it answers at once, it must be told a time by its own clock. If a gateway keeps that private, it gives all."""
-    page = read_page(node, bodies="true", **{"from": "now"})
-    if (took := time.monotonic() - STARTED_AT) < 0.1:
-        return page
-    try:
-        status = json.loads(get(f"{node}/v1/status"))
-    except urllib.error.HTTPError as refusal:
-        if refusal.code >= 408:
-            raise
-        return page if took < 0.5 else read_page(node, bodies="true")
-    # Behind a load balancer the status may be of a clock that is ahead, and the page of one that is behind.
-    ago_ms = int(1000 * (time.monotonic() - STARTED_AT)) + 2 * status.get("max_clock_error_ms", 120_000)
-    return read_page(node, bodies="true", **{"from": max(1, status["time_ms"] - ago_ms)})
+    encoded = urllib.parse.urlencode({name: value for name, value in query.items() if value})
+    request = urllib.request.Request(f"{node}/v1/admissions/page?{encoded}", headers=HEADERS)
+    return json.loads(urllib.request.urlopen(request, timeout=timeout).read())
 
 
 def read_first_page(node):
@@ -99,58 +63,72 @@ def read_first_page(node):
         # The request may be on its way for a while too. To start too early only repeats.
         ago = (asked_at := time.monotonic()) - STARTED_AT
         margin = min(ago, 15) if ago >= 0.5 else 0
-        try:
-            page = read_page(node, bodies="true", **{"from": f"now-{int(1000 * (ago + margin))}"})
-        except urllib.error.HTTPError as refusal:
-            if refusal.code != 400:
-                raise
-            return read_first_page_of_earlier_release(node)
+        page = read_page(node, bodies="true", **{"from": f"now-{int(1000 * (ago + margin))}"})
         if time.monotonic() - asked_at <= max(margin, 0.5):
             return page
 
 
-def lack(node, page, is_last=False):
+def lack(page):
     """0 if the node is whole, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
-    if "behind" in page:
-        return page["partial"] + page["behind"]
-    # Earlier releases do not say. A gateway may refuse the question, so the status has the last word if it has one.
-    # Before the last page there is no haste, and that page will show whether the node is still there.
-    timeout = 15 if is_last else 1.5
-    try:
-        get(f"{node}/readyz", timeout)
-    except FAILURES as error:
-        code = getattr(error, "code", None)
-        is_unready = code == 503 if is_last else (code or 500) >= 500
-        with contextlib.suppress(*FAILURES, KeyError):
-            is_unready = not (code or is_last) or json.loads(get(f"{node}/v1/status", timeout))["not_ready"]
-        if is_unready:
-            return 2
-    return page["partial"]
+    return page["partial"] + page["behind"]
 
 
 def prefer_a_better_node(page):
     """One that lacks something may still give a part of the traffic, so a full page does not show that all is well."""
-    own_lack = len(NODES) > 1 and lack(NODES[0], page)
-    for node in NODES[1:] if own_lack else []:
+    for node in NODES[1:]:
         with contextlib.suppress(*FAILURES):
-            if lack(node, read_page(node, timeout=1.5, **{"from": "now"})) < own_lack:
+            if lack(read_page(node, timeout=1.5, **{"from": "now"})) < lack(page):
                 warn(f"{NODES[0]}: it has not caught up, so {node} is followed")
                 return NODES.insert(0, NODES.pop(NODES.index(node)))
 
 
+def enter_sponsored(id: str, payload: bytes) -> tuple[bool, list[str]]:
+    """Enters a payment beside all that have its payer and serial number. Returns whether its terms are booked only now,
+    and what there is to report."""
+    booked, set_aside = (
+        books.execute(f"SELECT id, payload FROM {table} WHERE {IS_RIVAL}", {"new": payload}).fetchall()
+        for table in ("payments", "conflicts")
+    )
+    # The same terms that were signed again are the same payment, which goes by its least ID.
+    least: dict[bytes, tuple[str, bytes]] = {}
+    for row in sorted([*booked, *set_aside, (id, payload)]):
+        least.setdefault(row[1][:-SIGNATURES_SIZE], row)
+    winner, *losers = least.values()
+    for table, before, after in [("payments", booked, [winner]), ("conflicts", set_aside, losers)]:
+        if before != after:
+            books.executemany(f"DELETE FROM {table} WHERE payload = ?", [row[1:] for row in before])
+            books.executemany(f"INSERT INTO {table} (id, payload) VALUES (?, ?)", after)
+    was_booked, was_set_aside = ({row[1][:-SIGNATURES_SIZE] for row in rows} for rows in (booked, set_aside))
+    reports = [
+        f"CONFLICT: payer {payload[-192:-160].hex()} has spent serial number {int.from_bytes(payload[40:48], 'big')} twice. "
+        f"{winner[0]} is booked, and {row[0]} is {'withdrawn' if terms in was_booked else 'not'}"
+        for terms, row in least.items()
+        if row != winner and terms not in was_set_aside
+    ]
+    return winner[1][:-SIGNATURES_SIZE] not in was_booked, reports
+
+
 def book(page):
     """The payments and the cursor are saved together or not at all."""
-    new = []
+    new, reports = {}, []
     with books:
         for admission in page["admissions"]:
             transaction = base64.b64decode(admission["body"])
-            payload = transaction[10 + 40 * transaction[9] :]
-            if flags.sponsored and books.execute(IS_BOOKED, {"new": payload}).fetchone():
-                continue
-            if books.execute("INSERT OR IGNORE INTO payments VALUES (?, ?)", [payload, admission["id"]]).rowcount:
-                new.append(f"{admission['id']} {payload}\n")
+            id, payload = admission["id"], transaction[10 + 40 * transaction[9] :]
+            if flags.sponsored:
+                is_new, conflicts = enter_sponsored(id, payload)
+                # Of rivals within one page, only the last to be booked is printed.
+                payment = payload[-192:-160], payload[40:48]
+                reports += conflicts
+            else:
+                is_new = books.execute("INSERT OR IGNORE INTO payments VALUES (?, ?)", [payload, id]).rowcount
+                payment = payload
+            if is_new:
+                new[payment] = f"{id} {payload}\n"
         books.execute("REPLACE INTO place VALUES (1, ?)", [page["next"]])
-    print(*new, sep="", end="", flush=True)
+    print(*new.values(), sep="", end="", flush=True)
+    for report in reports:
+        print(report, file=sys.stderr)
 
 
 def warn(words, said_at={}):
@@ -181,14 +159,9 @@ while True:
         if page.get("overdue"):
             warn("WARNING: these books have been over a ttl behind, or behind what was expiring, so payments may have expired unread")
         book(page)
-        was_at_end, is_at_end = is_at_end, not page["more"] and not page["partial"]
+        is_at_end = not page["more"] and not page["partial"]
         if is_at_end and flags.no_follow:
-            if "behind" in page or was_at_end:
-                break
-            # An earlier release has to be asked whether it is cut off, and then once more for what came meanwhile.
-            if not lack(NODES[0], page, is_last=True):
-                continue
-            is_at_end, page["partial"] = False, True
+            break
         is_fruitless = page["partial"] and not page["admissions"]
         # A node that lacks something is still better than none, unless the end is wanted.
         is_served = not (flags.no_follow and (is_fruitless or not page["more"]))
@@ -197,7 +170,7 @@ while True:
             sound_at = time.monotonic()
         elif time.monotonic() - sound_at >= 30:
             warn(f"WARNING: {NODES[0]} has not caught up. What it lacks may expire unread")
-        if (page["partial"] or "behind" not in page) and time.monotonic() >= look_at:
+        if page["partial"] and time.monotonic() >= look_at:
             began = time.monotonic()
             prefer_a_better_node(page)
             # A node that has frozen is slow to ask, and that must not take all the time.
