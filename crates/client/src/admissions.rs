@@ -52,7 +52,7 @@ pub enum Start {
     Now,
     /// With what it has admitted since this time by its own clock, in milliseconds since 1970.
     At(u64),
-    /// With what it has admitted in the last so many milliseconds. Earlier releases refuse that.
+    /// With what it has admitted in the last so many milliseconds.
     Ago(u64),
 }
 
@@ -67,8 +67,6 @@ impl AdmissionsQuery {
         match self.from {
             Start::Beginning => {}
             Start::Now => path += "&from=now",
-            // Earlier releases refuse that even beside a cursor.
-            Start::Ago(_) if self.after.is_some() => {}
             Start::Ago(ago_ms) => path += &format!("&from=now-{ago_ms}"),
             Start::At(time_ms) => path += &format!("&from={time_ms}"),
         }

@@ -19,7 +19,7 @@
 //! ```
 //!
 //! Beneath it, a [`Client`] is one node, and each of its calls is one request that neither retries nor gives up. That is
-//! for tools that must see every answer, and for sending batches.
+//! for tools that must see every answer.
 
 mod admin;
 mod admissions;
@@ -32,9 +32,11 @@ mod replies;
 
 pub use admin::Ban;
 pub use admissions::{Admission, Admissions, AdmissionsQuery, Condition, Start};
-pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
+pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, SubmitOptions};
 pub use clock::{ClockCheck, ClockVerdict, Moment};
-pub use network::{Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, SubmitError, Unavailable};
+pub use network::{
+    Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, Submission, SubmitError, Unavailable,
+};
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};
 pub use tidewire_transaction::{Transaction, TransactionId};
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
-use tidewire_client::{Client, FollowOptions, Follower, Network, Start, SubmitError, Transaction};
+use tidewire_client::{
+    Client, FollowOptions, Follower, Network, Receipt, Start, Submission, SubmitError, SubmitOptions, Transaction,
+};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{advance, pause, resume, timeout};
@@ -302,13 +304,6 @@ async fn and_so_ago_counts_from_then() {
 }
 
 #[tokio::test]
-async fn but_is_not_sent_beside_a_cursor() {
-    let old = node(|request, _| if request.contains("from=now-") { reply(400, "") } else { stream(&[payment(0)]) });
-    let options = FollowOptions { after: Some("a".parse().unwrap()), from: Start::Ago(5), ..FollowOptions::default() };
-    assert!(Network::new([old.await]).follow(options).next().await.is_ok());
-}
-
-#[tokio::test]
 async fn or_each_request_is_slow_to_reach_it() {
     let (began, asked) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
     let skipped_ms = asked.clone();
@@ -326,98 +321,7 @@ async fn or_each_request_is_slow_to_reach_it() {
 }
 
 #[tokio::test]
-async fn an_earlier_release_is_asked_from_its_own_time_less_what_has_passed_and_what_two_clocks_may_differ_by() {
-    let began = std::time::Instant::now();
-    let old = node(move |request, _| {
-        let from = request.split_once("from=").and_then(|(_, rest)| rest.split(['&', ' ']).next());
-        let is_the_start =
-            |time_ms| (150..=began.elapsed().as_millis()).contains(&760_000_u128.saturating_sub(time_ms));
-        match from {
-            None => status(1_000_000, "null"),
-            Some(from) if from.starts_with("now-") => reply(400, ""),
-            Some(from) if from.parse::<u128>().is_ok_and(is_the_start) => stream(&[payment(0)]),
-            Some(_) => stream(&[payment(1)]),
-        }
-    });
-    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
-    tokio::time::sleep(Duration::from_millis(150)).await;
-    assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());
-}
-
-#[tokio::test]
-async fn or_from_its_own_now_if_its_status_is_refused() {
-    let old = node(|request, _| match request {
-        _ if request.contains("/v1/status") => reply(403, ""),
-        _ if request.contains("from=now-") => reply(400, ""),
-        _ => stream(&[payment(0)]),
-    });
-    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
-    tokio::time::sleep(Duration::from_millis(150)).await;
-    follower.next().await.unwrap();
-}
-
-#[tokio::test]
-async fn or_from_the_beginning_if_it_has_been_paused_too() {
-    let is_paused = AtomicBool::new(true);
-    // The first payment is admitted as it wakes, before it reads the request.
-    let old = node(move |request, _| match request {
-        _ if request.contains("/v1/status") => reply(403, ""),
-        _ if request.contains("from=now-") => reply(400, ""),
-        _ if !request.contains("from=") => stream(&[payment(0), payment(1)]),
-        _ => {
-            is_paused.swap(false, SeqCst).then(|| std::thread::sleep(Duration::from_millis(1100)));
-            stream(&[payment(1)])
-        }
-    });
-    let mut follower = Network::new([old.await]).follow(FollowOptions { from: Start::Now, ..FollowOptions::default() });
-    assert_eq!(follower.next().await.unwrap().unwrap()[0].id, *payment(0).id());
-}
-
-#[tokio::test]
-async fn behind_a_gateway_a_follower_learns_from_the_status_that_an_earlier_release_is_cut_off() {
-    leave_a_cut_off_node_behind_gateways_that_say(403).await;
-}
-
-#[tokio::test]
-async fn also_if_the_gateways_refusal_looks_like_a_nodes() {
-    leave_a_cut_off_node_behind_gateways_that_say(503).await;
-}
-
-async fn leave_a_cut_off_node_behind_gateways_that_say(refusal: u16) {
-    let gateway = |not_ready: &'static str, payments: Vec<Transaction>| {
-        node(move |request, _| match request {
-            _ if request.contains("/readyz") => reply(refusal, ""),
-            _ if request.contains("/v1/status") => reply(200, format!(r#"{{"not_ready":{not_ready}}}"#)),
-            _ => [&stream(&payments)[..], b"{\"cursor\":\"c\"}\n"].concat(),
-        })
-    };
-    let nodes = [gateway(r#""it has no peer""#, vec![]).await, gateway("null", vec![payment(0)]).await];
-    // Silence alone would take 25 s.
-    let mut follower = Network::new(nodes).follow(FollowOptions::default());
-    assert!(timeout(Duration::from_secs(24), follower.next()).await.unwrap().is_ok());
-}
-
-/// W182. The first node has nothing and says so, but is not ready. Only a later release's pages say `behind`.
-#[tokio::test]
-async fn neither_a_listing_nor_a_look_up_ends_on_the_word_of_an_earlier_release_that_is_cut_off() {
-    for (page, is_believed) in [("{}", false), (r#"{"behind":false}"#, true)] {
-        let unready = node(move |request, _| match request {
-            _ if request.contains("/readyz") => reply(503, NOT_READY),
-            _ if request.contains("/page") => reply(200, page),
-            _ if request.contains("/v1/transactions/") => not_held(),
-            _ => reply(200, ""),
-        });
-        let network = Network::new([unready.await]).with_patience(Duration::ZERO);
-        assert_eq!(network.transaction(payment(0).id()).await.is_ok(), is_believed);
-        for partial in [false, true] {
-            let mut listing = network.follow(FollowOptions { stop_at_end: true, partial, ..FollowOptions::default() });
-            assert_eq!(listing.next().await.is_ok(), is_believed || partial);
-        }
-    }
-}
-
-#[tokio::test]
-async fn but_a_gateway_that_fails_every_other_request_says_nothing_against_its_node() {
+async fn a_gateway_that_fails_every_other_request_says_nothing_against_its_node() {
     for failure in [reply(502, ""), b"no HTTP\r\n\r\n".to_vec()] {
         let gateway = node(move |request, _| match request {
             _ if request.contains("/v1/transactions/") => not_held(),
@@ -446,13 +350,6 @@ async fn a_gateway_that_refuses_to_say_whether_its_node_is_ready_does_not_end_a_
     }
 }
 
-#[tokio::test]
-async fn an_earlier_release_is_given_a_cursor_without_its_bookmarks() {
-    let old = node(|request, _| if request.contains("after=a~b ") { stream(&[payment(0)]) } else { reply(400, "") });
-    let options = FollowOptions { after: Some("a~b~c~d".parse().unwrap()), ..FollowOptions::default() };
-    assert!(Network::new([old.await]).follow(options).next().await.is_ok());
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_large_payment_has_longer_than_a_small_one_to_get_through() {
     let slow = node(|_, body| {
@@ -471,4 +368,33 @@ async fn a_follower_leaves_a_partial_node_that_freezes_without_waiting_for_its_h
     let mut follower = Network::new([frozen, other]).follow(FollowOptions::default());
     // Silence alone would take 25 s.
     assert!(timeout(Duration::from_secs(24), follower.next()).await.unwrap().is_ok());
+}
+
+/// The release before this one refuses the parameter, with an answer that would otherwise mean that the payment is invalid.
+#[tokio::test]
+async fn a_node_that_does_not_know_wait_for_parents_is_asked_without_it() {
+    let refusals = Arc::new(AtomicUsize::new(0));
+    let count = refusals.clone();
+    let previous = node(move |request, body| match request.contains("wait_for_parents") {
+        true => {
+            count.fetch_add(1, SeqCst);
+            reply(
+                400,
+                r#"{"code":"invalid","detail":"there is no parameter `wait_for_parents`; this request takes until"}"#,
+            )
+        }
+        false => accept(body),
+    });
+    let (network, (queue, input)) = (Network::new([previous.await]), tokio::sync::mpsc::channel(1));
+    let pay = async move {
+        for serial in 0..3 {
+            let (answered, answer) = tokio::sync::oneshot::channel();
+            let child = Transaction::new(1, &[*payment(0).id()], &[serial]).unwrap();
+            let reply = move |outcome: Result<Receipt, SubmitError>| _ = answered.send(outcome);
+            assert!(queue.send((Submission::Whole(child.clone()), reply)).await.is_ok());
+            assert_eq!(answer.await.unwrap().unwrap().transaction, child);
+        }
+    };
+    tokio::join!(pay, network.submit_all(input, SubmitOptions { until_relayed: false, wait_for_parents: false }));
+    assert_eq!(refusals.load(SeqCst), 1);
 }

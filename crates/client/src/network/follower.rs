@@ -20,12 +20,10 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::streams::{
-    Candidate, begin, ended, first_that, open_since, readiness, require_a_sound_word, without_bookmarks,
-};
+use super::streams::{Candidate, check_alive, ended, first_that, open_since};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Readiness, Start};
+use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Start};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -36,8 +34,6 @@ const QUIET_FOR_KEY: Duration = Duration::from_secs(15);
 /// A node sends a heartbeat every 10 s, so a stream that brings nothing for this long is dead. Asking cannot show that,
 /// since behind a load balancer another node would answer.
 const SILENCE_MAX: Duration = Duration::from_secs(25);
-/// How often a node is asked whether it is ready although it gives lines. Earlier releases do not say so in the stream.
-const ASKING_INTERVAL: Duration = Duration::from_secs(10);
 /// The longer a node has lacked something, and no other has been better, the more seldom one is looked for.
 const LOOKING_INTERVAL_MAX: Duration = Duration::from_secs(20);
 /// A node that is behind for this long is reported as an error, and again after each such time.
@@ -112,7 +108,7 @@ struct Reader {
     stream: Option<Admissions>,
     /// When it last brought an admission, or its node was last judged.
     quiet_since: Instant,
-    /// When its node is next judged, however much it gives.
+    /// While its node lacks something: when a better one is next looked for, however much it gives.
     judge_at: Instant,
     /// Since when it has said that its node lacks something.
     lacking_since: Option<Instant>,
@@ -242,8 +238,9 @@ impl Reader {
             self.adopt(number, stream);
         }
         loop {
-            let is_due = Instant::now() >= self.judge_at;
-            let deadline = self.judge_at.min(self.quiet_since + self.quiet());
+            let judge_at = self.lacking_since.map(|_| self.judge_at);
+            let is_due = judge_at.is_some_and(|at| Instant::now() >= at);
+            let deadline = judge_at.into_iter().fold(self.quiet_since + self.quiet(), Instant::min);
             let stream = self.stream.as_mut().expect("it has been opened");
             match if is_due { None } else { timeout_at(deadline, stream.next()).await.ok() } {
                 Some(read) => match read.map_err(Setback::Failed)? {
@@ -276,35 +273,24 @@ impl Reader {
         let query = AdmissionsQuery { after: self.cursor(), ..self.query.clone() };
         let (client, made_at) = (self.network.shared.nodes[number].client.clone(), self.made_at);
         async move {
-            if !query.follow && !query.partial {
-                require_a_sound_word(&client).await?;
-            }
             if query.after.is_none() && matches!(query.from, Start::Now | Start::Ago(_)) {
                 return open_since(&client, query, made_at).await;
             }
-            let opening = async {
-                match (client.admissions(&query).await, query.after.as_deref().and_then(without_bookmarks)) {
-                    (Err(Error::Refused { status: 400, .. }), after @ Some(_)) => {
-                        client.admissions(&AdmissionsQuery { after, ..query }).await
-                    }
-                    (opened, _) => opened,
-                }
-            };
-            within(ANSWER_TIMEOUT, opening).await
+            within(ANSWER_TIMEOUT, client.admissions(&query)).await
         }
     }
 
     fn adopt(&mut self, number: usize, stream: Admissions) {
         let now = Instant::now();
         (self.stream, self.node, self.lacking_since) = (Some(stream), number, None);
-        (self.search, self.quiet_since, self.judge_at) = (None, now, now + ASKING_INTERVAL.max(self.quiet()));
+        (self.search, self.quiet_since) = (None, now);
     }
 
     /// Moves to a better node if there is one. Returns what has come meanwhile, from either.
     async fn judge(&mut self) -> Result<Option<Vec<Arrival>>, Setback> {
         let verdict = match self.lacking_since {
             Some(since) => self.leave_for_a_better(since).await,
-            None => self.leave_if_unready().await,
+            None => check_alive(&self.network.shared.nodes[self.node].client).await.map(|()| None),
         };
         self.quiet_since = Instant::now();
         match verdict {
@@ -350,7 +336,7 @@ impl Reader {
         }
         if self.silence() >= self.quiet() && self.asked_at.elapsed() >= self.quiet() {
             self.asked_at = Instant::now();
-            within(ANSWER_TIMEOUT, readiness(&followed.client)).await?;
+            check_alive(&followed.client).await?;
         }
         Ok(None)
     }
@@ -363,31 +349,6 @@ impl Reader {
         } else if self.lacking_since.is_some_and(|since| since.elapsed() >= BEHIND_MAX) {
             followed.warn(&Setback::NotReady("it may lack some transactions, and no other node is better".into()));
         }
-    }
-
-    /// For any other. A quiet network looks the same as a node that has frozen, or has yet to say that it is cut off.
-    async fn leave_if_unready(&mut self) -> Result<Option<Candidate>, Setback> {
-        let (network, is_quiet) = (self.network.clone(), self.silence() >= QUIET);
-        let followed = &network.shared.nodes[self.node];
-        self.judge_at = Instant::now() + ASKING_INTERVAL.max(self.quiet());
-        // Lines show that it has not frozen, and then the answer matters only if there is another node.
-        if !is_quiet && network.shared.nodes.len() == 1 {
-            return Ok(None);
-        }
-        let reason = match within(ANSWER_TIMEOUT, readiness(&followed.client)).await {
-            Ok(Readiness::NotReady(reason)) => reason,
-            Err(setback) if is_quiet => return Err(setback),
-            _ => return Ok(None),
-        };
-        for (number, other) in network.round_from(self.node).skip(1) {
-            if let Ok(Readiness::Ready) = within(ANSWER_TIMEOUT, readiness(&other.client)).await
-                && let Some((stream, first)) = begin(self.open(number)).await
-            {
-                followed.warn(&Setback::NotReady(reason));
-                return Ok(Some((number, stream, first)));
-            }
-        }
-        Ok(None)
     }
 
     /// Takes what the stream has just brought, and what its heartbeats have said.

@@ -21,10 +21,13 @@ pub enum Format {
 
 impl Format {
     pub fn decode(self, line: Vec<u8>) -> Result<Vec<u8>> {
+        let text = line.trim_ascii();
         match self {
             Self::Binary | Self::Lines => Ok(line),
-            Self::Hex => HEXLOWER_PERMISSIVE.decode(&line).context("that is not hex"),
-            Self::Base64 => BASE64.decode(&line).context("that is not base64"),
+            Self::Hex => {
+                HEXLOWER_PERMISSIVE.decode(text.strip_prefix(b"0x").unwrap_or(text)).context("that is not hex")
+            }
+            Self::Base64 => BASE64.decode(text).context("that is not base64"),
         }
     }
 }

@@ -205,7 +205,7 @@ fn nor_do_lines_that_wait_for_their_parents_hold_up_those_behind_them() {
     succeed(&Node::start(""), script);
 }
 
-/// N68. These are more than may be stragglers.
+/// N68. These are more than fit in a batch.
 #[test]
 fn nor_does_a_long_chain_of_them() {
     use tidewire_client::Transaction;
@@ -235,30 +235,49 @@ fn nor_does_one_that_a_node_cannot_judge_before_it_has_caught_up_end_the_input()
     assert_eq!(shell(&node.api(), script).1, "- ok\n");
 }
 
-/// H77. This node takes the small ones at once, and is still receiving the large ones, as on a thin line.
+/// H77, T101. This node is still receiving whatever it is sent, as on a thin line.
 #[test]
-fn but_those_that_are_only_slow_still_count_as_under_way() {
-    use std::io::{Read, Write};
+fn nothing_more_is_sent_while_a_batch_is_under_way() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (api, (large, begun)) = (listener.local_addr().unwrap().to_string(), std::sync::mpsc::channel());
-    let serve = move |mut client: std::net::TcpStream| {
-        let (mut head, mut byte, mut body) = (Vec::new(), [0], [0; 14]);
-        while !head.ends_with(b"\r\n\r\n") {
-            client.read_exact(&mut byte).ok()?;
-            head.extend(byte);
-        }
-        if !String::from_utf8(head).ok()?.contains("content-length: 14\r") {
-            return large.send(client).ok();
-        }
-        client.read_exact(&mut body).ok()?;
-        let id = *tidewire_client::Transaction::parse(body.to_vec().into()).ok()?.id();
-        let answer = format!(r#"{{"code":"accepted","id":"{id}","expires_at_ms":1}}"#);
-        write!(client, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}").ok()
-    };
-    std::thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = serve(client)));
     let script = r#"
         for serial in $(seq 10); do printf '01%016x00%0100000x\n01%016x00%08x\n' 1 $serial 1 $serial; done >input
         timeout 4 tidewire submit --whole -f hex input"#;
-    shell(&api, script);
-    assert!(begun.try_iter().count() <= 2);
+    shell(&listener.local_addr().unwrap().to_string(), script);
+    listener.set_nonblocking(true).unwrap();
+    let mut requests: Vec<_> = listener.incoming().map_while(Result::ok).collect();
+    assert_eq!(requests.len(), 1);
+    assert!(std::io::copy(&mut requests[0], &mut std::io::sink()).unwrap() < 51_000);
+}
+
+#[test]
+fn a_file_as_people_save_or_type_it_reads_like_a_clean_one() {
+    let node = Node::start("");
+    for (format, file, lengths) in [
+        ("lines", r"printf '\xef\xbb\xbfAda\r\n\r\nBen'", &[80, 0, 80][..]),
+        ("lines", r"printf '\xff\xfeA\0d\0a\0\r\0\n\0B\0e\0n\0\r\0\n\0'", &[80, 80]),
+        ("lines", r"printf 'Ada\rBen\r'", &[80, 80]),
+        ("hex", r"printf '  416461 \n0x42656E\t\n \n'", &[80, 80, 0]),
+        ("base64", r"printf '\xef\xbb\xbfQWRh \n QmVu\n'", &[80, 80]),
+    ] {
+        let ids = succeed(&node, &format!("{file} | tidewire submit -f {format}"));
+        assert_eq!(Vec::from_iter(ids.lines().map(str::len)), lengths, "{file}");
+        assert_eq!(succeed(&node, &format!("printf '{ids}' | tidewire get -f lines")), "Ada\nBen\n", "{file}");
+    }
+    let script = "coproc tidewire submit -f lines; echo 1 >&${COPROC[1]}; read id <&${COPROC[0]}; tidewire get $id";
+    assert_eq!(succeed(&node, script), "1");
+}
+
+/// The nodes have no link, as if the first had died before it could relay any of it.
+#[test]
+fn a_later_run_sends_the_whole_chain_in_the_outbox_to_a_node_that_lacks_it() {
+    let (first, second) = (Node::start(""), Node::start(""));
+    let script = r#"
+        export TIDEWIRE_OUTBOX=outbox
+        mkdir outbox; touch -d '1 hour ago' outbox/notes outbox/$(printf %080d 0)
+        id=$(printf 0 | tidewire submit)
+        for serial in $(seq 29); do id=$(printf $serial | tidewire submit --parent $id); done
+        printf 30 | tidewire submit --parent $id --api SECOND >/dev/null
+        tidewire watch --no-follow --api SECOND | tidewire get -f lines --api SECOND | cmp - <(seq 0 30)
+        ls outbox | wc -l"#;
+    assert_eq!(succeed(&first, &script.replace("SECOND", &second.api())), "32\n");
 }

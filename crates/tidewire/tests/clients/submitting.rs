@@ -131,3 +131,19 @@ async fn an_old_transaction_is_confirmed_by_the_node_that_holds_it_and_by_no_oth
     let for_ever = network(&[&other]).with_patience(Duration::MAX);
     assert!(matches!(for_ever.submit_transaction(&transaction).await, Err(SubmitError::Unconfirmed { .. })));
 }
+
+/// The nodes have no link, as if the first had died before it could relay any of it. The longer chain fills several batches.
+#[tokio::test]
+async fn a_chain_that_has_died_with_its_node_is_sent_again_at_once() {
+    let chain = async |length, size| {
+        let [mut first, second] = ["", ""].map(Node::start);
+        let (network, mut chain) = (network(&[&first, &second]), Vec::<TransactionId>::new());
+        for _ in 0..length {
+            chain.push(network.submit(&chain[chain.len().saturating_sub(1)..], &vec![0; size]).await.unwrap().id);
+        }
+        first.kill();
+        let next = network.submit(&chain[length - 1..], b"the next").await.unwrap();
+        assert!(next.superseded.is_empty() && holds(&second, &chain[0]).await);
+    };
+    tokio::join!(chain(30, 400), chain(30, 60_000));
+}

@@ -1,0 +1,194 @@
+//! Getting many transactions accepted, one batch at a time.
+//!
+//! So a chain reaches one node in its order, and on a thin line no upload starves another. What the nodes cannot take for
+//! now stays at the head of the queue, and holds back the input. What they turn down for its own stamp or parents is *set
+//! aside*, and goes round again in turns with what is new. It costs the others only the time that its bytes take.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::Network;
+use super::submit::{Pending, Receipt, Submission, SubmitError};
+use super::tries::{Setback, Unavailable};
+use crate::SubmitOptions;
+
+/// The rest between two rounds of what is set aside. It starts at the time that a parent takes from another node.
+const ROUND_REST: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// While so much is set aside, nothing new is taken.
+const ASIDE_BYTES_MAX: usize = 64 << 20;
+/// What a line takes in memory beside its bytes.
+const OVERHEAD: usize = 600;
+
+impl Network {
+    /// Submits all that comes through a channel, in batches, and calls each one's function with its outcome.
+    ///
+    /// Without `wait_for_parents`, one that fails for its own stamp or parents holds up no other. If no node serves for
+    /// the patience, it closes the channel, fails all that it has taken, and drops the functions of the rest.
+    pub async fn submit_all<F>(&self, input: mpsc::Receiver<(Submission, F)>, options: SubmitOptions)
+    where
+        F: FnOnce(Result<Receipt, SubmitError>),
+    {
+        let (head, due, aside) = Default::default();
+        let mut queue = Queue {
+            network: self,
+            options,
+            input,
+            head,
+            due,
+            aside,
+            aside_bytes: 0,
+            count: 0,
+            round_at: Instant::now(),
+            round_rest: ROUND_REST[0],
+            accepted_at: None,
+        };
+        if let Err(why) = queue.work().await {
+            let lines = queue.head.into_iter().chain(queue.due).chain(queue.aside);
+            lines.for_each(|line| (line.reply)(Err(line.pending.abandon(&why))));
+        }
+    }
+}
+
+struct Line<F> {
+    number: u64,
+    pending: Pending,
+    reply: F,
+    is_aside: bool,
+}
+
+struct Queue<'a, F> {
+    network: &'a Network,
+    options: SubmitOptions,
+    input: mpsc::Receiver<(Submission, F)>,
+    /// What is to be sent next: little more than a batch.
+    head: VecDeque<Line<F>>,
+    /// What is set aside: for this round, and for the next.
+    due: VecDeque<Line<F>>,
+    aside: Vec<Line<F>>,
+    aside_bytes: usize,
+    /// How many it has taken.
+    count: u64,
+    round_at: Instant,
+    round_rest: Duration,
+    accepted_at: Option<Instant>,
+}
+
+impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
+    async fn work(&mut self) -> Result<(), Unavailable> {
+        loop {
+            if self.head.is_empty() && self.due.is_empty() {
+                tokio::select! {
+                    Some(next) = self.input.recv(), if self.aside_bytes < ASIDE_BYTES_MAX => self.take(next),
+                    () = sleep_until(self.round_at), if !self.aside.is_empty() => {}
+                    else => return Ok(()),
+                }
+            }
+            self.send_head().await?;
+            self.send_what_is_due().await?;
+        }
+    }
+
+    fn take(&mut self, (submission, reply): (Submission, F)) {
+        let pending = Pending::new(submission, self.network.patience);
+        self.head.push_back(Line { number: self.count, pending, reply, is_aside: false });
+        self.count += 1;
+    }
+
+    /// How many of these, from the first on, make a batch.
+    fn count_batch(&self, lines: &VecDeque<Line<F>>) -> usize {
+        self.network.shared.batch_size.count(lines.iter().map(|line| line.pending.size))
+    }
+
+    async fn send_head(&mut self) -> Result<(), Unavailable> {
+        let (network, mut place) = (self.network, 0);
+        let sizes = std::iter::from_fn(|| {
+            if place == self.head.len() && self.aside_bytes < ASIDE_BYTES_MAX {
+                let next = self.input.try_recv().ok()?;
+                self.take(next);
+            }
+            place += 1;
+            self.head.get(place - 1).map(|line| line.pending.size)
+        });
+        let count = network.shared.batch_size.count(sizes);
+        let (batch, before) = (self.head.drain(..count).collect(), self.head.len() + count);
+        self.offer(batch).await?;
+        if let Some(first) = Some(&mut self.head).filter(|head| head.len() == before).and_then(VecDeque::front_mut) {
+            first.pending.tries.pause().await;
+        }
+        Ok(())
+    }
+
+    /// Sends batches for as long as they gain something, since what is new may descend from them.
+    async fn send_what_is_due(&mut self) -> Result<(), Unavailable> {
+        if self.due.is_empty() && Instant::now() >= self.round_at {
+            self.aside.sort_unstable_by_key(|line| line.number);
+            self.due.extend(self.aside.drain(..));
+            self.round_rest = ROUND_REST[1].min(2 * self.round_rest);
+        }
+        while !self.due.is_empty() {
+            let (count, accepted_at) = (self.count_batch(&self.due), self.accepted_at);
+            let batch = self.due.drain(..count).collect();
+            self.offer(batch).await?;
+            let has_gained = self.accepted_at != accepted_at;
+            self.round_rest = if has_gained { ROUND_REST[0] } else { self.round_rest };
+            self.round_at = Instant::now() + self.round_rest;
+            if !has_gained {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if no node serves.
+    async fn offer(&mut self, mut batch: Vec<Line<F>>) -> Result<(), Unavailable> {
+        let mut pending: Vec<_> = batch.iter_mut().map(|line| &mut line.pending).collect();
+        self.network.offer(&mut pending, self.options).await;
+        let (mut again, mut verdict) = (Vec::new(), Ok(()));
+        for mut line in batch {
+            let is_its_own_fault =
+                !self.options.wait_for_parents && line.pending.tries.setbacks().any(Setback::is_about_the_transaction);
+            match line.pending.end_round() {
+                None if is_its_own_fault || line.is_aside => self.set_aside(line),
+                None => again.push(line),
+                Some(outcome) => {
+                    match &outcome {
+                        Ok(_) => self.accepted_at = Some(Instant::now()),
+                        Err(SubmitError::Unconfirmed { why, .. }) if !is_its_own_fault && !self.is_served() => {
+                            // Whoever gets this outcome can tell that it is the end.
+                            self.input.close();
+                            verdict = Err(why.clone());
+                        }
+                        Err(_) => {}
+                    }
+                    self.answer(line, outcome);
+                }
+            }
+        }
+        again.into_iter().rev().for_each(|line| self.head.push_front(line));
+        verdict
+    }
+
+    /// Whether others have lately been accepted. A node can be `busy` for one alone, whose parent it has lost.
+    fn is_served(&self) -> bool {
+        !self.options.wait_for_parents && self.accepted_at.is_some_and(|at| at.elapsed() < self.network.patience)
+    }
+
+    fn set_aside(&mut self, mut line: Line<F>) {
+        if self.aside_bytes == 0 {
+            (self.round_at, self.round_rest) = (Instant::now() + ROUND_REST[0], ROUND_REST[0]);
+        }
+        if !std::mem::replace(&mut line.is_aside, true) {
+            self.aside_bytes += line.pending.size + OVERHEAD;
+        }
+        self.aside.push(line);
+    }
+
+    fn answer(&mut self, line: Line<F>, outcome: Result<Receipt, SubmitError>) {
+        if line.is_aside {
+            self.aside_bytes -= line.pending.size + OVERHEAD;
+        }
+        (line.reply)(outcome);
+    }
+}

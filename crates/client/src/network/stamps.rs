@@ -1,0 +1,106 @@
+//! The time to stamp by.
+//!
+//! A node that has met no peer cannot know that its clock is wrong, and would accept by it what no other node will take.
+//! So a node's time is believed, for a stamp or for finding one too old, only if it is [confirmed](crate::clock).
+
+use std::time::Duration;
+use tokio::time::sleep;
+
+use super::tries::{ANSWER_TIMEOUT, Setback, within};
+use super::{Network, Node};
+use crate::clock::blames_the_clock;
+use crate::{ClockVerdict, Moment, Status};
+
+/// How long one reading of a node's clock is counted on from.
+const CLOCK_TRUSTED: Duration = Duration::from_secs(10);
+const CLOCK_TRUSTED_IF_BUSY: Duration = Duration::from_secs(1);
+/// While only its peers can confirm a node's clock, it is asked again after so long at most, and so often.
+const CLOCK_WAIT: Duration = Duration::from_secs(4);
+const CLOCK_WAITS_MAX: usize = 4;
+
+impl Network {
+    /// The time by the first node that can be believed, which is then the first to be offered what is stamped with it.
+    pub(super) async fn time_ms(&self) -> Result<u64, Vec<(&Node, Setback)>> {
+        let mut setbacks = Vec::new();
+        for (number, node) in self.round() {
+            match node.time_ms().await {
+                Ok(time_ms) => {
+                    self.prefer(number);
+                    return Ok(time_ms);
+                }
+                Err(setback) => {
+                    node.note_setback(&setback);
+                    setbacks.push((node, setback));
+                }
+            }
+        }
+        Err(setbacks)
+    }
+}
+
+impl Node {
+    async fn time_ms(&self) -> Result<u64, Setback> {
+        let reading = *self.clock.lock().expect("no holder panics");
+        match reading.filter(|(_, heard)| heard.age() < CLOCK_TRUSTED) {
+            Some((time_ms, heard)) => Ok(heard.count_on(time_ms)),
+            None => Ok(self.check_clock().await?.stamp_ms(Moment::now().unix_ms())),
+        }
+    }
+
+    /// The status of a busy node gives a time that suits the other nodes, or none.
+    pub(super) fn note_busy(&self, reason: &str) {
+        let mut reading = self.clock.lock().expect("no holder panics");
+        reading.take_if(|(_, heard)| blames_the_clock(reason) || heard.age() > CLOCK_TRUSTED_IF_BUSY);
+    }
+
+    /// The node's status, if its clock can be believed.
+    pub(super) async fn check_clock(&self) -> Result<Status, Setback> {
+        let mut waits_left = CLOCK_WAITS_MAX;
+        loop {
+            let asked = Moment::now();
+            let status = within(ANSWER_TIMEOUT, self.client.status()).await?;
+            let verdict = self.clock_check.lock().expect("no holder panics").judge(&status, asked);
+            let heard = Moment::now();
+            let reading = (verdict == ClockVerdict::Confirmed).then(|| (status.stamp_ms(heard.unix_ms()), heard));
+            *self.clock.lock().expect("no holder panics") = reading;
+            match verdict {
+                ClockVerdict::Confirmed => return Ok(status),
+                ClockVerdict::Pending(wait) if waits_left > 0 => sleep(wait.min(CLOCK_WAIT)).await,
+                ClockVerdict::Pending(_) | ClockVerdict::Unconfirmed => return Err(unconfirmed(status.time_ms)),
+                ClockVerdict::Disputed => return Err(Setback::DisputedClock(status.time_ms)),
+            }
+            waits_left -= 1;
+        }
+    }
+}
+
+/// What a `clock` means, given a status that was asked for after it. Behind a load balancer, or once that clock has been
+/// put right, the status is of another clock, which must find the stamp too old as well.
+pub(super) fn weigh_verdict(time_ms: u64, created_ms: u64, status: &Status) -> Setback {
+    let is_good = |error_ms| created_ms < time_ms && status.time_ms.saturating_sub(created_ms) <= error_ms;
+    let is_the_same =
+        status.time_ms.abs_diff(time_ms) <= status.error_max_ms() && !status.max_clock_error_ms.is_some_and(is_good);
+    if is_the_same { Setback::Clock { created_ms, time_ms: status.time_ms } } else { unconfirmed(time_ms) }
+}
+
+fn unconfirmed(time_ms: u64) -> Setback {
+    Setback::UnconfirmedClock { time_ms, own_ms: Moment::now().unix_ms() }
+}
+
+/// If each node that answered found the stamp too old, the earliest of their times.
+///
+/// `busy` or `missing_parents` means that the stamp is still good there, or that the node is catching up, and may yet
+/// find that these bytes were accepted. One whose own clock is refuted cannot judge a stamp.
+pub(super) fn outdated_at_ms<'a>(setbacks: impl IntoIterator<Item = &'a Setback>) -> Option<u64> {
+    let says_nothing = |setback: &Setback| match setback {
+        Setback::Failed(_) | Setback::Silent(_) | Setback::UnconfirmedClock { .. } | Setback::DisputedClock(_) => true,
+        Setback::Busy(reason) => blames_the_clock(reason),
+        _ => false,
+    };
+    let answers = setbacks.into_iter().filter(|setback| !says_nothing(setback));
+    let times = answers.map(|setback| match *setback {
+        Setback::Clock { created_ms, time_ms } if created_ms < time_ms => Some(time_ms),
+        _ => None,
+    });
+    times.collect::<Option<Vec<_>>>()?.into_iter().min()
+}

@@ -1,0 +1,176 @@
+//! One request that submits: how much it may carry, and how long it may take.
+
+use std::pin::pin;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tidewire_transaction::Transaction;
+use tokio::time::{Instant, timeout};
+
+use super::tries::{ANSWER_TIMEOUT, Setback};
+use super::{Network, Node};
+use crate::{Answer, BATCH_LENGTH_MAX, SubmitOptions};
+
+/// The longest that a node may wait for a parent before it answers, and then for a peer's receipt.
+const PARENT_WAIT: Duration = Duration::from_secs(10);
+const RECEIPT_WAIT: Duration = Duration::from_secs(10);
+/// Uploads to a node share its line, so each has so much longer for every byte of them: enough at 64 kbit/s, for 128 kB.
+const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(125);
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(16);
+/// A line must carry all of a batch before any of it is answered, so batches are sized to take about so long.
+const BATCH_TIME: Duration = Duration::from_secs(2);
+/// The first batch takes 4 s at 64 kbit/s, and the largest passes a proxy that allows 1 MiB.
+const BATCH_BYTES: [usize; 2] = [32 << 10, 512 << 10];
+/// A small batch may pass as a burst, and so says little about a much larger one.
+const BATCH_GROWTH_MAX: f64 = 4.0;
+/// A batch that overflows a short queue on the line takes many times too long. After a slow one, batches do not grow for so
+/// many times as long as it took, so that trying again costs a tenth of the time at most.
+const GROWTH_PAUSE_FACTOR: u32 = 10;
+/// A node that has refused `wait_for_parents` may have been upgraded after this.
+const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+
+/// The bytes that a batch may have.
+#[derive(Debug)]
+pub(super) struct BatchSize(Mutex<Limit>);
+
+#[derive(Debug)]
+struct Limit {
+    bytes: usize,
+    may_grow_at: Instant,
+}
+
+impl Default for BatchSize {
+    fn default() -> Self {
+        Self(Mutex::new(Limit { bytes: BATCH_BYTES[0], may_grow_at: Instant::now() }))
+    }
+}
+
+impl BatchSize {
+    /// How many transactions of these sizes make a batch: at least one, if there is one.
+    pub fn count(&self, sizes: impl Iterator<Item = usize>) -> usize {
+        let (limit, mut total) = (self.0.lock().expect("no holder panics").bytes, 0);
+        let fits = |size: &usize| {
+            let is_first = total == 0;
+            total += size;
+            is_first || total <= limit
+        };
+        sizes.take(BATCH_LENGTH_MAX).take_while(fits).count()
+    }
+
+    /// `took` is `None` if the batch got no answer.
+    fn note(&self, size: usize, took: Option<Duration>) {
+        let (mut limit, now) = (self.0.lock().expect("no holder panics"), Instant::now());
+        let growth = took.map_or(0.0, |took| BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX));
+        let would_fit = ((size as f64 * growth) as usize).clamp(BATCH_BYTES[0], BATCH_BYTES[1]);
+        if growth < 1.0 && size > BATCH_BYTES[0] {
+            *limit = Limit { bytes: would_fit, may_grow_at: now + GROWTH_PAUSE_FACTOR * took.unwrap_or_default() };
+        } else if now >= limit.may_grow_at {
+            limit.bytes = limit.bytes.max(would_fit);
+        }
+    }
+}
+
+impl Network {
+    /// Returns an answer for each.
+    pub(super) async fn send(
+        &self,
+        node: &Node,
+        batch: &[Transaction],
+        options: SubmitOptions,
+    ) -> Result<Vec<Answer>, Setback> {
+        let has_parents = batch.iter().any(|transaction| transaction.parents().len() > 0);
+        let refused_at = *node.refused_parameter_at.lock().expect("no holder panics");
+        if has_parents && !options.wait_for_parents && refused_at.is_none_or(|at| at.elapsed() >= REFUSAL_LIFE) {
+            let answers = self.send_as_told(node, batch, options, Duration::ZERO).await?;
+            if !matches!(&answers[0], Answer::Invalid { detail } if detail.contains("`wait_for_parents`")) {
+                return Ok(answers);
+            }
+            *node.refused_parameter_at.lock().expect("no holder panics") = Some(Instant::now());
+        }
+        let parent_wait = if has_parents { PARENT_WAIT } else { Duration::ZERO };
+        self.send_as_told(node, batch, SubmitOptions { wait_for_parents: true, ..options }, parent_wait).await
+    }
+
+    async fn send_as_told(
+        &self,
+        node: &Node,
+        batch: &[Transaction],
+        options: SubmitOptions,
+        parent_wait: Duration,
+    ) -> Result<Vec<Answer>, Setback> {
+        let (began, size) = (Instant::now(), batch.iter().map(Transaction::size).sum());
+        let limit = ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO };
+        let answers = node.upload(size, limit, node.client.submit_with(batch, options)).await;
+        let lacks_a_parent = |answer: &Answer| matches!(answer, Answer::MissingParents { .. });
+        // That wait says nothing of the line.
+        let waited = |answers: &Vec<_>| if answers.iter().any(lacks_a_parent) { parent_wait } else { Duration::ZERO };
+        let took = answers.as_ref().ok().map(|answers| began.elapsed().saturating_sub(waited(answers)));
+        self.shared.batch_size.note(size, took);
+        answers
+    }
+}
+
+impl Node {
+    /// Waits for the answer to a request that sends so many bytes.
+    async fn upload<T>(
+        &self,
+        size: usize,
+        limit: Duration,
+        request: impl Future<Output = Result<T, crate::Error>>,
+    ) -> Result<T, Setback> {
+        let _upload = Upload::begin(&self.uploading, size);
+        let (ahead, mut request) = (self.uploading.load(Relaxed), pin!(request));
+        if let Ok(answer) = timeout(limit, &mut request).await {
+            return answer.map_err(Setback::Failed);
+        }
+        let bytes = u32::try_from(ahead.max(self.uploading.load(Relaxed))).unwrap_or(u32::MAX);
+        let more = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * bytes);
+        timeout(more, request).await.map_err(|_| Setback::Silent(limit + more))?.map_err(Setback::Failed)
+    }
+}
+
+/// Counts among a node's bytes under way, until it is dropped.
+struct Upload<'a>(&'a AtomicUsize, usize);
+
+impl<'a> Upload<'a> {
+    fn begin(total: &'a AtomicUsize, size: usize) -> Self {
+        total.fetch_add(size, Relaxed);
+        Self(total, size)
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// T101.
+    #[test]
+    fn batches_settle_at_what_a_line_carries_in_two_seconds() {
+        for (bytes_per_second, expected) in [(8_000.0, 81), (32_000.0, 160), (1e9, 1000)] {
+            let size = BatchSize::default();
+            let count = || size.count(std::iter::repeat(400));
+            for _ in 0..5 {
+                size.note(400 * count(), Some(Duration::from_secs_f64(400.0 * count() as f64 / bytes_per_second)));
+            }
+            assert!(count().abs_diff(expected) <= 1, "{} at {bytes_per_second} B/s", count());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn and_do_not_grow_for_a_while_after_one_that_was_slow() {
+        let size = BatchSize::default();
+        let count_after = |bytes, took_ms| {
+            size.note(bytes, Some(Duration::from_millis(took_ms)));
+            size.count(std::iter::repeat(1000))
+        };
+        assert_eq!([count_after(60_000, 500), count_after(240_000, 8000), count_after(60_000, 500)], [240, 60, 60]);
+        tokio::time::advance(Duration::from_secs(80)).await;
+        assert_eq!(count_after(60_000, 500), 240);
+    }
+}
