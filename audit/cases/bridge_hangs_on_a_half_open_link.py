@@ -17,15 +17,16 @@ isolate()
 
 
 def crosses(seconds):
-    """Waits for the bridge to dial, and gives it a payment."""
+    """Waits for the bridge to dial its two links, and gives it a payment on each."""
     held = node.status()["transactions"]
     server.settimeout(seconds)
     try:
-        links.append(server.accept()[0])
+        links.extend(server.accept()[0] for _ in range(2))
     except TimeoutError:
         return False
     payment = struct.pack(">QB", int(time.time() * 1000), 0) + os.urandom(20)
-    links[-1].sendall(struct.pack(">I", len(payment)) + payment)
+    for link in links[-2:]:
+        link.sendall(struct.pack(">I", len(payment)) + payment)
     return until(lambda: node.status()["transactions"] > held, 10)
 
 

@@ -19,6 +19,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewire_client::{
     Admission, Admissions, AdmissionsQuery, BATCH_LENGTH_MAX, Client, ClockCheck, ClockVerdict, Moment,
@@ -29,14 +31,14 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use self::wrapping::BATCH_BYTES_MIN;
-use crate::early::Early;
-use crate::envelope::STEP_MS;
+use crate::barred::Barred;
 use crate::epoch::{Epoch, Reading};
 use crate::held::Held;
 use crate::index::Index;
-use crate::replay::Replays;
+use crate::legacy::Limits;
+use crate::replay::{Links, NoSecondLink, Replays};
 use crate::spreading::Spreading;
-use crate::status::{Backlog, Status};
+use crate::status::Status;
 use crate::{Payment, legacy};
 
 /// The rest after a round that left no backlog. It is also what a crossing adds to delivery, at the most.
@@ -46,51 +48,62 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that has frozen keeps its connections open, so only its silence shows that it is time to connect again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Nothing is wrapped by a reading of the clock, and of the pool, that is older than this.
-const ROUND_TIME_MAX: Duration = Duration::from_millis(STEP_MS / 2);
+const ROUND_TIME_MAX: Duration = Duration::from_secs(60);
 /// After reading the node's pool the bridge works for as long as that took, within these limits, before it reads it anew.
 const REREADING_REST: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(30);
 
-/// Carries payments between a Tidewire node and the legacy node at `legacy_address`, for ever.
-pub async fn run(node: Client, legacy_address: &str) -> Infallible {
-    let (mut replays, mut last_try) = (Replays::new(legacy_address), LastTry::default());
+/// Why a bridge does not run.
+#[derive(Debug, thiserror::Error)]
+#[error("the node takes no imports from this bridge, so late payments could not cross")]
+struct NoImports;
+
+/// Carries payments between a Tidewire node and the legacy node at `legacy_address`, which keeps to these limits.
+///
+/// It fails only if some payments could never cross: the limits are too large, the node refuses imports, or the legacy
+/// node a second link.
+pub async fn run(node: Client, legacy_address: &str, limits: Limits) -> Result<Infallible> {
+    limits.check()?;
+    // If the next dial succeeds after a link has timed out, the legacy node is only slow to read.
+    let mut has_timed_out = false;
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address, &mut replays, &mut last_try).await;
-        // That closes any second link, whose slot the next first one may need.
-        replays.begin_anew();
+        let Err(error) = connect_and_carry(&node, legacy_address, limits, &mut has_timed_out).await;
+        if error.is::<NoSecondLink>() || error.is::<NoImports>() {
+            return Err(error);
+        }
         warn!("starting over: {error:#}");
         sleep(RETRY_INTERVAL).await;
     }
 }
 
-/// How the last link to the legacy node went.
-#[derive(Default)]
-struct LastTry {
-    /// Then the whole site may have been cut off, though its nodes vouch for each other.
-    heard_nothing: bool,
-    /// If the next dial succeeds all the same, the legacy node is only slow to read.
-    timed_out: bool,
+async fn require_imports(node: &Client) -> Result<()> {
+    match within(ANSWER_TIMEOUT, node.import(&[], false)).await? {
+        Err(refusal @ tidewire_client::Error::Refused { status: 401 | 403 | 404, .. }) => {
+            Err(refusal).context(NoImports)
+        }
+        // Any other trouble shows again next.
+        _ => Ok(()),
+    }
 }
 
 async fn connect_and_carry(
     node: &Client,
     legacy_address: &str,
-    replays: &mut Replays,
-    last_try: &mut LastTry,
+    limits: Limits,
+    has_timed_out: &mut bool,
 ) -> Result<Infallible> {
     let status = status_of(node).await?;
-    let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
-    let last = std::mem::replace(last_try, LastTry { heard_nothing: true, timed_out: false });
-    let in_touch_for = if last.heard_nothing { Duration::ZERO } else { status.in_touch_for() };
+    let (lifetime, damage_found, links) = (status.lifetime()?, status.damage_found, Arc::<Links>::default());
+    require_imports(node).await?;
+    let is_slow = std::mem::take(has_timed_out);
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
-    last.timed_out.then(|| legacy.wait_for_a_slow_reader()).transpose()?;
+    is_slow.then(|| legacy.wait_for_a_slow_reader()).transpose()?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
-    replays.begin_anew();
     // When this is full the link is not read, and the backlog stays with the legacy node.
     let (sender, inbox) = mpsc::channel(BATCH_LENGTH_MAX);
     let read = async {
         loop {
             let payment = reader.receive().await?;
-            last_try.heard_nothing = false;
+            links.first_has_spoken.store(true, Relaxed);
             sender.send(payment).await?;
         }
     };
@@ -99,7 +112,8 @@ async fn connect_and_carry(
         lifetime,
         legacy,
         inbox,
-        replays,
+        limits,
+        replays: Replays::new(legacy_address, links.clone()),
         waiting: VecDeque::new(),
         held: Held::default(),
         batch_bytes: BATCH_BYTES_MIN,
@@ -108,31 +122,27 @@ async fn connect_and_carry(
         read_from: Instant::now(),
         reread_at: None,
         partial_since: None,
-        in_touch: (in_touch_for, Instant::now()),
         clock_check: ClockCheck::default(),
         is_clock_in_doubt: false,
         reading: (status.common.time_ms, status.asked),
-        ahead_ms: 0,
         connected_at_ms: status.common.time_ms,
-        backlog: Backlog::default(),
         index: Index::default(),
         misdated: Index::default(),
         misdated_at_ms: 0,
         short_lived: Index::default(),
-        early: Early::default(),
+        barred: Barred::default(),
         spreading: Spreading::default(),
         passed_over: 0,
         report_at: Instant::now(),
         orphans: BTreeSet::new(),
         cursor: None,
         following: None,
-        read_count: 0,
     };
     let Err(error): Result<Infallible> = tokio::select! {
         end = read => end,
         end = bridge.carry() => end,
     };
-    last_try.timed_out = error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::TimedOut);
+    *has_timed_out = error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::TimedOut);
     Err(error)
 }
 
@@ -166,7 +176,8 @@ struct Bridge<'a> {
     lifetime: Lifetime,
     legacy: legacy::Writer,
     inbox: mpsc::Receiver<Payment>,
-    replays: &'a mut Replays,
+    limits: Limits,
+    replays: Replays,
     /// Payments from the legacy node that Tidewire may lack: up to a batch, and those that were held.
     waiting: VecDeque<Payment>,
     held: Held,
@@ -180,17 +191,12 @@ struct Bridge<'a> {
     reread_at: Option<Instant>,
     /// Since when the node has been partial although it has caught up.
     partial_since: Option<Instant>,
-    /// For how long the node had been up, and neither it nor the legacy link seen to be cut off, at this moment.
-    in_touch: (Duration, Instant),
     clock_check: ClockCheck,
     is_clock_in_doubt: bool,
     /// What the node's clock last read, and when it was asked.
     reading: (u64, Moment),
-    /// How far its peers then put it ahead.
-    ahead_ms: i64,
     /// By the node's clock.
     connected_at_ms: u64,
-    backlog: Backlog,
     index: Index,
     /// The payments in it that the legacy node has not been sent, since their own time is far from their stamp.
     misdated: Index,
@@ -198,7 +204,7 @@ struct Bridge<'a> {
     misdated_at_ms: u64,
     /// Envelopes that do not [last](crate::envelope::lasts). A child names one if its parent has no other, as a wallet would.
     short_lived: Index,
-    early: Early,
+    barred: Barred,
     spreading: Spreading,
     /// How many it has not been sent and have yet to be reported, and when they may be.
     passed_over: usize,
@@ -209,7 +215,6 @@ struct Bridge<'a> {
     cursor: Option<String>,
     /// A stream from there, if the last round ended amid one of its lines.
     following: Option<Admissions>,
-    read_count: u64,
 }
 
 impl Bridge<'_> {
@@ -221,9 +226,10 @@ impl Bridge<'_> {
             let has_backlog = self.waiting.len() >= BATCH_LENGTH_MAX;
 
             let status = self.status().await?;
-            let times = status.times(&self.lifetime);
-            self.forget_before(self.lifetime.oldest_alive_ms(times.node_ms));
-            self.send_what_is_due().await?;
+            let now_ms = status.common.time_ms;
+            self.forget_before(self.lifetime.oldest_alive_ms(now_ms));
+            self.replays.advance(&mut self.held, &mut self.waiting, now_ms, self.lifetime.ttl_ms)?;
+            self.legacy.send(&self.spreading.take_due()).await?;
             let has_rested = self.reread_at.is_some_and(|at| Instant::now() >= at);
             if self.damage_found != Some(status.damage_found) && has_rested {
                 self.forget_the_pool(&status);
@@ -236,7 +242,7 @@ impl Bridge<'_> {
             self.reread_at.get_or_insert(Instant::now() + rest);
             if status.asked.age() > ROUND_TIME_MAX {
                 continue;
-            } else if !self.carry_to_tidewire(&times).await? {
+            } else if !self.carry_to_tidewire(now_ms).await? {
                 sleep(RETRY_INTERVAL).await;
             } else if !has_backlog && self.waiting.is_empty() {
                 sleep(ROUND_INTERVAL).await;
@@ -248,14 +254,17 @@ impl Bridge<'_> {
     fn forget_the_pool(&mut self, status: &Status) {
         warn!("the node may have lost payments to damage, so its pool is read anew");
         self.held.add_missing(self.index.take_sent());
-        (self.misdated, self.short_lived, self.early, self.orphans, self.cursor, self.following) = Default::default();
+        (self.misdated, self.short_lived, self.orphans, self.cursor, self.following) = Default::default();
         (self.damage_found, self.connected_at_ms) = (Some(status.damage_found), status.common.time_ms);
         (self.read_from, self.reread_at) = (Instant::now(), None);
     }
 
     fn report_passed_over(&mut self) {
         if self.passed_over > 0 && Instant::now() >= self.report_at {
-            warn!("passed over {} of Tidewire's payments, whose time is too far from now", self.passed_over);
+            warn!(
+                "passed over {} of Tidewire's payments, whose time is too far from now or which are beyond the legacy limits",
+                self.passed_over
+            );
             (self.passed_over, self.report_at) = (0, Instant::now() + REPORT_INTERVAL);
         }
     }
@@ -264,7 +273,7 @@ impl Bridge<'_> {
         self.index.forget_before(oldest_ms);
         self.misdated.forget_before(oldest_ms);
         self.short_lived.forget_before(oldest_ms);
-        self.early.forget_before(oldest_ms);
+        self.barred.forget_before(oldest_ms);
         self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }
 
@@ -274,16 +283,10 @@ impl Bridge<'_> {
         let (time_ms, uptime_ms) = (status.common.time_ms, status.uptime_ms);
         let is_the_same = self.epoch.continues(Reading { time_ms, uptime_ms, asked_at, took: asked_at.elapsed() });
         ensure!(is_the_same, "the node has restarted, its clock has been set, or another answers in its place");
-        let is_partial = status.partial && status.has_caught_up();
+        let is_partial = status.partial && status.common.caught_up;
         self.partial_since = is_partial.then_some(self.partial_since.unwrap_or(asked_at));
-        self.in_touch = (status.in_touch_for().min(self.in_touch_for()), Instant::now());
         self.reading = (time_ms, status.asked);
-        self.ahead_ms = status.times(&self.lifetime).ahead_ms().clamp(-(STEP_MS as i64), STEP_MS as i64);
         Ok(status)
-    }
-
-    fn in_touch_for(&self) -> Duration {
-        self.in_touch.0 + self.in_touch.1.elapsed()
     }
 
     fn believes_clock(&mut self, status: &Status) -> bool {

@@ -1,40 +1,23 @@
 //! How a payment becomes a transaction. Bridges and wallets must all do this alike.
 //!
-//! The stamp is the time in the payment. But a node refuses a stamp that is over two minutes from its clock, and a
-//! payment may be late, or its payer's clock wrong. So the stamp moves towards the present in whole *steps* of two
-//! minutes. Two bridges then differ only if a half step falls between the moments at which they look, which never happens
-//! to a payment that both see within a minute of its time.
-//!
-//! No rule that goes by arrival alone can do as well: its answer must change at some moment, and two bridges can always
-//! be on either side of that. `journal/bridge.md` has the measurements.
+//! The stamp is the time in the payment, however late or early that is. So no clock has a say, and all who wrap a payment
+//! make the same bytes. A node takes a stamp that is far from its own clock only as an import.
 
-use std::collections::BTreeSet;
 use tidewire::{Refusal, Validator};
 use tidewire_transaction::{Invalid, Lifetime, Transaction, TransactionId};
 
 use crate::Payment;
 
-/// No more than `max-clock-error`, so that the nearest step leaves half of that in which to have it accepted.
-pub(crate) const STEP_MS: u64 = 120_000;
+/// Bridges and wallets of the release before this one moved a stamp towards the present, in whole steps of this size.
+const STEP_MS: u64 = 120_000;
 
-/// Wraps a payment at `now_ms`, given the transactions that carry its parents, in the order that it names them.
+/// Wraps a payment, given the transactions that carry its parents, in the order that it names them.
 ///
-/// A parent more than `ttl_ms` older than the stamp is left out, as Tidewire requires. Any other is still held for as long
-/// as a node would accept this stamp, so it makes no difference whether the caller remembers what has expired.
-///
-/// If there are more parents than fit, it names the latest. Submit it only once the others have been accepted.
-pub fn envelope(
-    payment: &Payment,
-    parents: &[TransactionId],
-    now_ms: u64,
-    ttl_ms: u64,
-) -> Result<Transaction, Invalid> {
-    let room = Transaction::SIZE_MAX.saturating_sub(Transaction::size_of(0, payment.bytes().len()));
-    let count_max = Transaction::PARENTS_MAX.min(room / (Transaction::size_of(1, 0) - Transaction::size_of(0, 0)));
-    let latest: BTreeSet<_> = BTreeSet::from_iter(parents).into_iter().rev().take(count_max).collect();
-    let created_ms = latest.iter().map(|parent| parent.created_ms).fold(nearest_step(payment, now_ms), u64::max);
+/// A parent more than `ttl_ms` older than the stamp is left out, as Tidewire requires.
+pub fn envelope(payment: &Payment, parents: &[TransactionId], ttl_ms: u64) -> Result<Transaction, Invalid> {
+    let created_ms = stamp(payment, parents.iter().copied());
     let mut named = Vec::with_capacity(parents.len());
-    for parent in parents.iter().filter(|parent| latest.contains(parent)) {
+    for parent in parents {
         if created_ms - parent.created_ms <= ttl_ms && !named.contains(parent) {
             named.push(*parent);
         }
@@ -42,16 +25,8 @@ pub fn envelope(
     Transaction::new(created_ms, &named, payment.bytes())
 }
 
-/// Whether it has no room to name another parent.
-pub(crate) fn is_full(envelope: &Transaction) -> bool {
-    let count = envelope.parents().count();
-    count == Transaction::PARENTS_MAX
-        || Transaction::size_of(count + 1, envelope.payload().len()) > Transaction::SIZE_MAX
-}
-
-pub(crate) fn nearest_step(payment: &Payment, now_ms: u64) -> u64 {
-    let (latest_ms, phase_ms) = (now_ms + STEP_MS / 2, payment.time_ms() % STEP_MS);
-    latest_ms - latest_ms.saturating_sub(phase_ms) % STEP_MS
+pub(crate) fn stamp(payment: &Payment, parents: impl Iterator<Item = TransactionId>) -> u64 {
+    parents.map(|parent| parent.created_ms).fold(payment.time_ms(), u64::max)
 }
 
 /// Whether an envelope is held for as long as a bridge's would be. If any other counted as carrying its payment, an attacker
@@ -69,6 +44,8 @@ pub(crate) fn lasts(lifetime: &Lifetime, carrier: &TransactionId, admitted_at_ms
 ///
 /// A wallet that stamps by the clock, as `tidewire submit` does, would otherwise have its payment carried to the legacy
 /// network by one bridge, and brought back in a second envelope by another. This tells it so at once.
+///
+/// It also takes the stamps that the release before this one chose, since to change a rule is to make a new network.
 #[derive(Debug)]
 pub struct SignedStamps;
 
@@ -91,6 +68,7 @@ impl Validator for SignedStamps {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::legacy::Limits;
     use proptest::prelude::*;
 
     const NOON_MS: u64 = 1_800_000_000_000;
@@ -104,35 +82,30 @@ mod tests {
     fn a_child_is_stamped_no_earlier_than_its_parents_and_names_each_that_is_young_enough_once() {
         let payment = Payment::new(NOON_MS, &[], b"").unwrap();
         let [latest, oldest, too_old] = [NOON_MS + 5, NOON_MS + 5 - TTL_MS, NOON_MS + 4 - TTL_MS].map(stamped);
-        let child = envelope(&payment, &[latest, too_old, oldest, latest], NOON_MS, TTL_MS).unwrap();
+        let child = envelope(&payment, &[latest, too_old, oldest, latest], TTL_MS).unwrap();
         assert_eq!((child.id().created_ms, child.parents().collect()), (NOON_MS + 5, vec![latest, oldest]));
         assert!(SignedStamps.check(&child).is_ok());
         assert!(SignedStamps.check(&Transaction::new(NOON_MS + 6, &[latest], payment.bytes()).unwrap()).is_err());
     }
 
+    /// N49.
     #[test]
-    fn of_more_parents_than_fit_the_latest_are_named() {
-        let parents: Vec<_> = (1..=65).rev().map(|late_ms| stamped(NOON_MS + late_ms)).collect();
-        for (terms, count) in [(0, 64), (65_437, 2), (65_517, 0)] {
-            let payment = Payment::new(NOON_MS, &[], &vec![0; terms]).unwrap();
-            let child = envelope(&payment, &parents, NOON_MS, TTL_MS).unwrap();
-            assert!(child.parents().eq(parents[..count].iter().copied()) && SignedStamps.check(&child).is_ok());
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "N49")]
-    fn nor_should_a_payment_be_too_large_for_any_envelope() {
-        envelope(&Payment::new(NOON_MS, &[], &vec![0; 70_000]).unwrap(), &[], NOON_MS, TTL_MS).expect("N49");
+    fn the_largest_payment_has_room_to_name_the_most_parents() {
+        let Limits { legacy_size_max, legacy_parents_max } = Limits::default();
+        let parents = Vec::from_iter((0..legacy_parents_max as u64).map(|early_ms| stamped(NOON_MS - early_ms)));
+        let payment = Payment::parse(vec![0; legacy_size_max].into()).unwrap();
+        let child = envelope(&payment, &parents, TTL_MS).unwrap();
+        assert_eq!((legacy_size_max, child.parents().len(), child.size()), (62_966, 64, Transaction::SIZE_MAX));
     }
 
     proptest! {
         #[test]
-        fn a_bridges_envelope_lasts_if_it_comes_within_a_minute_or_is_not_dated_ahead(ahead_ms in -3_599_999..3_600_000i64) {
+        fn a_bridges_envelope_has_its_payments_time_and_lasts_whenever_it_comes(ahead_ms in -3_599_999..3_600_000i64) {
             let payment = Payment::new(NOON_MS.saturating_add_signed(ahead_ms), &[], b"").unwrap();
-            let wrapped = envelope(&payment, &[], NOON_MS, TTL_MS).unwrap();
-            let delay_ms = if ahead_ms <= 60_000 { TTL_MS } else { 60_000 };
-            prop_assert!(lasts(&Lifetime::default(), wrapped.id(), NOON_MS + delay_ms, &payment));
+            let wrapped = envelope(&payment, &[], TTL_MS).unwrap();
+            prop_assert!(wrapped.id().created_ms == payment.time_ms() && SignedStamps.check(&wrapped).is_ok());
+            prop_assert!(lasts(&Lifetime::default(), wrapped.id(), NOON_MS + TTL_MS, &payment));
+            prop_assert!(!payment.is_recent(Lifetime::default().expires_at_ms(wrapped.id().created_ms), TTL_MS));
         }
 
         #[test]
@@ -143,22 +116,6 @@ mod tests {
             let payment = Payment::new(NOON_MS.saturating_add_signed(ahead_ms), &[], b"").unwrap();
             let carrier = stamped(payment.time_ms().min(NOON_MS) - early_ms);
             prop_assert!(!lasts(&Lifetime::default(), &carrier, NOON_MS, &payment));
-        }
-
-        #[test]
-        fn all_who_see_a_payment_within_a_minute_stamp_it_with_its_time(time_ms in NOON_MS..2 * NOON_MS, age_ms in -59_999..60_000i64) {
-            let payment = Payment::new(time_ms, &[], b"").unwrap();
-            let wrapped = envelope(&payment, &[], time_ms.saturating_add_signed(age_ms), TTL_MS).unwrap();
-            prop_assert_eq!(wrapped.id().created_ms, time_ms);
-        }
-
-        #[test]
-        fn an_envelope_is_acceptable_and_outlives_its_payments_right_to_cross(time_ms in NOON_MS - TTL_MS..NOON_MS + TTL_MS) {
-            let payment = Payment::new(time_ms, &[], b"").unwrap();
-            let wrapped = envelope(&payment, &[], NOON_MS, TTL_MS).unwrap();
-            prop_assert!(wrapped.id().created_ms.abs_diff(NOON_MS) <= STEP_MS / 2 && SignedStamps.check(&wrapped).is_ok());
-            let expires_at_ms = Lifetime::default().expires_at_ms(wrapped.id().created_ms);
-            prop_assert!(!(payment.is_recent(NOON_MS, TTL_MS) && payment.is_recent(expires_at_ms, TTL_MS)));
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// For rounding, and for a system whose two clocks do not tick quite together.
 const SLACK: Duration = Duration::from_millis(100);
 /// Half of what any node's clock may be out by, so it changes the fate only of payments that are at the very limit.
-const CORRECTION_MAX: Duration = Duration::from_millis(crate::envelope::STEP_MS / 2);
+const CORRECTION_MAX: Duration = Duration::from_secs(60);
 
 /// One status. The node read its two clocks at any moments of the request.
 #[derive(Clone, Copy)]

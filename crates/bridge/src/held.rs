@@ -1,15 +1,11 @@
 //! Payments that the legacy node has sent, and that cannot be wrapped yet.
 //!
-//! They are kept apart from the queue. If they filled that, those behind them would grow as late while they waited, be
-//! held in their turn, and keep the bridge behind for good. Each is filed under what it waits for, so none is looked at in vain.
+//! They are kept apart from the queue, which they would fill. Each is filed under the parent that it waits for.
 //!
 //! Of some the bridge has only the IDs, since damage has taken them from its node or there was no room for them here. Those
 //! are *missing*, and are [read again](crate::replay). So nobody's payments ever keep it from reading on.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::time::Duration;
-use tidewire_client::BATCH_LENGTH_MAX;
-use tokio::time::Instant;
 
 use crate::{Payment, PaymentId};
 
@@ -17,34 +13,27 @@ use crate::{Payment, PaymentId};
 const HELD_BYTES_MAX: usize = 250 << 20;
 /// What a payment takes in memory beside its bytes and its parents' IDs.
 const OVERHEAD: usize = 200;
-/// More than a batch of those that wait for their time are looked at only so often.
-const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Held {
     /// All that have been put off and have yet to be wrapped, also if they are back in the queue. Their children wait.
     unsettled: HashSet<PaymentId>,
     for_a_parent: HashMap<PaymentId, Vec<Payment>>,
-    for_their_time: Vec<Payment>,
-    /// The room that those two take.
+    /// The room that those take.
     bytes: usize,
     /// Each with its time.
     missing: HashMap<PaymentId, u64>,
-    released_at: Option<Instant>,
 }
 
 impl Held {
-    /// Holds a payment until a parent is settled, or else for a moment.
-    pub fn add(&mut self, payment: Payment, parent: Option<PaymentId>) {
+    /// Holds a payment until a parent is settled.
+    pub fn add(&mut self, payment: Payment, parent: PaymentId) {
         if self.bytes + room_of(&payment) > HELD_BYTES_MAX {
             return self.add_missing([(payment.id(), payment.time_ms())]);
         }
         self.bytes += room_of(&payment);
         self.unsettled.insert(payment.id());
-        match parent {
-            Some(parent) => self.for_a_parent.entry(parent).or_default().push(payment),
-            None => self.for_their_time.push(payment),
-        }
+        self.for_a_parent.entry(parent).or_default().push(payment);
     }
 
     pub fn add_missing(&mut self, payments: impl IntoIterator<Item = (PaymentId, u64)>) {
@@ -75,7 +64,8 @@ impl Held {
         self.unsettled.remove(id);
         self.missing.remove(id);
         let children = self.for_a_parent.remove(id).unwrap_or_default();
-        self.release(children, queue);
+        self.bytes -= children.iter().map(room_of).sum::<usize>();
+        queue.extend(children);
     }
 
     /// Gives up the missing ones that are dated before this.
@@ -83,20 +73,6 @@ impl Held {
         let old: Vec<_> = self.missing.iter().filter(|&(_, &own_ms)| own_ms < time_ms).map(|(id, _)| *id).collect();
         old.iter().for_each(|id| self.settle(id, queue));
         self.missing.shrink_to_fit();
-    }
-
-    pub fn release_if_due(&mut self, queue: &mut VecDeque<Payment>) {
-        let is_due = self.released_at.is_none_or(|at| at.elapsed() >= RELEASE_INTERVAL);
-        if is_due || self.for_their_time.len() < BATCH_LENGTH_MAX {
-            let payments = std::mem::take(&mut self.for_their_time);
-            self.release(payments, queue);
-            self.released_at = Some(Instant::now());
-        }
-    }
-
-    fn release(&mut self, payments: Vec<Payment>, queue: &mut VecDeque<Payment>) {
-        self.bytes -= payments.iter().map(room_of).sum::<usize>();
-        queue.extend(payments);
     }
 }
 
@@ -115,9 +91,8 @@ mod tests {
     #[test]
     fn only_the_children_of_what_is_settled_are_looked_at_and_at_once() {
         let (mut held, mut queue, [first, second, third]) = (Held::default(), VecDeque::new(), [1, 2, 3].map(payment));
-        held.add(second.clone(), Some(first.id()));
-        held.add(third.clone(), Some(second.id()));
-        held.release_if_due(&mut queue);
+        held.add(second.clone(), first.id());
+        held.add(third.clone(), second.id());
         held.settle(&first.id(), &mut queue);
         assert!(queue == [second.clone()] && held.contains(&second.id()));
         held.settle(&second.id(), &mut queue);
@@ -127,10 +102,10 @@ mod tests {
     #[test]
     fn of_what_there_is_no_room_for_only_the_id_is_kept_until_it_is_too_old() {
         let (mut held, mut queue, [parent, child]) = (Held::default(), VecDeque::new(), [1, 2].map(payment));
-        held.add(child.clone(), Some(parent.id()));
+        held.add(child.clone(), parent.id());
         held.bytes += HELD_BYTES_MAX;
-        held.add(parent.clone(), None);
-        assert!(held.for_their_time.is_empty() && held.contains(&parent.id()));
+        held.add(parent.clone(), payment(0).id());
+        assert!(held.for_a_parent.len() == 1 && held.contains(&parent.id()));
         held.settle_missing_before(1, &mut queue);
         assert!(queue.is_empty() && held.missing() == [parent.id()].into());
         held.settle_missing_before(2, &mut queue);

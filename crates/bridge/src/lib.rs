@@ -11,8 +11,8 @@
 //!
 //! `docs/migration.md` is the guide. To adapt this to a real network, replace [`Payment`] and [`legacy`].
 
+mod barred;
 mod bridge;
-mod early;
 mod envelope;
 mod epoch;
 mod held;

@@ -2,18 +2,17 @@
 //!
 //! Each link begins at the start of the legacy pool, and the protocol marks no end. So the first is never given up, or a
 //! backlog might never cross. The second needs no end: it wants only payments that the legacy node has sent before.
-//! A legacy node may grant no second link. Then the bridge has to start over after all, and gives each link twice as long as
-//! the last, so that a backlog gets further each time.
+//! So the bridge asks for a second link at its start, when it wants nothing yet, and does not run without one.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tidewire_client::BATCH_LENGTH_MAX;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::held::Held;
@@ -21,19 +20,30 @@ use crate::{Payment, PaymentId, legacy};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// So many links in a row may fail to bring any payment at all, each within this time.
-const REFUSALS_MAX: u32 = 2;
+const REFUSALS_MAX: u32 = 3;
 const FIRST_PAYMENT_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long the link lasts at least that follows the first to be given up.
-const LINK_TIME_MIN: Duration = Duration::from_secs(8);
+
+/// Why a bridge does not run.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the legacy node grants no second link, without which payments that the bridge's node loses could not be read again"
+)]
+pub(crate) struct NoSecondLink;
 
 pub(crate) struct Replays {
     address: String,
-    /// When the first link was made, and how long it is kept though no second is granted.
-    linked_at: Instant,
-    link_time: Duration,
     under_way: Option<Replay>,
     review_at: Instant,
-    refusals: Arc<AtomicU32>,
+    links: Arc<Links>,
+}
+
+/// What is known of the links since the first was made.
+#[derive(Default)]
+pub(crate) struct Links {
+    /// Until then the legacy pool may be empty, and silence is no refusal.
+    pub first_has_spoken: AtomicBool,
+    second_has_spoken: AtomicBool,
+    refusals: AtomicU32,
 }
 
 struct Replay {
@@ -45,24 +55,19 @@ struct Replay {
 }
 
 impl Replays {
-    pub fn new(address: &str) -> Self {
-        let (now, link_time, refusals) = (Instant::now(), Duration::ZERO, Arc::default());
-        Self { address: address.into(), linked_at: now, link_time, under_way: None, review_at: now, refusals }
+    pub fn new(address: &str, links: Arc<Links>) -> Self {
+        Self { address: address.into(), under_way: None, review_at: Instant::now(), links }
     }
 
-    /// The bridge has started over.
-    pub fn begin_anew(&mut self) {
-        *self = Self { link_time: self.link_time, ..Self::new(&self.address) };
-    }
-
-    /// Puts what has come into the queue, and begins another replay if that is called for. Fails if the bridge must start over.
+    /// Puts what has come into the queue, and begins another replay if that is called for.
+    ///
+    /// A legacy node that has granted a second link may only be short of slots for now. Then the bridge starts over, which
+    /// asks anew.
     pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, now_ms: u64, ttl_ms: u64) -> Result<()> {
-        let (age, ttl) = (self.linked_at.elapsed(), Duration::from_millis(ttl_ms));
-        if self.refusals.load(Relaxed) >= REFUSALS_MAX && age >= self.link_time {
-            // What is missing can cross only for half a `ttl`. A link that has lasted a whole one had no backlog left.
-            let doubled = if age < ttl { 2 * self.link_time } else { Duration::ZERO };
-            self.link_time = doubled.max(LINK_TIME_MIN).min(ttl / 4);
-            bail!("the legacy node grants no second link");
+        let is_granted = self.links.second_has_spoken.load(Relaxed);
+        if self.links.refusals.load(Relaxed) >= REFUSALS_MAX {
+            ensure!(is_granted, NoSecondLink);
+            bail!("the legacy node no longer grants a second link");
         }
         if let Some(Replay { wanted, found, .. }) = &mut self.under_way {
             let room = (2 * BATCH_LENGTH_MAX).saturating_sub(queue.len());
@@ -76,21 +81,22 @@ impl Replays {
         self.review_at = Instant::now() + REVIEW_INTERVAL;
         held.settle_missing_before(now_ms.saturating_sub(ttl_ms / 2), queue);
         let is_of_use = |replay: &Replay| {
-            !(replay.found.is_closed() && replay.found.is_empty()) && replay.wanted.iter().any(|id| held.is_missing(id))
+            let is_wanted = !is_granted || replay.wanted.iter().any(|id| held.is_missing(id));
+            is_wanted && !(replay.found.is_closed() && replay.found.is_empty())
         };
-        self.under_way = self.under_way.take().filter(is_of_use).or_else(|| self.begin(held.missing()));
+        let wanted = || Some(held.missing()).filter(|missing| !missing.is_empty() || !is_granted);
+        self.under_way = self.under_way.take().filter(is_of_use).or_else(|| wanted().map(|it| self.begin(it)));
         Ok(())
     }
 
-    fn begin(&self, wanted: HashSet<PaymentId>) -> Option<Replay> {
-        if wanted.is_empty() {
-            return None;
+    fn begin(&self, wanted: HashSet<PaymentId>) -> Replay {
+        if !wanted.is_empty() {
+            warn!("reading {} payments again from the legacy node", wanted.len());
         }
-        warn!("reading {} payments again from the legacy node", wanted.len());
         let ((sender, found), mut task) = (mpsc::channel(BATCH_LENGTH_MAX), JoinSet::new());
-        let reading = read(self.address.clone(), wanted.clone(), sender, self.refusals.clone());
-        task.spawn(async { _ = reading.await.inspect_err(|error| warn!("cannot read them for now: {error:#}")) });
-        Some(Replay { wanted, found, _task: task })
+        let reading = read(self.address.clone(), wanted.clone(), sender, self.links.clone());
+        task.spawn(async { _ = reading.await.inspect_err(|error| warn!("no second link for now: {error:#}")) });
+        Replay { wanted, found, _task: task }
     }
 }
 
@@ -98,14 +104,25 @@ async fn read(
     address: String,
     mut wanted: HashSet<PaymentId>,
     found: mpsc::Sender<Payment>,
-    refusals: Arc<AtomicU32>,
+    links: Arc<Links>,
 ) -> Result<()> {
     let begin = async {
         let (mut reader, writer) = legacy::dial(&address).await?;
-        anyhow::Ok((timeout(FIRST_PAYMENT_TIMEOUT, reader.receive()).await??, reader, writer))
+        let silence = async {
+            while !links.first_has_spoken.load(Relaxed) {
+                sleep(REVIEW_INTERVAL).await;
+            }
+            sleep(FIRST_PAYMENT_TIMEOUT).await;
+        };
+        let payment = tokio::select! {
+            payment = reader.receive() => payment?,
+            () = silence => bail!("it brings no payment"),
+        };
+        Ok((payment, reader, writer))
     };
-    let (mut payment, mut reader, _writer) = begin.await.inspect_err(|_| _ = refusals.fetch_add(1, Relaxed))?;
-    refusals.store(0, Relaxed);
+    let (mut payment, mut reader, _writer) = begin.await.inspect_err(|_| _ = links.refusals.fetch_add(1, Relaxed))?;
+    links.refusals.store(0, Relaxed);
+    links.second_has_spoken.store(true, Relaxed);
     loop {
         if wanted.remove(&payment.id()) {
             found.send(payment).await?;
@@ -114,36 +131,5 @@ async fn read(
             return Ok(());
         }
         payment = reader.receive().await?;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The seconds that each link lasts while something is always missing, and no second link is granted.
-    async fn link_times(count: usize) -> Vec<u64> {
-        let (mut replays, mut times) = (Replays::new(""), Vec::new());
-        for _ in 0..count {
-            replays.begin_anew();
-            replays.refusals.store(REFUSALS_MAX, Relaxed);
-            while replays.advance(&mut Held::default(), &mut VecDeque::new(), 0, 7_200_000).is_ok() {
-                tokio::time::advance(Duration::from_secs(1)).await;
-            }
-            times.push(replays.linked_at.elapsed().as_secs());
-        }
-        times
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn without_a_second_link_each_first_one_gets_further_into_a_backlog() {
-        assert_eq!(link_times(10).await, [0, 8, 16, 32, 64, 128, 256, 512, 1024, 1800]);
-    }
-
-    /// A known issue: `journal/bug-N32-bridge-and-recurring-damage.md`.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "every link is cut short")]
-    async fn so_it_should_if_that_takes_over_a_quarter_of_the_ttl() {
-        assert!(link_times(20).await.iter().any(|&seconds| seconds > 1800), "every link is cut short");
     }
 }

@@ -1,7 +1,7 @@
-//! Late or early payments that are given time to spread on Tidewire before they go to the legacy network.
+//! Payments that are given time to spread on Tidewire before they go to the legacy network.
 //!
-//! An old stamp travels by repair, and the legacy flood would overtake it. Another bridge would then find the payment late
-//! and without an envelope, and wrap it a second time with a later step. It would give an earlier one to a payment that is over a minute ahead.
+//! Those are the ones whose envelope another bridge would not make: its stamp is not by the rule, or it names a parent
+//! that is too misdated to be wrapped. If the legacy flood overtook it, that bridge would wrap the payment a second time.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

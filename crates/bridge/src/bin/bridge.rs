@@ -5,6 +5,7 @@ use clap::Parser;
 use std::io::stderr;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use tidewire_bridge::legacy::Limits;
 use tidewire_client::Client;
 use tokio::net::TcpListener;
 
@@ -16,12 +17,14 @@ enum Command {
         /// The Tidewire node's API
         #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
         api: String,
-        /// A file that holds its bearer token, if it asks for one
+        /// A file that holds its admin token, which imports need. On the node's own machine, if it has none: its API's token, if any
         #[arg(long, value_name = "FILE")]
         api_token_file: Option<PathBuf>,
         /// The legacy node
         #[arg(long, value_name = "HOST:PORT")]
         legacy: String,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// Stand in for a node of the legacy network
     StandIn {
@@ -38,12 +41,12 @@ enum Command {
 async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_target(false).with_writer(stderr).init();
     match Command::parse() {
-        Command::Run { api, api_token_file, legacy } => {
+        Command::Run { api, api_token_file, legacy, limits } => {
             let mut node = Client::new(&api)?;
             if let Some(path) = api_token_file {
                 node = node.with_token(std::fs::read_to_string(path).context("cannot read the token")?.trim())?;
             }
-            match tidewire_bridge::run(node, &legacy).await {}
+            match tidewire_bridge::run(node, &legacy, limits).await? {}
         }
         Command::StandIn { listen, peer } => {
             let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;

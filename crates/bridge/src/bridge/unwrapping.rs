@@ -2,23 +2,16 @@
 
 use anyhow::{Context, Result};
 use std::time::Duration;
-use tidewire_client::{Admission, AdmissionsQuery};
+use tidewire_client::Admission;
 use tidewire_transaction::{Transaction, TransactionId};
-use tokio::time::Instant;
 
-use super::{ANSWER_TIMEOUT, Bridge, next_of, within};
+use super::{ANSWER_TIMEOUT, Bridge, within};
 use crate::Payment;
-use crate::early::Place;
-use crate::envelope::{is_full, lasts, nearest_step};
+use crate::envelope::{lasts, stamp};
 use crate::spreading::SPREADING_TIME;
 
-const LEGACY_FLOOD_MS: u64 = 10_000;
-/// Bridges that go by their nodes' peers still differ about the time by so much.
-const TIME_SPREAD_MS: u64 = 2_000;
 /// By then a new stamp has reached the other bridges' nodes, as a rule.
 const FLOOD_TIME: Duration = Duration::from_secs(5);
-/// How long a round reads what is [listed again](crate::early).
-const RELISTING_TIME: Duration = Duration::from_millis(250);
 
 impl Bridge<'_> {
     /// Notes and passes on these admissions. What came from the legacy node is a repeat there.
@@ -26,8 +19,7 @@ impl Bridge<'_> {
         let (now_ms, ttl_ms) = (self.now_ms().await?, self.lifetime.ttl_ms);
         let mut payments = self.spreading.take_due();
         for Admission { body, admitted_at_ms, cursor, .. } in admitted {
-            let before = (self.read_count, self.cursor.replace(cursor.into()));
-            self.read_count += 1;
+            self.cursor = Some(cursor.into());
             let transaction = Transaction::parse(body.context("the node sent no body")?)?;
             let Some(payment) = Payment::carried_by(&transaction) else { continue };
             if is_partial && self.lacks_an_ancestor(&transaction, &payment, now_ms).await? {
@@ -41,14 +33,15 @@ impl Bridge<'_> {
                 self.short_lived.insert(payment.id(), *transaction.id());
             }
             let created_ms = transaction.id().created_ms;
-            self.backlog.note(created_ms, admitted_at_ms, &self.lifetime);
-            self.note_unknown_parents(&payment, &transaction, &before);
+            if !self.limits.allow(&payment) {
+                self.passed_over += 1;
+                continue;
+            }
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
             let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;
-            if payment.is_recent(now_ms, ttl_ms) || is_remembered || self.early.is_awaited(&payment.id()) {
-                let may_double =
-                    may_get_another_stamp(&payment, &transaction, now_ms.saturating_add_signed(-self.ahead_ms));
-                let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms)).min(self.in_touch_for());
+            if payment.is_recent(now_ms, ttl_ms) || is_remembered {
+                let may_double = created_ms != stamp(&payment, transaction.parents());
+                let spread_for = Duration::from_millis(now_ms.abs_diff(admitted_at_ms));
                 let wait = if may_double { SPREADING_TIME.saturating_sub(spread_for) } else { Duration::ZERO };
                 let line = self.with_ancestors(payment).await?;
                 // Another bridge cannot wrap a misdated ancestor, and would wrap this without it.
@@ -68,52 +61,6 @@ impl Bridge<'_> {
                 self.passed_over += 1;
             }
         }
-        self.legacy.send(&payments).await
-    }
-
-    /// The node has admitted a payment's parents before it, but for those that its envelope had no room to name.
-    fn note_unknown_parents(&mut self, payment: &Payment, envelope: &Transaction, before: &Place) {
-        if is_full(envelope) && !self.index.is_sent(&payment.id()) {
-            let unknown = payment.parents().iter().filter(|id| self.index.get(id).or(self.misdated.get(id)).is_none());
-            unknown.for_each(|parent| self.early.wait_for(*parent, before, envelope.id().created_ms));
-        }
-    }
-
-    /// Sends those that have had their time to [spread](crate::spreading), and some of what is [listed again](crate::early).
-    ///
-    /// That is done only when a listing ends in the round in which it began, so that nothing else was sent meanwhile.
-    pub(super) async fn send_what_is_due(&mut self) -> Result<()> {
-        self.legacy.send(&self.spreading.take_due()).await?;
-        let is_new = self.early.listing.is_none();
-        if let Some(place) = self.early.due.take_if(|_| is_new) {
-            let query = AdmissionsQuery { after: place.1.clone(), partial: true, ..self.query(false) };
-            match within(ANSWER_TIMEOUT, self.node.admissions(&query)).await? {
-                Ok(listing) => self.early.listing = Some((listing, place)),
-                Err(_) => self.early.list_again_from(place),
-            }
-        }
-        let began_at = Instant::now();
-        while let Some((mut listing, place)) = self.early.listing.take_if(|_| began_at.elapsed() < RELISTING_TIME) {
-            match next_of(&mut listing).await? {
-                Ok(Some(admitted)) => {
-                    let cursor = admitted.last().map(|last| last.cursor.to_string()).or(place.1);
-                    self.early.listing = Some((listing, (place.0, cursor)));
-                    self.send_again(admitted).await?;
-                }
-                Ok(None) if is_new => {}
-                _ => self.early.list_again_from(place),
-            }
-        }
-        Ok(())
-    }
-
-    async fn send_again(&mut self, admitted: Vec<Admission>) -> Result<()> {
-        let transactions = admitted.into_iter().filter_map(|admission| Transaction::parse(admission.body?).ok());
-        let carried = transactions.filter_map(|transaction| Payment::carried_by(&transaction));
-        // The listing may get ahead of the bridge's own.
-        let sent_before =
-            carried.filter(|it| self.index.get(&it.id()).is_some() && self.misdated.get(&it.id()).is_none());
-        let payments: Vec<_> = sent_before.filter_map(|payment| self.spreading.add(payment, Duration::ZERO)).collect();
         self.legacy.send(&payments).await
     }
 
@@ -150,30 +97,5 @@ impl Bridge<'_> {
 
     pub(super) fn has_indexed_any(&self, child: &Payment, among: &[TransactionId]) -> bool {
         child.parents().iter().filter_map(|parent| self.index.get(parent)).any(|carrier| among.contains(&carrier))
-    }
-}
-
-/// Whether another bridge, which the payment may reach now or in some seconds, would stamp it otherwise than its envelope is.
-fn may_get_another_stamp(payment: &Payment, envelope: &Transaction, now_ms: u64) -> bool {
-    let stamp_at = |time_ms| envelope.parents().map(|it| it.created_ms).fold(nearest_step(payment, time_ms), u64::max);
-    [now_ms.saturating_sub(TIME_SPREAD_MS), now_ms + LEGACY_FLOOD_MS].map(stamp_at) != [envelope.id().created_ms; 2]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// W189.
-    #[test]
-    fn a_payment_that_is_stamped_over_a_minute_ahead_needs_time_to_spread_too_unless_that_stamp_is_its_parents() {
-        const NOON_MS: u64 = 1_800_000_000_000;
-        let needs_time = |time_ms, created_ms, parents: &[TransactionId]| {
-            let payment = Payment::new(time_ms, &[], b"").unwrap();
-            may_get_another_stamp(&payment, &Transaction::new(created_ms, parents, payment.bytes()).unwrap(), NOON_MS)
-        };
-        let times = [-90_000, -55_000, -45_000, 0, 55_000, 90_000].map(|ms| NOON_MS.saturating_add_signed(ms));
-        assert_eq!(times.map(|ms| needs_time(ms, ms, &[])), [true, true, false, false, false, true]);
-        let parent = TransactionId { created_ms: NOON_MS + 90_000, hash: [0; 32] };
-        assert!(!needs_time(NOON_MS, parent.created_ms, &[parent]));
     }
 }

@@ -7,7 +7,7 @@ mod waiting;
 use networks::{Networks, carrier, now_ms};
 use rustix::process::Signal;
 use std::collections::{BTreeSet, HashMap};
-use tidewire_bridge::Payment;
+use tidewire_bridge::{Payment, envelope};
 use tidewire_client::Answer;
 use tidewire_transaction::Transaction;
 
@@ -106,14 +106,14 @@ async fn a_family_keeps_its_parents_back_and_forth_while_bridges_and_nodes_are_k
     payments.assert_each_crossed_once(&mut networks).await;
 }
 
-/// Another bridge carried the parent 70 s ago. One that sees it only now would stamp it a step later.
+/// A bridge of the release before this one carried the parent when it was 70 s late, and so stamped it two minutes later.
 #[tokio::test]
 async fn a_bridge_that_was_down_or_paused_does_not_wrap_again_what_has_crossed() {
     let (mut networks, mut payments) = (Networks::start(LINKED).await, Payments::default());
     for was_paused in [false, true] {
-        let parent = Payment::new(now_ms() - 70_000, &[], b"it crossed in time").unwrap();
+        let parent = Payment::new(now_ms() - 70_000, &[], b"it has crossed").unwrap();
         let child = Payment::new(now_ms(), &[parent.id()], b"it has yet to").unwrap();
-        networks.submit(0, &[Transaction::new(parent.time_ms(), &[], parent.bytes()).unwrap()]).await;
+        networks.submit(0, &[Transaction::new(parent.time_ms() + 2 * MINUTE_MS, &[], parent.bytes()).unwrap()]).await;
         networks.pool_with(1, &[parent.id()]).await;
         networks.pay_on_legacy(1, &[parent.clone(), child.clone()]).await;
         networks.legacy_pool_with(0, std::slice::from_ref(&child)).await;
@@ -138,7 +138,9 @@ async fn an_old_payment_crosses_in_neither_direction() {
     let (on_legacy, on_tidewire) = (old(b"on the legacy network"), old(b"on Tidewire"));
     let [to_tidewire, to_legacy] = [b"1", b"2"].map(|terms| [Payment::new(now_ms(), &[], terms).unwrap()]);
     networks.pay_on_legacy(0, &[on_legacy.clone(), to_tidewire[0].clone()]).await;
-    networks.pay_on_tidewire(0, std::slice::from_ref(&on_tidewire)).await;
+    networks
+        .submit(0, &[Transaction::new(on_tidewire.time_ms() + 70 * MINUTE_MS, &[], on_tidewire.bytes()).unwrap()])
+        .await;
     networks.pay_on_tidewire(0, &to_legacy).await;
 
     networks.bridges[0].start();
@@ -153,7 +155,10 @@ async fn but_it_goes_ahead_of_a_recent_descendant_that_the_legacy_network_would_
     for age_ms in [70 * MINUTE_MS, 70 * MINUTE_MS, 0] {
         chain.push(Payment::new(now_ms() - age_ms, &Vec::from_iter(chain.last().map(Payment::id)), b"").unwrap());
     }
-    networks.pay_on_tidewire(0, &chain).await;
+    let first = Transaction::new(chain[0].time_ms() + 70 * MINUTE_MS, &[], chain[0].bytes()).unwrap();
+    let second = envelope(&chain[1], &[*first.id()], u64::MAX).unwrap();
+    let third = envelope(&chain[2], &[*second.id()], u64::MAX).unwrap();
+    networks.submit(0, &[first, second, third]).await;
     networks.bridges[0].start();
     assert_eq!(networks.legacy_pool_with(0, &chain).await, chain);
 }
@@ -225,8 +230,7 @@ async fn an_attacker_who_is_first_to_wrap_a_payment_does_not_shorten_its_life() 
     assert!(pool.iter().any(lasts), "it is held for only half as long");
 }
 
-/// The attacker's envelope of the late one has twelve minutes left. The other's is one that a bridge could have made, but
-/// only twenty minutes ago.
+/// The attacker's envelope of the late one has twelve minutes left. The other's has a hundred.
 #[tokio::test]
 async fn nor_that_of_a_payment_that_is_late_or_dated_ahead() {
     let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
@@ -238,6 +242,6 @@ async fn nor_that_of_a_payment_that_is_late_or_dated_ahead() {
     networks.bridges[0].start();
     let pool = networks.pool_with(0, &[last.id()]).await;
     for payment in [late, ahead] {
-        assert!(pool.iter().any(|it| it.payload() == payment.bytes() && it.id().created_ms >= time_ms));
+        assert!(pool.iter().any(|it| it.payload() == payment.bytes() && it.id().created_ms == payment.time_ms()));
     }
 }

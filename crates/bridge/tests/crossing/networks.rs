@@ -104,7 +104,7 @@ impl Networks {
         let mut carriers: HashMap<_, _> = self.pool_with(side, &parents).await.iter().map(carrier).collect();
         let wrap = |payment: &Payment| {
             let parents: Vec<_> = payment.parents().iter().map(|parent| carriers[parent]).collect();
-            let transaction = envelope(payment, &parents, now_ms(), Lifetime::default().ttl_ms).unwrap();
+            let transaction = envelope(payment, &parents, Lifetime::default().ttl_ms).unwrap();
             carriers.insert(payment.id(), *transaction.id());
             transaction
         };

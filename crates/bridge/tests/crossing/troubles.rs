@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tempfile::TempDir;
+use tidewire_bridge::legacy::Limits;
 use tidewire_bridge::{Payment, legacy, stand_in};
 use tidewire_client::{AdmissionsQuery, Answer, Client, Readiness};
 use tidewire_node::{Config, Directory, Node, POOL_FOLDER, WallClock};
@@ -30,24 +31,11 @@ impl WallClock for Clock {
     }
 }
 
-struct Behind(u64);
-
-impl WallClock for Behind {
-    fn unix_ms(&self) -> u64 {
-        now_ms() - self.0
-    }
-}
-
 /// A lone node with a new folder.
 pub fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
-    start_node_with_seeds(clock, &[])
-}
-
-pub fn start_node_with_seeds(clock: &Arc<Clock>, seeds: &[&str]) -> (Node, TempDir) {
-    let seeds = seeds.iter().map(|seed| seed.parse().unwrap()).collect();
     let folder = tempfile::tempdir().unwrap();
     let disk = Box::new(Directory::lock(&folder.path().join(POOL_FOLDER)).unwrap());
-    let config = Config { listen: None, seeds, ..Config::local(folder.path()) };
+    let config = Config { listen: None, ..Config::local(folder.path()) };
     (Node::start_on(config, disk, clock.clone()).unwrap(), folder)
 }
 
@@ -160,7 +148,9 @@ impl Crossing {
                 tokio::spawn(proxy.clone().serve(bridge));
             }
         });
-        tokio::spawn(async move { tidewire_bridge::run(Client::new(&address).unwrap(), &legacy).await });
+        tokio::spawn(
+            async move { tidewire_bridge::run(Client::new(&address).unwrap(), &legacy, Limits::default()).await },
+        );
         crossing
     }
 
@@ -214,7 +204,7 @@ async fn pay_on(legacy: &str, payments: &[Payment]) {
 }
 
 /// A legacy node behind a thin line. It sends its pool from the beginning on each link.
-async fn trickle(listener: TcpListener, pool: Vec<Payment>, on_link: impl Fn()) {
+pub async fn trickle(listener: TcpListener, pool: Vec<Payment>, on_link: impl Fn()) {
     while let Ok((stream, _)) = listener.accept().await {
         on_link();
         let Ok((mut reader, mut writer)) = legacy::link(stream) else { continue };
@@ -330,24 +320,36 @@ async fn what_a_node_has_lost_to_damage_crosses_again() {
     crossing.carrier_of(&lost).await;
 }
 
+async fn refusal_to_run(node: Client, legacy: &str, limits: Limits) -> String {
+    let end = tokio::time::timeout(DEADLINE, tidewire_bridge::run(node, legacy, limits)).await;
+    end.expect("it runs").unwrap_err().to_string()
+}
+
+/// N32.
 #[tokio::test]
-async fn also_if_the_legacy_node_grants_only_one_link_at_a_time() {
-    let (lost, (listener, legacy)) = (payment(b"lost"), listen().await);
-    let envelope = Transaction::new(lost.time_ms(), &[], lost.bytes()).unwrap();
-    let ((node, folder), pool) = (start_holding(std::slice::from_ref(&envelope)).await, [lost.clone()]);
+async fn a_bridge_does_not_run_if_the_legacy_node_grants_only_one_link_at_a_time() {
+    let ((node, _folder), (listener, legacy)) = (start_node(&Arc::default()), listen().await);
     tokio::spawn(async move {
-        while let Ok((mut reader, mut writer)) = legacy::link(listener.accept().await.unwrap().0) {
-            let _ = writer.send(&pool).await;
-            tokio::select! {
-                () = async { while reader.receive().await.is_ok() {} } => {}
-                () = async { while listener.accept().await.is_ok() {} } => {}
-            }
-        }
+        let _first = listener.accept().await;
+        while listener.accept().await.is_ok() {}
     });
-    let crossing = Crossing::start_between(&node, |_, _| false, legacy).await;
-    crossing.let_it_work().await;
-    destroy(&envelope, &folder, &crossing.client()).await;
-    crossing.carrier_of(&lost).await;
+    assert!(refusal_to_run(client_of(&node), &legacy, Limits::default()).await.contains("no second link"));
+}
+
+/// N49.
+#[tokio::test]
+async fn nor_if_the_legacy_network_allows_payments_that_could_not_cross() {
+    for (legacy_size_max, legacy_parents_max) in [(62_967, 64), (62_966, 65)] {
+        let (node, limits) = (Client::new("127.0.0.1:1").unwrap(), Limits { legacy_size_max, legacy_parents_max });
+        assert!(refusal_to_run(node, "127.0.0.1:1", limits).await.contains("could not cross"));
+    }
+}
+
+#[tokio::test]
+async fn nor_if_its_node_takes_no_imports_from_it() {
+    let (folder, admin_token) = (tempfile::tempdir().unwrap(), "correct-horse-battery-staple".parse().ok());
+    let node = Node::start(Config { listen: None, admin_token, ..Config::local(folder.path()) }).unwrap();
+    assert!(refusal_to_run(client_of(&node), "127.0.0.1:1", Limits::default()).await.contains("no imports"));
 }
 
 #[tokio::test]
@@ -458,20 +460,16 @@ async fn a_punctual_payment_keeps_its_time_though_the_nodes_clock_is_over_a_minu
     assert_eq!(crossing.carrier_of(&punctual).await.id().created_ms, punctual.time_ms());
 }
 
-/// The bridge shares the node's clock, by which the payment is 70 s old.
+/// W92. To a lone node and its bridge, a clock that both have wrong looks the same as a payment that is late or early.
 #[tokio::test]
-async fn so_it_does_if_only_those_who_dial_the_node_know_better() {
-    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let node = Node::start(Config::local(folders[0].path())).unwrap();
-    let seeds = vec![node.listen_address().unwrap().into()];
-    let disk = Box::new(Directory::lock(&folders[1].path().join(POOL_FOLDER)).unwrap());
-    let config = Config { listen: None, seeds, ..Config::local(folders[1].path()) };
-    let _dialler = Node::start_on(config, disk, Arc::new(Behind(70_000))).unwrap();
-    let has_heard = async || client_of(&node).status_json().await.ok()?["inbound_clock_ahead_ms"].as_i64();
-    until("it has heard the time", has_heard).await;
-    let punctual = Payment::new(now_ms() - 70_000, &[], b"punctual").unwrap();
-    let crossing = Crossing::start(&node, |_, _| false, std::slice::from_ref(&punctual)).await;
-    assert_eq!(crossing.carrier_of(&punctual).await.id().created_ms, punctual.time_ms());
+async fn so_does_every_other_payment() {
+    let (node, _folder) = start_node(&Arc::default());
+    let dated = |seconds: i64| Payment::new(now_ms().strict_add_signed(1000 * seconds), &[], b"").unwrap();
+    let backlog = [-3000, 600, -130, 115, -70, 70].map(dated);
+    let crossing = Crossing::start(&node, |_, _| false, &backlog).await;
+    for payment in &backlog {
+        assert_eq!(crossing.carrier_of(payment).await.id().created_ms, payment.time_ms());
+    }
 }
 
 #[tokio::test]
