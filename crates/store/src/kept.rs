@@ -21,6 +21,14 @@ impl<'a> Kept<'a> {
         self.shared.for_each_entry(slice, visit)
     }
 
+    /// What is kept in a slice whose hash begins with these bytes. It reads about one block of each segment that has the slice.
+    pub fn find_by_prefix(self, slice: Slice, prefix: [u8; 8]) -> Result<Vec<Entry>, ReadError> {
+        let ((holders, _), mut found) = (self.shared.catalog().holders(slice), Vec::new());
+        let keep = |entry: Entry| found.extend(entry.id.hash.starts_with(&prefix).then_some(entry));
+        self.shared.visit_piece(&holders, slice, &(prefix[0]..=prefix[0]), keep)?;
+        Ok(found)
+    }
+
     /// As [`Store::first_slice_from`](crate::Store::first_slice_from).
     pub fn first_slice_from(self, slice: Slice) -> Option<Slice> {
         self.shared.catalog().first_kept_from(slice)

@@ -316,7 +316,7 @@ impl Shared {
         pieces(count).try_for_each(|piece| self.visit_piece(segments, slice, &piece, &mut visit))
     }
 
-    fn visit_piece(
+    pub fn visit_piece(
         &self,
         segments: &[Arc<Segment>],
         slice: Slice,
