@@ -28,13 +28,21 @@ struct State {
     usual_wait: Duration,
     hurries_until: Instant,
     is_wanted: bool,
+    is_alert: bool,
 }
 
 impl Pace {
     /// Makes a runtime of one thread keep a pace.
     pub fn set_on(runtime: &mut tokio::runtime::Builder) -> Arc<Self> {
         let now = Instant::now();
-        let state = State { woke_at: now, rested_at: now, usual_wait: BEAT, hurries_until: now, is_wanted: false };
+        let state = State {
+            woke_at: now,
+            rested_at: now,
+            usual_wait: BEAT,
+            hurries_until: now,
+            is_wanted: false,
+            is_alert: false,
+        };
         let pace = Arc::new(Self { state: state.into(), bell: Condvar::new() });
         let (napping, waking) = (pace.clone(), pace.clone());
         runtime.on_thread_park(move || napping.nap()).on_thread_unpark(move || waking.wake());
@@ -53,9 +61,14 @@ impl Pace {
         self.state.lock().hurries_until = Instant::now() + HURRY_FOR;
     }
 
+    /// While clients wait for what peers reply, it takes no naps at all.
+    pub fn set_alert(&self, is_alert: bool) {
+        self.state.lock().is_alert = is_alert;
+    }
+
     fn nap(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.usual_wait < USUAL_WAIT_MAX && state.hurries_until <= now {
+        if state.usual_wait < USUAL_WAIT_MAX && state.hurries_until <= now && !state.is_alert {
             let rest = (state.woke_at + BEAT).saturating_duration_since(now);
             self.bell.wait_while_for(&mut state, |state| !state.is_wanted, rest);
         }

@@ -35,6 +35,7 @@ impl Driver {
             _ = reply.send(vec![Finding::Absent; count]);
             return count;
         }
+        self.network.pace.set_alert(true);
         self.questions.next_ticket += count as u64;
         self.questions.open.insert(first, Open { findings: vec![Finding::Unknown; count], awaited: count, reply });
         for (ticket, subject) in (first..).map(Ticket).zip(subjects) {
@@ -51,6 +52,7 @@ impl Driver {
         if open.awaited == 0
             && let Some(Open { findings, reply, .. }) = self.questions.open.remove(&first)
         {
+            self.network.pace.set_alert(!self.questions.open.is_empty());
             // The client reads the pool next.
             self.relay.pool_mut().store.flush();
             _ = reply.send(findings);
