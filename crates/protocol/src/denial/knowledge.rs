@@ -27,6 +27,8 @@ pub(crate) struct Standing {
     pub word: Word,
     /// Any of its peers may hold more than it does, so it forwards questions to all.
     pub may_lack: bool,
+    /// It knows that some other peer than the asker may. Forwarding finds an ID there, but not what is missing from a range.
+    pub is_behind: bool,
     /// The stamps of which there may be more at a node that it cannot ask.
     pub unsure: Option<SliceRange>,
 }

@@ -72,10 +72,8 @@ impl Denial {
                 leg.due_at = Some(now + INTERVAL);
             }
         }
-        if wave.ids.iter().all(|id| leg.cleared.contains(&surveyed_slice(id))) {
-            let is_unsure = |id: &HalfId| role.unsure.is_some_and(|stamps| stamps.contains(id.slice));
-            leg.unsure.extend((0..).zip(&wave.ids).filter(|(_, id)| is_unsure(id)).map(|(index, _)| index));
-            leg.word = Some(role.word);
+        if wave.topic.ids().iter().all(|id| leg.cleared.contains(&surveyed_slice(id))) {
+            leg.stand_in(role, &wave.topic);
         }
         self.send_legs(node, number);
         self.review(node, number);

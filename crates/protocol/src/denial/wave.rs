@@ -14,9 +14,9 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::peers::Peers;
-use super::{Role, WAIT};
+use super::{Role, WAIT, touches};
 use crate::links::Links;
-use crate::wire::{HalfId, Proof, Remark, Word};
+use crate::wire::{Proof, Remark, Topic, Word};
 use crate::{Instant, LinkId, Ticket};
 
 const STRANGERS_WAIT: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ const CLAIMS_PER_ID: usize = 4;
 
 pub(super) struct Wave {
     pub origin: Origin,
-    pub ids: Vec<HalfId>,
+    pub topic: Topic,
     began_at: Instant,
     pub deadline: Instant,
     pub fuel: u64,
@@ -37,6 +37,8 @@ pub(super) struct Wave {
 pub(super) enum Origin {
     /// One for each ID, until a peer has proven that it exists.
     Clients(Vec<Option<(Ticket, TransactionId)>>),
+    /// One for each range.
+    Readers(Vec<Ticket>),
     /// The node forwards it, and has passed on these `proofs`. It `is_vouched` for by an outbound peer that it need not ask.
     Peer { asker: LinkId, is_vouched: bool, proofs: BTreeSet<(u16, Proof)> },
 }
@@ -68,6 +70,13 @@ impl Leg {
         self.due_at = None;
     }
 
+    /// Takes what the peer has last said of itself for its reply.
+    pub fn stand_in(&mut self, role: Role, topic: &Topic) {
+        let unsure = (0..).zip(topic.stamps()).filter(|&(_, stamps)| touches(role.unsure, stamps));
+        self.unsure.extend(unsure.map(|(index, _)| index));
+        self.word = Some(role.word);
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.word, None | Some(Word::Pending))
     }
@@ -84,8 +93,8 @@ impl Leg {
 }
 
 impl Wave {
-    pub fn new(origin: Origin, ids: Vec<HalfId>, now: Instant, deadline: Instant, fuel: u64) -> Self {
-        Self { origin, ids, began_at: now, deadline, fuel, legs: BTreeMap::new() }
+    pub fn new(origin: Origin, topic: Topic, now: Instant, deadline: Instant, fuel: u64) -> Self {
+        Self { origin, topic, began_at: now, deadline, fuel, legs: BTreeMap::new() }
     }
 
     /// A peer that leaves before its last reply may have held anything.
@@ -97,7 +106,7 @@ impl Wave {
     pub fn replied(&mut self, link: LinkId, word: Word, remarks: Vec<(u16, Remark)>) -> Vec<(u16, Proof, bool)> {
         let Some(leg) = self.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Vec::new() };
         let mut claims = Vec::new();
-        for (index, remark) in remarks.into_iter().filter(|(index, _)| usize::from(*index) < self.ids.len()) {
+        for (index, remark) in remarks.into_iter().filter(|(index, _)| usize::from(*index) < self.topic.len()) {
             match remark {
                 Remark::Held(proof) => claims.push((index, proof, true)),
                 Remark::Known(proof) => claims.push((index, proof, false)),
@@ -105,7 +114,8 @@ impl Wave {
             }
         }
         leg.claims += claims.len();
-        let is_excessive = matches!(self.origin, Origin::Peer { .. }) && leg.claims > CLAIMS_PER_ID * self.ids.len();
+        let is_excessive =
+            matches!(self.origin, Origin::Peer { .. }) && leg.claims > CLAIMS_PER_ID * self.topic.ids().len();
         leg.word = Some(if is_excessive { Word::Unable } else { word });
         if is_excessive { Vec::new() } else { claims }
     }
@@ -141,7 +151,7 @@ impl Wave {
         counts && !is_excused && !self.is_vouched()
     }
 
-    /// What the replies say of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
+    /// What the replies say of one range, or of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
     pub fn word_on(&self, index: u16) -> Word {
         let words = || self.legs.values().filter_map(move |leg| Some((leg, leg.word_on(index)?)));
         if self.is_vouched() || words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {

@@ -10,14 +10,14 @@ use crate::{Key, SliceRange};
 pub enum Inquiry {
     /// Tell me about this, within the terms.
     Ask { wave: u64, terms: Terms, topic: Topic },
-    /// The answer. Each remark has the index of its ID in the question, and an ID without one is unknown to me.
+    /// The answer. Each remark has the index of its ID or range in the question, and an ID without one is unknown to me.
     Reply { wave: u64, word: Word, remarks: Vec<(u16, Remark)> },
     /// Send me these ahead of any pull. They are in ascending order.
     Fetch(Vec<HalfId>),
 }
 
 impl Inquiry {
-    /// The most IDs in one question.
+    /// The most IDs or ranges in one question.
     pub const IDS_MAX: usize = 1024;
     /// The most remarks in one reply. Several transactions can share half an ID.
     pub const REMARKS_MAX: usize = 4 * Self::IDS_MAX;
@@ -41,6 +41,26 @@ pub struct Terms {
 pub enum Topic {
     /// Do you know these? They are in ascending order.
     Ids(Vec<HalfId>),
+    /// Do you know of any reason why there could be more with these stamps than you hold?
+    Stamps(Vec<SliceRange>),
+}
+
+impl Topic {
+    /// The stamps that each index is about.
+    pub(crate) fn stamps(&self) -> Vec<SliceRange> {
+        match self {
+            Self::Ids(ids) => ids.iter().map(|id| SliceRange::of_slice(id.slice)).collect(),
+            Self::Stamps(ranges) => ranges.clone(),
+        }
+    }
+
+    pub(crate) fn ids(&self) -> &[HalfId] {
+        if let Self::Ids(ids) = self { ids } else { &[] }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        if let Self::Stamps(ranges) = self { ranges.len() } else { self.ids().len() }
+    }
 }
 
 /// A transaction's slice and the first 64 bits of its hash. Only a node that knows the ID can give the next 64, the *proof*.
@@ -89,13 +109,13 @@ pub enum Word {
     Unable,
 }
 
-/// What is said of one ID.
+/// What is said of one ID or range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Remark {
     /// The sender holds it.
     Held(Proof),
     /// The sender has seen it or had it named, or a node beyond it has.
     Known(Proof),
-    /// As [`Word::Unsure`], for this ID alone.
+    /// As [`Word::Unsure`], for this one alone.
     Unsure,
 }

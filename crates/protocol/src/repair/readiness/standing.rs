@@ -2,6 +2,7 @@
 
 use tidewire_transaction::Slice;
 
+use super::vouching::BEHIND;
 use crate::denial::{Knowledge, Role, Standing};
 use crate::repair::Repair;
 use crate::wire::{HalfId, Proof, Word};
@@ -14,6 +15,7 @@ impl Knowledge for Repair {
         let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
         Standing {
             word: if readiness.is_whole() { Word::Sure } else { Word::Neutral },
+            is_behind: witness.told_unfed == BEHIND,
             may_lack: readiness.unverified_before().is_some(),
             unsure: if is_unheard && !readiness.is_whole() { Some(all) } else { witness.caveats.own_as_told() },
         }

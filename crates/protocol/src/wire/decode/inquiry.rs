@@ -1,15 +1,22 @@
 //! From bytes to an [`Inquiry`].
 
+use tidewire_transaction::Slice;
+
 use super::{Reader, Result, require};
+use crate::SliceRange;
 use crate::wire::{HalfId, Inquiry, Proof, Remark, Terms, Topic, WireError, Word};
 
 impl Reader {
     pub(super) fn inquiry(&mut self) -> Result<Inquiry> {
         match self.byte()? {
-            0 => {
+            step @ (0 | 3) => {
                 let (wave, (fuel, is_sole_source)) = (u64::from_le_bytes(self.array()?), self.flagged_count()?);
                 let terms = Terms { fuel, within_ms: self.count()?, is_sole_source };
-                Ok(Inquiry::Ask { wave, terms, topic: Topic::Ids(self.half_ids(Inquiry::IDS_MAX)?) })
+                let topic = match step {
+                    0 => Topic::Ids(self.half_ids(Inquiry::IDS_MAX)?),
+                    _ => Topic::Stamps(self.until_end(Inquiry::IDS_MAX, Self::stamps)?),
+                };
+                Ok(Inquiry::Ask { wave, terms, topic })
             }
             1 => {
                 let words = [Word::Sure, Word::Neutral, Word::Unsure, Word::Pending, Word::Unable];
@@ -27,6 +34,11 @@ impl Reader {
             *previous = reader.slice_after(*previous)?;
             Ok(HalfId { slice: *previous, prefix: reader.array()? })
         })
+    }
+
+    fn stamps(&mut self) -> Result<SliceRange> {
+        let start = self.slice_after(Slice(0))?;
+        Ok(SliceRange { start, end: self.slice_after(start)? })
     }
 
     fn remark(&mut self) -> Result<(u16, Remark)> {

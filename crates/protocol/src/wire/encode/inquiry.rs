@@ -7,12 +7,17 @@ use crate::wire::{HalfId, Inquiry, Remark, Topic, tag};
 
 pub(super) fn write(out: &mut (impl Writer + ?Sized), inquiry: &Inquiry) {
     match inquiry {
-        Inquiry::Ask { wave, terms, topic: Topic::Ids(ids) } => {
-            out.bytes(&[tag::INQUIRY, 0]);
+        Inquiry::Ask { wave, terms, topic } => {
+            out.bytes(&[tag::INQUIRY, if matches!(topic, Topic::Ids(_)) { 0 } else { 3 }]);
             out.bytes(&wave.to_le_bytes());
             out.number(terms.fuel << 1 | u64::from(terms.is_sole_source));
             out.number(terms.within_ms);
-            half_ids(out, ids);
+            match topic {
+                Topic::Ids(ids) => half_ids(out, ids),
+                Topic::Stamps(ranges) => {
+                    ranges.iter().flat_map(|it| [it.start.0, it.width()]).for_each(|it| out.number(it))
+                }
+            }
         }
         Inquiry::Reply { wave, word, remarks } => {
             out.bytes(&[tag::INQUIRY, 1]);

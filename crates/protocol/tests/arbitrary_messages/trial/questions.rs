@@ -25,6 +25,9 @@ impl Trial {
         Message::Inquiry(Box::new(match self.random.random_range(0..8) {
             0 => self.reply(wave, &ids),
             1 | 2 => Inquiry::Fetch(ids.into_iter().take(Inquiry::FETCHED_MAX).collect()),
+            3 => {
+                Inquiry::Ask { wave, terms, topic: Topic::Stamps(self.queries(9).iter().map(|it| it.range).collect()) }
+            }
             _ => Inquiry::Ask { wave, terms, topic: Topic::Ids(ids) },
         }))
     }
@@ -34,6 +37,7 @@ impl Trial {
             Inquiry::Ask { wave, topic: Topic::Ids(ids), .. } => {
                 (0..self.pick([1, 1, 3])).map(|_| Message::Inquiry(Box::new(self.reply(wave, &ids)))).collect()
             }
+            Inquiry::Ask { wave, .. } => vec![Message::Inquiry(Box::new(self.reply(wave, &[])))],
             Inquiry::Fetch(ids) => {
                 let mut transactions = Vec::from_iter(ids.iter().filter_map(|id| self.made_with(id)));
                 if self.lies() {
