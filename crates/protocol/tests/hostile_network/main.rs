@@ -2,12 +2,13 @@
 //!
 //! `SEEDS=0..100 cargo test -p tidewire-protocol --test hostile_network -- --nocapture`
 //!
-//! No relay may panic, spin, send what does not parse, or close an honest peer's link for a breach. Once the liars have
+//! No relay may panic, spin, send what does not parse, leave a question unanswered, or close an honest peer's link for a breach. Once the liars have
 //! gone, the honest must agree.
 
 mod fields;
 mod liar;
 mod pool;
+mod questions;
 mod trial;
 mod world;
 

@@ -43,6 +43,7 @@ impl World {
         (0..self.honest).for_each(|node| self.mend(node));
         for looks in 1..=LOOKS_MAX {
             self.run_for(LOOK_INTERVAL);
+            assert!(self.nodes.iter().all(|node| node.questions.is_empty()), "a question has no answer");
             if self.lacking().is_empty() {
                 return looks * LOOK_INTERVAL;
             }
@@ -56,7 +57,11 @@ impl World {
         let (node, fewest_features) = (self.nodes.len(), Features::REQUIRED);
         let config = Config {
             lifetime: self.lifetime,
-            features: if self.chance(150) { fewest_features } else { Features::ALL },
+            features: if self.chance(300) {
+                self.pick([fewest_features, Features::ALL.without(Features::ASK)])
+            } else {
+                Features::ALL
+            },
             listens: node < 2 || self.chance(600),
             advertised: Some(address(node)),
             discovers: self.chance(500),
@@ -72,7 +77,7 @@ impl World {
             slice.iter().filter(|_| self.chance(share)).for_each(|it| _ = pool.insert(it, 0));
         }
         let relay = Relay::new(config.clone(), key(node), self.random.random(), pool, self.clocks(0));
-        self.nodes.push(Node { relay, config, clock_error_ms: 0, exits_at_ms: None });
+        self.nodes.push(Node { relay, config, clock_error_ms: 0, exits_at_ms: None, questions: BTreeSet::new() });
     }
 
     /// The chances are in a thousand.
@@ -88,6 +93,9 @@ impl World {
             let stamp = if self.chance(900) { self.now_ms() } else { self.stamp() };
             let (ticket, transaction) = (Ticket(self.forged.len() as u64), self.forge(stamp));
             self.handle(node, Input::Submitted { ticket, transaction });
+        }
+        if self.chance(100) {
+            self.ask(node);
         }
         if self.chance(of_misfortune) {
             self.misfortune(node);

@@ -103,6 +103,9 @@ pub enum Way {
     /// Stuffs [many slices](Way::REHASHED_SLICES), each too little for a digest that can be added to. Then it keeps adding one
     /// to each, and asking about them.
     RehashingMany,
+    /// Floods its peers with the largest questions and fetches, and sends their own questions round to its other peers. To
+    /// those it replies with a false "yes", with a promise of more that never comes, or not at all.
+    Questions,
 }
 
 impl Way {
@@ -136,7 +139,7 @@ impl Way {
 
     /// Those that are only after a real node's processor or memory. They are in no mix unless they are named, since the
     /// simulator would pay for them and show nothing.
-    pub const COSTLY: [Self; 3] = [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany];
+    pub const COSTLY: [Self; 4] = [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany, Self::Questions];
 
     /// How many slices are stuffed by those who [rehash many](Self::RehashingMany).
     pub const REHASHED_SLICES: u64 = 256;
