@@ -27,11 +27,10 @@ systemctl() {
             until grep --quiet --no-messages started "log.$(cat run)"; do is_running || return 1; sleep 0.05; done ;;
         stop) is_running && kill "$(cat pid)"; while is_running; do sleep 0.05; done; rm -f pid ;;
         restart) systemctl stop && systemctl start ;;
-        show) cat run ;;
         *) exit 9 ;;
     esac
 }
-journalctl() { case $1 in --sync) ;; --unit) cat log.* ;; *) cat "log.${1#*=}" ;; esac; }
+journalctl() { cat log.*; }
 """
 unused = set(blocks := re.findall(r"```sh\n(.*?)```", RUNBOOK.read_text(), re.DOTALL))
 
@@ -105,7 +104,8 @@ settle("the seed has gone")
 
 [it.do(block("./tidewire config")) for it in machines]
 settle("the upgrade")
-a.do("install /usr/local/bin/tidewire.old /usr/local/bin/tidewire && systemctl restart tidewire")
+a.do(f"systemctl stop tidewire && tidewire import /var/lib/tidewire --api {b.api} && rm -r /var/lib/tidewire/*")
+a.do("install /usr/local/bin/tidewire.old /usr/local/bin/tidewire && systemctl start tidewire")
 settle("going back")
 a.do(block("./tidewire config"))
 a.do(block("export TIDEWIRE_CONFIG"))
@@ -114,21 +114,23 @@ settle("a look for damage")
 
 key, segment = c.status()["key"], max(c.segments(), key=lambda it: it.stat().st_size)
 c.do(f"systemctl stop tidewire && mv {segment} . && : > key && tail -n 1 key.tidewire-copy > key && systemctl start tidewire")
-c.do(f"file=$PWD/{segment.name}\n" + block("incoming"))
+c.do(f"backup=$PWD/{segment.name}\n" + block('import "$backup"'))
 check(c.status()["key"] == key, "the key is another")
 settle("putting a file and a key back")
 
 (a.pool / "witness").touch()
-is_removed = lambda: a.do("until tidewire status; do sleep 0.2; done\n" + block("rm -r")) and not (a.pool / "witness").exists()
-check(until(is_removed, 60), "no stop gives its all-clear")
+a.do(f"printf %064d 7 > token; successor={b.api} successor_token=token\n" + block("$successor"))
+check(not a.pool.exists(), "a retired node's pool is kept")
+a.do("systemctl start tidewire")
+settle("retiring a node, and using its machine again")
+
+(b.pool / "witness").touch()
+b.do(block("$aside"))
+check(not list(b.folder.glob("pool*/witness")), "the old pool is kept")
 settle("starting afresh")
 
-b.do(block("held.json"))
-b.do(block("mv --no-target-directory"))
-check(until(b.is_ready, 60), "a node is not ready with a new pool")
-(aside,) = b.folder.glob("pool.*")
-b.do(f"aside={aside}\n" + block("mv -T"))
-settle("setting a pool aside and moving it back")
+b.do("backup=$PWD/backup\n" + block("cp --archive") + block('import "$backup"'))
+settle("restoring a backup")
 
 c.do("systemctl stop tidewire && cp -a /var/lib/tidewire backup && systemctl start tidewire")
 settle("a backup")
