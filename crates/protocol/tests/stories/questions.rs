@@ -265,6 +265,20 @@ fn a_flood_of_questions_is_forwarded_within_a_budget_and_stops_no_other_peers_de
 }
 
 #[test]
+fn nor_does_it_take_a_node_over_its_cap_by_asking_for_what_that_holds() {
+    let mut network = around_bob(|node, config| config.max_upload = [0, 40_000, 0, 0][node].try_into().ok());
+    let held = network.load(&[ALICE], 100, seconds(10));
+    network.run_for(seconds(10));
+    for wave in 0..200 {
+        network.forge(MALLORY, BOB, question(wave, &held));
+        network.run_for(milliseconds(50));
+    }
+    assert!(network.received(MALLORY, Traffic::Questions) < 130_000, "Mallory has sent 2 MB");
+    let his = hide(&mut network, BOB, 1);
+    assert_eq!(get(&mut network, CAROL, &his).0, Answer::Found);
+}
+
+#[test]
 fn bodies_that_were_not_fetched_cost_the_link() {
     let mut network = around_bob(|_, _| {});
     let transactions = vec![network.transaction()];
