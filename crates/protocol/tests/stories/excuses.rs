@@ -111,10 +111,8 @@ fn nor_should_it_be_in_its_last_seconds() {
     run_until_expiry(2100);
 }
 
-/// A known issue: `journal/bug-W187-ready-though-behind.md`.
-#[test]
-#[should_panic(expected = "it is ready")]
-fn a_node_should_not_be_ready_while_one_outbound_peer_of_three_delivers_a_backlog() {
+/// A node has been fetching Alice's backlog for 15 s, at ten a second. Its other two outbound peers lack that too.
+fn amid_a_slow_backlog() -> (Network, Vec<Transaction>) {
     let mut network = Network::new(&[&[], &[], &[], &[BOB, CAROL]], |node, config| {
         config.max_upload = [1000, 0, 0, 0][node].try_into().ok();
     });
@@ -124,7 +122,26 @@ fn a_node_should_not_be_ready_while_one_outbound_peer_of_three_delivers_a_backlo
     network.introduce(3, ALICE);
     network.run_for(seconds(15));
     assert!(hers.iter().any(|it| network.holds(3, it)) && !network.holds_all(3, &hers), "it is not under way");
-    assert!(!network.status(3).caught_up, "it is ready");
+    (network, hers)
+}
+
+/// W187.
+#[test]
+fn a_node_is_not_ready_while_one_outbound_peer_of_three_delivers_a_backlog() {
+    let (network, _) = amid_a_slow_backlog();
+    assert!(!network.is_ready(3), "it is ready");
+}
+
+/// A liar could do the same.
+#[test]
+fn but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most() {
+    let (mut network, hers) = amid_a_slow_backlog();
+    network.run_for(seconds(20));
+    for _ in 0..30 {
+        network.run_for(seconds(1));
+        assert!(network.is_ready(3) && !network.holds_all(3, &hers));
+        network.assert_undenied(3, &hers[hers.len() - 1..]);
+    }
 }
 
 /// A known issue: `journal/bug-H82-dialler-is-known-by-its-place.md`.

@@ -135,7 +135,7 @@ fn a_node_that_a_ferry_feeds_stays_ready_meanwhile() {
     let mut accepted = Vec::new();
     for tenths in 0..300 {
         accepted.extend(network.load(&[3], 3000, milliseconds(100)));
-        assert!(network.status(BOB).caught_up, "he is not ready after {tenths} tenths of a second");
+        assert!(network.is_ready(BOB), "he is not ready after {tenths} tenths of a second");
     }
     assert!(network.holds(BOB, &accepted[0]));
     network.assert_undenied(BOB, &accepted);
@@ -147,11 +147,11 @@ fn a_node_that_a_ferry_feeds_stays_ready_meanwhile() {
 fn so_does_one_that_began_empty_and_is_ferried_late_stamps() {
     let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE, 3], &[]], |_, _| {});
     let mut random = ChaCha8Rng::seed_from_u64(3);
-    assert!(network.status(BOB).caught_up);
+    assert!(network.is_ready(BOB));
     for halves in 0..60 {
         network.load_with(&[3], 1000, milliseconds(500), |it| {
             it.stamped(it.now_ms() - random.random_range(0..=100_000), &[])
         });
-        assert!(network.status(BOB).caught_up, "he is not ready after {halves} halves of a second");
+        assert!(network.is_ready(BOB), "he is not ready after {halves} halves of a second");
     }
 }

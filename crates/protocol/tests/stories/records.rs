@@ -61,7 +61,7 @@ fn one_of_two_that_refuses_for_good_should_not_stop_404s_for_good() {
     network.intercept(ALICE, refuse);
     network.run_for(seconds(90));
     let was_whole = network.is_whole(BOB);
-    assert!(network.status(BOB).caught_up, "she keeps him out of service");
+    assert!(network.is_ready(BOB), "she keeps him out of service");
     network.cut_off([ALICE]);
     network.run_for(seconds(45));
     assert_all_is_well(&network, &[BOB, CAROL], &[]);
@@ -100,7 +100,7 @@ fn strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_d
 fn what_they_have_shown_is_owed_if_they_are_no_minority_but_it_stays_ready() {
     for (count, stay) in [(1, milliseconds(400)), (1, seconds(4)), (3, seconds(9))] {
         let network = claimed_by_newcomers(count, stay, |_, _| {});
-        assert!(!network.is_whole(ALICE) && network.status(ALICE).caught_up);
+        assert!(!network.is_whole(ALICE) && network.is_ready(ALICE));
     }
 }
 
@@ -116,7 +116,7 @@ fn but_a_dialler_that_has_ever_brought_it_a_payment_is_believed() {
 fn its_lie_should_not_outlast_it_by_minutes() {
     let mut network = claimed_by_newcomers(1, milliseconds(400), |it, node| drop(it.load(&[node], 1, seconds(1))));
     network.run_for(seconds(120));
-    assert!(network.status(ALICE).caught_up, "it keeps her out of service");
+    assert!(network.is_ready(ALICE), "it keeps her out of service");
     assert!(network.is_whole(ALICE), "she gives no 404");
 }
 
@@ -132,7 +132,7 @@ fn nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as
     network.salvage(ALICE, &old);
     network.lie(ALICE, 1);
     network.run_for(seconds(120));
-    assert!(network.holds(BOB, &old) && network.status(BOB).caught_up, "she keeps him out of service");
+    assert!(network.holds(BOB, &old) && network.is_ready(BOB), "she keeps him out of service");
     assert!(network.is_whole(BOB), "he gives no 404");
 }
 

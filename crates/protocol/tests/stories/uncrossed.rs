@@ -34,7 +34,7 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
     network.run_for(milliseconds(200));
     for tenths in 0.. {
         [BOB, ERIN].iter().for_each(|&it| network.assert_undenied(it, &his));
-        assert!(tenths < 3000 && network.status(BOB).caught_up);
+        assert!(tenths < 3000 && network.is_ready(BOB));
         if network.holds_all(ERIN, &his) {
             assert!(tenths > 200, "it came too soon to tell");
             break;

@@ -261,7 +261,7 @@ impl Drop for Network {
 
 /// What `/readyz` says of catching up.
 pub fn is_ready(status: &Status) -> bool {
-    status.caught_up
+    status.caught_up && !status.is_behind
 }
 
 /// The API's own check, which it makes before and after all else.
