@@ -149,3 +149,12 @@ fn a_peer_of_the_first_release_is_refused_whichever_end_dials_and_the_operator_i
         assert!([ALICE, BOB].iter().all(|&node| network.status(node).peers.is_empty()));
     }
 }
+
+/// `c1710f9c` asks only a peer with bit 4,096 for its all-clear, and answers each Done with Kept, and perhaps Retracted.
+#[test]
+fn the_last_release_is_offered_no_promise_and_its_own_does_not_end_the_link() {
+    assert!(!Features::ALL.has(Features(4096)));
+    for answer in [&[3, 26, 1, 0][..], &[2, 26, 3]] {
+        assert_eq!(Message::decode(&mut answer.into()), Ok(Some(Message::KeepAlive)));
+    }
+}

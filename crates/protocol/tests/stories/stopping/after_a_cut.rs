@@ -1,5 +1,7 @@
 //! A node stops for good while its peers are still catching up with it.
 
+use tidewire_protocol::wire::HandoverStep;
+
 use super::*;
 
 /// All have been cut off for 4 s. Alice begins to stop so long after the heal.
@@ -37,4 +39,18 @@ fn nor_should_it_at_a_peer_that_it_has_not_asked() {
     assert_nothing_stays_unproven(|| {
         Network::new(&[&[CAROL], &[ALICE, CAROL], &[ALICE]], |_, it| it.discovers = false)
     });
+}
+
+/// Alice saw Bob hold her payment just before he lost it. Her Done is the last that he hears of her.
+#[test]
+fn a_done_that_crosses_the_news_of_damage_covers_nothing() {
+    let mut network = Network::line(2);
+    let payment = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    network.intercept(ALICE, |_, _| None);
+    network.damage(BOB, &payment[0]);
+    network.run_for(milliseconds(100));
+    network.forge(ALICE, BOB, Message::Handover(HandoverStep::Done));
+    network.run_for(milliseconds(500));
+    assert_eq!(network.peers(BOB, |peer| peer.is_unverified_peer), [ALICE].into());
 }
