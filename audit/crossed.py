@@ -239,8 +239,12 @@ def bequest():
         leaver, *heirs = random.sample(network.nodes, 3)
         ailing = {"leaver": [leaver], "heir": heirs[:1], "heirs": heirs}[where]
         with network.fault(f"retired, with {ailment} at {where}", *network.nodes):
-            cleared += bequeath(network, leaver, heirs, ailing, AILMENTS[ailment])
+            imported = bequeath(network, leaver, heirs, ailing, AILMENTS[ailment])
         await_all(network)
+        if imported is not None:
+            cleared += 1
+            lost = set(imported).difference(*(node.ids() for node in heirs))
+            check("an import outlasts a loss of power at every peer", not lost, (leaver, ailing, ailment, len(lost)))
         for node in network.nodes:
             node.takes_clients, node.unreadable_until = True, now() + 3
         sleep(1)
@@ -251,12 +255,15 @@ def bequest():
 
 
 def bequeath(network, leaver, heirs, ailing, dials):
-    """The leaver is cut off for a moment first, so that it has something to hand on."""
+    """The leaver is cut off for a moment first, so that it has something to hand on. Gives its OKs, if its pool is removed."""
     network.wires.isolate(leaver)
     sleep(1)
     for node in ailing:
         node.takes_clients, node.unreadable_until = False, math.inf
         node.clock_lead_s = max(node.clock_lead_s, dials.get("clock_ahead_s", 0))
+    # Among three, a wrong clock puts the others' time in dispute too. They may then refuse, but not deny.
+    for node in network.nodes if "clock_ahead_s" in dials else []:
+        node.unreadable_until = math.inf
     sleep(0.5)
     for node in ailing:
         node.afflict(**dials)
@@ -274,12 +281,9 @@ def bequeath(network, leaver, heirs, ailing, dials):
         node.afflict()
         network.alter_folder(node, "afresh" if node is leaver and is_cleared else "power")
         node.start()
-    if is_cleared:
-        lost = set(confirmed).difference(*(node.ids() for node in heirs))
-        check("an import outlasts a loss of power at every peer", not lost, (leaver, ailing, dials, len(lost)))
     for node in network.nodes:
         network.wires.isolate(node, False)
-    return is_cleared
+    return list(confirmed) if is_cleared else None
 
 
 def twilight():
