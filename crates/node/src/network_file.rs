@@ -53,16 +53,11 @@ pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> 
 }
 
 /// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
-pub(crate) fn claim(config: &Config, mut store: Store) -> Result<Store, StartError> {
+pub(crate) fn claim(config: &Config, store: Store) -> Result<Store, StartError> {
     let read_changes = |store: &Store| changes(config, store).map_err(|error| StartError::Record(path(config), error));
     let changes = read_changes(&store)?;
     if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
-    }
-    if !changes.0.is_empty() && store.reader().stats().segments > 1 {
-        // A copy of this folder may have gone on under the old settings. A full disk is no obstacle here either.
-        let _ = store.part_from_copies();
-        store = store.reopen().map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
     }
     if let Err(error) = record(config, &store, &changes) {
         // A full disk is no obstacle, provided that the next start would take these settings too.
@@ -110,10 +105,6 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
         && !has_put_off.load(Ordering::Relaxed)
     {
         return Err(StartError::Unread(config.data_dir.clone()));
-    }
-    if !changes.0.is_empty() {
-        // A copy of this folder may have gone on under the old settings.
-        store.part_from_copies().map_err(|error| StartError::Record(path(config), io::Error::other(error)))?;
     }
     record_or_undo(config, store, &changes).map_err(|error| StartError::Record(path(config), error))?;
     let [all, alive] = [Slice(0), floor_at(now_ms)].map(|floor| {

@@ -39,7 +39,6 @@ pub(crate) struct Catalog {
     pub cleared: Cleared,
     pub bygones: Bygones,
     quarantined_bytes: u64,
-    partial_bytes: u64,
     /// The first slice that is not hidden.
     floor: Slice,
     pub floor_falls: u64,
@@ -112,7 +111,6 @@ impl Catalog {
             cleared: Cleared::default(),
             bygones: Bygones::default(),
             quarantined_bytes: 0,
-            partial_bytes: 0,
             floor,
             floor_falls: 0,
             kept_from: Slice(0),
@@ -165,11 +163,9 @@ impl Catalog {
         self.unsealed_rows -= rows;
     }
 
-    /// Puts the same segment, with an exact copy of its file, in its place. Damage that has just been found stays to be mended.
-    pub fn reopen(&mut self, copy: Arc<Segment>) {
-        if !self.needs_repair(copy.number()) {
-            self.filed_mut(copy.number()).segment = copy.clone();
-        }
+    /// Puts the same segment, under another name, in its place.
+    pub fn rename(&mut self, renamed: Arc<Segment>) {
+        self.filed_mut(renamed.number()).segment = renamed.clone();
     }
 
     /// Puts a rewritten segment in the place of its original, and returns how many transactions damage has cost.
@@ -286,18 +282,18 @@ impl Catalog {
         self.has_damaged_segment() || self.salvage.is_under_way
     }
 
-    pub fn may_have_more(&self) -> bool {
-        self.is_mending() || self.quarantined_bytes > 0
+    pub fn has_quarantined_files(&self) -> bool {
+        self.quarantined_bytes > 0
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_foreign_files(&mut self, count: u64) -> bool {
+        std::mem::replace(&mut self.stats.foreign_files, count) != count
     }
 
     pub fn set_quarantined_bytes(&mut self, bytes: u64) {
         self.stats.disk_bytes += bytes;
         self.stats.disk_bytes -= std::mem::replace(&mut self.quarantined_bytes, bytes);
-    }
-
-    pub fn set_partial_bytes(&mut self, bytes: u64) {
-        self.stats.disk_bytes += bytes;
-        self.stats.disk_bytes -= std::mem::replace(&mut self.partial_bytes, bytes);
     }
 
     /// Has the owner told of a slice that has gained something by salvage, as it is of a loss.

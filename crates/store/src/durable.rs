@@ -3,12 +3,10 @@
 //! That it was inserted and synced is not enough: damage may have taken it since, or its file may have lost its name.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::sync::Arc;
 
 use tidewire_transaction::TransactionId;
 
-use crate::File;
+use crate::error::POISONED;
 use crate::segment::Segment;
 use crate::shared::Shared;
 
@@ -40,7 +38,7 @@ impl Shared {
     }
 
     /// Whether all of it has expired, so that its file may have been deleted.
-    pub fn is_spent(&self, segment: &Segment) -> bool {
+    fn is_spent(&self, segment: &Segment) -> bool {
         let (catalog, number) = (self.catalog(), segment.number());
         catalog.segment(number).is_none()
             || catalog.first_finished_from(number).is_some_and(|it| it.number() == number)
@@ -53,15 +51,15 @@ impl Shared {
         if folder.check_identity().is_err() {
             return 0;
         }
-        let size = |named: Arc<dyn File>| if segment.is_other_than(&*named) { Ok(0) } else { named.size() };
-        match folder.open_segment(segment.number()).and_then(size) {
-            Ok(size) => size,
-            Err(error) => {
-                if error.kind() == ErrorKind::NotFound && !self.is_spent(segment) {
-                    self.report_damage(segment);
-                }
-                0
+        let size = folder.size_under_name(segment);
+        if matches!(size, Ok(None)) {
+            // The compactor may be giving it another name.
+            let _settled = self.swapping.lock().expect(POISONED);
+            let has_that_name = self.catalog().segment(segment.number()).is_some_and(|it| it.name() == segment.name());
+            if has_that_name && !self.is_spent(segment) {
+                self.report_damage(segment);
             }
         }
+        size.ok().flatten().unwrap_or(0)
     }
 }

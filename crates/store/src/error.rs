@@ -37,9 +37,9 @@ pub enum DiskError {
     /// A read or a write failed, most likely because the disk is full. Nothing is lost, and the store keeps trying.
     #[error("the disk is full or failing: {0}")]
     Stalled(String),
-    /// A sync failed, so the system may have dropped writes, and a second sync would not say so. This is final: the
-    /// node should stop. Opening the store again finds everything that was reported as synced.
-    #[error("the disk failed to sync, and may have lost recent writes: {0}")]
+    /// A sync failed, so the system may have dropped writes, and a second sync would not say so. Or the folder has been
+    /// moved. This is final: the node should stop. Opening that folder again finds everything that was reported as synced.
+    #[error("{0}")]
     Failed(String),
 }
 
@@ -49,6 +49,6 @@ impl DiskError {
     }
 
     pub(crate) fn failed(error: io::Error) -> Self {
-        Self::Failed(error.to_string())
+        Self::Failed(format!("the disk failed to sync, and may have lost recent writes: {error}"))
     }
 }

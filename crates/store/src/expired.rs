@@ -24,7 +24,7 @@ pub struct Unread {
 
 /// The greatest position, time of admission and slice among the expired records that are no longer in the files.
 ///
-/// It is the name of an empty file, which can be changed on a full disk, and which earlier releases pay no heed to.
+/// It is the name of an empty file, which can be changed on a full disk.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Cleared {
     position: u64,

@@ -81,6 +81,7 @@ impl Export {
             }
             // The manifest tells a torn write from a loss, and knows of files that are gone.
             let mut known = checked.join().expect("checking does not panic");
+            known.retain(|(_, flaw)| *flaw != Flaw::Foreign);
             flaws.retain(|(name, _)| known.iter().all(|(other, _)| other != name));
             known.retain(|(_, flaw)| flaw.is_damage() && !matches!(flaw, Flaw::Index | Flaw::Duplicates(_)));
             known.into_iter().chain(flaws).collect()

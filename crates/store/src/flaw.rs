@@ -11,8 +11,10 @@ pub enum Flaw {
     LostBytes(u64),
     /// Its file is gone.
     Missing,
-    /// Its file is another, as from a backup that has gone on by itself.
+    /// Its file is another than the manifest says.
     Replaced,
+    /// The node did not write it, and leaves it alone.
+    Foreign,
     /// So many of its transactions are in an older segment too.
     Duplicates(u64),
     /// Its index is damaged or unfinished.
@@ -28,9 +30,9 @@ pub enum Flaw {
 }
 
 impl Flaw {
-    /// Whether it takes more than a crash in the middle of a write to explain it.
+    /// Whether the pool is the worse for it. A crash in the middle of a write explains a torn end.
     pub fn is_damage(self) -> bool {
-        !matches!(self, Self::TornEnd(_))
+        !matches!(self, Self::TornEnd(_) | Self::Foreign)
     }
 }
 
@@ -41,6 +43,9 @@ impl fmt::Display for Flaw {
             Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
             Self::Missing => write!(out, "the file is missing"),
             Self::Replaced => write!(out, "it is not the file that the pool had under this name"),
+            Self::Foreign => {
+                write!(out, "it is no part of the pool; `tidewire import` restores any transactions in it")
+            }
             Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),

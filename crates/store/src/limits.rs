@@ -5,7 +5,7 @@ use tidewire_transaction::{Lifetime, Slice};
 const MIB: u64 = 1 << 20;
 
 /// The version of the format that `docs/store.md` describes.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 /// A position has 26 bits for where a record began in its segment.
 pub(crate) const SEGMENT_SIZE_MAX: u64 = 1 << 26;
 /// Rows in one segment's index. Ordinary traffic fills a segment with 140,000, which take 11 MB until it is sealed.

@@ -1,8 +1,8 @@
 //! Files that may hold the only copy of a transaction, but can have no place in the log.
 //!
-//! There are two kinds. One is the original of a segment that had to do without sectors that could not be read, since no
-//! test tells a sector that is lost from one that will be back in an hour. The other is a segment's file that was missing
-//! or [partial](crate::partial), and has come back after streams have passed its place.
+//! Such a file is the original of a segment that had to do without sectors that could not be read, since no test tells a sector
+//! that is lost from one that will be back in an hour. Or a start has found it under one of the store's names, and it is not
+//! the form of the segment that streams have seen.
 //!
 //! The compactor reads through each, and has the owner *salvage* what the pool lacks by appending it to the log. A file is
 //! removed only once all that it holds is on the disk elsewhere, or has expired. Until then it leaves a [`Doubt`].
@@ -10,13 +10,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::File;
+use crate::disk::size_of;
 use crate::doubt::{Doubt, Doubts, Reach, decode_reach, encode_reach};
-use crate::folder::Folder;
-use crate::partial::{Fingerprint, Term, count_room, size_of};
+use crate::folder::{self, Folder};
+use crate::index::Share;
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::shared::Shared;
 use crate::unreadable::Unreadable;
@@ -30,8 +32,8 @@ pub type Rule = Box<dyn Fn(&Transaction) -> bool + Send>;
 
 pub(crate) struct Quarantine {
     files: Vec<Quarantined>,
-    /// Those that cannot be opened yet, by name.
-    unopened: BTreeMap<String, Doubt>,
+    /// Those that cannot be opened yet, by number and name.
+    unopened: BTreeMap<(u64, String), Doubt>,
     /// It allows nothing until the owner has given one.
     pub rule: Rule,
 }
@@ -42,10 +44,15 @@ struct Quarantined {
     checksum: Checksum,
     size: u32,
     term: Term,
-    /// What it was when it was last read to its end, unless that showed it to be complete.
-    partial: Option<Fingerprint>,
     pass: Pass,
     doubt: Doubt,
+}
+
+/// How long a file whose stamps are not known may hold something unexpired.
+struct Term {
+    began_at: Instant,
+    /// Whatever it holds was stamped before this slice. Not known until the owner is sure of the time.
+    end: Option<Slice>,
 }
 
 /// One reading of a file.
@@ -53,10 +60,8 @@ struct Quarantined {
 struct Pass {
     offset: u32,
     is_over: bool,
-    /// From before it began.
-    fingerprint: Option<Fingerprint>,
-    /// How many records it has found in their places.
-    count: u32,
+    /// The room that its last step found the pool to lack.
+    room_wanted: u64,
     /// What the last step gave to the owner.
     offered: Vec<TransactionId>,
     /// Whether something that was offered has not reached the disk.
@@ -86,65 +91,64 @@ impl Quarantine {
         Self { files: Vec::new(), unopened: BTreeMap::new(), rule: Box::new(|_| false) }
     }
 
-    /// Takes in the files that have been put in quarantine since the last call, of which one may be known by name.
-    pub fn list(&mut self, folder: &Folder, shared: &Shared, mut known: Option<(String, Reach)>) -> io::Result<()> {
-        let listed = folder.quarantined()?;
+    /// Takes in a file that the store has put in quarantine. `reach` is given if that was just now, and it is known.
+    pub fn take_in(&mut self, folder: &Folder, shared: &Shared, (number, name): (u64, String), reach: Option<Reach>) {
+        let checksum = folder.checksum(number);
+        reach.iter().for_each(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
+        let doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
+        if let Err(error) = self.open(folder, (number, name.clone()), doubt) {
+            tracing::error!(file = name, "cannot open a file in quarantine: {error}");
+        }
+        self.report(shared);
+    }
+
+    fn open(&mut self, folder: &Folder, (number, name): (u64, String), mut doubt: Doubt) -> io::Result<()> {
+        match folder.disk().open(&name).and_then(|file| Ok((size_of(&*file)?, file))) {
+            Ok((size, file)) => {
+                let (checksum, term) = (folder.checksum(number), Term { began_at: Instant::now(), end: None });
+                doubt.read_directory(&*file, checksum, size);
+                self.files.push(Quarantined { name, file, checksum, size, term, pass: Pass::default(), doubt });
+                Ok(())
+            }
+            Err(error) => {
+                self.unopened.insert((number, name), doubt);
+                Err(error)
+            }
+        }
+    }
+
+    /// Forgets the files that the operator has taken away, and begins to read anew each that may now yield more.
+    pub fn review(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
+        let listed = folder::quarantined(folder.disk())?;
         for gone in self.files.extract_if(.., |file| listed.iter().all(|(_, name)| *name != file.name)) {
             folder.forget_reach(&gone.name);
         }
-        // One that has grown is taken in anew.
-        self.files.retain(|file| !file.has_grown());
-        let mut was_unopened = std::mem::take(&mut self.unopened);
-        for (number, name) in listed {
-            if self.files.iter().all(|file| file.name != name) {
-                let (size, file) = match folder.open_set_aside(&name).and_then(|file| Ok((size_of(&*file)?, file))) {
-                    Ok(opened) => opened,
-                    Err(error) => {
-                        let doubt = was_unopened.remove(&name).unwrap_or_else(|| {
-                            tracing::error!(file = name, "cannot open a file in quarantine: {error}");
-                            Doubt::new(None)
-                        });
-                        self.unopened.insert(name, doubt);
-                        continue;
-                    }
-                };
-                let checksum = folder.checksum(number);
-                let reach = known.take_if(|(known, _)| *known == name).map(|(_, reach)| reach);
-                let reach = reach.inspect(|reach| folder.save_reach(&name, &encode_reach(reach, checksum)));
-                let mut doubt = Doubt::new(reach.or_else(|| decode_reach(&folder.saved_reach(&name)?, checksum)));
-                doubt.read_directory(&*file, checksum, size);
-                let (term, pass) = (Term::begin(), Pass::default());
-                self.files.push(Quarantined { name, file, checksum, size, term, partial: None, pass, doubt });
+        for (file, doubt) in std::mem::take(&mut self.unopened).into_iter().filter(|(file, _)| listed.contains(file)) {
+            let _ = self.open(folder, file, doubt);
+        }
+        for Quarantined { file, pass, .. } in self.files.iter_mut().filter(|file| file.pass.is_over) {
+            if pass.has_failed || pass.unreadable.has_come_back(&**file) {
+                *pass = Pass::default();
             }
         }
         self.report(shared);
         Ok(())
     }
 
-    /// Begins to read anew each file that may now yield more.
-    pub fn retry(&mut self) {
-        for Quarantined { file, pass, .. } in self.files.iter_mut().filter(|file| file.pass.is_over) {
-            if pass.has_failed || pass.unreadable.has_come_back(&**file) {
-                *pass = Pass::default();
-            }
-        }
-    }
-
     /// Reads on until the owner has something to salvage. Returns whether there is more to do once it has.
     pub fn advance(&mut self, folder: &Folder, shared: &Shared) -> bool {
         loop {
             self.files.retain_mut(|file| !(file.is_spent(shared) && file.leave(folder, shared).is_ok()));
-            let is_under_way = self.report(shared);
-            let next = self.files.iter_mut().find(|file| !file.pass.is_over);
-            match next {
+            self.report(shared);
+            // One that waits for room may get it from another that the pool has no need of.
+            match self.files.iter_mut().find(|file| !file.pass.is_over && fits(file.pass.room_wanted, shared)) {
                 Some(file) if !shared.is_closing() && has_owner_finished(shared) => file.step(shared, &self.rule),
-                _ => return is_under_way,
+                next => return next.is_some(),
             }
         }
     }
 
-    /// Returns whether a file is being read.
-    fn report(&mut self, shared: &Shared) -> bool {
+    fn report(&mut self, shared: &Shared) {
         let mut doubts = Doubts::default();
         self.files.iter_mut().for_each(|file| doubts.add(&mut file.doubt, shared));
         self.unopened.values_mut().for_each(|doubt| doubts.add(doubt, shared));
@@ -153,7 +157,31 @@ impl Quarantine {
         catalog.salvage.doubts_lifted += u64::from(!doubts.include(&catalog.salvage.doubts));
         catalog.salvage.doubts = doubts;
         catalog.salvage.is_under_way = self.files.iter().any(|file| !file.pass.is_over);
-        catalog.salvage.is_under_way
+    }
+}
+
+/// The most that these records can add to the size of the pool.
+pub(crate) fn room_for(records: &[Record]) -> u64 {
+    let room = |record: &Record| Share { count: 1, body_bytes: record.transaction.size() as u32 }.disk_bytes();
+    if records.is_empty() { 0 } else { records.iter().map(room).sum::<u64>() + Share::SEGMENT_OVERHEAD }
+}
+
+/// A salvage may take the room that is kept for a rewrite, which peers cannot.
+fn fits(bytes: u64, shared: &Shared) -> bool {
+    bytes == 0 || shared.catalog().size() + bytes <= shared.config.max_size
+}
+
+impl Term {
+    fn is_over(&mut self, shared: &Shared) -> bool {
+        let (catalog, span_ms) = (shared.catalog(), shared.config.lifetime.span_ms());
+        if catalog.kept_from() > Slice(0) {
+            // The present is a lifetime after the floor, and no node takes a stamp that is another ahead of that.
+            let lifetime = span_ms.div_ceil(Slice::MS);
+            self.end.get_or_insert(Slice(catalog.end().0.max(catalog.floor().0 + lifetime) + lifetime));
+        }
+        // A clock that was behind passes the end as it is put right, so the time must really have gone by.
+        let is_old = self.began_at.elapsed() >= Duration::from_millis(2 * span_ms);
+        is_old && self.end.is_some_and(|end| end <= catalog.kept_from())
     }
 }
 
@@ -166,17 +194,10 @@ fn has_owner_finished(shared: &Shared) -> bool {
 }
 
 impl Quarantined {
-    fn has_grown(&self) -> bool {
-        size_of(&*self.file).is_ok_and(|size| size > self.size)
-    }
-
     fn step(&mut self, shared: &Shared, rule: &Rule) {
         let (pass, floor) = (&mut self.pass, shared.catalog().floor());
         pass.has_failed |= shared.read_back(&std::mem::take(&mut pass.offered)).contains(&false);
         let mut records = Vec::new();
-        if pass.offset == 0 {
-            pass.fingerprint = Fingerprint::of(&*self.file, self.size);
-        }
         if pass.offset >= self.size {
             return self.end_pass();
         }
@@ -184,12 +205,11 @@ impl Quarantined {
         let scanner = Scanner::new(&*self.file, self.checksum, pass.offset..self.size);
         let mut scanner = scanner.reading_around(&mut pass.unreadable);
         while scanner.offset() < step_end
-            && let Some((record, is_in_place)) = scanner.next_anywhere()
+            && let Some((_, record)) = scanner.next()
         {
-            pass.count += u32::from(is_in_place);
             records.push(record);
         }
-        pass.offset = scanner.offset();
+        let next_offset = scanner.offset();
         let slice_of = |record: &Record| record.transaction.id().slice();
         pass.hidden.extend(records.extract_if(.., |record| slice_of(record) < floor).map(|record| slice_of(&record)));
 
@@ -198,15 +218,16 @@ impl Quarantined {
         records.retain(|_| is_held.next() == Some(false));
         pass.refused
             .extend(records.extract_if(.., |record| !rule(&record.transaction)).map(|record| slice_of(&record)));
-        pass.offered = ids(&records);
-        shared.catalog().salvage.records = records;
+        pass.room_wanted = room_for(&records);
+        if fits(pass.room_wanted, shared) {
+            (pass.offset, pass.room_wanted, pass.offered) = (next_offset, 0, ids(&records));
+            shared.catalog().salvage.records = records;
+        }
     }
 
     fn end_pass(&mut self) {
         let pass = &mut self.pass;
-        let is_complete = self.doubt.listed_count() == Some(pass.count);
         pass.is_over = true;
-        pass.has_failed |= pass.unreadable.is_empty() && !is_complete && pass.fingerprint.is_none();
         if pass.has_failed || !pass.unreadable.is_empty() {
             return self.doubt.read_directory(&*self.file, self.checksum, self.size);
         }
@@ -217,7 +238,6 @@ impl Quarantined {
             );
         }
         self.doubt.narrow_to(&(&pass.hidden | &pass.refused));
-        self.partial = pass.fingerprint.filter(|_| !is_complete);
     }
 
     /// Whether it holds nothing that the pool lacks. Begins anew if the clock has been put back to show more.
@@ -235,7 +255,6 @@ impl Quarantined {
         self.term.is_over(shared) || self.doubt.is_settled(kept_from)
     }
 
-    /// Removes it, or makes it [partial](crate::partial) if more may yet be written to it.
     fn leave(&mut self, folder: &Folder, shared: &Shared) -> io::Result<()> {
         let note_failure = |error| io::Error::other(shared.note_failure(error));
         // Until now the file itself has told the next run to check the order of what was salvaged.
@@ -244,12 +263,7 @@ impl Quarantined {
             folder.record_gap(segment).map_err(note_failure)?;
         }
         folder.forget_reach(&self.name);
-        if let Some(fingerprint) = self.partial.filter(|_| !self.term.is_over(shared)) {
-            folder.make_partial(&self.name, self.checksum.segment(), fingerprint).map_err(note_failure)?;
-            return count_room(folder, shared);
-        }
-        folder.stop_watching(&self.name, self.checksum.segment())?;
-        folder.remove_set_aside(&self.name)?;
+        folder.remove(&self.name)?;
         tracing::info!(file = self.name, "removed a file from quarantine, since it holds nothing that the pool lacks");
         Ok(())
     }

@@ -10,14 +10,12 @@ use bytes::BufMut;
 
 use crate::folder::{open_if_there, open_or_create};
 use crate::record::{Checksum, Position};
-use crate::unreadable::insist;
+use crate::unreadable::{SECTOR, insist};
 use crate::{Disk, DiskError, File};
 
 pub(crate) const ROLL: &str = "roll";
 /// Far more than any pool's roll takes.
 const SIZE_MAX: u64 = 1 << 20;
-/// So much is written whole or not at all.
-const SECTOR: usize = 512;
 
 /// The numbers on the roll, if it is intact.
 pub(crate) fn read(disk: &dyn Disk, checksum: Checksum) -> io::Result<Option<BTreeSet<u64>>> {

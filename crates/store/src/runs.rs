@@ -1,7 +1,7 @@
 //! The runs of the process that a folder has seen.
 //!
-//! A folder and its copy have a past in common, but either may hold more of it than the other, and they go on to use the
-//! same positions for other records. So a cursor carries the random *tag* of the run that gave it out, and counts only in
+//! A folder and its copy have a past in common, but either may hold more of it than the other, and they go on with
+//! other records. So a cursor carries the random *tag* of the run that gave it out, and counts only in
 //! a folder that descends from that run.
 //!
 //! Only the cursor of a record, in a folder that has never lost one, carries the tag of the run that wrote it instead. Its
@@ -19,6 +19,8 @@ use crate::record::Position;
 
 /// Cursors into runs before these start from the beginning.
 const RUNS_MAX: usize = 256;
+/// Two runs begin with the same number once in so many times.
+const LEAP_MAX: u64 = 1 << 20;
 const SUFFIX: &str = ".run";
 
 /// Each run is an empty file, which most full disks have room for, and whose name cannot be torn.
@@ -51,16 +53,18 @@ impl Runs {
         self.runs.last().map(|run| run.first_segment)
     }
 
-    /// Adds a new run, and forgets the oldest.
-    pub fn begin(&mut self, disk: &dyn Disk, first_segment: u64) -> io::Result<()> {
+    /// Adds a new run, and forgets the oldest. Returns the number of its first segment.
+    ///
+    /// A position that a follower has seen must not be used again, even if its segment never got a file. The random leap
+    /// keeps the names of this run's files apart from those in other pools, and in copies of this one.
+    pub fn begin(&mut self, disk: &dyn Disk, newest_segment: Option<u64>) -> io::Result<u64> {
+        let last = newest_segment.max(self.last_start()).unwrap_or(0);
+        // After 260,000 starts, the numbers that are left must last.
+        let leap = if last < Position::SEGMENT_LIMIT / 2 { rand::random_range(0..LEAP_MAX) } else { 0 };
+        let first_segment = last + SEGMENTS_UNWRITTEN_MAX + leap;
         self.runs.push(Run { first_segment, tag: rand::random() });
-        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).try_for_each(|old| disk.remove(&old.name()))
-    }
-
-    /// Records a run that has never been, at a random distance of a thousand restarts or more after this segment.
-    pub fn leap(disk: &dyn Disk, segment: u64) -> io::Result<()> {
-        let first_segment = segment + SEGMENTS_UNWRITTEN_MAX * rand::random_range(1 << 10..1 << 14);
-        disk.create(&Run { first_segment, tag: rand::random() }.name()).map(drop)
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).try_for_each(|old| disk.remove(&old.name()))?;
+        Ok(first_segment)
     }
 
     /// Gives the present run its file. Until that is synced, a later run would not know its cursors.

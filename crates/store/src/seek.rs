@@ -38,22 +38,6 @@ pub(crate) fn before_time(shared: &Arc<Shared>, admitted_at_ms: u64) -> Result<C
     }
 }
 
-/// Reads the first segment whose times that search needs, and nobody has noted. Returns whether there was one.
-pub(crate) fn prepare(shared: &Shared, admitted_at_ms: u64) -> Result<bool, ReadError> {
-    let (folder, next) = (shared.folder.upgrade(), |number| shared.catalog().first_segment_from(number));
-    for segment in std::iter::successors(next(0), |segment| next(segment.number() + 1)) {
-        match segment.known_times(folder.as_deref()) {
-            Some(times) if times.latest_ms < admitted_at_ms => {}
-            Some(_) => break,
-            None => {
-                segment.times(folder.as_deref()).inspect_err(|error| shared.report_failed_read(&segment, error))?;
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
-}
-
 /// A position up to which every record is earlier, and not far from the last such. `None` if all are.
 fn earlier_position(shared: &Shared, admitted_at_ms: u64) -> Result<Option<Position>, ReadError> {
     let (folder, next) = (shared.folder.upgrade(), |number| shared.catalog().first_segment_from(number));

@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use std::slice::from_ref;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak, mpsc};
-use std::time::Instant;
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
@@ -45,9 +44,7 @@ pub(crate) struct Shared {
     /// The writer waits on this with the tail, and the compactor on the next with the catalog.
     pub writer_bell: Condvar,
     pub compactor_bell: Condvar,
-    /// When all the records were last [found](crate::proofreading) intact on the device itself.
-    pub read_cold_at: Mutex<Option<Instant>>,
-    /// Held while a rewritten file has a segment's name, and the catalog still has the old one. The count follows each time.
+    /// Held while a segment's file has a new name, and the catalog still has the old one. The count follows each time.
     pub swapping: Mutex<()>,
     pub swaps: AtomicU64,
     pub formats_lost: AtomicU64,
@@ -67,7 +64,6 @@ impl Shared {
             blocks: BlockCache::default(),
             writer_bell: Condvar::new(),
             compactor_bell: Condvar::new(),
-            read_cold_at: Mutex::default(),
             swapping: Mutex::default(),
             swaps: AtomicU64::new(0),
             formats_lost: AtomicU64::new(0),

@@ -21,6 +21,8 @@ pub struct Stats {
     pub damage_found: u64,
     /// Times that `format` was, which costs no record.
     pub formats_lost: u64,
+    /// Files in its folder that are no part of it, as of a few seconds ago.
+    pub foreign_files: u64,
 }
 
 impl Stats {

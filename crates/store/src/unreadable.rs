@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use crate::{File, ReadError};
 
-const SECTOR: usize = 512;
+pub(crate) const SECTOR: usize = 512;
 
 pub(crate) fn read(file: &dyn File, offset: u32, size: usize) -> Result<Vec<u8>, ReadError> {
     let mut bytes = vec![0; size];

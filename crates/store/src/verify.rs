@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use tidewire_transaction::Slice;
 
-use crate::folder::{self, WATERMARK, segment_name};
+use crate::disk::size_of;
+use crate::folder::{self, SegmentName, WATERMARK};
 use crate::index::Key;
-use crate::manifest::{self, Manifest};
-use crate::record::{Checksum, Position, Scanner};
+use crate::manifest::{Entry, Manifest};
+use crate::record::{Checksum, Scanner};
 use crate::roll::{self, ROLL};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::table::Table;
 use crate::unreadable::Unreadable;
-use crate::{Disk, File, Flaw, OpenError};
+use crate::{Disk, File, Flaw, OpenError, migrate};
 
 /// What a pool holds, and what is wrong with it.
 #[derive(Debug, Default)]
@@ -35,29 +36,28 @@ pub struct Verification {
 /// Reads every segment, and meanwhile tells `progress` how many bytes are done, and of how many.
 pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
     let (identity, manifest) = folder::inspect(disk)?;
-    let total = manifest.present.iter().map(|&number| folder::open_segment(disk, identity.checksum(number))?.size());
+    let total = manifest.present.values().map(|name| disk.open(&name.to_string())?.size());
     let total = total.sum::<Result<_, _>>()?;
     let (mut found, mut holders) = (Verification::default(), BTreeMap::<Slice, Vec<_>>::new());
     progress(0, total);
     for (number, loss) in manifest.missing() {
-        found.note(number, [Flaw::Missing].into_iter().chain(loss));
+        let name = manifest.entry(number).map_or(SegmentName::growing(number), |entry| entry.file);
+        found.note(name, [Flaw::Missing].into_iter().chain(loss));
     }
-    for &number in &manifest.present {
-        let (file, checksum) = (folder::open_segment(disk, identity.checksum(number))?, identity.checksum(number));
+    for (&number, &name) in &manifest.present {
+        let (file, checksum) = (disk.open(&name.to_string())?, identity.checksum(number));
         let size = file.size()?;
-        let sealed = Table::open(&*file, checksum, size).ok().flatten();
-        let is_replaced = manifest.is_replaced(&*file, checksum, sealed.as_ref().map(|(table, _)| table));
-        found.note(number, is_replaced.then_some(Flaw::Replaced));
-        let (segment, listings) = match sealed {
+        let (segment, listings) = match Table::open(&*file, checksum, size).ok().flatten() {
             Some((table, listings)) => {
-                found.check_sealed(&*file, checksum, &table);
-                (Segment::sealed(checksum, file, table), listings)
+                let is_replaced = manifest.count(number).is_some_and(|listed| listed != table.count());
+                found.note(name, is_replaced.then_some(Flaw::Replaced));
+                found.check_sealed(name, &*file, checksum, &table);
+                (Segment::sealed(name, checksum, file, table), listings)
             }
             None => {
-                let size = size.min(2 * Position::ORIGIN_LIMIT) as u32;
-                let rows = found.check_unsealed(disk, &*file, checksum, size, &manifest);
+                let rows = found.check_unsealed(disk, name, &*file, checksum, &manifest)?;
                 let listings = rows.listings();
-                (Segment::open(checksum, file, rows), listings)
+                (Segment::open(name, checksum, file, rows), listings)
             }
         };
         let segment = Arc::new(segment);
@@ -71,21 +71,22 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
         found.flaws.push((WATERMARK.into(), Flaw::Record));
     }
     // Those that were being deleted may or may not have been struck from it.
-    let present: BTreeSet<_> = manifest.present.iter().copied().collect();
+    let present: BTreeSet<_> = manifest.present.keys().copied().collect();
     let is_damaged = |segments| roll::is_damaged(disk, identity.checksum(0), &segments);
     if is_damaged(&present | &manifest.expired)? && is_damaged(&present - &manifest.expired)? {
         found.flaws.push((ROLL.into(), Flaw::Record));
     }
     found.flaws.extend(folder::quarantined(disk)?.into_iter().map(|(_, name)| (name, Flaw::Quarantined)));
-    for partial in folder::partial_files(disk)? {
-        let has_changed = partial.fingerprint.fits(&*disk.open(&partial.name)?) != Some(true);
-        found.flaws.extend(has_changed.then_some((partial.name, Flaw::Quarantined)));
-    }
+    let is_old = folder::is_old(disk)?;
+    let is_own =
+        |name: &str| folder::is_own_name(name, |it| manifest.lists(it)) || is_old && migrate::is_old_name(name);
+    let foreign: BTreeSet<_> = disk.list()?.into_iter().filter(|name| !is_own(name)).collect();
+    found.flaws.extend(foreign.into_iter().map(|name| (name, Flaw::Foreign)));
     Ok(found)
 }
 
 impl Verification {
-    fn check_sealed(&mut self, file: &dyn File, checksum: Checksum, table: &Table) {
+    fn check_sealed(&mut self, name: SegmentName, file: &dyn File, checksum: Checksum, table: &Table) {
         let records = Scanner::new(file, checksum, 0..table.records_end());
         let rows: Rows = records.reading_around(&mut Unreadable::default()).collect();
         let listed = table.rows(file, checksum, Key::ALL, None).ok().flatten();
@@ -95,22 +96,23 @@ impl Verification {
         };
         let lost = u64::from(table.count()).saturating_sub(intact);
         self.transactions += intact;
-        self.note(checksum.segment(), (lost > 0).then_some(Flaw::LostTransactions(lost)));
-        self.note(checksum.segment(), listed.is_none().then_some(Flaw::Index));
+        self.note(name, (lost > 0).then_some(Flaw::LostTransactions(lost)));
+        self.note(name, listed.is_none().then_some(Flaw::Index));
     }
 
     /// Only the newest segment can end in a torn record. An older one may end in the start of its index.
     fn check_unsealed(
         &mut self,
         disk: &dyn Disk,
+        name: SegmentName,
         file: &dyn File,
         checksum: Checksum,
-        size: u32,
         manifest: &Manifest,
-    ) -> Rows {
-        let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(checksum.segment()));
+    ) -> std::io::Result<Rows> {
+        let size = size_of(file)?;
+        let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(name.number, size));
         for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()) {
-            if offset > rows.records_end() && manifest.is_torn_at(checksum.segment(), offset) {
+            if offset > rows.records_end() && synced.is_some_and(|synced| offset > synced) {
                 break;
             }
             lost_bytes += offset - rows.records_end();
@@ -125,7 +127,7 @@ impl Verification {
         let ending = size.checked_sub(sound_until).filter(|&rest| rest > 0).map(|rest| {
             let has_all_rows = manifest.count(checksum.segment()) == Some(rows.count());
             // Its entry gets its times only once it is sealed.
-            let entry = manifest::open_entry(disk, checksum.segment(), rows.count());
+            let entry = disk.open(&Entry::new(name, rows.count()).to_string());
             let may_be_unsealed = entry.and_then(|entry| entry.size()).is_ok_and(|size| size == 0);
             let is_torn = synced.is_some()
                 || Table::is_unfinished(file, checksum, &rows, size, has_all_rows)
@@ -133,28 +135,28 @@ impl Verification {
             if is_torn { Flaw::TornEnd(rest.into()) } else { Flaw::Index }
         });
         self.transactions += u64::from(rows.count());
-        self.note(checksum.segment(), loss.into_iter().chain(ending));
-        rows
+        self.note(name, loss.into_iter().chain(ending));
+        Ok(rows)
     }
 
     /// Goes a slice at a time, since all IDs together would not fit in memory. An index that cannot be read has been
     /// noted already.
     fn check_for_duplicates(&mut self, holders: &BTreeMap<Slice, Vec<Arc<Segment>>>) {
-        let mut duplicates = BTreeMap::<u64, u64>::new();
+        let mut duplicates = BTreeMap::<SegmentName, u64>::new();
         for (&slice, segments) in holders.iter().filter(|(_, segments)| segments.len() > 1) {
             let mut seen = HashSet::new();
             for segment in segments {
                 for _ in
                     segment.slice(slice, &(0..=u8::MAX), None).into_iter().flatten().filter(|(id, _)| !seen.insert(*id))
                 {
-                    *duplicates.entry(segment.number()).or_default() += 1;
+                    *duplicates.entry(segment.name()).or_default() += 1;
                 }
             }
         }
         duplicates.into_iter().for_each(|(segment, count)| self.note(segment, [Flaw::Duplicates(count)]));
     }
 
-    fn note(&mut self, segment: u64, flaws: impl IntoIterator<Item = Flaw>) {
-        self.flaws.extend(flaws.into_iter().map(|flaw| (segment_name(segment), flaw)));
+    fn note(&mut self, name: SegmentName, flaws: impl IntoIterator<Item = Flaw>) {
+        self.flaws.extend(flaws.into_iter().map(|flaw| (name.to_string(), flaw)));
     }
 }

@@ -82,7 +82,7 @@ impl Walk {
             self.after = self.after.max(limit.previous());
             return Ok(Reached::Midway);
         };
-        // An older form of the file has intact records too, but other ones.
+        // A file that has been overwritten may have intact records too, but other ones.
         if segment.has_wrong_size() && !may_step_over_damage(shared, &segment) {
             return Ok(Reached::Limit);
         }
@@ -114,9 +114,7 @@ impl Walk {
             };
             if record.position > self.after {
                 self.after = record.position;
-                if !segment.dropped.contains(record) {
-                    visit(record);
-                }
+                visit(record);
             }
         }
         self.bookmark = bookmark(scanner.offset());

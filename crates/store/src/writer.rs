@@ -2,19 +2,17 @@
 //!
 //! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crate::DiskError;
 use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Folder;
-use crate::history::Signature;
-use crate::manifest::Watermark;
+use crate::manifest::{self, Watermark};
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::tail::Tail;
-use crate::{DiskError, File};
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
 const TICK: Duration = Duration::from_millis(250);
@@ -30,15 +28,13 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
-    /// Where the furthest write would have ended, though it may have failed.
-    tried: u32,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
-        Self { shared, folder, segment, written: 0, synced: 0, tried: 0, batch: Vec::new(), buffer: Vec::new() }
+        Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -51,11 +47,6 @@ impl Writer {
         self.enter_last_segment()?;
         self.strike_missing_segments()?;
         let file = self.folder.record_run(&self.shared.runs, self.segment.number())?;
-        let has_past = self.shared.catalog().stats().segments > 1;
-        // If there is no room for that, the first sync does it.
-        if has_past && let Err(failure @ DiskError::Failed(_)) = self.folder.mend_watermark(self.segment.number()) {
-            return Err(failure);
-        }
         let mut catalog = self.shared.catalog();
         self.segment.set_file(file);
         catalog.set_writing(self.segment.number());
@@ -63,13 +54,10 @@ impl Writer {
         Ok(())
     }
 
-    /// The start may have had no room for that. One that is not entered, and not the newest, is taken for struck out.
+    /// The start may have had no room for that. One that is not entered, and not of the last run, would pass for foreign.
     fn enter_last_segment(&self) -> Result<(), DiskError> {
-        let catalog = self.shared.catalog();
-        let Some(last) = catalog.unfinished().map(|segment| segment.number()) else { return Ok(()) };
-        let count = catalog.usage(last).rows as u32;
-        drop(catalog);
-        self.folder.set_count(last, Some(count)).map_err(DiskError::stalled)
+        let last = self.shared.catalog().unfinished();
+        last.map_or(Ok(()), |last| last.entry().set(self.folder.disk()).map_err(DiskError::stalled))
     }
 
     /// Nor may it have had room to record their loss. A file that came back would then get a place that streams have passed.
@@ -77,7 +65,7 @@ impl Writer {
         let enrolled = self.folder.enrolled();
         for missing in enrolled.into_iter().filter(|&number| self.shared.catalog().segment(number).is_none()) {
             self.folder.record_gap(missing)?;
-            self.folder.set_count(missing, None).map_err(DiskError::stalled)?;
+            manifest::strike(self.folder.disk(), missing).map_err(DiskError::stalled)?;
             self.folder.change_roll(|roll| _ = roll.remove(&missing))?;
         }
         Ok(())
@@ -118,10 +106,8 @@ impl Writer {
         self.folder.check_identity()?;
         self.begin()?;
         // The next write would hide that the file has been cut short, by leaving a hole.
-        if self.segment.file().size().is_ok_and(|size| !self.is_own_size(size)) {
+        if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
             self.shared.report_damage(&self.segment);
-            // A restart may take the rest of a copy for its own, without the parents that are about to be written over.
-            self.folder.record_gap(self.segment.number())?;
         }
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
             self.batch.clear();
@@ -135,12 +121,7 @@ impl Writer {
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.buffer.clear();
         self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
-        self.tried = self.tried.max(self.written + self.buffer.len() as u32);
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
-        if let Some(signature) = Signature::of_first(self.segment.number(), &self.buffer).filter(|_| self.written == 0)
-        {
-            self.folder.sign(signature);
-        }
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
         Ok(())
@@ -148,7 +129,6 @@ impl Writer {
 
     fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced < self.written {
-            self.spoil_foreign_index()?;
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.check_identity()?;
             self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
@@ -161,37 +141,22 @@ impl Writer {
 
     /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
     fn check_name(&self) {
-        let lacks = |named: Arc<dyn File>| Ok(!self.is_own_size(named.size()?) || self.segment.is_replaced_by(&*named));
-        let is_lacking = self.folder.open_segment(self.segment.number()).and_then(lacks);
-        if is_lacking.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound) {
+        if self.folder.size_under_name(&self.segment).is_ok_and(|size| size < Some(self.written.into())) {
             self.shared.report_damage(&self.segment);
         }
-    }
-
-    /// A file that is longer has had another copied over it. If that ends in an index, a restart would believe it.
-    fn is_own_size(&self, size: u64) -> bool {
-        (self.written.into()..=self.tried.into()).contains(&size)
-    }
-
-    /// A restart may come before the segment is written again. It looks for an index only at the very end of the file.
-    fn spoil_foreign_index(&self) -> Result<(), DiskError> {
-        let foreign_end = self.segment.file().size().ok().filter(|&size| size > self.tried.into());
-        foreign_end.map_or(Ok(()), |end| self.segment.file().write(end, &[0]).map_err(DiskError::stalled))
     }
 
     fn next_segment(&mut self) -> Result<(), DiskError> {
         self.sync()?;
         let number = self.segment.number() + 1;
-        let count = self.segment.rows().count();
-        self.folder.set_count(self.segment.number(), Some(count)).map_err(DiskError::stalled)?;
+        self.segment.entry().set(self.folder.disk()).map_err(DiskError::stalled)?;
         self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;
         let file = self.folder.create_segment(number)?;
-        self.folder.sync().map_err(DiskError::failed)?;
 
         let mut catalog = self.shared.catalog();
         self.segment = catalog.segment(number).expect("the owner lists a segment before it appends to it");
         self.segment.set_file(file);
-        (self.written, self.synced, self.tried) = (0, 0, 0);
+        (self.written, self.synced) = (0, 0);
         catalog.set_writing(number);
         self.shared.compactor_bell.notify_one();
         Ok(())

@@ -139,6 +139,7 @@ impl Metrics {
         self.gauge("pool_disk_bytes", "The size of the pool's files", pool.disk_bytes);
         self.gauge("pool_max_disk_bytes", "The most that they may take", api.max_pool_size);
         self.gauge("pool_segments", "The pool's files", pool.segments);
+        self.gauge("pool_foreign_files", "Files in its folder that are no part of it", pool.foreign_files);
         self.gauge("pool_unwritten_bytes", "Memory taken by transactions that wait for the disk", pool.unwritten_bytes);
         self.counter("pool_syncs", "Syncs of the log", pool.syncs);
         self.counter("pool_damage", "Times that a file of the pool was found damaged", pool.damaged_files());

@@ -103,8 +103,14 @@ fn a_backup_of_an_earlier_release_does_not_take_settings_that_were_adopted_since
     Node::start(config).unwrap();
 }
 
+/// As the store does with a file that it cannot read.
+fn put_in_quarantine(file: &Path, segment: &Path) {
+    let number = &segment.file_name().unwrap().to_str().unwrap()[..12];
+    fs::rename(file, segment.with_file_name(format!("{number}-00000001.quarantined"))).unwrap();
+}
+
 #[test]
-fn a_file_that_is_put_back_after_an_adoption_yields_only_what_is_valid_now() {
+fn a_file_that_is_salvaged_after_an_adoption_yields_only_what_is_valid_now() {
     let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
     let (child, other) = (Transaction::new(SystemClock.unix_ms(), &[*parent.id()], b"child").unwrap(), payment(100));
     let node = TestNode::start(|_| {});
@@ -118,7 +124,7 @@ fn a_file_that_is_put_back_after_an_adoption_yields_only_what_is_valid_now() {
         fs::rename(&segment, &away).unwrap();
         config.relay.lifetime.ttl_ms = 90_000;
         tidewire_node::adopt(config).unwrap();
-        fs::rename(away, segment).unwrap();
+        put_in_quarantine(&away, &segment);
     });
     node.wait_for(&other);
     assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
@@ -142,7 +148,7 @@ fn nor_does_a_start_that_is_refused_or_an_adoption_that_fails_take_more_of_it() 
         fs::rename(&segment, &away).unwrap();
         config.relay.lifetime.ttl_ms = 90_000;
         tidewire_node::adopt(config).unwrap();
-        fs::rename(away, segment).unwrap();
+        put_in_quarantine(&away, &segment);
         assert!(tidewire_node::Node::start(before.clone()).is_err());
 
         let obstacle = config.data_dir.join("network.new");
@@ -153,9 +159,9 @@ fn nor_does_a_start_that_is_refused_or_an_adoption_that_fails_take_more_of_it() 
     assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
 }
 
-/// W156. The restored pool would give its own next segments the numbers that the replaced one has used.
+/// W156. It must not pass for the end of the restored pool's own log.
 #[test]
-fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() {
+fn a_segment_that_was_written_after_the_backup_is_not_read_whichever_run_that_was() {
     // An empty pool takes other settings without `adopt`.
     for (runs_between, is_empty) in [(0, false), (1, false), (2, false), (0, true)] {
         let parent = Transaction::new(SystemClock.unix_ms() - 100_000, &[], b"parent").unwrap();
@@ -181,8 +187,7 @@ fn so_does_a_segment_that_was_written_after_the_backup_whichever_run_that_was() 
             let segments = files(&replaced).filter(|it| it.extension().is_some_and(|end| end == "segment"));
             copy(&segments.max().unwrap(), &pool);
         });
-        node.wait_for(&other);
-        assert_ne!(node.request("GET", &format!("/v1/transactions/{}", child.id()), b"").0, 200);
+        assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], u64::from(!is_empty));
     }
 }
 

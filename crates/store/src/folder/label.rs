@@ -1,12 +1,12 @@
 //! The owner's *label* on a pool, which goes wherever the folder is moved.
 //!
-//! It is the name of an empty file. That cannot be torn or rot, and earlier releases pay no heed to it.
+//! It is the name of an empty file. That cannot be torn or rot.
 
 use std::io;
 
 use super::Folder;
 
-const SUFFIX: &str = ".label";
+pub(super) const SUFFIX: &str = ".label";
 
 impl Folder {
     pub fn labels(&self) -> io::Result<Vec<String>> {

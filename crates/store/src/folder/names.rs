@@ -1,34 +1,83 @@
 //! Which names in the folder are the store's own.
 
+use std::fmt;
+
 use super::identity::FORMAT;
-use super::{
-    CLOSED_GAP, DRAFT, GAP_SUFFIX, HOLLOW_SUFFIX, LOST_AND_FOUND, PARTIAL_SUFFIX, QUARANTINE_SUFFIX, REACH_SUFFIX,
-    REST_SUFFIX, SPARE_SUFFIX, WATERMARK, number_before, segment_number,
-};
-use crate::partial::{Fingerprint, PartialName};
+use super::{CLOSED_GAP, DRAFT, GAP_SUFFIX, QUARANTINE_SUFFIX, REACH_SUFFIX, WATERMARK, label};
+use crate::expired::Cleared;
+use crate::record::Position;
 use crate::roll::ROLL;
 use crate::{manifest, runs};
 
-/// A name that only resembles one does not count, since nothing would ever read its file.
-pub(super) fn is_own_name(name: &str) -> bool {
+/// What a folder has from the start if it is a file system's root.
+const LOST_AND_FOUND: &str = "lost+found";
+const SEGMENT_SUFFIX: &str = ".segment";
+
+/// The name of one form of a segment's file.
+///
+/// A file gets a random tag once it is sealed, and each rewrite has a new one. So a copy from before, which may lack records
+/// or have some that streams have passed, has another name than the file that is in use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentName {
+    pub number: u64,
+    pub tag: Option<u32>,
+}
+
+impl SegmentName {
+    pub fn growing(number: u64) -> Self {
+        Self { number, tag: None }
+    }
+
+    pub fn fresh(number: u64) -> Self {
+        Self { number, tag: Some(rand::random()) }
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        Self::from_stem(name.strip_suffix(SEGMENT_SUFFIX)?)
+    }
+
+    /// All but the suffix.
+    pub fn stem(self) -> String {
+        format!("{:012}{}", self.number, self.tag.map(|tag| format!("-{tag:08x}")).unwrap_or_default())
+    }
+
+    pub fn from_stem(stem: &str) -> Option<Self> {
+        let tag = stem.get(13..).and_then(|tag| u32::from_str_radix(tag, 16).ok());
+        let name = Self { number: stem.get(..12)?.parse().ok()?, tag };
+        (name.number < Position::SEGMENT_LIMIT && name.stem() == stem).then_some(name)
+    }
+}
+
+impl fmt::Display for SegmentName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}{SEGMENT_SUFFIX}", self.stem())
+    }
+}
+
+/// Whether the store uses this name. Of those that a segment can have, the caller says.
+pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bool) -> bool {
     [FORMAT, WATERMARK, ROLL, DRAFT, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
-        || segment_number(name).is_some()
-        || [GAP_SUFFIX, REST_SUFFIX].iter().any(|suffix| number_before(suffix, name).is_some())
+        || SegmentName::parse(name).is_some_and(is_own_segment)
+        || gap_number(name).is_some()
         || quarantined_number(name.strip_suffix(REACH_SUFFIX).unwrap_or(name)).is_some()
-        || parse_partial(name).is_some()
         || manifest::is_entry(name)
         || runs::is_run(name)
+        || Cleared::from_name(name).is_some()
+        || name.ends_with(label::SUFFIX)
+}
+
+pub(super) fn gap_name(number: u64) -> String {
+    format!("{number:012}{GAP_SUFFIX}")
+}
+
+pub(super) fn gap_number(name: &str) -> Option<u64> {
+    SegmentName::from_stem(name.strip_suffix(GAP_SUFFIX)?).filter(|it| it.tag.is_none()).map(|it| it.number)
+}
+
+pub(super) fn quarantine_name(number: u64) -> String {
+    format!("{}{QUARANTINE_SUFFIX}", SegmentName::fresh(number).stem())
 }
 
 pub(super) fn quarantined_number(name: &str) -> Option<u64> {
-    number_before("", name.strip_suffix(QUARANTINE_SUFFIX)?.split_once('-')?.0)
-}
-
-pub(super) fn parse_partial(name: &str) -> Option<PartialName> {
-    let mut parts = name.strip_suffix(PARTIAL_SUFFIX)?.split('-');
-    let segment = number_before("", parts.next()?)?;
-    let mut numbers = parts.skip(1).map(|digits| u32::from_str_radix(digits, 16).ok());
-    let fingerprint = Fingerprint { size: numbers.next()??, crc: numbers.next()?? };
-    let (is_hollow, is_spare) = (name.ends_with(HOLLOW_SUFFIX), name.ends_with(SPARE_SUFFIX));
-    Some(PartialName { name: name.into(), segment, fingerprint, is_hollow, is_spare })
+    SegmentName::from_stem(name.strip_suffix(QUARANTINE_SUFFIX)?).filter(|it| it.tag.is_some()).map(|it| it.number)
 }

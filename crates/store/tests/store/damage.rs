@@ -233,15 +233,15 @@ fn a_payload_cannot_pose_as_a_record() {
     store.insert(&transaction(START_MS, 0, SIZE), START_MS);
     store.insert(&smuggled, START_MS);
     store.close().unwrap();
-    let name = theirs.segments().remove(0);
-    let carrier = Transaction::new(START_MS, &[], &theirs.bytes(&name)[28..]).unwrap();
-
-    let ours = SimulatedDisk::default();
+    let (ours, their_name) = (SimulatedDisk::default(), theirs.segments().remove(0));
     let mut store = open(&ours, START_MS);
+    let (name, mut forged) = (ours.segments().remove(0), theirs.bytes(&their_name));
+    Forger::study(&theirs, &their_name).for_segment(&theirs, number_of(&name)).cover_up(&mut forged);
+    let carrier = Transaction::new(START_MS, &[], &forged[28..]).unwrap();
     store.insert(&carrier, START_MS);
     let honest = fill(&mut store, START_MS + 1, 3, SIZE);
     store.close().unwrap();
-    assert_eq!(ours.bytes(&name)[RECORD_SIZE..2 * RECORD_SIZE], theirs.bytes(&name)[RECORD_SIZE..]);
+    assert_eq!(ours.bytes(&name)[RECORD_SIZE..2 * RECORD_SIZE], forged[RECORD_SIZE..]);
     ours.tamper(&name, |bytes| bytes[0] ^= 1);
     assert_holds(&open(&ours, START_MS), &honest);
 }
@@ -272,7 +272,7 @@ fn a_newer_or_damaged_format_is_refused_untouched() {
         assert!(disk.image() == before);
         error
     };
-    assert!(matches!(refusal(|bytes| *bytes = b"tidewire pool, format 2\n".into()), OpenError::UnknownFormat(2)));
+    assert!(matches!(refusal(|bytes| *bytes = b"tidewire pool, format 3\n".into()), OpenError::UnknownFormat(3)));
     assert!(matches!(
         refusal(|bytes| bytes[35] = if bytes[35] == b'0' { b'1' } else { b'0' }),
         OpenError::DamagedFormat

@@ -287,8 +287,8 @@ impl World {
 
     /// Returns the segment's number if nothing is left of it.
     fn injure_a_segment(&mut self, disk: &SimulatedDisk) -> Option<u64> {
-        let name = disk.segments().into_iter().choose(&mut self.random)?;
-        let (number, place) = (name.strip_suffix(".segment")?.parse().ok()?, self.random.random::<f64>());
+        let name = own_segments(disk).into_iter().choose(&mut self.random)?;
+        let (number, place) = (number_of(&name), self.random.random::<f64>());
         let at = |bytes: &[u8]| (bytes.len() as f64 * place) as usize;
         let flip = |bytes: &mut Vec<u8>| _ = (at(bytes)..bytes.len()).next().map(|at| bytes[at] ^= 1);
         self.note_injury(number);
@@ -307,10 +307,11 @@ impl World {
     /// That is no excuse if the later copy is still there, and no rewrite is under way that may have left it out.
     fn note_older_copies(&mut self, disk: &SimulatedDisk, segment: u64, file: &[u8]) {
         let disk = SimulatedDisk::holding(disk.image());
+        let own = own_segments(&disk);
         for known in self.known.values_mut().filter(|known| known.earlier_segments.contains(&segment)) {
-            let (bytes, later) = (known.transaction.bytes(), format!("{:012}.segment", known.segment));
+            let (bytes, later) = (known.transaction.bytes(), own.iter().find(|name| number_of(name) == known.segment));
             let has_it = |file: &[u8]| file.windows(bytes.len()).any(|window| window == bytes);
-            let has_later_copy = || disk.try_inode(&later).is_some() && has_it(&disk.bytes(&later));
+            let has_later_copy = || later.is_some_and(|later| has_it(&disk.bytes(later)));
             if has_it(file) && (disk.try_inode("draft").is_some() || !has_later_copy()) {
                 known.earlier_segments.push(std::mem::replace(&mut known.segment, segment));
             }
@@ -415,10 +416,23 @@ impl World {
         held.sort_unstable_by_key(|transaction| *transaction.id());
         assert!(held.iter().eq(self.known.values().map(|known| &known.transaction)), "it does not hold each once");
         let flaws = flaws(&SimulatedDisk::holding(self.disk.image()));
+        assert!(!flaws.contains(&Flaw::Foreign), "the store has disowned a file");
         assert!(!self.injured.is_empty() || !flaws.iter().any(|flaw| flaw.is_damage()), "{flaws:?}");
     }
 }
 
 fn flaws(disk: &SimulatedDisk) -> Vec<Flaw> {
     verify(disk, |_, _| ()).unwrap().flaws.into_iter().map(|(_, flaw)| flaw).collect()
+}
+
+/// Those that were away and have come back are no longer the store's, if it has missed them meanwhile.
+fn foreign_files(disk: &SimulatedDisk) -> Vec<String> {
+    let flaws = verify(&SimulatedDisk::holding(disk.image()), |_, _| ()).unwrap().flaws;
+    flaws.into_iter().filter(|(_, flaw)| *flaw == Flaw::Foreign).map(|(name, _)| name).collect()
+}
+
+fn own_segments(disk: &SimulatedDisk) -> Vec<String> {
+    let disk = SimulatedDisk::holding(disk.image());
+    let foreign = foreign_files(&disk);
+    disk.segments().into_iter().filter(|name| !foreign.contains(name)).collect()
 }

@@ -1,289 +1,257 @@
-//! Files that are not the pool's, and what it may promise of its folder.
+//! Only the store writes in its folder. Whatever else is put there is reported, and left as it is.
 
-use tidewire_store::{Config, Disk, Room, Store};
+use std::collections::BTreeMap;
+
+use tidewire_store::{Disk, DiskError, Flaw, Store};
+use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
-use crate::simulated::{Faults, SimulatedDisk};
+use crate::simulated::{Faults, Image, SimulatedDisk};
 use crate::support::*;
+use crate::verify::findings;
 
-/// The first segment of another pool.
-fn foreign_segment(count: usize, is_sealed: bool) -> Vec<u8> {
-    let disk = SimulatedDisk::default();
-    fill(&mut open(&disk, START_MS), START_MS + 500, count, 400);
-    if is_sealed {
-        open(&disk, START_MS).tidy().unwrap();
+type Files = BTreeMap<String, Vec<u8>>;
+
+/// As `cp` does, over any file that has the name.
+fn copy_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
+    if disk.try_tamper(name, |old| *old = bytes.into()).is_none() {
+        disk.create(name).unwrap().write(0, bytes).unwrap();
     }
-    disk.bytes(&disk.segments()[0])
 }
 
-fn move_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
-    disk.create("moved").unwrap().write(0, bytes).unwrap();
-    disk.rename("moved", name).unwrap();
+fn segments_of(disk: &SimulatedDisk) -> Files {
+    disk.segments().into_iter().map(|name| (name.clone(), disk.bytes(&name))).collect()
 }
 
-fn withholds_the_all_clear(store: &Store) -> bool {
-    store.may_have_more() || store.has_foreign_files()
+/// Runs a copy of a folder, and gives it one more segment.
+fn go_on(backup: &Image, stamp_ms: u64, count: usize, is_sealed: bool) -> (SimulatedDisk, Vec<Transaction>) {
+    let disk = SimulatedDisk::holding(backup.clone());
+    let held = fill(&mut open(&disk, START_MS), stamp_ms, count, 200);
+    is_sealed.then(|| open(&disk, START_MS).tidy().unwrap());
+    (disk, held)
+}
+
+/// Puts the files into the folder, with its store running or not, and runs that until all that it holds has expired.
+/// Reading any of them would fail, and show.
+#[track_caller]
+fn assert_left_alone(disk: &SimulatedDisk, files: &Files, held: &[Transaction]) {
+    for is_running in [false, true] {
+        let disk = SimulatedDisk::holding(disk.image());
+        let running = is_running.then(|| open(&disk, START_MS));
+        files.iter().for_each(|(name, bytes)| copy_in(&disk, name, bytes));
+        let unreadable_files = files.keys().map(|name| disk.inode(name)).collect();
+        disk.set_faults(Faults { unreadable_files, ..Faults::default() });
+        let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
+        store.tidy().unwrap();
+        assert_holds(&store, held);
+        assert_eq!(findings(&disk).1, vec![Flaw::Foreign; files.len()]);
+        for _ in 0..2 {
+            store.expire_before(floor_at(START_MS + 5 * SPAN_MS));
+            store.tidy().unwrap();
+            let stats = store.reader().stats();
+            assert_eq!((stats.foreign_files, stats.damage_found, disk.failed_reads()), (files.len() as u64, 0, 0));
+            drop(store);
+            store = open(&disk, START_MS);
+        }
+        assert!(files.iter().all(|(name, bytes)| disk.bytes(name) == *bytes));
+    }
 }
 
 #[test]
-fn a_segment_of_another_pool_is_kept_whole_wherever_and_whenever_it_is_put() {
-    // Before the pool's own, over a finished one, over the last, and after that.
-    for number in [5, 1024, 2048, 9000] {
-        for (count, is_sealed, is_running) in
-            (0..8).map(|bits| (if bits & 1 == 0 { 100 } else { 1 }, bits & 2 == 0, bits & 4 == 0))
-        {
-            let (case, (disk, _, _)) = ((number, count, is_sealed, is_running), closed_pool(false));
-            let (name, bytes) = (format!("{number:012}.segment"), foreign_segment(count, is_sealed));
-            let mut store = open(&disk, START_MS);
-            fill(&mut store, START_MS + 200, 2, 100);
-            sync(&store).unwrap();
-            store.tidy().unwrap();
-            assert_eq!(disk.segments(), ["000000001024.segment", "000000002048.segment"]);
-            if count == 1 && !is_sealed && disk.segments().contains(&name) {
-                // Nothing tells that from damage, so it is kept under another name. A test below has it.
-                continue;
-            }
-            let running = is_running.then_some(store);
-            move_in(&disk, &name, &bytes);
-            let mut store = running.unwrap_or_else(|| open(&disk, START_MS));
-            assert!(withholds_the_all_clear(&store), "{case:?}");
+fn the_segments_of_another_pool_are_left_alone() {
+    for case in 0..4 {
+        let ((disk, _, held), (other, ..)) = (closed_pool(case & 1 > 0), closed_pool(case & 2 > 0));
+        assert_left_alone(&disk, &segments_of(&other), &held);
+    }
+}
 
-            for now_ms in [START_MS, START_MS, START_MS + 3 * SPAN_MS] {
-                store.expire_before(floor_at(now_ms));
-                sync(&store).unwrap();
-                store.tidy().unwrap();
-                assert!(withholds_the_all_clear(&store), "{case:?}");
-            }
-            drop(store);
-            assert!(withholds_the_all_clear(&open(&disk, START_MS)), "{case:?}");
-            let is_it = |kept: &String| kept.starts_with(&name) && disk.bytes(kept) == bytes;
-            assert!(disk.list().unwrap().iter().any(|kept| kept.ends_with(".foreign") && is_it(kept)), "{case:?}");
+/// W193. A folder and its backup go on by themselves.
+#[test]
+fn so_are_those_of_another_history_of_the_same_pool() {
+    let (backup, _, common) = closed_pool(true);
+    open(&backup, START_MS).tidy().unwrap();
+    for (case, count) in (0..4).flat_map(|case| [10, 20, 30].map(|count| (case, count))) {
+        let (other, _) = go_on(&backup.image(), START_MS + 200, count, case & 1 > 0);
+        let (disk, own) = go_on(&backup.image(), START_MS + 300, 20, case & 2 > 0);
+        let mut files = segments_of(&other);
+        files.retain(|name, _| !backup.segments().contains(name));
+        assert_left_alone(&disk, &files, &[&common[..], &own].concat());
+    }
+}
+
+#[test]
+fn so_is_a_copy_from_while_a_segment_grew() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let mut held = fill(&mut store, START_MS, 50, 200);
+    sync(&store).unwrap();
+    let backup = segments_of(&disk);
+    held.extend(fill(&mut store, START_MS + 100, 50, 200));
+    drop(store);
+    open(&disk, START_MS).tidy().unwrap();
+    assert_left_alone(&disk, &backup, &held);
+}
+
+/// L15. Streams have passed the places of what it has.
+#[test]
+fn so_is_all_or_part_of_a_copy_from_before_a_loss() {
+    for (is_sealed, is_removed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (disk, name, held) = closed_pool(is_sealed);
+        let whole = disk.try_tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE)).unwrap();
+        is_removed.then(|| disk.remove(&name).unwrap());
+        open(&disk, START_MS).tidy().unwrap();
+        let out_of_order = [&vec![0; 4096], &whole[4096..]].concat();
+        for bytes in [&whole, &whole[..80 * RECORD_SIZE + 7], &out_of_order, &[]] {
+            assert_left_alone(&disk, &[(name.clone(), bytes.into())].into(), &held[..if is_removed { 0 } else { 60 }]);
         }
     }
 }
 
 #[test]
-fn so_are_the_pools_own_under_the_format_of_another() {
-    let ((disk, name, held), other) = (closed_pool(false), closed_pool(false).0);
-    let (before, bytes) = (disk.image(), disk.bytes(&name));
-    move_in(&disk, "format", &other.bytes("format"));
-    open(&disk, START_MS).tidy().unwrap();
-    let kept = disk.list().unwrap().into_iter().find(|kept| kept.ends_with(".foreign")).expect("it is destroyed");
-    assert_eq!(disk.bytes(&kept), bytes);
-
-    let own = SimulatedDisk::holding(before);
-    move_in(&own, &name, &disk.bytes(&kept));
-    assert_holds(&open(&own, START_MS), &held);
+fn so_is_anything_under_a_name_that_the_store_does_not_use() {
+    let (disk, name, held) = closed_pool(true);
+    copy_in(&disk, "lost+found", b"entries");
+    let (number, bytes) = (&name[..12], disk.bytes(&name));
+    let ends = [".quarantined", "-x.quarantined", "-00000001-5-00000002.partial", ".rest", "-00000001.first"];
+    let names = ends.into_iter().chain([".segment", "-00000001.segment"]).map(|end| format!("{number}{end}"));
+    let names = names.chain([format!("{name}.copy"), "pool.1800000000".into(), "backup.run".into()]);
+    assert_left_alone(&disk, &names.map(|name| (name, bytes.clone())).collect(), &held);
 }
 
-/// A CRC is linear, so records of one size that have the same bit flipped agree on another secret too.
+/// W174, W201
 #[test]
-fn but_not_a_segment_of_its_own_whose_first_records_are_damaged_alike() {
-    for (is_sealed, damaged) in [(false, 2), (false, 99), (true, 2), (true, 100)] {
+fn a_file_that_is_renamed_over_an_open_one_is_left_alone_and_the_segment_is_written_again() {
+    for (is_sealed, is_forbidden) in [(false, false), (true, false), (true, true)] {
+        let disk = if is_sealed { closed_pool(true).0 } else { SimulatedDisk::default() };
+        let mut store = open(&disk, START_MS);
+        fill(&mut store, START_MS + 500, 10, 200);
+        store.tidy().unwrap();
+        let (name, held) = (disk.segments().remove(0), admitted(&store, None));
+        let bytes = disk.bytes(&name);
+        copy_in(&disk, "incoming", &bytes);
+        let inode = disk.inode("incoming");
+        disk.change_faults(|faults| faults.forbidden_files.extend(is_forbidden.then_some(inode)));
+        disk.rename("incoming", &name).unwrap();
+        assert_eq!(store.reader().read_back(&[*held[0].id()]), [false], "it vouches for a file that is not its own");
+        eventually("it is written again", || {
+            store.expire_before(floor_at(START_MS));
+            store.tidy().is_ok() && store.reader().stats().foreign_files == 1
+        });
+        assert_eq!((store.reader().read_back(&[*held[0].id()]), store.reader().stats().damage_found), (vec![true], 1));
+        assert_holds(
+            &open(&SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0))), START_MS),
+            &held,
+        );
+        store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+        store.tidy().unwrap();
+        assert!(disk.inode(&name) == inode && disk.bytes(&name) == bytes);
+    }
+}
+
+#[test]
+fn the_writer_waits_rather_than_replace_a_file_that_has_its_next_name() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let name = format!("{:012}.segment", number_of(&disk.segments()[0]) + 1);
+    copy_in(&disk, &name, b"payments");
+    let held = fill(&mut store, START_MS, 4, 60_000);
+    assert!(matches!(sync(&store), Err(DiskError::Stalled(_))) && disk.bytes(&name) == b"payments");
+    disk.remove(&name).unwrap();
+    eventually("it syncs again", || sync(&store).is_ok());
+    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
+}
+
+/// Its manifest comes along, and its watermark and roll take the place of newer ones.
+#[test]
+fn a_whole_backup_that_is_copied_over_the_folder_costs_nothing() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let mut held = fill(&mut store, START_MS, 1_000, 200);
+    sync(&store).unwrap();
+    let backup = SimulatedDisk::holding(disk.image());
+    held.extend(fill(&mut store, START_MS + 1_000, 2_000, 200));
+    store.tidy().unwrap();
+    drop(store);
+    backup.list().unwrap().iter().for_each(|name| copy_in(&disk, name, &backup.bytes(name)));
+    assert_holds(&open(&disk, START_MS), &held);
+}
+
+/// As by `cp --no-clobber`. Its manifest and its runs come along, and either pool may have the higher numbers.
+#[test]
+fn nor_does_all_of_another_pool_cost_either_of_them_anything() {
+    let pools = [START_MS, START_MS + 2_000].map(|stamp_ms| go_on(&Image::default(), stamp_ms, 1_000, false));
+    for [(own, held), (other, _)] in [[&pools[0], &pools[1]], [&pools[1], &pools[0]]] {
+        let disk = SimulatedDisk::holding(own.image());
+        let names = other.list().unwrap().into_iter().filter(|name| own.try_inode(name).is_none());
+        names.for_each(|name| copy_in(&disk, &name, &other.bytes(&name)));
+        for _ in 0..2 {
+            let store = open(&disk, START_MS);
+            store.tidy().unwrap();
+            assert_holds(&store, held);
+            assert_eq!(store.reader().stats().foreign_files, other.segments().len() as u64);
+        }
+        assert!(segments_of(other).iter().all(|(name, bytes)| disk.bytes(name) == *bytes));
+    }
+}
+
+#[test]
+fn the_pools_own_files_are_kept_under_the_format_of_another() {
+    for is_sealed in [false, true] {
+        let ((disk, name, _), other) = (closed_pool(is_sealed), closed_pool(false).0);
+        let bytes = disk.bytes(&name);
+        copy_in(&disk, "format", &other.bytes("format"));
+        for damage_found in [1, 0] {
+            let store = open(&disk, START_MS);
+            store.tidy().unwrap();
+            let stats = store.reader().stats();
+            assert!(stats.damage_found == damage_found && stats.foreign_files == 1 && disk.bytes(&name) == bytes);
+        }
+    }
+}
+
+#[test]
+fn but_not_a_segment_of_its_own_that_is_damaged_throughout() {
+    for (is_sealed, damaged) in [(false, 2), (false, 100), (true, 2), (true, 100)] {
         let (disk, name, held) = closed_pool(is_sealed);
         disk.tamper(&name, |bytes| (1..=damaged).for_each(|nth| bytes[nth * RECORD_SIZE - 1] ^= 1));
         let store = open(&disk, START_MS);
         assert_eq!(admitted(&store, None), held[damaged..], "{is_sealed}, {damaged}");
         store.tidy().unwrap();
         assert_holds(&store, &held[damaged..]);
-        assert!(!store.has_foreign_files(), "{is_sealed}, {damaged}");
+        assert!(disk.try_inode(&name).is_none() && !store.has_unread_files(), "{is_sealed}, {damaged}");
     }
 }
 
 #[test]
-fn anything_in_the_folder_under_a_name_that_the_store_does_not_use_is_told_of() {
-    let disk = closed_pool(true).0;
-    let store = open(&disk, START_MS);
-    store.tidy().unwrap();
-    move_in(&disk, "lost+found", b"entries");
-    disk.create("empty").unwrap();
-    let alike = ["000000001024.quarantined", "000000001024.partial", "000000001024-x.partial", "000000001024-x.rest"];
-    let others = ["pool.1800000000", "000000001024.segment.copy", "000000001024.segment.partial", "backup.run"];
-    for name in others.into_iter().chain(alike) {
-        assert!(!withholds_the_all_clear(&store));
-        move_in(&disk, name, b"payment");
-        assert!(withholds_the_all_clear(&store), "{name}");
-        disk.remove(name).unwrap();
-    }
-}
-
-#[test]
-fn reading_the_newest_records_finds_damage_that_nothing_has_met() {
-    for (newest, is_cut) in [(false, false), (false, true), (true, false), (true, true)] {
-        let disk = closed_pool(true).0;
-        let mut store = open(&disk, START_MS);
-        fill(&mut store, START_MS + 200, 100, 400);
-        let records = store.newest_records();
-        sync(&store).unwrap();
-        // What comes later may not have been written yet, which is no damage.
-        fill(&mut store, START_MS + 400, 10, 400);
-        assert!(records.are_intact() && store.reader().stats().damage_found == 0);
-
-        let name = if newest { disk.segments().pop().unwrap() } else { disk.segments().remove(0) };
-        disk.tamper(&name, |bytes| if is_cut { bytes.truncate(50 * RECORD_SIZE) } else { bytes[5_000] ^= 1 });
-        assert!(!records.are_intact());
-        assert!(store.reader().stats().damage_found > 0);
-    }
-}
-
-#[test]
-fn it_goes_past_the_systems_cache_but_not_as_often_as_anyone_asks() {
-    for has_just_done_so in [false, true] {
-        let (disk, _, held) = closed_pool(true);
-        let store = open(&disk, START_MS);
-        assert!(!has_just_done_so || store.newest_records().are_intact());
-        disk.set_faults(Faults { device_fails_reads: true, ..Faults::default() });
-        assert_eq!(admitted(&store, None), held);
-        assert_eq!(store.newest_records().are_intact(), has_just_done_so);
-    }
-}
-
-#[test]
-fn so_does_reading_only_what_has_come_since() {
-    for count in [1, 1_000] {
-        let disk = SimulatedDisk::default();
-        let mut store = open(&disk, START_MS);
-        fill(&mut store, START_MS, 10, 400);
-        sync(&store).unwrap();
-        let (end, name) = (store.newest_records().end(), disk.segments().remove(0));
-        let read_before = disk.bytes(&name).len();
-        fill(&mut store, START_MS + 200, count, 400);
-        store.tidy().unwrap();
-        disk.tamper(&name, |bytes| bytes[50] ^= 1);
-        assert!(store.newest_records().are_intact_since(&end));
-        disk.tamper(&name, |bytes| bytes[read_before + 50] ^= 1);
-        assert!(!store.newest_records().are_intact_since(&end));
-    }
-}
-
-fn large_with_old_damage() -> Store {
-    large_with_old_damage_on_a_disk().1
-}
-
-fn large_with_old_damage_on_a_disk() -> (SimulatedDisk, Store) {
-    let (disk, config) = (SimulatedDisk::default(), Config { max_size: 128 << 20, ..CONFIG });
-    let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
-    for at_ms in 0..80 {
-        fill(&mut store, START_MS + 16 * at_ms, 16, 60_000);
-        sync(&store).unwrap();
-    }
-    disk.tamper(&disk.segments()[0], |bytes| bytes[5_000] ^= 1);
-    (disk, store)
-}
-
-#[test]
-fn so_does_reading_a_larger_pool_if_there_is_time() {
-    assert!(!large_with_old_damage().newest_records().prove_intact_within(std::time::Duration::MAX));
-}
-
-#[test]
-fn what_there_is_no_time_to_read_is_not_vouched_for() {
-    let store = open(&closed_pool(true).0, START_MS);
-    assert!(!store.newest_records().prove_intact_within(std::time::Duration::ZERO));
-    assert!(store.newest_records().are_intact() && store.reader().stats().damage_found == 0);
-}
-
-#[test]
-fn a_read_that_takes_its_time_does_not_hold_up_the_others() {
-    let (disk, store) = large_with_old_damage_on_a_disk();
-    disk.tamper(&disk.segments()[1], |bytes| bytes[5_000] ^= 1);
-    disk.change_faults(|faults| faults.held_reader = Some("slow"));
-    let records = store.newest_records();
-    let reading = std::thread::Builder::new().name("slow".into()).spawn(move || records.are_intact()).unwrap();
-    eventually("the others have got to the damage", || store.reader().stats().damage_found > 0);
-    disk.set_faults(Faults::default());
-    assert!(!reading.join().unwrap());
-}
-
-#[test]
-fn so_does_reading_those_of_a_large_pool() {
-    assert!(!large_with_old_damage().newest_records().are_intact(), "the damage has not been found");
-}
-
-/// Has a store do all that it would, and expects the bytes to outlast that and to stand in the way of the all-clear.
-#[track_caller]
-fn assert_is_kept(disk: &SimulatedDisk, mut store: Store, bytes: &[u8], case: impl std::fmt::Debug) {
-    for now_ms in [START_MS, START_MS, START_MS + 3 * SPAN_MS] {
-        assert!(withholds_the_all_clear(&store), "{case:?} is overlooked");
-        store.expire_before(floor_at(now_ms));
-        store.tidy().unwrap();
-    }
-    drop(store);
-    assert!(withholds_the_all_clear(&open(disk, START_MS)), "{case:?} is overlooked");
-    assert!(disk.list().unwrap().iter().any(|name| disk.bytes(name) == bytes), "{case:?} has been destroyed");
-}
-
-/// Puts a file over each kind of segment: finished, being written and empty.
-fn assert_is_kept_in_any_place(bytes: &[u8], case: impl std::fmt::Debug) {
-    for (number, is_empty) in [(1024, false), (2048, false), (2048, true)] {
-        for is_running in [false, true] {
-            let disk = closed_pool(false).0;
-            let mut store = open(&disk, START_MS);
-            fill(&mut store, START_MS + 200, if is_empty { 0 } else { 2 }, 100);
-            store.tidy().unwrap();
-            let running = is_running.then_some(store);
-            move_in(&disk, &format!("{number:012}.segment"), bytes);
-            let store = running.unwrap_or_else(|| open(&disk, START_MS));
-            assert_is_kept(&disk, store, bytes, (&case, number, is_empty, is_running));
-        }
-    }
-}
-
-#[test]
-fn a_single_record_of_another_pool_is_kept_in_place_of_any_segment() {
-    assert_is_kept_in_any_place(&foreign_segment(1, false), "one");
-}
-
-#[test]
-fn so_is_a_segment_of_another_pool_whose_first_record_is_damaged() {
-    for (count, is_sealed) in [(2, false), (2, true), (100, false), (100, true)] {
-        for damage in [0..1, 8..9, 100..101, 0..418] {
-            let mut bytes = foreign_segment(count, is_sealed);
-            bytes[damage.clone()].iter_mut().for_each(|byte| *byte ^= 0x55);
-            assert_is_kept_in_any_place(&bytes, (count, is_sealed, damage));
-        }
-    }
-}
-
-#[test]
-fn and_one_of_the_very_size_of_the_sealed_file_whose_name_it_takes() {
-    let ((disk, name, held), other) = (closed_pool(true), closed_pool(true).0);
-    let (store, bytes) = (open(&disk, START_MS), other.bytes(&name));
-    move_in(&disk, &name, &bytes);
-    assert!(withholds_the_all_clear(&store));
-    store.tidy().unwrap();
-    assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
-    assert_is_kept(&disk, store, &bytes, "it");
-}
-
-#[test]
-fn a_read_that_fails_makes_no_segment_pass_for_another_pools_nor_the_reverse() {
-    for successes in 0..16 {
-        let open_once_failing = |disk: &SimulatedDisk| {
-            disk.set_faults(Faults { read_outage: (successes, 1), ..Faults::default() });
-            drop(Store::open_on(Box::new(disk.clone()), CONFIG, START_MS));
-            disk.set_faults(Faults::default());
-            open(disk, START_MS)
-        };
-        let (disk, name, held) = closed_pool(false);
-        disk.tamper(&name, |bytes| (1..=2).for_each(|nth| bytes[nth * RECORD_SIZE - 1] ^= 1));
-        assert_eq!(admitted(&open_once_failing(&disk), None).len(), held.len() - 2, "after {successes} reads");
-
-        let (disk, bytes) = (SimulatedDisk::default(), foreign_segment(100, false));
-        drop(open(&disk, START_MS));
-        move_in(&disk, &disk.segments()[0], &bytes);
-        assert_is_kept(&disk, open_once_failing(&disk), &bytes, successes);
-    }
-}
-
-#[test]
-fn a_segment_of_its_own_with_one_damaged_record_leaves_nothing_in_doubt_and_can_be_made_up_for() {
-    let disk = SimulatedDisk::default();
-    let held = fill(&mut open(&disk, START_MS), START_MS, 1, 400);
-    disk.tamper(&disk.segments()[0], |bytes| bytes[100] ^= 1);
+fn a_file_under_one_of_its_names_that_has_other_records_than_the_manifest_says_is_salvaged() {
+    let (disk, name, held) = closed_pool(true);
+    let whole = disk.try_tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE)).unwrap();
     let mut store = open(&disk, START_MS);
-    assert!(!store.has_unread_files() && !store.is_mending() && !store.has_foreign_files());
-    assert_eq!((store.room(), store.reader().stats().damage_found), (Room::Plenty, 1));
-    store.insert(&held[0], START_MS);
-    assert_holds(&store, &held);
+    fill(&mut store, START_MS + 500, 1, 200);
+    store.tidy().unwrap();
+    let cursor = admissions(&store, None).pop().unwrap().cursor;
+    drop(store);
+    for bytes in [&whole[..], &whole[..100 * RECORD_SIZE]] {
+        let disk = SimulatedDisk::holding(disk.image());
+        copy_in(&disk, &disk.segments()[0], bytes);
+        assert!(admitted(&open(&disk, START_MS), Some(cursor)).ends_with(&held[60..]), "a follower skips them");
+    }
+}
+
+/// A segment that is sealed, renamed, mended and deleted.
+#[test]
+fn no_loss_of_power_makes_a_file_of_its_own_pass_for_foreign() {
+    let disk = closed_pool(false).0.recording();
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    disk.tamper(&disk.segments()[0], |bytes| bytes.truncate(60 * RECORD_SIZE));
+    fill(&mut store, START_MS + 500, 3, 60_000);
+    store.tidy().unwrap();
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    store.tidy().unwrap();
+    let mut random = seeded(0);
+    for (moment, image) in disk.history().iter().enumerate().flat_map(|it| [it; 8]) {
+        let store: Store = open(&SimulatedDisk::holding(image.after_power_loss(0.5, &mut random)), START_MS);
+        assert_eq!(store.reader().stats().foreign_files, 0, "moment {moment}");
+    }
 }

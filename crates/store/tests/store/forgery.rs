@@ -14,10 +14,8 @@ pub struct Forger {
 impl Forger {
     /// Finds the parts without knowing what they are: each ends where its checksum first comes out right.
     pub fn study(disk: &SimulatedDisk, name: &str) -> Self {
-        let format = String::from_utf8(disk.bytes("format")).unwrap();
-        let secret = u32::from_str_radix(format.split_whitespace().nth_back(1).unwrap(), 16).unwrap();
-        let segment: u64 = name.strip_suffix(".segment").map_or(0, |number| number.parse().unwrap());
-        let (mut forger, bytes) = (Self { seed: crc(secret, &segment.to_be_bytes()), parts: vec![] }, disk.bytes(name));
+        let segment = if name.ends_with(".segment") { crate::support::number_of(name) } else { 0 };
+        let (mut forger, bytes) = (Self { seed: 0, parts: vec![] }.for_segment(disk, segment), disk.bytes(name));
         let mut start = 0;
         while let Some((sum, rest)) = bytes[start..].split_first_chunk() {
             let mut so_far = forger.seed ^ start as u32;
@@ -30,6 +28,13 @@ impl Forger {
             start += sum.len() + last + 1;
         }
         forger
+    }
+
+    /// Keys them by this pool's secret, for the segment with this number.
+    pub fn for_segment(self, disk: &SimulatedDisk, segment: u64) -> Self {
+        let format = String::from_utf8(disk.bytes("format")).unwrap();
+        let secret = u32::from_str_radix(format.split_whitespace().nth_back(1).unwrap(), 16).unwrap();
+        Self { seed: crc(secret, &segment.to_be_bytes()), ..self }
     }
 
     /// Makes the checksum of every part right again.

@@ -1,8 +1,8 @@
-//! What could not be read, or was away, may be the only copy. It is kept, and comes back at the end of the log.
+//! What could not be read may be the only copy. It is kept, and comes back at the end of the log.
 
 use std::num::NonZeroU64;
 
-use tidewire_store::{Disk, Flaw, Progress, Room, Shortage, Store};
+use tidewire_store::{Config, Disk, Flaw, Progress, Room, Shortage, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
@@ -134,76 +134,15 @@ fn a_file_that_can_never_be_read_counts_towards_the_pool_until_all_in_it_has_exp
 }
 
 #[test]
-fn a_follower_is_given_what_comes_back_with_its_file_or_from_peers() {
-    for (does_file_return, is_running) in [(false, false), (true, false), (true, true)] {
-        let disk = SimulatedDisk::default();
-        let all = fill(&mut open(&disk, START_MS), START_MS, 1_000, 410);
-        let name = disk.segments().remove(0);
-        disk.rename(&name, "elsewhere").unwrap();
-        let mut store = open(&disk, START_MS);
-        let seen = admissions(&store, None);
-        if does_file_return {
-            disk.rename("elsewhere", &name).unwrap();
-        }
-        if !is_running {
-            drop(store);
-            store = open(&disk, START_MS);
-        }
-        let lost = &all[..all.len() - seen.len()];
-        if !does_file_return {
-            lost.iter().for_each(|transaction| _ = store.insert(transaction, START_MS));
-        }
-        salvage(&mut store, &disk, START_MS);
-        assert!(!lost.is_empty() && admitted(&store, seen.last().map(|line| line.cursor)) == lost);
-        assert_eq!(store.reader().stats().transactions, 1_000);
-    }
-}
-
-/// As `mv` does it from another file system, which then removes the original.
-#[test]
-fn a_file_is_not_removed_while_it_is_still_being_copied_back() {
-    copy_back_in_halves(false);
-}
-
-#[test]
-fn nor_is_it_if_it_has_its_full_size_from_the_start() {
-    copy_back_in_halves(true);
-}
-
-#[test]
-fn nor_is_it_if_the_store_starts_meanwhile() {
-    let (disk, name, held) = closed_pool(true);
-    let whole = disk.try_remove(&name).unwrap();
-    drop(open(&disk, START_MS));
-    let (copy, (head, rest)) = (disk.create(&name).unwrap(), whole.split_at(50 * RECORD_SIZE));
-    copy.write(0, head).unwrap();
-    let mut store = open(&disk, START_MS);
-    assert_eq!(store.contains(held[49].id()), Ok(true));
-
-    copy.write(head.len() as u64, rest).unwrap();
-    salvage(&mut store, &disk, START_MS);
-    assert_eq!(store.contains(held[99].id()), Ok(true), "the second half has been destroyed");
-}
-
-fn copy_back_in_halves(is_preallocated: bool) {
-    let (disk, name, held) = closed_pool(true);
-    let whole = disk.try_remove(&name).unwrap();
-    let mut store = open(&disk, START_MS);
-    let (copy, (head, rest)) = (disk.create("copy").unwrap(), whole.split_at(50 * RECORD_SIZE));
-    if is_preallocated {
-        copy.write(0, &vec![0; whole.len()]).unwrap();
-    }
-    copy.write(0, head).unwrap();
-    disk.rename("copy", &name).unwrap();
-    eventually("its first half has been read", || {
-        store.expire_before(floor_at(START_MS));
-        store.contains(held[49].id()) == Ok(true) && !store.is_mending()
-    });
-
-    copy.write(head.len() as u64, rest).unwrap();
-    salvage(&mut store, &disk, START_MS);
-    assert_eq!(store.contains(held[99].id()), Ok(true), "the second half has been destroyed");
-    assert_holds(&store, &held);
+fn a_follower_is_given_what_comes_back_from_peers_after_its_file_was_lost() {
+    let disk = SimulatedDisk::default();
+    let all = fill(&mut open(&disk, START_MS), START_MS, 1_000, 410);
+    disk.remove(&disk.segments()[0]).unwrap();
+    let seen = admissions(&open(&disk, START_MS), None);
+    let (mut store, lost) = (open(&disk, START_MS), &all[..all.len() - seen.len()]);
+    lost.iter().for_each(|transaction| _ = store.insert(transaction, START_MS));
+    assert!(!lost.is_empty() && admitted(&store, seen.last().map(|line| line.cursor)) == lost);
+    assert_eq!(store.reader().stats().transactions, 1_000);
 }
 
 #[test]
@@ -213,15 +152,18 @@ fn a_salvaged_child_is_not_given_before_a_parent_that_is_still_lost() {
     let mut store = open(&disk, START_MS);
     [&parent, &child].into_iter().for_each(|member| _ = store.insert(member, START_MS));
     drop(store);
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
     let name = disk.segments().remove(0);
     disk.tamper(&name, |bytes| bytes[50] ^= 1);
-    disk.rename(&name, "elsewhere").unwrap();
-    let mut store = open(&disk, START_MS);
+    fail_file(&disk, &name);
+    assert!(store.reader().get(child.id()).is_err());
+    store.tidy().unwrap();
     fill(&mut store, START_MS + 1, 1, 200);
     let mut follower = store.reader().admissions(None, NonZeroU64::MIN);
     drain(&mut follower);
 
-    disk.rename("elsewhere", &name).unwrap();
+    disk.set_faults(Faults::default());
     salvage(&mut store, &disk, START_MS);
     let mut lines = Vec::new();
     while follower.read(&mut lines) == Progress::More {}
@@ -266,7 +208,7 @@ fn a_bad_sector_leaves_only_its_slices_in_doubt_and_only_until_peers_have_made_u
 
         let revision = store.reader().revision();
         store.insert(&held[11], START_MS);
-        eventually("the file has gone", || quarantined(&disk) == 0 && !store.may_have_more());
+        eventually("the file has gone", || quarantined(&disk) == 0 && !store.is_mending());
         assert!(!store.reader().is_in_doubt(0..u64::MAX) && store.reader().revision() > revision);
         for (image, seed) in disk.history().iter().zip(0..) {
             let store = open(&SimulatedDisk::holding(image.after_power_loss(0.5, &mut seeded(seed))), START_MS);
@@ -317,9 +259,9 @@ fn a_bad_sector_in_a_directory_leaves_nothing_in_doubt() {
     let last_sector = (disk.bytes(&name).len() - 1) / 512 * 512;
     disk.set_faults(Faults { unreadable: Some((disk.inode(&name), last_sector..usize::MAX)), ..Faults::default() });
     let store = open(&disk, START_MS);
-    assert!(!store.may_have_more());
+    assert!(!store.is_mending() && quarantined(&disk) == 0);
     eventually("it is mended", || store.tidy().is_ok() && store.reader().ids(0..u64::MAX).all(|id| id.is_ok()));
-    assert!(!store.may_have_more());
+    assert!(!store.is_mending() && quarantined(&disk) == 0);
     assert_holds(&store, &held);
 }
 
@@ -342,18 +284,13 @@ fn a_full_disk_does_not_keep_a_file_in_quarantine_for_ever() {
 #[test]
 fn bad_sectors_do_not_take_a_full_pool_beyond_its_size() {
     let disk = SimulatedDisk::default();
-    let (mut store, mut held) = (open(&disk, START_MS), Vec::new());
-    while store.room() != Room::Full(Shortage::PoolFull) {
-        held.push(transaction(START_MS, held.len(), 4_000));
-        store.insert(&held[held.len() - 1], START_MS);
-    }
-    store.close().unwrap();
+    let held = fill_until(&mut open(&disk, START_MS), Room::Full(Shortage::PoolFull));
     let mut store = open(&disk, START_MS);
     store.tidy().unwrap();
     let entries = all_entries(&store);
     for name in &disk.segments()[..8] {
         fail_sector(&disk, name);
-        let first = entries.iter().find(|entry| *name == format!("{:012}.segment", entry.position >> 26)).unwrap();
+        let first = entries.iter().find(|entry| number_of(name) == entry.position >> 26).unwrap();
         assert!(store.reader().get(&first.id).is_err());
         if store.tidy().is_err() {
             break;
@@ -367,6 +304,47 @@ fn bad_sectors_do_not_take_a_full_pool_beyond_its_size() {
     disk.set_faults(Faults::default());
     salvage(&mut store, &disk, START_MS);
     assert!(held.iter().all(|transaction| store.contains(transaction.id()) == Ok(true)));
+}
+
+/// N33. Both files keep a bad sector, so they stay, and there is room for the rest of only one.
+#[test]
+fn nor_does_their_salvage() {
+    let disk = SimulatedDisk::default();
+    let config = Config { max_size: 4 * CONFIG.max_size, ..CONFIG };
+    let mut store = Store::open_on(Box::new(disk.clone()), config, START_MS).unwrap();
+    let held = fill(&mut store, START_MS + 2_000, 300, 4_000);
+    store.tidy().unwrap();
+    let inodes: Vec<_> = disk.segments()[..2].iter().map(|name| disk.inode(name)).collect();
+    disk.change_faults(|faults| faults.unreadable_files.extend(&inodes));
+    held.iter().for_each(|transaction| _ = store.reader().get(transaction.id()));
+    eventually("both are given up", || store.tidy().is_ok() && quarantined(&disk) == 2);
+    fill_until(&mut store, Room::Full(Shortage::PoolFull));
+    disk.set_faults(Faults { bad_first_sectors: inodes.into_iter().collect(), ..Faults::default() });
+    let count_held = |store: &Store| held.iter().filter(|it| store.contains(it.id()) == Ok(true)).count();
+    let mut work_until = |now_ms, count| {
+        eventually("it has salvaged what fits", || {
+            store.expire_before(floor_at(now_ms));
+            store.tidy().is_ok() && count_held(&store) > count
+        });
+        (0..5).for_each(|_| (store.expire_before(floor_at(now_ms)), store.tidy().unwrap()).0);
+        assert!(disk.size_peak() as u64 <= config.max_size, "the pool is beyond its size");
+        (store.is_mending(), count_held(&store))
+    };
+    assert!(work_until(START_MS, 150).0, "what waits for room must not be denied");
+    assert_eq!(work_until(START_MS + SPAN_MS + 1_000, 290), (false, 298));
+}
+
+#[test]
+fn a_file_in_quarantine_that_cannot_be_opened_keeps_its_slices_in_doubt() {
+    let (disk, store, held) = robbed_by_reads();
+    drop(store);
+    disk.change_faults(|faults| faults.forbidden_files = std::mem::take(&mut faults.unreadable_files));
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    assert!(is_in_doubt(&store, &held[0]));
+    disk.set_faults(Faults::default());
+    salvage(&mut store, &disk, START_MS);
+    assert_holds(&store, &held);
 }
 
 #[test]

@@ -29,63 +29,13 @@ fn syncs_reach_the_system_and_its_refusals_come_back() {
     use tidewire_store::{Directory, Disk, DiskError};
 
     let folder = tempfile::tempdir().unwrap();
-    std::os::unix::fs::symlink("/dev/null", folder.path().join("synced")).unwrap();
-    let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
+    let (mut store, watermark) = (Store::open(folder.path(), CONFIG, START_MS).unwrap(), folder.path().join("synced"));
+    fs::remove_file(&watermark).and_then(|()| std::os::unix::fs::symlink("/dev/null", watermark)).unwrap();
+    store.tidy().unwrap();
     fill(&mut store, START_MS, 1, 400);
     assert!(matches!(sync(&store), Err(DiskError::Failed(_))));
 
     assert!(Directory::lock("/proc/self/task".as_ref()).unwrap().sync().is_err());
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn the_system_tells_whether_a_file_is_open_elsewhere_and_opening_it_meanwhile_ends_no_process() {
-    use tidewire_store::{Directory, Disk};
-
-    let folder = tempfile::tempdir().unwrap();
-    let (file, path) = (Directory::lock(folder.path()).unwrap().create("file").unwrap(), folder.path().join("file"));
-    let has_leases = fs::read_to_string("/proc/sys/fs/leases-enable").is_ok_and(|text| text.trim() == "1");
-    let open = || fs::File::options().write(true).open(&path).unwrap();
-    let writer = open();
-    assert_eq!(file.is_open_elsewhere(), has_leases.then_some(true));
-    drop(writer);
-    assert_eq!(file.is_open_elsewhere(), has_leases.then_some(false));
-    std::thread::scope(|scope| {
-        let opener = scope.spawn(|| (0..20_000).for_each(|_| drop(open())));
-        while !opener.is_finished() {
-            file.is_open_elsewhere();
-        }
-    });
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_partial_file_keeps_its_room_for_a_writer_but_not_for_a_reader() {
-    use std::os::unix::fs::{FileExt, MetadataExt};
-    use tidewire_store::{Room, Shortage};
-
-    const SIZE: u64 = 100_000;
-    let folder = tempfile::tempdir().unwrap();
-    let open = || Store::open(folder.path(), CONFIG, START_MS).unwrap();
-    let mut store = open();
-    crate::partial::fill_until(&mut store, Room::PeersOnly(Shortage::PoolFull));
-    drop(store);
-    open().tidy().unwrap();
-    let mut paths = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
-    let segment = paths.find(|path| fs::metadata(path).unwrap().len() > SIZE).unwrap();
-    let (reader, writer) = (fs::File::open(&segment).unwrap(), fs::File::options().write(true).open(segment).unwrap());
-    // One that only ends early would still serve as the segment.
-    writer.set_len(SIZE).and_then(|()| writer.write_all_at(b"rot", 100)).unwrap();
-
-    let store = open();
-    let has_given_way = || {
-        store.tidy().unwrap();
-        reader.metadata().is_ok_and(|it| it.nlink() == 0 || it.blocks() * 512 < SIZE / 2)
-    };
-    let has_leases = fs::read_to_string("/proc/sys/fs/leases-enable").is_ok_and(|text| text.trim() == "1");
-    assert!(!has_leases || (0..3).all(|_| !has_given_way()));
-    drop(writer);
-    eventually("it has given up its room", has_given_way);
 }
 
 #[test]
@@ -100,7 +50,8 @@ fn a_torn_end_is_cut_off_the_real_file_and_expiry_removes_that_file() {
     assert!(fs::metadata(&segment).unwrap().len() < 10_000);
     store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
     store.tidy().unwrap();
-    assert!(!segment.exists());
+    let sizes = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
+    assert!(!segment.exists() && sizes.max() < Some(400));
 }
 
 #[test]

@@ -316,7 +316,11 @@ fn so_is_a_missing_one_struck_out() {
     let cursor = admissions(&store, None).pop().unwrap().cursor;
     drop(store);
     disk.try_move("elsewhere", &name).unwrap();
-    assert_eq!(admitted(&open(&disk, START_MS), Some(cursor)), held[0]);
+    let mut store = open(&disk, START_MS);
+    assert_eq!(store.reader().stats().foreign_files, 1);
+    assert_holds(&store, &held[1]);
+    held[0].iter().for_each(|imported| _ = store.insert(imported, START_MS));
+    assert_eq!(admitted(&store, Some(cursor)), held[0]);
 }
 
 #[test]
@@ -386,4 +390,51 @@ fn no_crash_during_a_deletion_passes_for_damage_or_for_a_file_that_has_come_back
             assert_eq!(disk.list().unwrap().iter().find(is_left_over), None, "moment {moment}");
         }
     }
+}
+
+/// A pool that is full to the brim is stopped, and this is done to each of its segments.
+fn full_and_injured(injure: fn(&mut Vec<u8>)) -> (SimulatedDisk, usize) {
+    let disk = SimulatedDisk::default();
+    fill_until(&mut open(&disk, START_MS), Room::Full(Shortage::PoolFull));
+    open(&disk, START_MS).tidy().unwrap();
+    let disk = SimulatedDisk::holding(disk.image());
+    let names = disk.segments().into_iter().filter(|name| disk.bytes(name).len() > 100_000);
+    let count = names.map(|name| disk.tamper(&name, injure)).count();
+    (disk, count)
+}
+
+/// Has the store meet all its damage, and mend it.
+fn mend(store: &Store, segments: usize) {
+    store.reader().read(&all_entries(store));
+    store.tidy().unwrap();
+    assert!(!store.is_mending() && store.reader().stats().damage_found == segments as u64);
+}
+
+/// N33
+#[test]
+fn damage_in_every_segment_neither_takes_a_full_pool_beyond_its_size_nor_keeps_it_full() {
+    let injuries: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes[..100_000].iter_mut().step_by(8_100).for_each(|byte| *byte ^= 1),
+        |bytes| bytes[8_192..24_576].fill(0),
+        |bytes| bytes[8_192..24_576].fill(0xff),
+        |bytes| (bytes.truncate(90_000), bytes[100] ^= 1).0,
+    ];
+    for injure in injuries {
+        let (disk, segments) = full_and_injured(injure);
+        let store = open(&disk, START_MS);
+        mend(&store, segments);
+        assert!(disk.size_peak() as u64 <= CONFIG.max_size, "{}", disk.size_peak());
+        assert_eq!(store.room(), Room::Plenty);
+    }
+}
+
+/// N33. The pool is far from its size.
+#[test]
+fn a_disk_with_room_for_one_more_segment_is_enough_to_mend_them_all() {
+    let disk = SimulatedDisk::default();
+    fill(&mut open(&disk, START_MS), START_MS, 300, 4_000);
+    open(&disk, START_MS).tidy().unwrap();
+    disk.segments()[..8].iter().for_each(|name| disk.tamper(name, |bytes| bytes[8_192..24_576].fill(0)));
+    disk.set_faults(Faults { capacity: Some(disk.size() + 140_000), ..Faults::default() });
+    mend(&open(&disk, START_MS), 8);
 }

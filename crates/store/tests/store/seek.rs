@@ -110,15 +110,16 @@ fn a_large_segment_whose_times_fall_is_not_bisected() {
 }
 
 #[test]
-fn the_times_that_an_earlier_release_left_out_are_read_a_segment_at_a_time_and_only_once() {
+fn times_that_are_not_in_the_manifest_are_read_only_once() {
     let disk = SimulatedDisk::default();
     admit_at(&mut open(&disk), 0..5000);
     open(&disk).tidy().unwrap();
-    let finished = disk.segments().len() - 1;
     disk.list().unwrap().iter().filter(|name| name.ends_with(".count")).for_each(|name| disk.tamper(name, Vec::clear));
-    for expected in [finished, 0] {
+    let reads = [0, 1].map(|_| {
         let store = open(&disk);
-        let steps = std::iter::repeat_with(|| store.reader().prepare_search(u64::MAX).unwrap());
-        assert_eq!(steps.take_while(|&has_read| has_read).count(), expected);
-    }
+        let before = disk.reads();
+        assert_eq!(store.reader().before_time(u64::MAX).unwrap().position(), store.reader().end().position());
+        disk.reads() - before
+    });
+    assert!(reads[1] < reads[0] && reads[1] <= disk.segments().len(), "{reads:?}");
 }

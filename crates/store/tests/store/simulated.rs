@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use rand::Rng;
-use tidewire_store::{Disk, File, Metadata};
+use tidewire_store::{Disk, File};
 
 const SECTOR: usize = 512;
 
@@ -23,15 +23,9 @@ struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
-    /// The sectors that take no room.
-    holes: BTreeSet<usize>,
 }
 
 impl Inode {
-    fn allocated(&self) -> usize {
-        self.cached.len() - self.holes.range(..self.cached.len() / SECTOR).count() * SECTOR
-    }
-
     /// The durable bytes, once the length and some of the dirty sectors have reached the disk.
     fn written_back(&self, size: usize, mut reaches_disk: impl FnMut() -> bool) -> Vec<u8> {
         let mut bytes = self.durable.clone();
@@ -64,7 +58,7 @@ impl Image {
     }
 
     fn size(&self) -> usize {
-        BTreeSet::from_iter(self.names.values()).into_iter().map(|inode| self.inodes[*inode].allocated()).sum()
+        BTreeSet::from_iter(self.names.values()).into_iter().map(|inode| self.inodes[*inode].cached.len()).sum()
     }
 }
 
@@ -75,12 +69,6 @@ pub struct Faults {
     pub capacity: Option<usize>,
     /// No file can be made.
     pub has_no_inodes: bool,
-    /// The file system has no sparse files.
-    pub has_no_holes: bool,
-    /// It does not tell whether a file is open.
-    pub has_no_leases: bool,
-    /// It says that none is, as when files are written from another machine.
-    pub hides_writers: bool,
     /// It is full and copies on write, so not even overwriting works. Uncaching then shows what a failed sync has lost.
     pub takes_no_writes: bool,
     /// Nor does cutting a file, even to the size that it has.
@@ -95,6 +83,8 @@ pub struct Faults {
     pub device_fails_reads: bool,
     /// Files that cannot be read at all, under any name, while the rest of the disk works.
     pub unreadable_files: BTreeSet<usize>,
+    /// Files whose first sector cannot be read.
+    pub bad_first_sectors: BTreeSet<usize>,
     /// Files that cannot be opened, under any name, as when another user has put them there.
     pub forbidden_files: BTreeSet<usize>,
     /// Every change waits.
@@ -110,20 +100,19 @@ struct State {
     faults: Faults,
     size_peak: usize,
     reads: usize,
+    /// Of the files that cannot be read at all.
+    failed_reads: usize,
     has_held_a_read: bool,
     /// The files that the system's cache holds.
     in_cache: BTreeSet<usize>,
 }
 
-/// How often each file is open.
-type Handles = Mutex<BTreeMap<usize, usize>>;
-
 #[derive(Clone, Default)]
-pub struct SimulatedDisk(Arc<(Mutex<State>, Condvar, Handles)>);
+pub struct SimulatedDisk(Arc<(Mutex<State>, Condvar)>);
 
 impl SimulatedDisk {
     pub fn holding(image: Image) -> Self {
-        Self(Arc::new((Mutex::new(State { image, ..State::default() }), Condvar::new(), Handles::default())))
+        Self(Arc::new((Mutex::new(State { image, ..State::default() }), Condvar::new())))
     }
 
     /// Keeps an image after every change from now on.
@@ -176,6 +165,10 @@ impl SimulatedDisk {
 
     pub fn reads(&self) -> usize {
         self.state().reads
+    }
+
+    pub fn failed_reads(&self) -> usize {
+        self.state().failed_reads
     }
 
     pub fn has_held_a_read(&self) -> bool {
@@ -258,7 +251,6 @@ impl SimulatedDisk {
     }
 
     fn handle(&self, inode: usize) -> Arc<dyn File> {
-        *self.0.2.lock().unwrap().entry(inode).or_default() += 1;
         Arc::new(SimulatedFile { disk: self.clone(), inode })
     }
 }
@@ -339,12 +331,6 @@ struct SimulatedFile {
     inode: usize,
 }
 
-impl Drop for SimulatedFile {
-    fn drop(&mut self) {
-        self.disk.0.2.lock().unwrap().entry(self.inode).and_modify(|count| *count -= 1);
-    }
-}
-
 impl File for SimulatedFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.state().image.inodes[self.inode].cached.len() as u64)
@@ -362,9 +348,13 @@ impl File for SimulatedFile {
         state.faults.attempt_read()?;
         let is_cold = state.faults.device_fails_reads && !state.in_cache.contains(&self.inode);
         if is_cold || state.faults.unreadable_files.contains(&self.inode) {
+            state.failed_reads += 1;
             return Err(io::Error::other("input/output error"));
         }
         state.in_cache.insert(self.inode);
+        if wanted.start < SECTOR && state.faults.bad_first_sectors.contains(&self.inode) {
+            return Err(io::Error::other("input/output error"));
+        }
         if let Some((inode, bad)) = &state.faults.unreadable
             && (*inode == self.inode && bad.start < wanted.end && wanted.start < bad.end)
         {
@@ -386,7 +376,6 @@ impl File for SimulatedFile {
             inode.cached.resize(inode.cached.len().max(end), 0);
             inode.cached[start..end].copy_from_slice(&bytes[..end - start]);
             inode.dirty_sectors.extend(start / SECTOR..end.div_ceil(SECTOR));
-            inode.holes.retain(|sector| !(start / SECTOR..end.div_ceil(SECTOR)).contains(sector));
             if end - start == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
         })
     }
@@ -411,29 +400,8 @@ impl File for SimulatedFile {
         })
     }
 
-    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
-        self.disk.change(|image, faults| {
-            if faults.has_no_holes {
-                return Err(io::ErrorKind::Unsupported.into());
-            }
-            let inode = Arc::make_mut(&mut image.inodes[self.inode]);
-            let (start, end) = (bytes.start as usize, inode.cached.len().min(bytes.end as usize));
-            inode.cached[start.min(end)..end].fill(0);
-            inode.dirty_sectors.extend(start / SECTOR..end.div_ceil(SECTOR));
-            inode.holes.extend(start.div_ceil(SECTOR)..end / SECTOR);
-            Ok(())
-        })
-    }
-
-    fn metadata(&self) -> Option<Metadata> {
-        let image = &self.disk.state().image;
-        let links = image.names.values().filter(|&&inode| inode == self.inode).count() as u64;
-        Some(Metadata { inode: self.inode as u64, links, allocated: image.inodes[self.inode].allocated() as u64 })
-    }
-
-    fn is_open_elsewhere(&self) -> Option<bool> {
-        let Faults { has_no_leases, hides_writers, .. } = self.disk.state().faults;
-        (!has_no_leases).then(|| !hides_writers && self.disk.0.2.lock().unwrap()[&self.inode] > 1)
+    fn inode(&self) -> Option<u64> {
+        Some(self.inode as u64)
     }
 
     fn uncache(&self) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidewire_store::{Admission, Admissions, Config, Cursor, DiskError, Progress, Store};
+use tidewire_store::{Admission, Admissions, Config, Cursor, DiskError, Progress, Room, Store};
 use tidewire_transaction::{Entry, Lifetime, Slice, Summary, Transaction, TransactionId};
 
 use crate::simulated::SimulatedDisk;
@@ -40,6 +40,21 @@ pub fn fill(store: &mut Store, from_ms: u64, count: usize, size: usize) -> Vec<T
         store.insert(transaction, from_ms);
     }
     transactions
+}
+
+/// Inserts until the store has just so much room.
+pub fn fill_until(store: &mut Store, room: Room) -> Vec<Transaction> {
+    let mut held = Vec::new();
+    while store.room() != room {
+        held.push(transaction(START_MS, held.len(), 4_000));
+        store.insert(&held[held.len() - 1], START_MS);
+    }
+    held
+}
+
+/// That of the segment that a file's name speaks of.
+pub fn number_of(name: &str) -> u64 {
+    name[..12].parse().unwrap()
 }
 
 pub fn floor_at(now_ms: u64) -> Slice {

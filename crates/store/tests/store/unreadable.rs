@@ -79,3 +79,27 @@ fn a_start_that_fails_does_not_clear_away_the_evidence_of_a_loss() {
     disk.set_faults(Faults::default());
     assert_eq!(open(&disk, START_MS).reader().stats().damage_found, 1);
 }
+
+/// The pool has a sealed segment, one that is only finished, and the one that was being written.
+#[test]
+fn whichever_reads_of_a_start_fail_nothing_is_denied() {
+    let (disk, _, mut held) = closed_pool(true);
+    for stamp_ms in [START_MS + 200, START_MS + 400] {
+        held.extend(fill(&mut open(&disk, START_MS), stamp_ms, 100, 200));
+    }
+    // Each failure that lasts for two reads of a scan costs a start 5 s.
+    std::thread::scope(|scope| {
+        for read_outage in (0..16).flat_map(|reads| [1, 2, 3, 50].map(|failures| (reads, failures))) {
+            let (disk, held) = (SimulatedDisk::holding(disk.image()), &held);
+            disk.set_faults(Faults { read_outage, ..Faults::default() });
+            scope.spawn(move || {
+                let Ok(store) = Store::open_on(Box::new(disk.clone()), CONFIG, START_MS) else { return };
+                let (reader, is_denied) = (store.reader(), |id| store.reader().get(id) == Ok(None));
+                assert!(
+                    held.iter().all(|it| !is_denied(it.id()) || reader.is_in_doubt(0..u64::MAX)),
+                    "{read_outage:?}"
+                );
+            });
+        }
+    });
+}

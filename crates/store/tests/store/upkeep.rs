@@ -48,7 +48,8 @@ fn a_little_waste_is_copied_away_only_when_the_pool_is_short_of_room() {
         }
     }
     store.tidy().unwrap();
-    assert!(disk.bytes(&first).len() < 40_000);
+    let rewritten = disk.segments().remove(0);
+    assert!(number_of(&rewritten) == number_of(&first) && disk.bytes(&rewritten).len() < 40_000);
 }
 
 #[test]
@@ -66,7 +67,7 @@ fn a_file_that_is_removed_is_written_again_unasked() {
     let (disk, name, held) = closed_pool(true);
     let _store = open(&disk, START_MS);
     disk.remove(&name).unwrap();
-    eventually("the file is back", || disk.segments().contains(&name));
+    eventually("the file is back", || number_of(&disk.segments()[0]) == number_of(&name));
     assert_holds(&open(&SimulatedDisk::holding(disk.image()), START_MS), &held);
 }
 

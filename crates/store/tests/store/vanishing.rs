@@ -109,11 +109,16 @@ fn a_running_store_tells_its_owner_of_a_file_that_is_emptied() {
 }
 
 #[test]
-fn a_file_that_comes_back_after_its_loss_was_made_good_leaves_nothing_stored_twice() {
+fn a_file_that_is_whole_again_after_its_loss_was_made_good_leaves_nothing_stored_twice() {
     let (disk, name, held) = closed_pool(true);
-    disk.rename(&name, "elsewhere").unwrap();
-    insert_all(&mut open(&disk, START_MS), &held);
-    disk.rename("elsewhere", &name).unwrap();
+    let mut store = open(&disk, START_MS);
+    disk.change_faults(|faults| faults.has_no_inodes = true);
+    let whole = disk.try_tamper(&name, Vec::clear).unwrap();
+    assert_eq!(store.contains(held[0].id()), Ok(false));
+    insert_all(&mut store, &held);
+    drop(store);
+    disk.set_faults(Faults::default());
+    disk.tamper(&name, |bytes| *bytes = whole);
     assert_eq!(findings(&disk), (200, vec![Flaw::Duplicates(100)]));
 
     // Where the first copy is damaged, the second must stay.
@@ -140,7 +145,7 @@ fn a_second_copy_is_not_dropped_for_a_first_whose_file_has_been_removed() {
     disk.change_faults(|faults| faults.frozen = false);
     store.tidy().unwrap();
 
-    disk.remove(&name).unwrap();
+    disk.remove(&disk.segments()[0]).unwrap();
     store.reader().ids(0..u64::MAX).for_each(drop);
     eventually("the second copy has been judged", || {
         store.expire_before(floor_at(START_MS));
@@ -252,20 +257,6 @@ fn a_cursor_that_passed_damage_in_a_clone_skips_nothing_at_the_original() {
     }
 }
 
-#[test]
-fn a_follower_is_given_what_comes_back_with_the_whole_of_a_file_that_was_cut_short() {
-    let (disk, name, held) = closed_pool(true);
-    let whole = disk.bytes(&name);
-    disk.tamper(&name, |bytes| bytes.truncate(60 * RECORD_SIZE));
-    let mut store = open(&disk, START_MS);
-    fill(&mut store, START_MS + 500, 1, 200);
-    store.tidy().unwrap();
-    let cursor = admissions(&store, None).pop().unwrap().cursor;
-    drop(store);
-    disk.tamper(&name, |bytes| *bytes = whole);
-    assert!(admitted(&open(&disk, START_MS), Some(cursor)).ends_with(&held[60..]));
-}
-
 /// What a follower has been given, and the cursor of the last.
 #[derive(Default)]
 struct Followed(Vec<Transaction>, Option<Cursor>);
@@ -375,7 +366,7 @@ fn a_cursor_that_passed_damage_in_the_run_that_was_cloned_skips_nothing_at_the_c
 }
 
 #[test]
-fn a_follower_is_given_what_comes_back_with_a_file_even_if_all_newer_ones_have_gone() {
+fn a_file_that_comes_back_does_not_get_its_old_place_even_if_all_newer_ones_have_gone() {
     let (disk, name, held) = closed_pool(false);
     disk.try_move(&name, "elsewhere").unwrap();
     let mut store = open(&disk, START_MS);
@@ -384,5 +375,8 @@ fn a_follower_is_given_what_comes_back_with_a_file_even_if_all_newer_ones_have_g
     store.close().unwrap();
     disk.remove(&disk.segments()[0]).unwrap();
     disk.try_move("elsewhere", &name).unwrap();
-    assert!(admitted(&open(&disk, START_MS), Some(cursor)) == held, "the follower skipped them");
+    let mut store = open(&disk, START_MS);
+    assert_holds(&store, &[]);
+    insert_all(&mut store, &held);
+    assert!(admitted(&store, Some(cursor)) == held, "the follower skipped them");
 }

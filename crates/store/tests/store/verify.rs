@@ -75,8 +75,8 @@ fn a_crash_between_an_index_and_its_directory_is_no_damage() {
 #[test]
 fn a_newer_format_is_not_judged() {
     let (disk, ..) = closed_pool(true);
-    disk.tamper("format", |bytes| *bytes = b"tidewire pool, format 2\n".into());
-    assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::UnknownFormat(2))));
+    disk.tamper("format", |bytes| *bytes = b"tidewire pool, format 3\n".into());
+    assert!(matches!(verify(&disk, |_, _| ()), Err(OpenError::UnknownFormat(3))));
 }
 
 #[test]
@@ -122,6 +122,17 @@ fn a_flipped_bit_in_the_watermark_or_the_roll_is_found_and_a_start_mends_it() {
             assert_eq!(findings(&disk), (100, vec![]), "byte {at} of {name}");
         }
     }
+}
+
+#[test]
+fn a_damaged_last_record_is_no_torn_end_if_the_watermark_is_damaged_too() {
+    let (disk, name, held) = closed_pool(false);
+    disk.tamper(&name, |bytes| bytes[100 * RECORD_SIZE - 1] ^= 1);
+    disk.tamper("synced", |bytes| bytes.fill(0));
+    assert_eq!(findings(&disk), (99, vec![Flaw::LostBytes(RECORD_SIZE as u64), Flaw::Record]));
+    let store = open(&disk, START_MS);
+    assert_eq!(store.reader().stats().damage_found, 1);
+    assert_holds(&store, &held[..99]);
 }
 
 #[test]

@@ -178,10 +178,6 @@ impl File for FaultyFile {
     fn uncache(&self) {
         self.real.uncache();
     }
-
-    fn is_open_elsewhere(&self) -> Option<bool> {
-        self.real.is_open_elsewhere()
-    }
 }
 
 impl Synced {

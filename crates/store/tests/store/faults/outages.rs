@@ -1,15 +1,17 @@
 //! Faults that destroy nothing: reads that fail under the system's cache, and files that are away for a while.
 //!
 //! An outage lasts for any number of steps, and `tidy` acts as if it had lasted for ever. While the whole device fails, the
-//! store may deny nothing. While one file does, it may lack what is in that, but must know it for doubtful. Afterwards it holds all again, with no peer.
+//! store may deny nothing. While one file does, it may lack what is in that, but must know it for doubtful. Afterwards it holds all again, with no peer,
+//! once the operator has imported the files that it has missed and no longer takes for its own.
 
 use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewire_store::Disk;
+use tidewire_transaction::Transaction;
 
-use super::{Known, Step, World};
+use super::{Known, Step, World, foreign_files, own_segments};
 use crate::simulated::SimulatedDisk;
 use crate::support::*;
 
@@ -103,9 +105,9 @@ impl World {
     }
 
     fn choose_a_segment(&mut self, disk: &SimulatedDisk) -> Option<(u64, String)> {
-        let name = disk.segments().into_iter().choose(&mut self.random)?;
+        let name = own_segments(disk).into_iter().choose(&mut self.random)?;
         self.outages.has_taken_a_file = true;
-        Some((name.strip_suffix(".segment")?.parse().ok()?, name))
+        Some((number_of(&name), name))
     }
 
     fn meet_the_outage(&mut self) {
@@ -129,7 +131,7 @@ impl World {
         }
     }
 
-    /// Each to its place, unless a store that still had it open has written it again.
+    /// Each to its place.
     pub(super) fn return_files(&mut self) {
         for away in self.disk.list().unwrap() {
             away.strip_suffix(AWAY).and_then(|name| self.disk.try_move(&away, name));
@@ -144,6 +146,20 @@ impl World {
         }
     }
 
+    /// Offers what is in them, and only that, and takes them away.
+    fn import_foreign_files(&mut self) {
+        for name in foreign_files(&self.disk) {
+            assert!(self.outages.away.contains(&number_of(&name)), "the store has disowned {name}");
+            let file = self.disk.try_remove(&name).unwrap();
+            self.disk.sync().unwrap();
+            let lacking = self.known.iter().filter(|(id, _)| self.store.contains(id) == Ok(false));
+            let is_in_file = |it: &&Transaction| file.windows(it.size()).any(|window| window == it.bytes());
+            let found: Vec<_> = lacking.map(|(_, known)| &known.transaction).filter(is_in_file).cloned().collect();
+            found.into_iter().for_each(|transaction| self.offer(transaction));
+            self.acknowledge();
+        }
+    }
+
     /// The faults must have ended.
     pub(super) fn recover_from_outages(&mut self) {
         if !self.outages.has_taken_a_file {
@@ -155,14 +171,7 @@ impl World {
             self.store.tidy().unwrap();
             !self.store.is_mending() && !self.disk.list().unwrap().iter().any(|name| name.ends_with(".quarantined"))
         });
-        // A file that was written again while it could not be read is the one case in which its place is taken by less.
-        for away in self.disk.list().unwrap().into_iter().filter(|name| name.ends_with(AWAY)) {
-            let segment = away[..12].parse().unwrap();
-            if self.outages.unreadable.contains(&segment) {
-                self.note_injury(segment);
-            }
-            self.disk.remove(&away).unwrap();
-        }
+        self.import_foreign_files();
         let moved = self.known.iter().filter(|(_, known)| self.outages.has_met(known));
         for id in moved.map(|(id, _)| *id).collect::<Vec<_>>() {
             let entry = self.store.entry(&id).unwrap();
