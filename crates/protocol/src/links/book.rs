@@ -91,7 +91,8 @@ pub(super) enum Finding {
     Misbehaving,
     /// It has other settings. Either end's may be about to change, or be a mistake, so that is no reason to forget it.
     Foreign,
-    /// The same while the node has no outbound link. It may be the first to have changed, and alone hold what it accepts.
+    /// The same while the node is new or has no outbound link. It may be among the first to have changed, and those alone
+    /// hold what they accept.
     Estranged,
 }
 

@@ -133,6 +133,27 @@ fn a_listener_that_changes_its_settings_minutes_after_a_dialler_denies_nothing_t
     }
 }
 
+/// The first two have linked with each other, and are a network of their own meanwhile.
+#[test]
+fn nor_what_a_dialler_has_accepted_that_has_a_peer_with_its_new_settings() {
+    for pause in (300..360).step_by(7) {
+        let mut network = Network::new(&[&[], &[ALICE], &[]], |node, config| config.listens = node != BOB);
+        let change = |config: &mut Config| config.lifetime.ttl_ms = 10_800_000;
+        let book = network.remembered(BOB);
+        network.restart_without_seeds(BOB);
+        network.restart_with(BOB, |config| (config.discovers, config.lifetime.ttl_ms) = (true, 10_800_000));
+        network.restart_with(CAROL, change);
+        network.introduce(BOB, CAROL);
+        book.into_iter().for_each(|entry| network.tell(BOB, Input::Recalled(entry)));
+        let payment = [network.transaction()];
+        network.accept(BOB, &payment[0]);
+        network.run_for(seconds(pause));
+        network.restart_with(ALICE, change);
+        run_without_404(&mut network, ALICE, &payment, 17);
+        assert!(network.holds(ALICE, &payment[0]), "after {pause} s");
+    }
+}
+
 #[test]
 fn a_run_under_other_settings_forgets_no_address_not_even_one_that_was_only_heard_of() {
     let mut network = from_one_seed(12, |_, config| config.outbound = 2);
