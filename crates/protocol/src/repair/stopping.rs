@@ -19,10 +19,15 @@ impl Repair {
     }
 
     /// Takes the word of a peer that is stopping.
-    pub fn handover_step(&mut self, now: Instant, link: LinkId, step: HandoverStep) {
+    pub fn handover_step(&mut self, now: Instant, links: &Links, link: LinkId, step: HandoverStep) {
         match step {
             HandoverStep::Done if self.damaged_at.is_some_and(|at| now - at < DOUBT_AFTER_DAMAGE) => {}
-            HandoverStep::Done => self.readiness.handed_over(now, link),
+            // It may have been held up until the peer's next run has linked, with the same key and more payments.
+            HandoverStep::Done => {
+                let run = links.get(link).map(|peer| (peer.link.key, peer.naming));
+                let of_that_run = links.iter().filter(|(_, peer)| Some((peer.link.key, peer.naming)) == run);
+                of_that_run.for_each(|(link, _)| self.readiness.handed_over(now, link));
+            }
             HandoverStep::Leaving => self.handover.iter_mut().for_each(|handover| handover.leaving(link)),
         }
     }

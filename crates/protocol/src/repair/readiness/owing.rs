@@ -45,12 +45,10 @@ impl Readiness {
         is_new
     }
 
-    /// A peer that is stopping has seen that the node holds all that it does. That covers it, on each of its links.
+    /// A peer that is stopping has seen that the node holds all that it does. That covers it.
     pub fn handed_over(&mut self, now: Instant, link: LinkId) {
-        let key = self.witnesses.get(&link).map(|it| it.identity.key);
-        for witness in self.witnesses.values_mut().filter(|it| Some(it.identity.key) == key) {
-            witness.close(now, vec![SliceRange { start: Slice(0), end: SliceRange::END_MAX }]);
-        }
+        let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
+        self.witnesses.entry(link).and_modify(|witness| witness.close(now, vec![all]));
     }
 
     /// The stamps that linked peers leave unproven. A link that has died is no different before it has been closed.
