@@ -1,7 +1,6 @@
 """Stories for corners that known bugs have shown: a load balancer, a slow copy, the small files, and a row of full nodes."""
 
 import contextlib
-import ipaddress
 import json
 import os
 import random
@@ -251,11 +250,9 @@ def nick(network, node, kind, how, is_clean):
     sleep(1)
     node.takes_clients, story = False, (node, kind, how)
     node.stop() if is_clean else node.kill()
-    looks_edited = False
     if path := small_files(node).get(kind):
         content = path.read_bytes()
         path.write_bytes(NICKS[how](content))
-        looks_edited = kind == "bans.txt" and is_list_of_bans(path.read_bytes())
         if kind == "debts.txt":
             expect_failure(UNPROVEN, "T33")
         log("nicked", node.number, kind, how)
@@ -264,16 +261,9 @@ def nick(network, node, kind, how, is_clean):
         node.start()
     check("damage to a small file loses no OK", holds(node, list(node.confirmed)), story)
     check("a node with no peer is not ready", node.status_of("/readyz") == 503, story)
-    promise = "a ban outlasts " + ("damage that leaves its file well formed" if looks_edited else "any other damage")
-    check(promise, BANNED in json.dumps(node.json("/v1/admin/bans")), story)
+    check("a ban outlasts any damage to one file", BANNED in json.dumps(node.json("/v1/admin/bans")), story)
     network.wires.isolate(node, False)
     node.takes_clients = True
-
-
-def is_list_of_bans(content):
-    with contextlib.suppress(ValueError):
-        bans = (line.split(" ") for line in content.decode().removesuffix("\n").split("\n") if content)
-        return all(ipaddress.ip_network(target, strict=False) and until_ms.isdigit() for target, until_ms in bans)
 
 
 def starts(node):

@@ -1,4 +1,4 @@
-"""N70: `adopt` checks nothing that has expired by the folder's `time`, which can be as far ahead as the clock.
+"""N70: `adopt` checks nothing that has expired by the folder's time, which can be as far ahead as the clock.
 
 A new node's clock is ten minutes ahead. It accepts one payment before its seed is up, so its reckoning is ahead too. The seed then refutes the
 clock, and the node fetches, keeps and serves the network's payments, as the runbook says. One of them is invalid under a `ttl` of 90 s, so
@@ -9,7 +9,7 @@ from harness import *
 
 AHEAD_MS, SHORT = 0 if CONTROL else 600_000, ["--ttl", "90s"]
 seed = Node("seed", listens=True)
-node = Node("node", seed).set_clock_error(AHEAD_MS).start()
+node = Node("node", seed).set_clock_error(AHEAD_MS).as_if_told().start()
 node.pay(make(created=now() + AHEAD_MS))
 seed.start()
 parent = make(created=now() - 100_000)

@@ -1,10 +1,11 @@
 """W109: A page's `next` vouches for payments that a wrong clock hid from its follower, so a sound node skips them.
 
 A follower is away while 100 payments come, and another follower has a checkpoint taken. The clocks of their node and of its only
-peer then jump three hours ahead. The follower reads one page there, and moves with its `next` to a node whose clock is right,
+peer then jump three hours ahead, the peer's with a new folder. The follower reads one page there, and moves with its `next` to a node whose clock is right,
 and which holds the 100 for two hours more. It must be given them. With --control nobody else follows, so there is no such checkpoint.
 """
 
+import shutil
 import sys
 import time
 
@@ -24,7 +25,10 @@ if not CONTROL:
     node.json("/v1/admissions/page")
 time.sleep(6)
 
-node.set_clock_error(AHEAD_MS), peer.set_clock_error(AHEAD_MS)
+peer.kill()
+shutil.rmtree(peer.folder)
+peer.flags.remove(hub)
+node.set_clock_error(AHEAD_MS), peer.set_clock_error(AHEAD_MS).start()
 need(until(lambda: node.status()["transactions"] == 0, 40), "the node did not hide them")
 # A new payment, so that the page is not empty and any ledger would save its `next`.
 need(until(lambda: node.submit(make(created=now() + AHEAD_MS)) == "accepted", 20, 0.5), "the node takes nothing")

@@ -26,6 +26,9 @@ for run in range(20):
     new = Node(f"new{run}", *flags).set_clock_error(0 if CONTROL else 27_000).start(old)
     time.sleep(0.3)
     need(until(lambda: new.status()["transactions"] == 2, 15), "it does not catch up")
+    # One peer's word is not enough to have the parent listed.
+    new.set_clock_error(0)
+    need(until(lambda: new.holds(parent), 15), "it does not serve the parent")
     order = [json.loads(line)["id"] for line in new.ask("/v1/admissions?follow=false&partial=true")[1].splitlines()]
     early += order == [id_of(child), id_of(parent)]
     [node.kill() for node in (old, new)]

@@ -13,7 +13,7 @@ flags = ["--max-clock-error", "20s" if CONTROL else "1s", "--no-discovery"]
 peer = Node("peer", *flags, listens=True).start()
 parent = peer.pay(make())
 peer.process.send_signal(signal.SIGSTOP)
-node = Node("cut off", *flags).start(peer)
+node = Node("cut off", *flags).as_if_told().start(peer)
 threading.Timer(1.5, peer.process.send_signal, [signal.SIGCONT]).start()
 answer = node.json("/v1/transactions", make([parent]))
 print(answer)

@@ -1,4 +1,4 @@
-"""L35: One bit of the file `time` is flipped, and the node starts with its clock three hours ahead.
+"""L35: One bit of the time in the file `clock` is flipped, and the node starts with its clock three hours ahead.
 
 It takes the damaged time for proof of that clock, and deletes what it had accepted.
 Control: the file is not damaged.
@@ -11,10 +11,10 @@ from harness import CONTROL, Node, make, say, until
 node = Node("node").set_clock_error()
 payments = node.start().accept([make() for _ in range(20)])
 node.stop()
-record = node.folder / "time"
+record = node.folder / "clock"
 digits = record.read_bytes()
 if not CONTROL:
-    record.write_bytes(bytes([digits[0] ^ 2]) + digits[1:])
+    record.write_bytes(digits.replace(b"reckoned 1", b"reckoned 3"))
 segments = node.segments()
 node.set_clock_error(wall_ms=3 * 3_600_000).start()
 until(lambda: not any(segment.exists() for segment in segments), 3)

@@ -1,6 +1,6 @@
 """L60: The node's clock is put right by a reboot. Its stop says that it has handed over, though no peer has the payments.
 
-As in L58, a node accepts payments while its three peers are down. Its clock jumps 3 h, with that of the one peer that comes back. It hides the payments,
+As in L58, a node accepts payments while its three peers are down. Its clock jumps 3 h, and the one peer that comes back has that time too, and a new folder. It hides the payments,
 and keeps them. Its machine is rebooted, and comes up with the right time. $WAIT seconds later it is stopped, and its pool is removed if the log says so.
 In the control it is only restarted with the right time, with no reboot.
 """
@@ -19,6 +19,7 @@ time.sleep(13)
 paid = node.accept([make() for _ in range(20)])
 time.sleep(1)
 node.set_clock_error(ERROR_MS)
+shutil.rmtree(twin.folder)
 twin.set_clock_error(ERROR_MS).start()
 time.sleep(20)
 node.stop()

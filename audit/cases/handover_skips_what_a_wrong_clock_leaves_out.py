@@ -18,7 +18,7 @@ Node.timeout_s = 30
 hours, failures = 0 if CONTROL else 3 * 3_600_000, 0
 for case in ["behind", "ahead"]:
     peer, node = Node(f"peer-{case}", "--no-discovery", listens=True), Node(case, "--no-discovery")
-    node.set_clock_error(hours if case == "ahead" else 0).start(peer)
+    node.set_clock_error(hours if case == "ahead" else 0).as_if_told().start(peer)
     payments = node.accept([make(created=node.status()["time_ms"]) for _ in range(100)])
     time.sleep(1)
     node.kill()

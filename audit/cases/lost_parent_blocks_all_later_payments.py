@@ -14,7 +14,7 @@ from harness import CONTROL, Node, make, until
 Node.timeout_s = 30
 
 peers = [Node(f"peer{at}", "--no-discovery", listens=True) for at in range(3)]
-origin, chain = Node("origin", "--no-discovery").start(*peers), [make()]
+origin, chain = Node("origin", "--no-discovery").as_if_told().start(*peers), [make()]
 origin.accept(chain)
 for _ in range(100):
     for _ in range(10):

@@ -1,6 +1,7 @@
 """T13: Three listeners have each other as seeds. One restarts with a clock 10 minutes ahead, and is killed 12 s later.
 
-The two with right clocks, which are linked and agree, must accept again within 60 s. With --control its clock is right.
+The other two hear just what two wrong nodes would whose right peer has left. So they must accept nothing until it is back with a
+right clock. With --control its clock is right, and they go on accepting.
 """
 
 import sys
@@ -22,10 +23,9 @@ time.sleep(12)
 answers = lambda: [(it.submit(make()), it.is_ready()) for it in right]
 say("beside the wrong clock:", answers())
 wrong.kill()
-has_ended = until(lambda: set(answers()) == {("accepted", True)}, 60, 0.5)
+has_accepted = until(lambda: any(code == "accepted" for code, _ in answers()), 20, 0.5)
 say("after it has gone:", answers())
-if not has_ended:
-    wrong.set_clock_error(0).start()
-    until(lambda: set(answers()) == {("accepted", True)}, 15, 0.5)
-    say("after it is back with a right clock:", answers())
-sys.exit(0 if has_ended else 1)
+wrong.set_clock_error(0).start()
+has_ended = until(lambda: set(answers()) == {("accepted", True)}, 30, 0.5)
+say("after it is back with a right clock:", answers())
+sys.exit(0 if has_accepted == CONTROL and has_ended else 1)

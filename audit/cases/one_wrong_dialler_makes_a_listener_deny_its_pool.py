@@ -1,6 +1,6 @@
 """W115: One dialler that shares its error makes a listener that is ahead deny what it has accepted, against five right diallers.
 
-The listener accepts payments, and comes back from a reboot 3 h ahead. Its five diallers refute that, and it serves all.
+The listener accepts payments, and comes back from a reboot 3 h ahead. Its five diallers refute that, so it holds all and answers 503.
 Then a node on its own host dials it too. With --control that one's clock is right.
 """
 
@@ -26,8 +26,8 @@ run(f"mount --bind {ROOT / 'boot_id'} /proc/sys/kernel/random/boot_id")
 node.set_clock_error(ERROR_MS).start()
 need(until(lambda: len(node.status()["links"]) == 5, 60), "they did not link again")
 time.sleep(12)
-need(all(map(node.holds, paid)), "it does not serve them while it is refuted")
-say("refuted by five diallers, it serves all; ready:", node.is_ready())
+need(node.status()["transactions"] == len(paid), "it hides them while it is refuted")
+say("refuted by five diallers, it holds all; ready:", node.is_ready())
 
 Node("twin", *FLAGS, node).set_clock_error(0 if CONTROL else ERROR_MS).start()
 time.sleep(15)
@@ -36,4 +36,5 @@ time.sleep(12)
 answers = {node.get(it) for it in paid}
 say(f"with a sixth: ready {node.is_ready()}, links {len(node.status()['links'])}; what it accepted: {answers}; a repeat: {node.submit(paid[0])};",
     f"what a dialler accepted 12 s ago: {node.get(fresh)}")
-sys.exit(0 if answers == {200} and node.get(fresh) != 404 else 1)
+is_kept = {node.submit(it) for it in paid} == {"accepted"}
+sys.exit(0 if answers == {503} and is_kept and node.get(fresh) != 404 else 1)

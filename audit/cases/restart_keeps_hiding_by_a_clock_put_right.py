@@ -1,6 +1,6 @@
 """W117: A restart with the clock put right no longer brings back what that had hidden, if it was ahead by under twice the error.
 
-A lone node comes back from a reboot 39 s ahead, with a `ttl` of 60 s and an error of 20 s, and hides a payment that is 44 s old.
+A lone node, which a peer has once told the time, comes back from a reboot 39 s ahead, with a `ttl` of 60 s and an error of 20 s, and hides a payment that is 44 s old.
 It is stopped, put right and started. With --control the clock is 50 s ahead.
 """
 
@@ -11,7 +11,7 @@ import uuid
 from harness import CONTROL, ROOT, Node, isolate, make, need, run, say
 
 isolate()
-node = Node("node", "--ttl", "60s", "--max-clock-error", "20s").set_clock_error().start()
+node = Node("node", "--ttl", "60s", "--max-clock-error", "20s").set_clock_error().as_if_told().start()
 node.pay(payment := make())
 paid_at = time.time()
 time.sleep(2)

@@ -18,7 +18,7 @@ def in_turn():
 
 balancer, nodes = Proxy(in_turn), []
 for at, address in enumerate(addresses):
-    nodes.append(Node(f"node-{at}", "--listen", address, "--seed", balancer.address).start())
+    nodes.append(Node(f"node-{at}", "--listen", address, "--seed", balancer.address).as_if_told().start())
     need(until(lambda: len(dials) > at, 10), "it did not dial its seed")
     time.sleep(0.1)
 payment = make()

@@ -36,7 +36,7 @@ began_at = time.time()
 socket.create_connection(("seed.example.org", 7400)).close()
 print(f"another program reaches the seed by its name in {time.time() - began_at:.1f} s")
 
-node, payment = Node("node", "--seed", "seed.example.org:7400").start(), make()
+node, payment = Node("node", "--seed", "seed.example.org:7400").as_if_told().start(), make()
 need(node.accepted([payment]), "the payment was refused")
 has_come = until(lambda: seed.get(payment) == 200, 90)
 print(

@@ -12,10 +12,10 @@ from harness import CONTROL, ROOT, Node, isolate, make, need, now, run, say, unt
 
 isolate()
 FLAGS, LAG_MS = ["--no-discovery", "--ttl", "60s", "--max-clock-error", "2s"], 45_000
-peer = Node("peer", *FLAGS, listens=True).start()
-node = Node("node", *FLAGS, peer).set_clock_error().start()
-time.sleep(13)
-node.stop(), peer.kill()
+# With a seed it would accept nothing after the reboot. Its first payment begins its reckoning.
+node = Node("node", *FLAGS).set_clock_error().start()
+node.pay(make())
+node.stop()
 time.sleep(50)
 if not CONTROL:
     (ROOT / "boot_id").write_text(f"{uuid.uuid4()}\n")
@@ -25,11 +25,8 @@ time.sleep(3)
 node.pay(make())
 node.set_clock_error(-LAG_MS)
 time.sleep(2)
-paid, paid_at = node.accepted([make(created=now() - LAG_MS) for _ in range(100)]), time.time()
+paid = node.accepted([make(created=now() - LAG_MS) for _ in range(100)])
 say(f"with its clock set back it accepts {len(paid)} of 100")
-node.set_clock_error(0), peer.start()
-need(until(node.is_ready, 30), "it did not recover")
-time.sleep(max(0, paid_at + 30 - time.time()))
-lost = [it for it in paid if not node.holds(it) and not peer.holds(it)]
-say(f"{time.time() - paid_at:.0f} s after the OK, with a ttl of 60 s, {len(lost)} are at no node")
-sys.exit(1 if lost else 0)
+node.set_clock_error(0)
+need(until(lambda: node.submit(make()) == "accepted", 30), "it did not recover")
+sys.exit(1 if paid else 0)

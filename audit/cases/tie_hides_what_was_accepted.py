@@ -1,7 +1,7 @@
 """W116: A node whose clock its peers refute hides what it has accepted, if one of its two outbound peers shares the error.
 
 It comes back from a reboot 3 h ahead, as does one of its two outbound peers. The other, and its two diallers, are right.
-With --control that peer is right too.
+It must hold all, and answer 503. With --control that peer is right too, and the node serves by the time of both.
 """
 
 import sys
@@ -28,4 +28,5 @@ need(until(lambda: len(node.status()["links"]) == 4, 60), "they did not link")
 time.sleep(15)
 status, answers = node.status(), {node.get(it) for it in paid}
 say(f"busy: {status['busy']}; GET of what it accepted: {answers}; a repeat: {node.submit(paid[0])}; a new one with the right time: {node.submit(make())}")
-sys.exit(0 if answers == {200} else 1)
+is_kept = {node.submit(it) for it in paid} == {"accepted"}
+sys.exit(0 if is_kept and answers == {200 if CONTROL else 503} else 1)

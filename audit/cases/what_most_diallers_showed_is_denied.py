@@ -31,7 +31,7 @@ door = Thin(lambda: seed.address if is_open[0] else None)
 holders = [Node("holder", "--no-discovery", door) for _ in range(NEW)]
 for it in holders:
     DISK and it.environment.update(LD_PRELOAD=compile_library("failing_reads"), OUTAGE=str(ROOT / "outage"))
-    it.start()
+    (it if RETURNING else it.as_if_told()).start()
 if RETURNING:
     need(until(lambda: all(it.is_ready() for it in holders)))
     for first in [it.pay(make()) for it in holders for _ in range(5)]:

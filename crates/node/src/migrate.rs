@@ -164,3 +164,79 @@ pub(crate) fn is_pending(data_dir: &Path, name: &str) -> bool {
         _ => false,
     }
 }
+
+/// The texts are those that the two programs wrote.
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewire_protocol::Voters;
+
+    const TIME_MS: u64 = 1_799_410_577_397;
+    const TIME: &str = "1799410577397\n\t\t \t  \t\t\t     \t\t\t\t\t\t  \t \t\t \t\t\t  ";
+    const UPTIME: &str = "1799410577397 b9bf8939-fcf7-4dff-89bf-451b280ba0f6 2219300 49c7f0c3\n";
+    const EXPIRY: &str = "1799410577397 b9bf8939-fcf7-4dff-89bf-451b280ba0f6 2219278 099f8401\n\
+        1799410577397 1799410577397 1799410577397 2 1debc947\nown 1799410577397 7440000 3d3cfc35\n\
+        most/1/out/for 1799410577397 7439594 9ddcdb1d\npassed 1799403137344 gained 1799410573887 dd2241a9\n   ";
+    const BANS: &str = "192.0.2.0/24 1799414174074\n";
+    const BANS_COPY: &str = "crc32 467115df\n192.0.2.0/24 1799414174074\n";
+
+    fn folder(files: &[(&str, &str)]) -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+        folder
+    }
+
+    #[test]
+    fn all_that_the_last_release_knew_of_the_time_outlasts_damage_to_any_one_file() {
+        let files = [("time", TIME), ("uptime", UPTIME), ("expiry", EXPIRY), ("expiry.tidewire-copy", EXPIRY)];
+        let (folder, voters) = (folder(&files), Voters { are_outbound: true, count: 1, are_most: true });
+        let assert_is_whole = || {
+            let Record { reckoned_ms, evidence } = time(folder.path(), &Lifetime::default()).unwrap();
+            assert!(reckoned_ms.is_some_and(|time_ms| time_ms.abs_diff(TIME_MS) < 1000));
+            let witnesses = Vec::from_iter(evidence.testimonies.iter().map(|it| it.witness));
+            assert_eq!(witnesses, [Witness::Own, Witness::Peers(voters, Stance::For)]);
+            assert_eq!((evidence.passed_over_ms, evidence.told), (1_799_403_137_344, Told::SinceBoot));
+        };
+        for (name, sound) in files {
+            small_file::with_each_damage(&folder.path().join(name), assert_is_whole);
+            fs::write(folder.path().join(name), sound).unwrap();
+        }
+        remove_time_files(folder.path());
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn the_first_release_has_been_told_the_time_only_if_it_has_had_peers() {
+        for (book, told) in [("", Told::Never), ("192.0.2.1:7400 anchor 95ccb06f\n", Told::BeforeBoot)] {
+            let folder = folder(&[("time", "1799410577397\n"), ("addresses.txt", book)]);
+            let Record { reckoned_ms, evidence } = time(folder.path(), &Lifetime::default()).unwrap();
+            assert_eq!((reckoned_ms, evidence.told, evidence.age_ms), (Some(TIME_MS), told, None));
+        }
+    }
+
+    /// The clock is a day ahead at the upgrade.
+    #[test]
+    fn bans_keep_the_time_that_they_had_left_and_edits_by_hand_count() {
+        for (text, copy, expected) in [
+            (BANS, None, &["192.0.2.0/24"][..]),
+            (
+                "192.0.2.0/24 1799414174074\n198.51.100.7 1799414174074",
+                Some(BANS_COPY),
+                &["192.0.2.0/24", "198.51.100.7/32"],
+            ),
+            ("198.51.100.0/24 1799414174074\n192.0.2.9 5\n", Some(BANS_COPY), &["198.51.100.0/24"]),
+            ("", Some(BANS_COPY), &[]),
+            ("192.0.3.0/24 1799414174074\n", Some(BANS_COPY), &["192.0.2.0/24", "192.0.3.0/24"]),
+            ("\0\0", Some(BANS_COPY), &["192.0.2.0/24"]),
+        ] {
+            let folder = folder(&[("time", TIME), ("bans.txt", text)]);
+            copy.into_iter().for_each(|copy| fs::write(folder.path().join("bans.txt.tidewire-copy"), copy).unwrap());
+            for _ in 0..2 {
+                let bans = ban_file::load(folder.path(), TIME_MS + 86_400_000).unwrap();
+                assert_eq!(Vec::from_iter(bans.keys().map(ToString::to_string)), expected, "{text:?}");
+                assert!(bans.values().all(|left| left.as_secs() == 3596));
+                assert_eq!(old_bans(folder.path()).unwrap(), None);
+            }
+        }
+    }
+}

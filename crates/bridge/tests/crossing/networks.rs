@@ -63,6 +63,11 @@ impl Networks {
         for client in &networks.clients {
             until("a node is ready", async || (client.readiness().await.ok()? == Readiness::Ready).then_some(())).await;
         }
+        // One that is killed before it has saved that would accept nothing until it had a peer again.
+        for n in (0..2).filter(|_| nodes_are_linked) {
+            let record = async || std::fs::read_to_string(networks.folder.path().join(format!("{n}/clock"))).ok();
+            until("it has been told the time", async || record().await.filter(|it| it.contains("since-boot"))).await;
+        }
         networks
     }
 

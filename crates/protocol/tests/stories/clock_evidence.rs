@@ -145,28 +145,6 @@ fn one_clock_of_four_that_is_set_back_revives_nothing() {
     }
 }
 
-/// A known issue: `journal/bug-T13-one-netgroup-is-outvoted.md`. These restarts are reboots.
-#[test]
-#[should_panic(expected = "busy.is_none()")]
-fn a_restart_does_not_forget_that_peers_refuted_the_clock() {
-    for error_ms in [5 * HOUR_MS, -HOUR_MS] {
-        let mut network = Network::mesh(3, |_, _| {});
-        let accepted = network.load(&[ALICE], 10, seconds(1));
-        network.set_clock_error(ALICE, error_ms);
-        network.run_for(seconds(5));
-        network.cut_off([ALICE]);
-        for _ in 0..2 {
-            network.restart(ALICE);
-            assert!(network.holds_all(ALICE, &accepted));
-            network.run_for(seconds(20));
-            assert!(network.holds_all(ALICE, &accepted) && network.status(ALICE).busy == Some(Busy::ClockAstray));
-        }
-        network.set_clock_error(ALICE, 0);
-        network.restart(ALICE);
-        assert!(network.holds_all(ALICE, &accepted) && network.status(ALICE).busy.is_none());
-    }
-}
-
 #[test]
 fn a_reboot_does_not_forget_that_peers_refuted_the_clock() {
     for error_ms in [5 * HOUR_MS, -HOUR_MS] {

@@ -69,6 +69,16 @@ impl Judge {
             }
         }
 
+        // Two outbound peers that share a wrong time can mislead it.
+        let is_stale = |it: &&Transaction| time_left_ms(world, it.id()) < -3000 && !pool.is_disputed(it.id());
+        let is_excused = machine.may_lag || machine.seeds.len() > 1;
+        check(
+            !pool.admitted().iter().any(is_stale) || is_excused,
+            "something that has expired is served",
+            world,
+            node,
+        )?;
+
         let status = machine.relay.status();
         let mut due: Vec<_> = held.keys().filter(|&&id| self.accepted.contains(&(node, id))).copied().collect();
         // An orphan may be waiting for a parent that was deleted everywhere, while all clocks were wrong.

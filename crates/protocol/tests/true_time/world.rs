@@ -9,7 +9,7 @@ use tidewire_protocol::wire::{Echo, Probe};
 use tidewire_protocol::*;
 use tidewire_transaction::Transaction;
 
-use crate::evidence::Knowledge;
+use crate::evidence::{Knowledge, RIGHT_WITHIN_MS};
 use crate::history::{Fault, History};
 use crate::judge::{Breach, Judge};
 use crate::{LIFETIME, TTL_MS};
@@ -41,8 +41,11 @@ pub struct Machine {
     pub skew_ms: i64,
     /// What keeps it from running, and from and until when.
     pub outage: Option<(Fault, i64, i64)>,
+    /// Since its folder was new, a clock of its has been wrong, or it has been rebooted before any peer had told it the time.
+    pub may_lag: bool,
+    was_ever_told: bool,
     gain_ms: i64,
-    seeds: Vec<usize>,
+    pub seeds: Vec<usize>,
     /// What is on its way to it, each with when it arrives.
     inbox: Vec<(i64, Input)>,
 }
@@ -86,8 +89,9 @@ impl World {
         let machine = |(node, &error_ms)| {
             let now = Now { instant: Instant::default(), unix_ms: (START_MS + error_ms) as u64 };
             let relay = new_relay(node, random.random(), MemoryPool::default(), now);
-            let (knowledge, skew_ms, outage, gain_ms, inbox) = Default::default();
-            Machine { relay, knowledge, error_ms, skew_ms, outage, gain_ms, seeds: history.seeds[node].clone(), inbox }
+            let (knowledge, skew_ms, outage, may_lag, was_ever_told, gain_ms, inbox) = Default::default();
+            let seeds = history.seeds[node].clone();
+            Machine { relay, knowledge, error_ms, skew_ms, outage, may_lag, was_ever_told, gain_ms, seeds, inbox }
         };
         let machines = history.errors_ms.iter().enumerate().map(machine).collect();
         let (links, dead_links, apart, judge) = Default::default();
@@ -159,6 +163,7 @@ impl World {
         let gained_ms = if is_halted { -STEP_MS } else { machine.gain_ms * STEP_MS / 1000 };
         machine.error_ms += gained_ms;
         machine.skew_ms += gained_ms;
+        machine.may_lag |= machine.error_ms.abs() > RIGHT_WITHIN_MS;
         if let Some((fault, from_ms, _)) = machine.outage.take_if(|outage| true_ms >= outage.2) {
             self.resume(node, &fault, true_ms - from_ms);
         }
@@ -171,6 +176,7 @@ impl World {
             }
             let machine = &mut self.machines[node];
             machine.knowledge.review(true_ms, machine.error_ms, machine.skew_ms);
+            machine.was_ever_told |= machine.knowledge.was_told();
         }
     }
 
@@ -185,9 +191,11 @@ impl World {
             Fault::Reboot(..) => {
                 add_downtime(&mut pool, None);
                 machine.knowledge.rebooted(machine.error_ms);
+                machine.may_lag |= !machine.was_ever_told;
             }
             Fault::Replace(..) => {
-                (pool, machine.knowledge) = Default::default();
+                (pool, machine.knowledge, machine.was_ever_told) = Default::default();
+                machine.may_lag = machine.error_ms.abs() > RIGHT_WITHIN_MS;
                 self.judge.forget(node);
             }
             _ => return,

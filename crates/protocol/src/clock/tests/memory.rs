@@ -408,36 +408,63 @@ fn a_boot_in_1970_brings_back_nothing_whoever_shares_it() {
 /// W181. The reckoning still lacks the first downtime.
 #[test]
 fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
-    lose_the_clock_just_after_a_boot(&[0]);
+    for is_boot in [true, false] {
+        let mut bench = Bench::start(0, Some(-HOUR_MS));
+        bench.set_peers(&[0], &[]);
+        bench.run(4);
+        bench.error_ms = LOST_MS;
+        for _ in 0..2 {
+            is_boot.then(|| bench.restart(0, true));
+            bench.set_peers(&[0], &[]);
+            bench.run(15);
+            assert_eq!(bench.errors().0, 0, "W181, by a boot: {is_boot}");
+        }
+    }
 }
 
+/// W181 and L10. It cannot tell that downtime from a correction, or from a boot with the clock ahead.
 #[test]
-#[should_panic(expected = "W181")]
-fn nor_should_it_at_a_node_that_has_never_had_a_peer() {
-    lose_the_clock_just_after_a_boot(&[]);
+fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
+    let mut bench = Bench::start(0, None);
+    bench.clock.accepted();
+    for (downtime_ms, error_ms) in [(HOUR_MS, 0), (0, LOST_MS), (0, HOUR_MS), (0, 0)] {
+        bench.error_ms = error_ms;
+        bench.restart(downtime_ms as u64, true);
+        bench.run(4);
+        assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, -HOUR_MS), "{error_ms}");
+    }
+    bench.set_peers(&[0], &[]);
+    bench.run(1);
+    assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, 0));
+    bench.run(12);
+    assert_eq!(bench.errors(), (0, 0));
 }
 
-/// Such a node cannot tell that from a boot with the clock ahead, and would go on denying what is alive.
+/// L10. A time that cannot be right tells it nothing.
 #[test]
-fn but_there_it_ends_what_a_boot_that_was_ahead_has_hidden() {
+fn one_that_knows_of_others_accepts_only_if_a_peer_has_told_it_the_time_since_the_boot() {
+    let (mut bench, untold) = (Bench::start(0, None), Some(Busy::TimeUntold));
+    for (peers, is_reboot, refusal) in [
+        (&[][..], false, untold),
+        (&[0], false, None),
+        (&[], false, None),
+        (&[0], true, untold),
+        (&[LOST_MS], false, untold),
+    ] {
+        bench.set_peers(peers, &[]);
+        bench.run(1);
+        bench.restart(15_000, is_reboot);
+        bench.clock.knows_of_others = true;
+        assert_eq!(bench.clock.refusal(), refusal, "{peers:?}, {is_reboot}");
+    }
+}
+
+/// Without a peer's word, that may have been a boot with the clock ahead, and it would go on denying what is alive.
+#[test]
+fn a_boot_in_1970_ends_what_a_boot_that_was_ahead_has_hidden() {
     let mut bench = Bench::start(HOUR_MS, Some(0));
     bench.run(4);
     bench.error_ms = LOST_MS;
     bench.restart(0, true);
     assert_eq!(bench.errors().0, 0);
-}
-
-fn lose_the_clock_just_after_a_boot(peers: &[i64]) {
-    for is_boot in [true, false] {
-        let mut bench = Bench::start(0, Some(-HOUR_MS));
-        bench.set_peers(peers, &[]);
-        bench.run(4);
-        bench.error_ms = LOST_MS;
-        for _ in 0..2 {
-            is_boot.then(|| bench.restart(0, true));
-            bench.set_peers(peers, &[]);
-            bench.run(15);
-            assert_eq!(bench.errors().0, 0, "W181, by a boot: {is_boot}");
-        }
-    }
 }
