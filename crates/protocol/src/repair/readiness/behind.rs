@@ -1,5 +1,6 @@
-//! When a node that has caught up is not ready all the same: while one of the peers that it goes by is delivering a backlog.
-//! It denies none of that either way. This only tells a load balancer to go elsewhere.
+//! When a node that has caught up is not ready all the same: while one of the peers that it goes by is delivering a backlog,
+//! or is a *straggler*: it is there, and has yet to be covered after a pause that ended on the word of the others.
+//! This only tells a load balancer to go elsewhere. Whether the node denies anything is decided apart from it.
 //!
 //! A liar can make up a backlog and let it trickle, and must not keep the node out of service by that. So unless nearly 100 a
 //! second come, it draws on an allowance of 30 s, which grows back only while nothing is amiss.
@@ -9,7 +10,7 @@ use std::time::Duration;
 use super::Readiness;
 use super::absence::TIMEOUT;
 use super::witness::Witness;
-use crate::Instant;
+use crate::{Instant, LinkId};
 
 /// So a peer that lies again and again takes the node out of service for a twentieth of the time.
 const REGAINED_AT_ONE_IN: u32 = 19;
@@ -19,6 +20,7 @@ pub(super) struct Behind {
     is_so: bool,
     spent: Duration,
     reviewed_at: Instant,
+    stragglers_until: Option<Instant>,
 }
 
 impl Behind {
@@ -38,7 +40,20 @@ impl Readiness {
         self.behind.is_so
     }
 
-    pub(super) fn review_if_behind(&mut self, now: Instant) {
+    /// A pause has ended.
+    pub(super) fn keep_stragglers(&mut self, now: Instant) {
+        let has_outbound = self.has_outbound();
+        self.witnesses.values_mut().filter(|it| !it.is_trusted(has_outbound)).for_each(Witness::forget_pause);
+        self.behind.stragglers_until = Some(now + TIMEOUT);
+    }
+
+    /// No whole message has come from the `silent` for a lease.
+    pub(super) fn review_if_behind(&mut self, now: Instant, silent: &[LinkId]) {
+        if self.paused_at.is_none() && self.behind.stragglers_until.take_if(|until| now >= *until).is_some() {
+            self.witnesses.values_mut().for_each(Witness::forget_pause);
+        }
+        let is_straggler = |(link, it): (&LinkId, &Witness)| !it.is_covered_since_pause() && !silent.contains(link);
+        let has_straggler = self.paused_at.is_none() && self.witnesses.iter().any(is_straggler);
         let is_source = |it: &&Witness| it.is_binding && it.record.is_lacking(now) && it.lag.is_delivering(now);
         let sources = || self.trusted().filter(|it| !it.is_stranger).filter(is_source);
         let (is_coming, is_coming_fast) = (sources().next().is_some(), sources().any(|it| it.lag.is_supplying(now)));
@@ -46,6 +61,6 @@ impl Readiness {
         if self.absence.as_ref().is_some_and(|it| it.has_timed_out()) {
             self.behind.spent = TIMEOUT;
         }
-        self.behind.review(now, is_coming, is_coming_fast);
+        self.behind.review(now, is_coming || has_straggler, is_coming_fast);
     }
 }
