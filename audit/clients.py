@@ -9,7 +9,7 @@ import math
 import random
 
 from history import DELIVERY_S
-from node import NO_ANSWER, parse_lines
+from node import NO_ANSWER, is_disputed, parse_lines
 from record import check, log, now, sleep, until
 from transactions import digest, id_of, make, parents_of, stamp
 
@@ -111,7 +111,7 @@ def reader(network, node):
                 status, body = node.request("/v1/transactions/" + id)
                 if status == 200:
                     check("bodies match their IDs", id_of(body) == id, (node, id))
-                elif status == 503 and (asked_at < node.unreadable_until or is_last_word(node, json.loads(body))):
+                elif status == 503 and (asked_at < node.unreadable_until or is_last_word(node, json.loads(body)) or is_disputed(body, asked_at)):
                     continue
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
                     check("what was accepted is served until it expires", status == 200, (node, id, status, body[:200]))
@@ -123,7 +123,7 @@ def reader(network, node):
                         expect_denial(history, node, id)
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
-            if asked_at > node.unreadable_until and not is_last_word(node, expired):
+            if asked_at > node.unreadable_until and not is_last_word(node, expired) and not is_disputed(json.dumps(expired).encode(), asked_at):
                 judge_gone(asked_at, expired == digest([]), expired)
 
 

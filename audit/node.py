@@ -40,6 +40,13 @@ def command(*arguments, input=b""):
 
 def parse_lines(lines):
     return json.loads(b"[%s]" % b",".join(lines))  # Several times as fast as one by one.
+# Until when each node's clock has been wrong.
+WRONG_CLOCKS = {}
+
+
+def is_disputed(answer, asked_at):
+    """Whether this refuses what may have expired by a wrong clock. That takes one, now or in the last 30 s."""
+    return b"clock is in dispute" in answer and any(asked_at < until + 30 for until in list(WRONG_CLOCKS.values()))
 
 
 class Node:
@@ -102,6 +109,8 @@ class Node:
     def afflict(self, clock_ahead_s=0, disk_is_full=False, reads_fail=False, relay_stalls=False, cache_lost_at=0):
         """Sets the dials of shim.c. With `cache_lost_at`, only files that have been written since then can be read."""
         dials = clock_ahead_s, disk_is_full, reads_fail, Trial.plant == "short-sync", relay_stalls, int(cache_lost_at)
+        if clock_ahead_s or WRONG_CLOCKS.get(self.number) == math.inf:
+            WRONG_CLOCKS[self.number] = math.inf if clock_ahead_s else now()
         self.dials[:] = struct.pack("6q", *dials)
         log("afflicted", self.number, *dials)
 

@@ -41,6 +41,10 @@ impl Api {
             from_ms < end_ms && self.pool.holds_more_than(0, from_ms..end_ms)
         };
         self.wait_for_expiry(is_overdue).await?;
+        self.require_all_undisputed(from_ms, to_ms)
+    }
+
+    pub(super) fn require_all_undisputed(&self, from_ms: u64, to_ms: u64) -> Result<(), Problem> {
         let disputed = from_ms.max(self.pool.expired_before_ms())..to_ms.min(self.milestones.disputed_before_ms());
         match !disputed.is_empty() && self.pool.holds_more_than(0, disputed.clone()) {
             true => self.require_undisputed(disputed.start),

@@ -81,6 +81,17 @@ fn a_node_with_a_seed_accepts_only_once_a_peer_has_told_it_the_time_since_the_bo
     node.wait_for(&held);
 }
 
+/// All nodes of a network may be given one list of seeds, and one of them starts first.
+#[test]
+fn but_a_new_listener_that_finds_only_itself_among_its_seeds_is_the_first_of_its_network() {
+    let door = TcpListener::bind("127.0.0.1:0").unwrap();
+    let seeds = vec![door.local_addr().unwrap().into(), "127.0.0.1:1".parse().unwrap()];
+    let node = TestNode::start(|config| config.seeds = seeds);
+    assert_eq!(node.submit(&payment(100)), "busy");
+    forward(door, node.node.listen_address().unwrap());
+    node.accept(&payment(100));
+}
+
 #[test]
 fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     let (holder, detour) = (TestNode::start(shorten_clock_error), TcpListener::bind("127.0.0.1:0").unwrap());

@@ -43,6 +43,11 @@ impl Aliases {
         self.give_back_if(context, book, |alias| alias.of == key);
     }
 
+    /// Whether a seed has lately led to the node itself.
+    pub fn has_own_seed(&self) -> bool {
+        self.0.iter().any(|alias| alias.is_own_seed)
+    }
+
     pub fn tick(&mut self, context: &mut Context, book: &mut Book, is_alone: bool) {
         let (now, for_own_seed) =
             (context.now, if is_alone { PAUSE_FOR_OWN_SEED_WHEN_ALONE } else { PAUSE_FOR_OWN_SEED });
