@@ -1,6 +1,7 @@
 # H33: damage to `bans.txt`, `network` or the key file kept a node from starting
 
-- **State:** fixed, but for a file that has no second copy.
+- **State:** closed. A node with no intact copy of its key or its bans is right not to start, and the promise now says so. The expected failure has become `one_that_is_kept_elsewhere_and_damaged_stops_the_start`.
+- **State at `c1710f9c`, which the rest describes:** fixed, but for a file that has no second copy.
 - **What you may still see:** The node says why it does not start, and [the runbook](../docs/runbook.md#a-node-is-down) has the cure. No payment is lost.
 - **How it showed:** With one bit flipped, a real node exited with `cannot read the bans`, or `was filled under other settings`. A node is to start again after any damage but to `format`.
   A flipped bit in a key file stopped it too, or silently gave it another key.

@@ -1,6 +1,7 @@
 # H36: damage that leaves `bans.txt` well formed lifts a ban
 
-- **State:** fixed, but for a file that loses whole lines at its end. It was so before [H33](bug-H33-damaged-bans-stop-the-start.md) was fixed, too.
+- **State:** fixed. Bans change only by command, and [both copies are sealed](small-files.md) (`a_ban_outlasts_damage_that_leaves_the_file_well_formed`, and the test after it).
+- **State at `c1710f9c`, which the rest describes:** fixed, but for a file that loses whole lines at its end. It was so before [H33](bug-H33-damaged-bans-stop-the-start.md) was fixed, too.
 - **How it showed:** The lowest bit of each of the file's 27 bytes was flipped in turn. After 9 of those flips a real node started without its ban: that had run out, or was on another subnet. A ban is to outlast a restart.
 - **Cause:** Operators and 0.1.0 change the file and not its second copy, so a file that parses outranks the copy, which is then brought up to date.
 - **Fix:** A file is damaged too if it differs from its copy in just one to four bytes, or is that copy cut within a line. The node then has the bans of both, and logs an error.

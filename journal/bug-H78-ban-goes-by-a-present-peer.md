@@ -1,6 +1,7 @@
 # H78: the end of a ban went by whichever peer was telling the time
 
-- **State:** fixed, unless the node restarts before a peer has confirmed the right time. [H74's fix](bug-H74-ban-by-a-clock-that-is-behind.md) had caused half of it.
+- **State:** fixed. A ban [stores the time that it has left](small-files.md), and no wall clock has a say (the case `ban_is_lifted_by_a_correction_while_stopped`, and `no_change_of_the_clock_ends_or_lengthens_a_ban_whether_the_node_runs_or_not`).
+- **State at `c1710f9c`, which the rest describes:** fixed, unless the node restarts before a peer has confirmed the right time. [H74's fix](bug-H74-ban-by-a-clock-that-is-behind.md) had caused half of it.
 - **Found by:** the attack on that fix.
 - **How it showed:** A node that was two days behind banned its only peer, and then a subnet. The correction lifted the second ban. And one stranger that told a time far ahead made a ban of 5 s last 31,000 years.
 - **Cause:** The end was reckoned from the present peers' time, even if those were inbound.

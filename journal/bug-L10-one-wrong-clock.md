@@ -1,6 +1,7 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
-- **State:** open, since no fix is possible. The documents are now true.
+- **State:** open in three forms, for which [the clock rules](clock-rules.md) show two histories each: a network of one that later joins others, a machine that is frozen with its client, and most peers sharing the error. `and_should_reach_the_first_peer_of_that_node` is expected to fail.
+- **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.
 - **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
   node restarts with the right time, or peers confirm that. The documents said that the client refuses.
 - **Cause:** The client checks the node's clock against its own, which is the same one.
@@ -28,3 +29,5 @@
   A start before 2020 now counts as a clock that was set back, so the node is `busy`. Peers that shared that time still confirmed it, and a step back to it went unnoticed before the first OK. Now no such time is ever accepted by
   (the case `nodes_that_all_start_in_1970_accept`, and `protocol: a_clock_from_before_the_program_was_written_is_refuted_whoever_shares_it`).
 - **It has a second form**, with the same proof: a machine that is paused with its clocks, from when it resumes until a peer has told it the time. It reads just what a node does whose links have been cut, and that must accept. See [L37](bug-L37-paused-machine.md).
+- **It was wider than this page said, and the proof rested on our own contract.** Two nodes on one machine lost a payment to a correction with no reboot, and a node without a battery accepted before its seed answered.
+  Both are fixed, and so is the lone node's reboot, which this page began with. The cases are `nodes_stepped_together_confirm_each_other`, `stale_clock_accepts_before_the_seed_answers` and `lone_node_counts_a_reboots_downtime`.

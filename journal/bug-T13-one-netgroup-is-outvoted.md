@@ -1,6 +1,7 @@
 # T13: one outbound peer and a stranger outvote three in one netgroup, and make a node `busy`
 
-- **State:** partly fixed. An attacker need only choose another lie, so it still breaks the threat model's word that this takes most of a node's outbound peers.
+- **State:** closed, as a right refusal: to accept was [L40](bug-L40-cut-leaves-a-wrong-peer.md). Its tests now demand `busy`. Since [the clock rules](clock-rules.md), such a node also answers 503 for what has expired by the other time.
+- **State at `c1710f9c`, which the rest describes:** partly fixed. An attacker need only choose another lie, so it still breaks the threat model's word that this takes most of a node's outbound peers.
 - **How it showed:** A node with the right time has four outbound peers. Three are right too, and were drawn from one netgroup.
   The fourth and its only inbound peer are an hour behind. It says `busy` for its clock.
 - **Cause:** Since [N6](bug-N6-partition-within-netgroups.md), links that are drawn from one netgroup share a vote. So the count

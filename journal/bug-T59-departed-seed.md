@@ -1,6 +1,7 @@
 # T59: a few seconds of a wrong clock at its one seed stop a right listener for a lifetime
 
-- **State:** open. It is a cost of the fix of [L40](bug-L40-cut-leaves-a-wrong-peer.md), and a form of [T13](bug-T13-one-netgroup-is-outvoted.md).
+- **State:** closed, as a right refusal. The case `departed_seed_stops_a_listener` now demands `busy`, until the seed is back.
+- **State at `c1710f9c`, which the rest describes:** open. It is a cost of the fix of [L40](bug-L40-cut-leaves-a-wrong-peer.md), and a form of [T13](bug-T13-one-netgroup-is-outvoted.md).
 - **Found by:** an attack on that fix.
 - **How it showed:** A listener had one seed and three right diallers. The seed's clock jumped three hours, and it was stopped. The listener stayed `busy`.
 - **Cause:** Inbound peers cannot outvote outbound ones.

@@ -1,6 +1,7 @@
 # W106: while most of its peers say that it is earlier, a node serves and keeps what has expired
 
-- **State:** open, since no fix is possible.
+- **State:** open only if two or more outbound votes, and most of them, share the earlier time: see [the clock rules](clock-rules.md). Otherwise the node now answers 503 (the case `expired_is_served_on_one_peers_word`). `a_node_should_serve_nothing_expired_though_most_peers_share_a_wrong_time` is expected to fail.
+- **State at `c1710f9c`, which the rest describes:** open, since no fix is possible.
 - **Found by:** the fix of [L45](bug-L45-fast-clock-deletes.md), whose cost it is.
 - **How it showed:** A node with a right clock has only peers that are behind, or lie. Its expiry stands still until they are outvoted, their time has caught up, or they have been gone for a lifetime. It is not ready meanwhile, and revives nothing that it was about to delete.
 - **Cause:** It hears and reads just the same if both of its own clocks gain, or were ahead from the start, and those peers are right. Then it may neither hide nor delete.

@@ -1,6 +1,7 @@
 # W11: a stranger that was first to tell the time revived expired transactions
 
-- **State:** fixed, unless the node has no outbound peer and its machine has been rebooted. For that no fix is possible.
+- **State:** fixed by [the clock rules](clock-rules.md): the node keeps the payment in both histories below, and answers 503. The tests are the case `expired_is_served_on_one_peers_word` and `nor_does_a_client_get_what_one_whose_time_could_be_right_has_revived`.
+- **State at `c1710f9c`, which the rest describes:** fixed, unless the node has no outbound peer and its machine has been rebooted. For that no fix is possible.
 - **How it showed:** After a downtime, an inbound peer said that it was 1970. The node served what had expired, and went on after an honest peer had confirmed its clock.
 - **Cause:** A refutation moved the believed time back for good, and the stranger's vote then kept the reckoning from moving it on.
 - **Fix:** Inbound peers alone bring nothing back while the node's dials are under way, for 10 s at most. Once most outbound peers confirm the clock that it started with, it believes that again.

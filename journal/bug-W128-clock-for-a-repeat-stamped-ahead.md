@@ -1,6 +1,7 @@
 # W128: a node that had not caught up said `clock` to a repeat that was stamped ahead
 
-- **State:** the denial is fixed. The order of refusals is broken for it, and stays so, since no answer keeps both: see below.
+- **State:** closed. `busy` was the right answer, and the contract's order now says so. `before_a_catch_up_a_stamp_that_is_too_new_gets_clock_only_if_no_node_could_have_taken_it` has replaced the expected failure.
+- **State at `c1710f9c`, which the rest describes:** the denial is fixed. The order of refusals is broken for it, and stays so, since no answer keeps both: see below.
 - **Found by:** testing of the core.
 - **How it showed:** A wallet's clock was 100 s ahead, and a node's that had been cut off 40 s behind. That node told the wallet to stamp anew what another had accepted.
 - **Cause:** What was left of [W24](bug-W24-clock-behind-denies.md). Only a stamp that was too old counted as a possible repeat.

@@ -1,6 +1,7 @@
 # W181: a boot with the clock behind revived what had expired, if the boot before was under 10 s ago
 
-- **State:** fixed, but for a node that has never had a peer. It was left of [W175](bug-W175-boot-in-1970-revives.md).
+- **State:** fixed by [the clock rules](clock-rules.md). A node that has never had a peer counts no reboot's downtime, so nothing is hidden that could come back (`a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it`).
+- **State at `c1710f9c`, which the rest describes:** fixed, but for a node that has never had a peer. It was left of [W175](bug-W175-boot-in-1970-revives.md).
 - **Found by:** the attack on the fixes of the clocks.
 - **How it showed:** After two power cuts, the node served again what had expired in the first downtime. It was not ready meanwhile.
 - **Cause:** Beside such a clock, hiding went no further than the reckoning. The short run had not yet taken its seed's word for confirmation, so that was still the time from before the downtime.

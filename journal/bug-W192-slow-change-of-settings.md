@@ -1,6 +1,7 @@
 # W192: after a slow change of settings, a listener denied what its dialler held
 
-- **State:** open in the corner below, which was found by reading and has no test. The rest is fixed. It needed no fault.
+- **State:** fixed. For its first `ttl`, a node that lacks links dials an address with other settings every 4 s, whatever other peers it has. That costs such dials to listeners of another network. `nor_what_a_dialler_has_accepted_that_has_a_peer_with_its_new_settings` failed before.
+- **State at `c1710f9c`, which the rest describes:** open in the corner below, which was found by reading and has no test. The rest is fixed. It needed no fault.
 - **Found by:** the testing of the operator's tools.
 - **How it showed:** A dialler that knew its listener only from its book was given another `ttl`, and accepted a payment. The listener was changed five minutes later. It denied the payment for up to 75 s.
 - **Cause:** Since [N46](bug-N46-other-settings-empty-the-book.md), an address that keeps answering under other settings is dialled about once a minute, and that held even for a node with no link. The listener had long ceased to count on that dialler.

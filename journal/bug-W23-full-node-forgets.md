@@ -19,3 +19,4 @@
 
   A third, in when that is forgotten, is [W36](bug-W36-covered-before-it-was-shown.md).
   By reading: a list that a full disk has cut to 64 KiB is saved whole only when it next changes.
+- **A disk that cannot overwrite** still gave the wrong 404 after a restart. It now [leaves a sign by removing a file](small-files.md) (the case `disk_that_cannot_overwrite_forgets_at_a_restart`).

@@ -192,7 +192,7 @@ Followers can warn in vain (T82), a listing takes one more request, and the brid
 
 ## Leads
 
-- A `Keep` that is delayed could settle what its sender gained later. A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
+- A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
 - `wallet.html` once stuck to a cut-off node behind a balancer. An empty `Last-Event-ID` gets 400. A node whose room for orphans is full gains only 2,000 a second. Two walks left an empty file in quarantine after killed starts.
 - Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
 - A data folder that is swapped under a running node has its small files unsynced. A compaction within 5 s of a rename may overwrite a sound backup. A follower that moves within 12 s may miss `overdue`.
