@@ -15,7 +15,8 @@ parent's. Six payments from 50 minutes late to 10 minutes early keep their time 
 | The validity rule | Refuse stepped stamps, or keep taking them | Keep. To change a verdict makes a new network. So a payment whose stamp is not by the rule still waits 15 s before it leaves |
 | An old and a new bridge side by side | The new one could wait until an old one's envelope has come. But it cannot know that there is one, and an old one wraps anew what is stamped far ahead | Stop all old bridges first. Bridges keep nothing, and a payment can wait for an hour |
 
-None of the other options was built.
+None of the other options was built. The last question was measured, with five chains that were punctual, 70 s and 600 s late, and 90 s and 600 s early.
+Side by side, an old and a new bridge doubled none of the 20 punctual payments, and 70 of the 80 others. With the old ones stopped first, none of 300 was doubled or missing.
 
 ## Refusing to run
 

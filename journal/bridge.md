@@ -1,5 +1,7 @@
 # How two bridges agree on a stamp
 
+The steps below were later [deleted](bridge-without-a-clock.md).
+
 - **The problem.** A bridge wraps a payment from the old flooding network in a transaction, whose stamp is part of its ID. There must be several bridges, and they cannot wait for each other. If they stamp differently, one payment becomes two transactions.
 - **The choice.** The stamp is the time that the payer signed, moved in whole steps of two minutes if the payment is late.
 - **The number.** None of 540,000 payments became two transactions. With the time of arrival as the stamp 93 to 100% did, and with that time rounded to two minutes, up to 1%.

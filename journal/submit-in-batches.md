@@ -15,6 +15,16 @@ Two lanes, stragglers and a queue had been added for the first, and still left i
 - Payloads, whole transactions, `--until-relayed` and the single calls of `Network` all use one round of the nodes (`Network::offer`).
 - A node of `c1710f9c` refuses `wait_for_parents` with `invalid`, which would otherwise read as a verdict on every line. It is then asked without, for a minute. There a batch with a hopeless line still waits 8 s.
 
+Speed was not the aim, but came with it. Payloads of 390 B went to two nodes of `c1710f9c`, with everything on two cores and in memory. These are medians of three runs, in lines a second:
+
+| `submit -f lines` | 64 requests | One batch |
+|---|---|---|
+| 100,000 lines | 13,600 | 99,000 |
+| 2,000 lines, `--until-relayed` | 250 | 2,000 |
+
+With 50 chains at 5,000 lines a second, and the first of three nodes killed, all 30,000 lines reached both survivors: in 6 s with new nodes, and in 10 s with those of `c1710f9c`.
+The earlier client passed its one run of that too, so it shows only that nothing broke.
+
 ## What was tried
 
 | Option | Result |
@@ -33,7 +43,8 @@ A node that dies takes with it what it has not relayed, and another can name onl
 | Obey `missing_parents` link by link | 8 s a link, so 15 links at most before the stamps are too old |
 | The same with `wait_for_parents=false` | Not built. It still takes a round trip for each link, and a node of `c1710f9c` refuses it |
 | Send the chain with every payment | The bytes grow with the square of its length. Only `wallet.html` does so, where a person clicks for each |
-| Keep what was accepted, and on `missing_parents` send all ancestors | Chosen. It costs one wait of 8 s, or none in a batch of `--whole`. The newest batch of a long chain goes first, since as a rule only that is lacking |
+| Keep what was accepted, and on `missing_parents` send all ancestors | Chosen. It costs one wait of 8 s, or none in a batch of `--whole`. The nearest 512 KiB of ancestors go first, and four times as much each time that the node lacks an older one |
+| The same, but trying first the last batch of all ancestors in depth-first order | **A wrong guess**, in *Submit one batch at a time, and send a lost chain again at once*. With 50 chains that batch was the end of one chain, so each try mended one. New nodes answer at once, which hid it. At nodes of `c1710f9c` each try took 8 s, and 4,242 of the first 15,058 lines were given up |
 
 Separate runs of `submit` share a chain only through `--outbox`. That is not on by default: the command would then write every payment
 that passes through it to the user's home, a file for each. `wallet.py` sends one payment a run, and always keeps it.

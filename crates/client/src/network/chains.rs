@@ -1,7 +1,7 @@
 //! Sending a chain again when the node that accepted it has died with it.
 //!
 //! A node names only the parents that it lacks, and not theirs. To obey that takes a request for each link, and meanwhile
-//! the stamps grow too old. So what was accepted is kept for a while, and a node that lacks a parent is sent all its ancestors.
+//! the stamps grow too old. So what was accepted is kept for a while, and a node that lacks a parent is sent its ancestors.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
@@ -18,6 +18,9 @@ const KEPT_FOR: Duration = Duration::from_secs(600);
 const KEPT_BYTES_MAX: usize = 64 << 20;
 /// What a transaction takes here beside its bytes.
 const OVERHEAD: usize = 200;
+/// A node dies with the last moments of a chain, so the nearest ancestors of this size are sent first. If the node lacks
+/// older ones too, four times as much is sent, and so on.
+const FIRST_TRY_BYTES: usize = 512 << 10;
 
 /// What nodes have lately accepted.
 #[derive(Debug, Default)]
@@ -42,20 +45,31 @@ impl Accepted {
         }
     }
 
-    /// Those of these that are kept, behind their ancestors.
-    fn with_ancestors(&self, ids: impl Iterator<Item = TransactionId>) -> Vec<Transaction> {
-        let (mut chain, mut seen) = (Vec::new(), HashSet::new());
-        let mut stack: Vec<_> = ids.map(|id| (id, false)).collect();
-        while let Some((id, are_parents_listed)) = stack.pop() {
-            let Some(transaction) = self.by_id.get(&id) else { continue };
-            if are_parents_listed {
-                chain.push(transaction.clone());
-            } else if seen.insert(id) {
-                stack.push((id, true));
-                stack.extend(transaction.parents().map(|parent| (parent, false)));
+    /// Those of these that are kept, and their nearest ancestors up to about this size, parents first. With them come the
+    /// parents of those that are kept too, but left out.
+    fn with_ancestors(&self, ids: &[TransactionId], bytes_max: usize) -> (Vec<Transaction>, HashSet<TransactionId>) {
+        let (mut chosen, mut left_out, mut bytes) = (HashMap::new(), HashSet::new(), 0);
+        let mut nearest = VecDeque::from_iter(ids.iter().map(|id| (*id, true)));
+        while let Some((id, is_named)) = nearest.pop_front() {
+            let Some(transaction) = self.by_id.get(&id).filter(|_| !chosen.contains_key(&id)) else { continue };
+            if is_named || bytes < bytes_max {
+                bytes += transaction.size();
+                chosen.insert(id, transaction);
+                nearest.extend(transaction.parents().map(|parent| (parent, false)));
+            } else {
+                left_out.insert(id);
             }
         }
-        chain
+        // Each is put on the stack a second time, beneath its parents, and listed when that comes up.
+        let (mut chain, mut stack) = (Vec::new(), Vec::from_iter(ids.iter().map(|id| (*id, None))));
+        while let Some((id, opened)) = stack.pop() {
+            chain.extend(opened);
+            if let Some(transaction) = chosen.remove(&id) {
+                stack.push((id, Some(transaction.clone())));
+                stack.extend(transaction.parents().map(|parent| (parent, None)));
+            }
+        }
+        (chain, left_out)
     }
 }
 
@@ -76,9 +90,8 @@ impl Network {
         options: SubmitOptions,
     ) -> Result<Vec<Answer>, Setback> {
         let mut answers = self.send(node, batch, options).await?;
-        let missing = answers.iter().flat_map(missing_by).copied();
-        let chain = self.shared.accepted.lock().expect("no holder panics").with_ancestors(missing);
-        if chain.is_empty() || self.send_chain(node, &chain).await.is_err() {
+        let missing: Vec<_> = answers.iter().flat_map(missing_by).copied().collect();
+        if !self.send_chains(node, &missing).await.unwrap_or(false) {
             return Ok(answers);
         }
         let refused = answers.iter_mut().zip(batch).filter(|(answer, _)| !missing_by(answer).is_empty());
@@ -89,23 +102,24 @@ impl Network {
         Ok(answers)
     }
 
-    /// As a rule only the end of a long chain is lacking, so that is tried first.
-    async fn send_chain(&self, node: &Node, chain: &[Transaction]) -> Result<(), Setback> {
-        let options = SubmitOptions { until_relayed: false, wait_for_parents: false };
-        let count = self.shared.batch_size.count(chain.iter().rev().map(Transaction::size));
-        let answers = self.send(node, &chain[chain.len() - count..], options).await?;
-        if count == chain.len() || answers.iter().all(|answer| missing_by(answer).is_empty()) {
-            return Ok(());
-        }
-        let mut rest = chain;
-        while !rest.is_empty() {
-            let (batch, later) = rest.split_at(self.shared.batch_size.count(rest.iter().map(Transaction::size)));
-            if self.send(node, batch, options).await?.iter().all(|answer| !matches!(answer, Answer::Accepted { .. })) {
-                break;
+    /// Returns whether any of these parents is kept.
+    async fn send_chains(&self, node: &Node, missing: &[TransactionId]) -> Result<bool, Setback> {
+        let (options, mut bytes_max) =
+            (SubmitOptions { until_relayed: false, wait_for_parents: false }, FIRST_TRY_BYTES);
+        'further_back: loop {
+            let (chain, left_out) =
+                self.shared.accepted.lock().expect("no holder panics").with_ancestors(missing, bytes_max);
+            let mut rest = &chain[..];
+            while !rest.is_empty() {
+                let (batch, later) = rest.split_at(self.shared.batch_size.count(rest.iter().map(Transaction::size)));
+                if self.send(node, batch, options).await?.iter().flat_map(missing_by).any(|id| left_out.contains(id)) {
+                    bytes_max *= 4;
+                    continue 'further_back;
+                }
+                rest = later;
             }
-            rest = later;
+            return Ok(!chain.is_empty());
         }
-        Ok(())
     }
 }
 
@@ -126,7 +140,17 @@ mod tests {
         for transaction in [&right, &Transaction::new(1, &[], b"other").unwrap(), &root, &left] {
             accepted.insert(transaction.clone());
         }
-        assert_eq!(accepted.with_ancestors([*left.id(), *right.id()].into_iter()), [root, left, right]);
+        assert_eq!(accepted.with_ancestors(&[*left.id(), *right.id()], 1000).0, [root, left, right]);
+    }
+
+    #[test]
+    fn the_nearest_ancestors_are_the_ends_of_all_chains_and_not_the_whole_of_one() {
+        let child = |parent: &Transaction| Transaction::new(1, &[*parent.id()], &[0; 50]).ok();
+        let chain = |root| Vec::from_iter(std::iter::successors(Transaction::new(1, &[], root).ok(), child).take(10));
+        let (mut accepted, [one, other]) = (Accepted::default(), [b"1", b"2"].map(|root| chain(root)));
+        one.iter().chain(&other).for_each(|transaction| accepted.insert(transaction.clone()));
+        let (nearest, left_out) = accepted.with_ancestors(&[*one[9].id(), *other[9].id()], 400);
+        assert_eq!((nearest, left_out), ([&other[8..], &one[8..]].concat(), [*one[7].id(), *other[7].id()].into()));
     }
 
     #[test]
@@ -135,6 +159,6 @@ mod tests {
             (Accepted::default(), |stamp| Transaction::new(stamp, &[], &[0; 60_000]).unwrap());
         (0..1200).for_each(|stamp| accepted.insert(payment(stamp)));
         assert!(accepted.bytes <= KEPT_BYTES_MAX);
-        assert_eq!(accepted.with_ancestors([0, 1199].map(|it| *payment(it).id()).into_iter()), [payment(1199)]);
+        assert_eq!(accepted.with_ancestors(&[0, 1199].map(|it| *payment(it).id()), 0).0, [payment(1199)]);
     }
 }
