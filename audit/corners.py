@@ -6,7 +6,7 @@ import os
 import random
 
 from aftermath import UNPROVEN, dialling, latecomer, patient_sceptic, pay_all, settle, strike, take_out
-from crossed import await_all, finish, retire, take_away, watch
+from crossed import await_all, finish, import_again, retire, take_away, watch
 from history import DELIVERY_S, HEAL_S
 from network import Network
 from node import NO_ANSWER, PEER_PORT, parse_lines
@@ -168,7 +168,7 @@ def fill(network, payer, nodes):
 
 
 def copy_back(network, node, manner):
-    """One pause is of over a minute, after which a full pool takes back the room of a file's zeros."""
+    """The node must leave the copy alone, however long it pauses."""
     only, segment = take_away(network, node)
     whole, (filler, order) = node.folder.with_suffix(".away").read_bytes(), COPIES[manner]
     step, blows = len(whole) // 8 + 1, random.sample(["kill", "power", "SIGTERM", "pause"], 4)
@@ -188,6 +188,7 @@ def copy_back(network, node, manner):
     retire(network, node)
     node.flags.remove(SMALL_POOL)
     node.start()
+    import_again(node, segment)
     is_kept = until(lambda: holds(network.nodes[0], only), HEAL_S)
     lost = set(only).difference(listed(network.nodes[0]))
     check(f"a copy that is made {manner} is not lost", is_kept, (node, len(lost), pauses))

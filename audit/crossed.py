@@ -7,6 +7,7 @@ import math
 import random
 import signal
 import subprocess
+from pathlib import Path
 
 from compound import spend_the_last
 from history import DELIVERY_S, HEAL_S
@@ -52,9 +53,9 @@ def watch(network, witness=None):
     network.clients += [spawn(sceptic, network, node, witness or node) for node in network.nodes]
 
 
-def is_imported(leaver: Member, heir: Member, patience_s: float = 4) -> bool:
-    """Whether `tidewire import` says in that time that a stopped node's pool may be removed. Otherwise it is killed."""
-    process = launch("import", leaver.folder, "--api", heir.api, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+def is_imported(leaver: Member, heir: Member, patience_s: float = 4, file: Path | None = None) -> bool:
+    """Whether `tidewire import` says in that time that a stopped node's pool, or this file, may be removed. Otherwise it is killed."""
+    process = launch("import", file or leaver.folder, "--api", heir.api, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
     until(lambda: process.poll() is not None, patience_s)
     process.kill()
     log("import", leaver.number, heir.number, process.communicate()[1].decode(), process.returncode)
@@ -125,7 +126,7 @@ def strike_beside_full_pools(network, node, how):
 
 
 def restored():
-    """The only copy of a segment goes, and is put back. Then the node is killed, loses power, or is retired."""
+    """The only copy of a segment goes, and is put back and imported. Meanwhile or then the node is killed, loses power, or is retired."""
     network = Network(4, rate=120)
     rovers = [Rover(network, manner) for manner in (Rover.pages, Rover.lines)]
     sleep(DELIVERY_S + 2)
@@ -141,16 +142,20 @@ def take_away(network, node, has_children=False):
     sleep(2)
     network.wires.isolate(node)
     node.kill()
-    earlier, confirmed = set(node.folder.glob("pool/*.segment")), dict(node.confirmed)
+    earlier, confirmed = max(node.folder.glob("pool/*.segment")).name[:12], dict(node.confirmed)
     only = network.stock(node.start(), 1000)
     node.kill()
-    segment = max(set(node.folder.glob("pool/*.segment")) - earlier, key=lambda path: path.stat().st_size)
+    later = (it for it in node.folder.glob("pool/*.segment") if it.name[:12] > earlier)
+    number = max(later, key=lambda path: path.stat().st_size).name[:12]
     children = [network.history.send(make([id])) for id in only[::10] * has_children]
     node.start()
     for answer in node.submit_batch(children) if children else []:
         if check("a node that is cut off accepts", answer["code"] == "accepted", answer):
             network.history.accepted[answer["id"]] = now(), {node}
     node.kill()
+    segment, *second_names = node.folder.glob(f"pool/{number}*.segment")  # It gets another name once it is sealed.
+    for path in second_names:
+        path.unlink()
     segment.rename(node.folder.with_suffix(".away"))
     node.is_damaged, node.confirmed = True, confirmed
     node.start()
@@ -159,7 +164,14 @@ def take_away(network, node, has_children=False):
 
 
 def put_back(node, segment):
-    node.folder.with_suffix(".away").rename(segment)  # As the runbook asks.
+    node.folder.with_suffix(".away").rename(segment)  # The node must leave it alone.
+
+
+def import_again(node, segment):
+    """What an operator does after an import that has not ended with 0, unless the pool has been imported as a whole and removed."""
+    if segment.exists():
+        check("an import restores a file", until(lambda: is_imported(node, node, HEAL_S, segment), HEAL_S), node)
+        segment.unlink()
 
 
 def lose_and_restore(network, node, blow):
@@ -169,7 +181,10 @@ def lose_and_restore(network, node, blow):
         put_back(node, segment)
         wait_s = random.choice([0, random.uniform(0, 6)])
         log("put back", node.number, blow, wait_s)
-        sleep(wait_s)
+        if blow == "retire":
+            sleep(wait_s)
+        elif is_imported(node, node, wait_s / 20, segment):
+            segment.unlink()
         if blow == "retire":
             retire(network, node)
         elif blow:
@@ -178,6 +193,7 @@ def lose_and_restore(network, node, blow):
             node.lose_power()
         if blow:
             node.start()
+        import_again(node, segment)
     check("a file that is put back is not lost", until(lambda: holds(network.nodes[0], only), HEAL_S), (node, blow, wait_s))
     network.await_readiness(node)
     node.takes_clients, node.unreadable_until = True, now() + 3
@@ -377,7 +393,7 @@ def strike_while_full(network, node, ailment, blow):
 
 
 def salvaged():
-    """A file with the only copies of parents is put back into a node that has a bad disk or a wrong clock, and then loses power."""
+    """A file with the only copies of parents is imported into a node that has a bad disk or a wrong clock, and then loses power."""
     network = Network(5, rate=120)
     rovers = [Rover(network, manner) for manner in (Rover.events, Rover.lines)]
     sleep(DELIVERY_S + 2)
@@ -400,12 +416,14 @@ def restore_parents(network, node, ailment, state):
         put_back(node, segment)
         if state == "stopped":
             node.start()
-        sleep(random.uniform(1, 7))
+        is_done = is_imported(node, node, random.uniform(1, 7), segment)
+        is_done and segment.unlink()
         node.kill()
         node.lose_power()
         node.afflict()
         node.start()
         network.wires.isolate(node, False)
+        is_done or import_again(node, segment)
     check("a file that is put back is not lost", until(lambda: holds(network.nodes[0], parents), HEAL_S), (node, ailment, state))
     network.await_readiness(node)
     node.takes_clients, node.unreadable_until = True, now() + 3

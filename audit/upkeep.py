@@ -105,7 +105,7 @@ def scrub():
         sleep(0.5)
         b.stop()
         segment = sorted(b.folder.glob("pool/*.segment"))[-5]
-        for path in segment, *b.folder.glob(f"pool/{segment.stem}-*.count"):
+        for path in segment, *b.folder.glob(f"pool/{segment.name[:12]}-*.count"):
             path.unlink()
         check("verify finds a segment that went with its count", command("verify", "--data-dir", b.folder)[0] == 3, b)
         check("a lost segment is reported", b.start().json("/v1/status")["damage_found"], b)

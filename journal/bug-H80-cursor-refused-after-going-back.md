@@ -1,6 +1,6 @@
 # H80: 0.1.0 refuses a cursor that has passed over the descendants of a lost parent
 
-- **State:** open. Nothing is lost, and the follower says so.
+- **State:** closed. A network no longer has nodes of 0.1.0, and that release refuses a folder that this one has opened. So no cursor can reach it, and the test below is gone.
 - **Found by:** reading the documents against the promises.
 - **How it shows:** A follower has read past damage whose repair had to wait. If it then goes back or moves to 0.1.0, it gets `invalid`, and has to start anew.
   So does one with a `from=MS` that has yet to come. And 0.1.0 refuses a cursor that has places at several nodes, unless that is cut at its second `~`, as our own followers do.

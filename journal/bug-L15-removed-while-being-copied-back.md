@@ -1,10 +1,10 @@
 # L15: a segment's file was removed while it was still being copied back
 
-- **State:** fixed for a copy that is written in order, even if it gives the file its length first, for a file that is renamed into place, and for a copy in any order of a file that the node has missed. Open for some others: see "Still open".
+- **State:** fixed, by [no longer reading such files](only-the-node-writes.md). All but the last section describes the design that this replaced.
 - **How it showed:** By reading, and then in tests: of a file that was being put back, only the half that was there when the node first looked was salvaged.
   The rest was lost with the file, and `mv` from another file system removes the original. A start during the copy also took the file for a damaged segment, or for the torn end of the log, and cut it, sealed it and replaced it.
 - **Cause:** The store took a file for all that it would ever be. Nothing tells one that was cut short from a copy that has paused.
-- **Fix:** A file that may lack records is neither written to nor destroyed. It is [kept as partial](../docs/store.md#partial-files) until all that it could hold has expired, and read again whenever it changes.
+- **Fix:** A file that may lack records is neither written to nor destroyed. It is kept as partial until all that it could hold has expired, and read again whenever it changes.
   A stop looks at it once more before the all-clear.
 - **Test:** The case `start_during_a_copy`, which lost 50 of 100. The store's `partial.rs`, and `a_file_is_not_removed_while_it_is_still_being_copied_back` with the next two in its `quarantine.rs`.
 - **Cost:** A file that was cut short or has lost a page takes its room for two to three lifetimes, or until that is needed, and is read some forty times. A repair reads its segment once more.
@@ -22,7 +22,7 @@
   The tests are `the_rest_should_arrive_even_if_the_copy_opens_the_file_again_to_append_it` and the next. It costs one more reading of a file in quarantine, if another of the same segment is set aside.
   That case now loses none. Nor did real nodes with three pauses: stopped or killed at each, with a full pool, a chain, payments of 20 kB, or a file that stayed open.
 - **One rule for a copy in order:** A search among the ways to go on after a pause (`copying.rs`) showed that joining pieces was not enough. A copy that seeks lost records in 24 seeds of 24, and one that resumes by the file's length in 4.
-  All those losses came from taking the file's name, or its room. So [a file that ends early](../docs/store.md#unfinished-files) now keeps its name, its length and its last bytes, whatever the system says of writers, and its intact start serves as the segment.
+  All those losses came from taking the file's name, or its room. So a file that ends early now keeps its name, its length and its last bytes, whatever the system says of writers, and its intact start serves as the segment.
   The guessing at shifts and the joining of pieces are deleted. The four searches pass, and so does `nor_if_it_has_no_holes_and_hides_the_writer`, which was expected to fail.
   It costs a `.rest` file and a second name. What expires in such a file gives up its room only with the whole segment, and without holes only after two to three lifetimes. A program that adds up the sizes in `pool` counts it twice, though `du` does not.
 - **Given its length first:** Zeros at the end of a file no longer count, so such a copy ends early like any other. In a full pool the zeros go once nobody has the file open: they are punched out, or cut off where there are no holes, and a copy goes on at its own offset either way.
@@ -50,3 +50,10 @@
 - **The copy that appends, attacked:** In 36 runs of real nodes, with stops and kills, what was appended was the rest, the rest with flipped bits or a gap, an overlap, two copies, another pool's segment, a payload that holds one,
   or the rest of a segment of 0.1.0. In four it went to the wrong segment. Nothing was listed twice or that had not been accepted, and every intact record that reached its own segment was served.
   Eight sound folders, half of them written by 0.1.0 in turn, had nothing set aside. 384 fresh seeds of each of the store's two searches for faults passed. Failing reads during an append were not tried.
+
+## The fix that ended it
+
+- **Fix:** Only the node writes in its pool. A file that it has missed, or has rewritten under another name, is foreign when it comes back: reported, never read, changed or removed. `tidewire import` restores it.
+- **Test:** The case `copies_into_the_pool_are_left_alone`, and the store's `foreign.rs`. On `c1710f9c` the case's files are changed.
+- **What remains is damage:** a file that is incomplete under a name that the manifest lists when the node starts, or a copy over the segment that is being written. The node cannot tell either from a file that was cut short, and mends it.
+  So restore a whole folder before the start, and single files by import.

@@ -12,3 +12,4 @@
 - **Failed attempt:** Keeping such a file in quarantine. The store's seeded faults then found a loss of power that `verify` took for damage (64001728), and quarantines that did not end (64000086, 64001842).
 - **Attacked:** With the pool's own first records damaged alike, which showed [L30](bug-L30-own-segment-taken-for-anothers.md).
 - **Attacked again:** Real nodes with one payment or a hundred were killed, and given a torn write, a flipped bit, a zeroed page or half a file. All mended themselves. Only damage within the single payment withheld the all-clear, also once that had been fetched again.
+- **Since then:** Such a file keeps its name and is never read, as [any other foreign file](only-the-node-writes.md).

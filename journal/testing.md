@@ -194,8 +194,8 @@ Followers can warn in vain (T82), a listing takes one more request, and the brid
 
 - A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
 - `wallet.html` once stuck to a cut-off node behind a balancer. An empty `Last-Event-ID` gets 400. A node whose room for orphans is full gains only 2,000 a second. Two walks left an empty file in quarantine after killed starts.
-- Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds.
-- A data folder that is swapped under a running node has its small files unsynced. A compaction within 5 s of a rename may overwrite a sound backup. A follower that moves within 12 s may miss `overdue`.
+- Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds, which [was looked for and not found again](only-the-node-writes.md#the-leads).
+- A data folder that is swapped under a running node has its small files unsynced, and a compaction within 5 s of a rename may overwrite a sound backup: [both are closed](only-the-node-writes.md#the-leads). A follower that moves within 12 s may miss `overdue`.
 - A stale `debts.mark` after two passes of `rsync`, SIGHUP during a start, and a cursor after a restore under 0.1.0, all by reading. A wiped dialler with `--proxy` left all nodes refusing digests.
 - With a capped dialler, chains and a cut, all sound nodes refused 404s for a whole run.
 - Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.
