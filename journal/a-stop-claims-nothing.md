@@ -32,3 +32,9 @@ The other way round it takes Done for a request, reads its pool as it always has
 
 The stories of `stopping.rs` that bound what peers hold when a handover ends pass with the same limits, as does `rolling_stops`, in which a pool is removed as soon as its handover ends.
 Five stories failed, all of which demanded that a peer whose clock is ahead is not counted. Only a promise needed that.
+
+On real nodes, ten cases of the all-clear now ask the same of the handover, and pass. T77's is one: beside a peer whose disk reads 5 MB/s, the handover ends and the peer has the last payment.
+Thirteen that tested a peer's promise, or files that a stop overlooked, are gone.
+
+The audit now retires a node by import. In `bequest` the heirs lose power as soon as that has ended: 6 of 12 imports exited with 0, and none lost an OK. The others were given up after 4 s.
+That trial's first run failed, by the new rule that a node whose time is in dispute answers 503. It now excuses that answer while a clock is wrong, and looks for the OKs once the clocks agree.

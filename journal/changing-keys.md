@@ -18,6 +18,7 @@ Both came from reading what our libraries promise. Neither was seen to fail.
 snow keeps both directions in one value, and changing a key needs it mutable. So the two halves share a lock, which one task takes once for each read or write. I did not measure its cost.
 
 **Tests.** A receiver that keeps its first key opens exactly 16,384 frames, in either direction. The other tests of frames, and the fuzzer, change keys every two or three frames.
+The case `links_change_their_keys` follows two changes at a real node with OpenSSL, and a dialler that offers and does not follow loses its link. It fails on `c1710f9c`.
 
 ## The tables
 
@@ -28,3 +29,4 @@ snow keeps both directions in one value, and changing a key needs it mutable. So
 A shared seed that came from the node's own seed would keep even the tables' order the same between runs. But foldhash wants it to live for ever, so each simulated restart would leak one. SipHash would be a real guarantee, on the hottest path that there is. I tried neither.
 
 **What I nearly missed.** A lint forbids iterating over a table, so I took every output to be independent of the hasher. But `Seen::resolve` broke ties between colliding short IDs by the order of the table's probe. It now takes the oldest. All 801 stories passed with that change.
+Two processes then gave the same report for one seed of `collisions.toml` on 20 nodes, with 96,188 collisions.

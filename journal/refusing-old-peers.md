@@ -37,3 +37,18 @@ Doubt in particular must be sent: that build does not wait for a peer that never
 - The cases' fake peer greeted with the push bit alone, as 0.1.0 does. Nineteen cases were refused at the door for two minutes after the first commit. I had searched for the old program's name, and not for its greeting.
 - Bit 4,096 had two meanings: "I send Keeping", and, to a stopping node, "I read my pool before I promise". Retiring it for the second would have lost the first.
   So Keeping is now sent on every link, and a peer counts as keeping until it says otherwise. `c1710f9c` heeds the message whatever the bits, but sends none, so it always counts as keeping. That is the safe side.
+
+## The upgrade, on real nodes
+
+The audit's `upgrade` starts six nodes of `c1710f9c` at 350 tx/s, on two cores, and upgrades them one by one: by clean stops, kills and losses of power, through a partition, with one wipe and one going back.
+Each node is asked all along for what it must not deny, and each release stops once with payments that only it holds, beside one peer of the other.
+
+| Run | On | Result |
+|---|---|---|
+| 1 | `0388a62f` | Only the trial's own import failed, since I had given it a flag that does not exist. The machine's disk also filled up during the run, and no OK was lost to that |
+| 2 | The same, with the trial mended | No promise broken |
+| 3 | `0a3f7f3b`, with the pool's format 2 and the new rules of time | No promise broken. No OK was lost, and none of 6,634 lookups was denied wrongly |
+
+A full node carried 100 payments each way in all four mixed arrangements (`full_node_carries_between_releases`).
+Three nodes of 0.1.0 with 9,000 payments were stopped together and started as this release, once. They became ready, with equal digests of all 9,000.
+A real node of 0.1.0 was refused in both directions. Its own log says only that it has no peer.
