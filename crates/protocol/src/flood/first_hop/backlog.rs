@@ -80,12 +80,11 @@ impl FirstHop {
     pub fn pulled(&mut self, now: Instant, links: &Links, link: LinkId, bytes: usize, typical: &Entry) -> bool {
         let Some(peer) = links.get(link) else { return false };
         let sent = self.batches.iter().find(|sent| sent.positions().contains(&typical.position));
-        let is_since_shortage = self.laggards.is_since_shortage(typical.position);
         let is_stranded = sent.is_none() && self.backlog.positions.contains(&typical.position);
         let is_forgotten = self.batches.front().is_none_or(|oldest| typical.position < oldest.positions().start);
         // A backlog is cleared as soon as one peer has it.
         let is_elsewhere = self.followers.was_confirmed(typical.position)
-            || is_since_shortage && is_forgotten && !is_stranded
+            || self.uplink.arrears.covers(typical.position) && is_forgotten && !is_stranded
             || sent.is_some_and(|sent| sent.confirmed_at.is_some_and(|at| now - at > self.spreading_time()));
         let is_backlog = !is_elsewhere && is_stranded;
         if is_backlog {
@@ -97,23 +96,12 @@ impl FirstHop {
         let is_line_full = self.uplink.is_bottleneck(now) || self.backlog.is_any_pull_capped;
         let copies = self.uplink.ration.affordable_copies();
         let is_follower = is_elsewhere && is_line_full && self.followers.pulled(now, links, link, copies);
-        let is_history = !is_since_shortage && !is_backlog;
         let is_late = sent.is_none_or(|sent| now - sent.at > LATE_FROM);
         let is_trusted = is_witness(links, peer);
         if is_late && is_follower && is_trusted && !self.backlog.is_being_pulled(now) {
             self.uplink.note_late(now);
         }
-        if is_history {
-            self.laggards.remove(peer.link.key);
-        } else if is_late && (is_follower || is_backlog && self.backlog.may_have_children(now)) {
-            // Its first pulls of a backlog need not be of the oldest.
-            let is_first = is_backlog && !self.laggards.contains(peer.link.key);
-            let position = if is_first { self.backlog.positions.start } else { typical.position };
-            self.laggards.add(now, peer.link.key, position, is_follower);
-        }
-        if self.laggards.contains(peer.link.key) {
-            self.uplink.ration.made_up(bytes);
-        }
+        self.uplink.arrears.pulled(now, peer.link.key, typical.position, is_follower);
         let is_first_copy = sent.is_some_and(|sent| !sent.is_confirmed());
         // A peer that is catching up takes them this way, which shows the line's pace as well as receipts would.
         if is_first_copy && !self.uplink.has_window(now) {
@@ -135,7 +123,7 @@ impl FirstHop {
 
     /// One has been refused so.
     pub fn put_off(&mut self, now: Instant, links: &Links, link: LinkId) {
-        links.get(link).into_iter().for_each(|peer| self.laggards.held_up(now, peer.link.key));
+        links.get(link).into_iter().for_each(|peer| self.uplink.arrears.put_off(now, peer.link.key));
         self.followers.took(now, link);
     }
 
@@ -180,18 +168,5 @@ impl FirstHop {
             let copies = self.uplink.ration.affordable_copies();
             uploads.set_awaited(link, is_trusted || self.followers.pulled(now, links, link, copies));
         }
-    }
-
-    /// `rate` is that of all admissions.
-    pub(in crate::flood) fn watch_laggards(&mut self, now: Instant, links: &Links, uploads: &Uploads, rate: f64) {
-        let recent = self.batches.front().map(|sent| sent.positions().start).filter(|_| self.uplink.is_bottleneck(now));
-        let backlog = Some(self.backlog.positions.start)
-            .filter(|_| self.backlog.is_being_pulled(now) && !self.backlog.positions.is_empty());
-        recent.into_iter().chain(backlog).for_each(|position| self.laggards.note_shortage(now, position));
-        self.laggards.trail.tick(now);
-        // Where most of the traffic is others', queues may well be a heal's, which `busy` does not shorten.
-        let is_line_suspect = self.uplink.has_standing_queue && 2.0 * self.laggards.trail.per_second(now) >= rate;
-        self.uplink.ration.arrears =
-            self.laggards.tick(now, links, uploads, is_line_suspect, self.backlog.may_have_children(now));
     }
 }

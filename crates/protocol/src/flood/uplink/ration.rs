@@ -3,9 +3,6 @@
 //! The clients' window keeps the line full of what is new. Whatever has missed its first hop has to be pulled, behind that,
 //! and would stay here for good with all its descendants. So clients then get only a share of what the line has been seen to
 //! carry, and pay for each copy that has to leave. A peer that is merely slow cannot lower that share.
-//!
-//! The share rests on estimates. If those were too high, a peer that is late would fall ever further behind. So once one
-//! has stopped gaining, clients get less, and pay for a copy for each such peer. At worst they earn only by what those get.
 
 use std::time::Duration;
 
@@ -35,19 +32,6 @@ const LINE_MAX: f64 = 1e10;
 /// With fewer copies of each submission, the first receipts show well enough how full the line is.
 const COPIES_FROM: f64 = 1.5;
 
-/// What is known of the peers that are late.
-#[derive(Clone, Copy)]
-pub(in crate::flood) struct Arrears {
-    /// How many of them need a copy of their own.
-    pub followers: usize,
-    /// Their pulls wait in a queue that most links have, or wait for the cap while clients submit children.
-    pub is_urgent: bool,
-    /// Their pulls have lately waited for the cap.
-    pub is_capped: bool,
-    /// Not all are strangers.
-    pub has_witness: bool,
-}
-
 pub(in crate::flood) struct Ration {
     /// The bytes of all copies that have lately reached peers, and how many that is a second when the line is full.
     carried: Rate,
@@ -58,7 +42,6 @@ pub(in crate::flood) struct Ration {
     firsts: Rate,
     repeats: Rate,
     copies: f64,
-    pub arrears: Option<Arrears>,
     /// The bytes a second that clients usually submit.
     pub usual: f64,
     pulled_at: Option<Instant>,
@@ -79,7 +62,6 @@ impl Default for Ration {
             firsts,
             repeats,
             copies: 1.0,
-            arrears: None,
             usual: 0.0,
             pulled_at,
             late_until,
@@ -91,7 +73,7 @@ impl Default for Ration {
 
 impl Ration {
     pub fn accepted(&mut self, bytes: usize) {
-        self.spend(self.price() * bytes as f64);
+        self.spend(self.copies * bytes as f64);
     }
 
     /// So many bytes of submissions have reached a peer, in any way.
@@ -118,13 +100,6 @@ impl Ration {
         self.pulled_at = Some(now);
     }
 
-    /// One that is late has pulled so many bytes.
-    pub fn made_up(&mut self, bytes: usize) {
-        if self.arrears.is_some_and(|arrears| arrears.is_urgent) {
-            self.spend(-SHARE_BESIDE_LATE * bytes as f64);
-        }
-    }
-
     /// A peer lacks one that is on its way to being late.
     pub fn note_late(&mut self, now: Instant) {
         self.late_until = now + LATE_WITHIN;
@@ -139,15 +114,12 @@ impl Ration {
     /// It `applies` only while the line is known to be the bottleneck.
     pub fn tick(&mut self, now: Instant, applies: bool, is_flowing: bool, is_clear: bool) {
         let elapsed = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64();
-        let gain = if is_clear && self.arrears.is_none() { CLEAR_GAIN } else { GAIN };
+        let gain = if is_clear { CLEAR_GAIN } else { GAIN };
         self.line = LINE_MAX.min(self.line * (1.0 + gain * elapsed));
         let within = if is_flowing { PULLED_WITHIN } else { QUEUED_PULLS_WITHIN };
         let is_pulled = self.pulled_at.is_some_and(|at| now - at < within) || self.copies > COPIES_FROM;
-        let share = match self.arrears {
-            Some(arrears) => Some(self.share_beside(arrears)),
-            None if now < self.late_until => Some(SHARE_BESIDE_LATE),
-            None => is_pulled.then_some(SHARE_BESIDE_PULLS),
-        };
+        let share =
+            if now < self.late_until { Some(SHARE_BESIDE_LATE) } else { is_pulled.then_some(SHARE_BESIDE_PULLS) };
         let (least, most) = (-OWED_SECONDS * self.line - 1.0, SAVED_SECONDS * (self.line + self.for_bursts));
         let pay = |share: f64| {
             (self.balance.unwrap_or(SAVED_SECONDS * self.line) + share * self.line * elapsed).clamp(least, most)
@@ -170,17 +142,6 @@ impl Ration {
 
     pub fn is_used_up(&self) -> bool {
         self.balance.is_some_and(|balance| balance < 0.0)
-    }
-
-    fn share_beside(&self, arrears: Arrears) -> f64 {
-        let usual = if arrears.has_witness { 0.0 } else { self.usual * self.price() / (1.0 + self.line) };
-        let unused = if arrears.is_urgent { 0.0 } else { SHARE_BESIDE_LATE };
-        usual.clamp(unused, SHARE_BESIDE_PULLS)
-    }
-
-    /// How many copies are going to leave of what is accepted, sooner or later.
-    fn price(&self) -> f64 {
-        self.copies.max(self.arrears.map_or(0, |arrears| arrears.followers) as f64)
     }
 
     fn spend(&mut self, bytes: f64) {

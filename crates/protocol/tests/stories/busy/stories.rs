@@ -1,7 +1,8 @@
 //! Loads that the search does not draw, at a node with a cap.
 
-use tidewire_protocol::{Config, Verdict};
-use tidewire_transaction::Transaction;
+use tidewire_protocol::wire::{Description, Held, Pull};
+use tidewire_protocol::{Config, Message, Salt, Verdict};
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::network::Network;
 use crate::overload::payment;
@@ -81,6 +82,57 @@ fn a_crowd_of_strangers_should_leave_clients_their_usual_rate() {
     (0..16).for_each(|_| _ = network.join(dialler(), &[ALICE]));
     let refusals = Vec::from_iter((0..90).map(|_| refused(&mut network, 50, 1)));
     assert!(refusals[30..].iter().sum::<usize>() < 60 * 50 / 10, "they have cost {refusals:?}");
+}
+
+/// Alice has a cap of 200 kB/s, and dials three peers. Carol's own line takes 5 kB/s, so she falls ever further behind.
+/// Returns how many of so many payments of 1 kB a second Alice accepts in her third minute.
+fn accepted_beside_a_slow_peer(rate: usize) -> usize {
+    let mut network = capped(&[&[BOB, CAROL, 3], &[], &[], &[BOB]], |_| true);
+    network.limit_downlink(CAROL, 5000);
+    let mut accepted = 0;
+    for step in 0..1800 {
+        for serial in 0..rate / 10 {
+            let payment = Transaction::new(network.now_ms(), &[], &[serial as u8; 1000]).unwrap();
+            let ticket = network.submit(ALICE, &payment);
+            accepted += usize::from(step >= 1200 && network.verdict(ticket) == Some(Verdict::Held));
+        }
+        network.run_for(milliseconds(100));
+    }
+    assert!(4 * network.fetched(CAROL) < network.fetched(BOB), "she has kept up");
+    accepted
+}
+
+#[test]
+fn a_peer_that_falls_behind_by_its_own_fault_costs_clients_nothing() {
+    assert_eq!(accepted_beside_a_slow_peer(40), 60 * 40);
+}
+
+#[test]
+fn and_leaves_them_a_quarter_of_a_cap_that_they_overload() {
+    let accepted = accepted_beside_a_slow_peer(400);
+    assert!(accepted > 60 * 200 / 4, "only {accepted}");
+}
+
+/// It pulls the oldest again and again, as fast as the cap allows.
+#[test]
+fn a_stranger_that_never_gains_leaves_clients_their_usual_rate() {
+    let mut network = capped(&[&[BOB], &[]], |_| true);
+    let first = Slice::containing(network.now_ms());
+    accept_large(&mut network, 10);
+    (0..95).for_each(|_| assert_eq!(refused(&mut network, 50, 1), 0));
+    let mallory = network.join(dialler(), &[ALICE]);
+    network.run_for(seconds(5));
+    network.make_puppet(mallory);
+    let slices = vec![Held { slice: first, description: Description::First(0) }];
+    let pull = Pull { limit: 200, insists: true, salt: Salt([0; 2]), slices };
+    let refusals = (0..150).map(|_| {
+        network.forge(mallory, ALICE, Message::Pull(pull.clone()));
+        network.forge(mallory, ALICE, Message::Pull(pull.clone()));
+        refused(&mut network, 50, 1)
+    });
+    let refusals = Vec::from_iter(refusals);
+    assert!(refusals.iter().sum::<usize>() < 150 * 50 / 10, "it has cost {refusals:?}");
+    assert!(network.peers(ALICE, |_| true).contains(&mallory));
 }
 
 fn dialler() -> Config {

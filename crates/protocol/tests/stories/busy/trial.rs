@@ -68,12 +68,20 @@ impl Trial {
             trial.step(is_traced);
         }
         let mut broken = trial.judge();
+        let lacked = trial.lacked();
         let is_behind = |trial: &Self| trial.longest_wait_ms() > 2 * LIMIT_MS;
         while is_behind(&trial) && trial.now_ms < trial.cleared_ms().max(healed_ms + LOAD_MS) + OVERTIME_MS {
             trial.step(is_traced);
         }
         if is_behind(&trial) {
-            broken.push((Rule::Behind, format!("one has waited for {} ms", trial.longest_wait_ms())));
+            broken.push((
+                Rule::Behind,
+                format!(
+                    "one has waited for {} ms, and peers lack {} where they lacked {lacked}",
+                    trial.longest_wait_ms(),
+                    trial.lacked()
+                ),
+            ));
         }
         broken
     }
@@ -107,6 +115,13 @@ impl Trial {
         if is_traced && self.now_ms.is_multiple_of(1000) {
             self.trace();
         }
+    }
+
+    /// How many the peer lacks that is furthest behind.
+    fn lacked(&self) -> usize {
+        let lacks =
+            |peer| self.pending.iter().filter(|&&at| !self.network.holds(peer, &self.accepted[at].transaction)).count();
+        (1..=self.world.peers).map(lacks).max().unwrap_or(0)
     }
 
     fn longest_wait_ms(&self) -> u64 {
