@@ -16,6 +16,11 @@ impl<P: Pool> Relay<P> {
     }
 
     pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {
+        if let Inquiry::Reply { wave, remarks, .. } = &inquiry
+            && self.repeats.replied(self.context.now, link, *wave, remarks)
+        {
+            return Ok(());
+        }
         self.with_denial(|denial, node, uploads| denial.receive(node, uploads, link, inquiry))
     }
 

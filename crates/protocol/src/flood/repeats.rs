@@ -1,0 +1,93 @@
+//! Whether a peer holds what a client has repeated with `until=relayed`, once its receipt has been forgotten.
+//!
+//! To announce it again would have a peer fetch the body again, at the pace of a window that such bodies do not open. So one
+//! peer is asked first, by the question that also precedes a 404. Its "yes" counts as a receipt, and the rest is announced.
+
+use rand::Rng;
+use std::time::Duration;
+use tidewire_transaction::{Entry, TransactionId};
+
+use crate::context::Context;
+use crate::links::Links;
+use crate::wire::{Features, HalfId, Inquiry, Proof, Remark, Terms, Topic};
+use crate::{Instant, LinkId, Message};
+
+/// A peer that has not replied in so long is taken to hold none.
+const REPLY_TIME: Duration = Duration::from_secs(2);
+/// Time for the driver to see a "yes".
+const KEPT_FOR: Duration = Duration::from_secs(1);
+/// The repeats that may be in hand, in 1 MB. The driver offers the others again.
+const REPEATS_MAX: usize = 16 * Inquiry::IDS_MAX;
+
+#[derive(Default)]
+pub(crate) struct Repeats {
+    unasked: Vec<Entry>,
+    questions: Vec<Question>,
+}
+
+struct Question {
+    link: LinkId,
+    wave: u64,
+    /// When those that are not held are announced, and a little later it is forgotten.
+    ends_at: Instant,
+    /// In the order of the question, each with whether the peer holds it.
+    entries: Vec<(Entry, bool)>,
+}
+
+impl Repeats {
+    pub fn add(&mut self, entry: Entry) {
+        if self.unasked.len() + self.questions.iter().map(|it| it.entries.len()).sum::<usize>() < REPEATS_MAX {
+            self.unasked.push(entry);
+        }
+    }
+
+    /// Those that are in hand, each with whether a peer holds it.
+    pub fn iter(&self) -> impl Iterator<Item = (&TransactionId, bool)> {
+        let asked = self.questions.iter().flat_map(|it| &it.entries).map(|(entry, is_held)| (&entry.id, *is_held));
+        asked.chain(self.unasked.iter().map(|entry| (&entry.id, false)))
+    }
+
+    /// Asks about the new ones. Returns those that have to be announced, parents first.
+    pub fn tick(&mut self, context: &mut Context, links: &Links) -> Vec<Entry> {
+        let mut unheld = Vec::new();
+        for question in self.questions.iter_mut().filter(|it| context.now >= it.ends_at) {
+            unheld.extend(question.entries.extract_if(.., |(_, is_held)| !*is_held).map(|(entry, _)| entry));
+        }
+        self.questions.retain(|it| context.now < it.ends_at + KEPT_FOR);
+        // The probes go round, so the peer that last echoed is alive, and the load is spread.
+        let able = links.trusted().filter(|(_, peer)| peer.features.has(Features::ASK));
+        match able.max_by_key(|(_, peer)| peer.answered_at) {
+            Some((link, _)) => {
+                let unasked = std::mem::take(&mut self.unasked);
+                unasked.chunks(Inquiry::IDS_MAX).for_each(|entries| self.ask(context, link, entries));
+            }
+            None => unheld.append(&mut self.unasked),
+        }
+        unheld.sort_unstable_by_key(|entry| entry.position);
+        unheld
+    }
+
+    /// Returns whether the reply is to one of these questions.
+    pub fn replied(&mut self, now: Instant, link: LinkId, wave: u64, remarks: &[(u16, Remark)]) -> bool {
+        let Some(question) = self.questions.iter_mut().find(|it| (it.link, it.wave) == (link, wave)) else {
+            return false;
+        };
+        for &(index, remark) in remarks {
+            if let Some((entry, is_held)) = question.entries.get_mut(usize::from(index)) {
+                *is_held |= remark == Remark::Held(Proof::of(&entry.id));
+            }
+        }
+        question.ends_at = question.ends_at.min(now);
+        true
+    }
+
+    fn ask(&mut self, context: &mut Context, link: LinkId, entries: &[Entry]) {
+        let mut entries = Vec::from_iter(entries.iter().map(|&entry| (entry, false)));
+        entries.sort_unstable_by_key(|(entry, _)| HalfId::of(&entry.id));
+        let topic = Topic::Ids(entries.iter().map(|(entry, _)| HalfId::of(&entry.id)).collect());
+        // With no fuel it is not forwarded.
+        let (wave, terms) = (context.random.random(), Terms { fuel: 0, within_ms: 0, is_sole_source: false });
+        context.send(link, Message::Inquiry(Box::new(Inquiry::Ask { wave, terms, topic })));
+        self.questions.push(Question { link, wave, ends_at: context.now + REPLY_TIME, entries });
+    }
+}
