@@ -1,0 +1,38 @@
+//! A node knows when something has expired that a linked peer had shown, so that it can warn its followers.
+
+use tidewire_protocol::Room;
+use tidewire_transaction::Transaction;
+
+use crate::network::Network;
+use crate::*;
+
+/// In a line of so many nodes, Alice has come by payments that expire in 25 s. Returns whether each other node has them
+/// after 20 s, and whether it knows of something unmet once they have expired.
+fn outcome(nodes: usize, harm: impl Fn(&mut Network)) -> Vec<(bool, bool)> {
+    let mut network = Network::line_with(nodes, |_, config| config.discovers = false);
+    network.run_for(seconds(5));
+    harm(&mut network);
+    let stamp = network.now_ms() + 25_000 - tidewire_protocol::Config::default().lifetime.span_ms();
+    let all = Vec::from_iter((0..300).map(|at| Transaction::new(stamp + at, &[], &[7; 2000]).unwrap()));
+    all.iter().for_each(|payment| network.salvage(ALICE, payment));
+    network.run_for(seconds(20));
+    let are_held = Vec::from_iter((1..nodes).map(|node| network.holds_all(node, &all)));
+    network.run_for(seconds(10));
+    (1..nodes).map(|node| (are_held[node - 1], network.status(node).unpaid_before_ms > 0)).collect()
+}
+
+#[test]
+fn nothing_is_unmet_if_all_comes_in_time() {
+    assert_eq!(outcome(3, |_| {}), [(true, false); 2]);
+}
+
+/// W179.
+#[test]
+fn a_node_knows_what_has_expired_while_its_peer_was_still_sending_it() {
+    assert_eq!(outcome(2, |network| network.limit_uplink(ALICE, 10_000)), [(false, true)]);
+}
+
+#[test]
+fn and_what_it_had_no_room_for() {
+    assert_eq!(outcome(2, |network| network.pool(BOB).room = Room::Full), [(false, true)]);
+}
