@@ -4,7 +4,6 @@
 //! elsewhere. Otherwise only what came late or was there already can have, and this node's pool tells whether any has.
 //! Besides, the node may know of something that it never got.
 
-use std::time::Duration;
 use tidewire_store::{Checkpoint, Cursor, Unread};
 use tidewire_transaction::Slice;
 
@@ -16,8 +15,6 @@ use super::stall::unless_stalled;
 /// One that begins at the start of a pool begins with what is expiring, and needs this part of a `ttl` to get ahead.
 const HEAD_START_FRACTION: u64 = 64;
 const HEAD_START_MIN_MS: u64 = 2000;
-/// A follower with so young a checkpoint was reading another node just now, which has told it of what it had.
-const JUST_NOW: Duration = Duration::from_secs(12);
 
 /// A checkpoint may be taken between a debt's expiry and the news of that.
 const NEWS_LAG_MS: u64 = 1000;
@@ -58,8 +55,6 @@ impl Lookout {
             unread
         } else if api.pool.owns(checkpoint.end()) {
             Unread { after: checkpoint.end().position(), ..unread }
-        } else if api.believed_ms().saturating_sub(taken_at_ms) < JUST_NOW.as_millis() as u64 {
-            Unread { after: api.pool.end().position(), ..unread }
         } else {
             // It was taken by another node's clock.
             let admitted_from_ms = taken_at_ms.saturating_sub(lifetime.max_clock_error_ms);
