@@ -138,7 +138,7 @@ def disks():
     for node, spoil, is_running in [(c, os.remove, False), (d, empty, False), (a, empty, True), (b, os.remove, True)]:
         with network.fault("lost segment", node):
             said, node.is_damaged, node.takes_clients = len(node.said()), True, False
-            segment = max(sorted(node.folder.glob("pool/*.segment"))[:-1], key=lambda path: path.stat().st_size)
+            segment = max(node.folder.glob("pool/*-*.segment"), key=lambda path: path.stat().st_size)  # One that is sealed.
             sleep(0.5)
             if not is_running:
                 node.stop()

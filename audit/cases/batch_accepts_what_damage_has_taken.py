@@ -5,7 +5,6 @@ The damage is on the disk before the batch is sent. In the control nobody else r
 check finds the damage and says `busy`. It fails if the node says `accepted` for what it knows that it does not hold.
 """
 
-import os
 import sys
 import threading
 import time
@@ -17,12 +16,9 @@ def trial(is_found_meanwhile):
     node, payment = Node("node").start(), make()
     node.accept([payment, make()])
     node.stop()
-    for segment in node.segments():
-        if (at := segment.read_bytes().find(payment[100:200])) >= 0:
-            node.start()
-            time.sleep(1)
-            with open(segment, "r+b") as file:
-                os.pwrite(file.fileno(), bytes([payment[100] ^ 1]), at)
+    node.start()
+    time.sleep(1)
+    node.damage(payment)
     early_child, results = make([id_of(make())]), []
     batch = threading.Thread(
         target=lambda: results.extend(node.json("/v1/batches", framed([payment, early_child]))["results"])

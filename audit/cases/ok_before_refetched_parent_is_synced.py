@@ -20,9 +20,9 @@ Node.timeout_s = 30
 def is_synced(node, transaction):
     number, offset = struct.unpack(">QI", (node.pool / "synced").read_bytes()[4:16])
     parts = [
-        it.read_bytes()[: offset if int(it.stem) == number else None]
+        it.read_bytes()[: offset if int(it.name[:12]) == number else None]
         for it in node.segments()
-        if int(it.stem) <= number
+        if int(it.name[:12]) <= number
     ]
     return any(transaction in part for part in parts)
 

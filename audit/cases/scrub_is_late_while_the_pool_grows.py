@@ -13,7 +13,7 @@ while time.time() - began < (44 if CONTROL else 105):
     if not CONTROL or time.time() - began < 10:
         node.batch([make(size=2000) for _ in range(200 if CONTROL else 50)])
     for segment in node.segments()[:-1]:
-        number = int(segment.stem)
+        number = int(segment.name[:12])
         if time.time() - ended.setdefault(number, time.time()) > 8 and number % 2 and number not in damaged and time.time() - began < 79:
             with open(segment, "r+b") as file:
                 os.pwrite(file.fileno(), b"rot!", segment.stat().st_size // 2)

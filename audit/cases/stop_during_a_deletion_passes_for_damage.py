@@ -15,8 +15,8 @@ leaver = Node("leaver", *FLAGS, keeper).start()
 need(until(leaver.is_ready))
 leaver.accept([make() for _ in range(10)])
 time.sleep(0.5)
-oldest = keeper.segments()[0]
 time.sleep(6)
+oldest = keeper.segments()[0]
 leaver.accept([make() for _ in range(10)])
 time.sleep(1.5)
 need(oldest.exists() and len(keeper.segments()) > 1)
