@@ -189,7 +189,7 @@ def tumult():
 
 
 def strike(network, node, ailment, blow):
-    """The ailment lasts through the blow, but for failing reads, with which no node can start."""
+    """The ailment lasts through the blow, but for failing reads, with which no node can start. Nor can one make a pool on a full disk."""
     dials = AILMENTS[ailment]
     node.takes_clients, node.unreadable_until = False, math.inf
     node.clock_lead_s = max(node.clock_lead_s, dials.get("clock_ahead_s", 0))
@@ -199,8 +199,10 @@ def strike(network, node, ailment, blow):
     sleep(random.uniform(0, 3))
     come_back = take_out(network, node, blow)
     sleep(random.uniform(0, 4))
-    node.afflict(**dials | {"reads_fail": False})
+    dials = dials | {"reads_fail": False}
+    node.afflict(**dials | ({} if (node.folder / "pool").exists() else {"disk_is_full": False}))
     come_back()
+    node.afflict(**dials)
     sleep(random.uniform(0, 3))
     node.afflict()
     network.wires.isolate(node, False)
