@@ -4,7 +4,7 @@ use super::*;
 
 impl Bench {
     /// It is down for so long, and has no peer afterwards. Its machine's uptime shows that, unless it is rebooted.
-    fn restart(&mut self, downtime_ms: u64, is_reboot: bool) {
+    pub(super) fn restart(&mut self, downtime_ms: u64, is_reboot: bool) {
         let age_ms = (!is_reboot).then_some(downtime_ms);
         let recorded_ms = self.clock.reckoned_ms().map(|time_ms| time_ms + age_ms.unwrap_or(0));
         self.elapsed_ms += downtime_ms;
