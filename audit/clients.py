@@ -9,7 +9,7 @@ import math
 import random
 
 from history import DELIVERY_S
-from node import NO_ANSWER, is_disputed, parse_lines
+from node import NO_ANSWER, is_disputed, is_near_a_wrong_clock, parse_lines
 from record import check, log, now, sleep, until
 from transactions import digest, id_of, make, parents_of, stamp
 
@@ -54,6 +54,8 @@ def kind_of(history, node, id, sent_at, answer):
         return "stopping"
     if answer["code"] == "busy" and sent_at < node.unreadable_until:
         return "unreadable"
+    if history.may_be_outvoted and "so far from its peers'" in answer.get("detail", "") and is_near_a_wrong_clock(sent_at):
+        return "outvoted"
     if answer["code"] == "busy" and "a repeat" in answer["detail"]:
         was_too_old = max(sent_at, node.woke_at) - stamp(id) / 1000 > history.clock_error_s
         if was_too_old and any(node in fault.victims and sent_at < fault.ended + DELIVERY_S for fault in history.faults):

@@ -184,7 +184,7 @@ class Network:
             history.judge_doubts(node)
         p99, slowest = history.judge_delivery(self.nodes)
         codes = history.codes
-        judged = codes.total() - codes["stopping"] - codes["unreadable"] - codes["too old"]
+        judged = codes.total() - codes["stopping"] - codes["unreadable"] - codes["too old"] - codes["outvoted"]
         check("busy only when full", codes["busy"] <= busy_share_max * judged, codes)
         check("the load was real", codes["accepted"] > 1500, codes)
         lost = len(history.accepted) - len(owed)

@@ -44,9 +44,13 @@ def parse_lines(lines):
 WRONG_CLOCKS = {}
 
 
+def is_near_a_wrong_clock(asked_at):
+    return any(asked_at < until + 30 for until in list(WRONG_CLOCKS.values()))
+
+
 def is_disputed(answer, asked_at):
     """Whether this refuses what may have expired by a wrong clock. That takes one, now or in the last 30 s."""
-    return b"clock is in dispute" in answer and any(asked_at < until + 30 for until in list(WRONG_CLOCKS.values()))
+    return b"clock is in dispute" in answer and is_near_a_wrong_clock(asked_at)
 
 
 class Node:

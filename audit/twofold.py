@@ -28,6 +28,7 @@ def pairs():
     """Each ailment meets each blow, on three nodes at a time, while wallets spend their last payment on the other two."""
     network = Network(5, rate=150, clock_error_s=10)
     sound, victims = network.nodes[:2], network.nodes[2:]
+    network.history.may_be_outvoted = True
     network.clients += [spawn(spend_the_last, network, sound[0])]
     plan = list(itertools.product(AILMENTS, BLOWS))
     random.shuffle(plan)
@@ -41,7 +42,8 @@ def pairs():
 def strike(network, node, witness, ailment, blow):
     """The ailment lasts through the blow, but for failing reads, with which no node can start."""
     pair = f"{ailment}, {blow}"
-    with network.fault(pair, node):
+    # One wrong clock is half of the votes while another victim is down.
+    with network.fault(pair, node, unsettled=network.nodes if "clock_ahead_s" in AILMENTS[ailment] else None):
         node.takes_clients, node.unreadable_until = False, math.inf
         sleep(1)
         owed, dials = list(node.confirmed), AILMENTS[ailment]
@@ -140,8 +142,9 @@ def lose_the_holder(network, full, holder, blow):
 
 def steps():
     """Clocks step by hours while payments expire, under a ban, and around a repeat. A page waits through a cut."""
-    network = Network(4, rate=120, ttl_s=30, clock_error_s=5)
-    history, (a, b, c, dialler) = network.history, network.nodes
+    # With four listeners, one wrong clock is less than half of any node's votes.
+    network = Network(5, rate=120, ttl_s=30, clock_error_s=5)
+    history, (a, b, c, _, dialler) = network.history, network.nodes
     sleep(DELIVERY_S + 2)
     a.change("PUT", "/v1/admin/bans?target=192.0.2.1&duration=1h")
     with stepped(network, a, 3 * HOUR_S):
