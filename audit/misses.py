@@ -143,13 +143,13 @@ def load(network: Network) -> bool:
     """5,000 misses a second slow no delivery, and cost under 2 MB/s."""
     seconds, delivery = 15, []
     for rate in (0, 5000):
-        from_ms, before = now(), (network.received('"questions"') + network.received('"transport"'), network.node.cpu_seconds())
+        from_ms, before = now(), (network.received(), network.node.cpu_seconds())
         with ThreadPoolExecutor(1) as pool:
             paying = pool.submit(network.pay_for, seconds)
             statuses, times = miss(network.node, rate, seconds)
             paying.result()
         cpu = (network.node.cpu_seconds() - before[1]) / seconds
-        cost = (network.received('"questions"') + network.received('"transport"') - before[0]) / seconds
+        cost = (network.received() - before[0]) / seconds
         took = network.delivery_ms(from_ms)
         delivery.append((percentile(took, 0.5), percentile(took, 0.99), cost))
         say(f"{rate} misses a second: delivery {delivery[-1][:2]} ms at the median and p99, {cpu:.0%} of a core")
