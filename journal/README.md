@@ -58,6 +58,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md), [one-record-for-each-peer](one-record-for-each-peer.md), [where-a-node-runs](where-a-node-runs.md) | When a node may say that it has caught up |
+| [asking-before-a-denial](asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
 | [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [clock-rules](clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
 | [small-files](small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows |
