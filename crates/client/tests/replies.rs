@@ -78,8 +78,8 @@ async fn admissions_survive_being_split_but_not_being_cut_short() {
 #[tokio::test]
 async fn only_a_nodes_404_about_the_transaction_means_that_it_is_not_held() {
     let id = *transaction().id();
-    let of_the_first_release = r#"{"code":"not_found","detail":"this node does not hold it, or not any more"}"#;
-    assert_eq!(client(404, &[of_the_first_release]).await.transaction(&id).await.unwrap(), None);
+    let of_this = format!(r#"{{"code":"not_found","id":"{id}","detail":""}}"#);
+    assert_eq!(client(404, &[&of_this]).await.transaction(&id).await.unwrap(), None);
 
     let of_another = format!(r#"{{"code":"not_found","id":"{}","detail":""}}"#, "0".repeat(80));
     for (status, body) in [
