@@ -31,7 +31,7 @@ The earlier client passed its one run of that too, so it shows only that nothing
 |---|---|
 | A trial that batched only `--whole`, and kept 64 requests for payloads and for receipts | It passed the three cases, and this design is built on it. It left two ways to submit, and T101's cause in one of them. It also halved a batch that took over 0.5 s, which on a line with that round trip means 8 KiB a batch |
 | Batches that grow again at once after a slow one | **A wrong guess.** At 256 kbit/s T101's case got 100 IDs of 200 in 175 s, and H56's took 172 s where 64 requests took 35. `ss` showed why. A token bucket lets the first bytes pass at gigabits, so TCP makes packets of 64 KB, which a queue of 64 kB drops even when empty. One segment then leaves every 0.5 s. So a batch of 240 kB was many times slower than four of 60 |
-| After a slow batch, no growth for ten times as long as it took | Chosen. T101's case passes in 83 s, where its line needs 70, and H56's in 44 s, where it needs 34 |
+| After a slow batch, no growth for ten times as long as it took | Chosen. H56's case passes in 44 s, where its line needs 34. T101's took 78 to 100 s in five runs, where its line needs 70 and its stamps last 120. With the same pause after a batch that times out, six runs took 79 to 87 s |
 | A line that is set aside never gives up while its parent is set aside too | Written, and removed before it ran. Patience begins in the order of the input, so a parent gives up first anyway. A hopeless chain in reverse order would have ended one line a round |
 
 ## Chains

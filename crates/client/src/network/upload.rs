@@ -24,8 +24,9 @@ const BATCH_BYTES: [usize; 2] = [32 << 10, 512 << 10];
 /// A small batch may pass as a burst, and so says little about a much larger one.
 const BATCH_GROWTH_MAX: f64 = 4.0;
 /// A batch that overflows a short queue on the line takes many times too long. After a slow one, batches do not grow for so
-/// many times as long as it took, so that trying again costs a tenth of the time at most.
+/// many times as long as it took, so that trying again costs little. It may also be the node that was slow, hence the limit.
 const GROWTH_PAUSE_FACTOR: u32 = 10;
+const GROWTH_PAUSE_MAX: Duration = Duration::from_secs(90);
 /// A node that has refused `wait_for_parents` may have been upgraded after this.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
@@ -57,13 +58,12 @@ impl BatchSize {
         sizes.take(BATCH_LENGTH_MAX).take_while(fits).count()
     }
 
-    /// `took` is `None` if the batch got no answer.
-    fn note(&self, size: usize, took: Option<Duration>) {
+    fn note(&self, size: usize, took: Duration, is_answered: bool) {
         let (mut limit, now) = (self.0.lock().expect("no holder panics"), Instant::now());
-        let growth = took.map_or(0.0, |took| BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX));
+        let growth = if is_answered { BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX) } else { 0.0 };
         let would_fit = ((size as f64 * growth) as usize).clamp(BATCH_BYTES[0], BATCH_BYTES[1]);
         if growth < 1.0 && size > BATCH_BYTES[0] {
-            *limit = Limit { bytes: would_fit, may_grow_at: now + GROWTH_PAUSE_FACTOR * took.unwrap_or_default() };
+            *limit = Limit { bytes: would_fit, may_grow_at: now + GROWTH_PAUSE_MAX.min(GROWTH_PAUSE_FACTOR * took) };
         } else if now >= limit.may_grow_at {
             limit.bytes = limit.bytes.max(would_fit);
         }
@@ -103,9 +103,9 @@ impl Network {
         let answers = node.upload(size, limit, node.client.submit_with(batch, options)).await;
         let lacks_a_parent = |answer: &Answer| matches!(answer, Answer::MissingParents { .. });
         // That wait says nothing of the line.
-        let waited = |answers: &Vec<_>| if answers.iter().any(lacks_a_parent) { parent_wait } else { Duration::ZERO };
-        let took = answers.as_ref().ok().map(|answers| began.elapsed().saturating_sub(waited(answers)));
-        self.shared.batch_size.note(size, took);
+        let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));
+        let took = began.elapsed().saturating_sub(if has_waited { parent_wait } else { Duration::ZERO });
+        self.shared.batch_size.note(size, took, answers.is_ok());
         answers
     }
 }
@@ -156,7 +156,7 @@ mod tests {
             let size = BatchSize::default();
             let count = || size.count(std::iter::repeat(400));
             for _ in 0..5 {
-                size.note(400 * count(), Some(Duration::from_secs_f64(400.0 * count() as f64 / bytes_per_second)));
+                size.note(400 * count(), Duration::from_secs_f64(400.0 * count() as f64 / bytes_per_second), true);
             }
             assert!(count().abs_diff(expected) <= 1, "{} at {bytes_per_second} B/s", count());
         }
@@ -166,11 +166,11 @@ mod tests {
     async fn and_do_not_grow_for_a_while_after_one_that_was_slow() {
         let size = BatchSize::default();
         let count_after = |bytes, took_ms| {
-            size.note(bytes, Some(Duration::from_millis(took_ms)));
+            size.note(bytes, Duration::from_millis(took_ms), took_ms < 20_000);
             size.count(std::iter::repeat(1000))
         };
         assert_eq!([count_after(60_000, 500), count_after(240_000, 8000), count_after(60_000, 500)], [240, 60, 60]);
         tokio::time::advance(Duration::from_secs(80)).await;
-        assert_eq!(count_after(60_000, 500), 240);
+        assert_eq!([count_after(60_000, 500), count_after(240_000, 21_000), count_after(30_000, 250)], [240, 32, 32]);
     }
 }
