@@ -288,6 +288,17 @@ fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
     (node, payments)
 }
 
+/// W168. Its last node never had that payment.
+#[test]
+fn so_is_one_that_moves_within_seconds_if_something_has_expired_meanwhile() {
+    let parted = TestNode::start(|_| {});
+    let cursor = cursor_with_a_checkpoint(&parted);
+    let (node, payments) = node_with_lives_left(&[4, 5_000]);
+    let path = format!("/v1/transactions/{}", payments[0].id());
+    eventually("it has expired", || node.request("GET", &path, b"").0 == 404);
+    assert_eq!(page_after(&node, &cursor, "")["overdue"], true);
+}
+
 #[test]
 fn so_is_one_that_was_away_for_less_if_something_ahead_of_it_has_expired_and_no_other() {
     let (node, payments) = node_with_lives_left(&[5_000, 600, 5_000]);

@@ -7,7 +7,7 @@ use crate::network::Network;
 use crate::*;
 
 /// In a line of so many nodes, Alice has come by payments that expire in 25 s. Returns whether each other node has them
-/// after 20 s, and whether it knows of something unmet once they have expired.
+/// shortly before, and whether it knows of something unmet once they have expired.
 fn outcome(nodes: usize, harm: impl Fn(&mut Network)) -> Vec<(bool, bool)> {
     let mut network = Network::line_with(nodes, |_, config| config.discovers = false);
     network.run_for(seconds(5));
@@ -15,9 +15,11 @@ fn outcome(nodes: usize, harm: impl Fn(&mut Network)) -> Vec<(bool, bool)> {
     let stamp = network.now_ms() + 25_000 - tidewire_protocol::Config::default().lifetime.span_ms();
     let all = Vec::from_iter((0..300).map(|at| Transaction::new(stamp + at, &[], &[7; 2000]).unwrap()));
     all.iter().for_each(|payment| network.salvage(ALICE, payment));
-    network.run_for(seconds(20));
+    network.run_for(seconds(15));
+    (1..nodes).for_each(|node| network.assert_undenied(node, &all[290..]));
+    network.run_for(seconds(2));
     let are_held = Vec::from_iter((1..nodes).map(|node| network.holds_all(node, &all)));
-    network.run_for(seconds(10));
+    network.run_for(seconds(13));
     (1..nodes).map(|node| (are_held[node - 1], network.status(node).unpaid_before_ms > 0)).collect()
 }
 
@@ -35,4 +37,23 @@ fn a_node_knows_what_has_expired_while_its_peer_was_still_sending_it() {
 #[test]
 fn and_what_it_had_no_room_for() {
     assert_eq!(outcome(2, |network| network.pool(BOB).room = Room::Full), [(false, true)]);
+}
+
+/// N45. They are full from Bob on, but for the last.
+fn beyond_slow_ferries(nodes: usize) -> Vec<(bool, bool)> {
+    outcome(nodes, |network| {
+        (BOB..nodes - 1).for_each(|node| network.pool(node).room = Room::Full);
+        network.limit_uplink(BOB, 20_000);
+    })
+}
+
+#[test]
+fn and_what_a_ferry_was_too_slow_to_bring() {
+    assert_eq!(beyond_slow_ferries(3)[1], (false, true));
+    assert_eq!(beyond_slow_ferries(4)[2], (false, true));
+}
+
+#[test]
+fn but_nothing_if_a_ferry_brings_all_in_time() {
+    assert_eq!(outcome(3, |network| network.pool(BOB).room = Room::Full)[1], (true, false));
 }
