@@ -29,10 +29,11 @@ A full btrfs or ZFS needs room to overwrite too, but can still remove a file. So
 | The time | The copy of `clock` is removed | Waits to be told the time |
 | Debts, of which there were some | `debts.txt` is removed, and its mark stays | Denies nothing older |
 | The first debts | The spare of an empty `debts.txt` is removed | The same |
+| Who has dialled it | `diallers.txt` is removed | Waits for as long as any dialler might take |
 | That it has had a peer | The spare is renamed, if even that works | Is not the first of its network |
 | The time of a first OK | None | That OK is not given. Before, it was given whether or not the save had worked |
 
 The case `disk_that_cannot_overwrite_forgets_at_a_restart` stands in for such a disk by a limit of 0 on the size of files. It fails at `c1710f9c`, and passes now. No real btrfs was tried.
 
 - **Not built:** creating a marker on failure, which needs room; and a mark that is always there, since operators' scripts take `debts.mark` to mean that something is owed.
-- **Left as they are:** the lists of diallers and of unconfirmed submissions. The first is dated, and the second only saves time.
+- **Left as it is:** the list of unconfirmed submissions, which only saves time.

@@ -138,7 +138,7 @@ pub struct Pin {
 pub struct Ban {
     /// A subnet or a key.
     pub target: String,
-    /// When the ban ends.
+    /// When the ban ends by the node's clock, if the node keeps running. Downtime does not count.
     pub until_ms: u64,
 }
 
