@@ -1,7 +1,7 @@
 # H32: after a blackout, all nodes waited for a peer that had merely been behind
 
-- **State:** fixed for inbound peers, and for a listener whose payments the node can [guess](bug-T33-unproven-for-a-lifetime.md#guessing-the-subset). Open for any other that never comes back.
-- **What you may still see:** The peer that had that one answer, and so all nodes, say `not_ready` in place of 404s and digests until those stamps expire. They are ready, and accept and relay.
+- **State:** fixed for inbound peers, and for a listener whose payments the node can [guess](bug-T33-unproven-for-a-lifetime.md#guessing-the-subset). Open for any other that never comes back, but only at the node that had its answer, and at those that dial no other.
+- **What you may still see:** Those say `not_ready` in place of 404s and digests until those stamps expire. They are ready, and accept and relay. All others [wait for 30 s](spreading-doubt.md#the-three-causes).
 - **How it showed:** All nodes started together. A dialler that was behind gave a listener one answer, and went on to dial another. No node gave a digest or a 404 until those stamps had expired, though all were linked and held the same.
 - **Cause:** The answer left a debt of wide ranges, which only the very same transactions meet, and the listener had more there. An inbound peer's debt ends once an outbound peer is whole, but none became whole while the listener doubted.
 - **Fix:** At the timeout of 30 s, an inbound peer's debt ends unless a count or a sample shows that the node lacks something.
