@@ -2,7 +2,7 @@
 
 A node that is unsure of some stamps refuses their 404s and digests. That is right, and costs little. But in two ways it made *all* nodes refuse, until those stamps expired.
 Now a node keeps only what was shown to it, and passes a word on only while it has no sure outbound peer. After a heal, 0 of 14 other nodes refuse, where 14 did.
-The audit's `tumult` failed three runs of four, and TUMULT.
+The audit's `tumult` failed three runs of four, and then passed eight in a row.
 
 ## How it showed
 
