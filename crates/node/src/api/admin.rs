@@ -95,7 +95,8 @@ pub(super) async fn drop_link(
     (status = 200, description = "Those in force", body = Vec<Ban>),
 ))]
 pub(super) async fn bans(_: Operator, State(api): Shared, Extension(client): Extension<Client>) -> Response {
-    let until_ms = |left: Duration| api.clock.unix_ms().saturating_add(left.as_millis() as u64);
+    let now_ms = api.clock.unix_ms();
+    let until_ms = |left: Duration| now_ms.saturating_add(left.as_millis() as u64);
     let ban = |(target, left): (BanTarget, _)| Ban { target: target.to_string(), until_ms: until_ms(left) };
     let bans: Vec<_> = api.peering.bans().into_iter().map(ban).collect();
     client.make_room(Purpose::Reading);

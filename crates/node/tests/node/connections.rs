@@ -225,13 +225,13 @@ fn when_a_client_is_served<T>(opening: &str, more: &str, look: impl FnOnce(&mut 
         await_answer(client);
         client.set_nonblocking(true).unwrap();
     }
-    // A ban reads the time.
-    let ban = format!("PUT /v1/admin/bans?target=192.0.2.1 HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
+    // A listing of the bans reads the time once.
+    let listing = format!("GET /v1/admin/bans HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
 
-    let _first = send(&node, &ban);
+    let _first = send(&node, &listing);
     clock.0.wait();
     strangers.iter_mut().for_each(|client| drop(client.write(more.as_bytes())));
-    let _second = send(&node, &ban);
+    let _second = send(&node, &listing);
     clock.0.wait();
     clock.0.wait();
     let seen = look(&mut strangers);
