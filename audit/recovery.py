@@ -1,6 +1,7 @@
 """Stories of nodes that cannot trust what they have: an empty folder, a failing disk, a wrong clock. And of the last stop."""
 
 import contextlib
+import http.client
 import math
 import os
 import random
@@ -187,7 +188,12 @@ def empty(path):
 
 
 def holds(node, ids):
-    status, lines = node.request("/v1/admissions?follow=false&partial=true")
+    """A listing that is broken off, as while the node's clock is in dispute, counts like one that is refused."""
+    try:
+        status, lines = node.request("/v1/admissions?follow=false&partial=true")
+    except http.client.IncompleteRead:
+        log("broken off", node.number)
+        return False
     return status == 200 and {line["id"] for line in parse_lines(lines.splitlines())}.issuperset(ids)
 
 
