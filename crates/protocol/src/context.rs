@@ -29,17 +29,28 @@ struct UploadCap {
     rest: TokenBucket,
     /// The same share, with what has been taken beyond it.
     answers: TokenBucket,
+    /// What [checks](crate::wire::Check) may take of that while bodies are being held back, and until when they count as such.
+    checks: TokenBucket,
+    holds_back_until: Instant,
 }
 
 /// The share of the cap that the rest can take from the bodies.
 const REST_SHARE_MAX: f64 = 0.75;
+const CHECKS_SHARE_MAX: f64 = 0.01;
+const HELD_BACK_FOR: Duration = Duration::from_secs(2);
 
 impl UploadCap {
     fn new(rate: f64, now: Instant) -> Self {
         // Body batches that were held back leave at the next tick. Two ticks' worth lets either class use the whole rate.
         let all = TokenBucket::full(0.2 * rate, rate, now);
         let rest = TokenBucket::full(2.0 * rate, REST_SHARE_MAX * rate, now);
-        Self { all, answers: rest.clone(), rest }
+        Self {
+            all,
+            answers: rest.clone(),
+            rest,
+            checks: TokenBucket::full(0.1 * rate, CHECKS_SHARE_MAX * rate, now),
+            holds_back_until: now,
+        }
     }
 
     fn spend_on_message(&mut self, now: Instant, size: f64) {
@@ -67,6 +78,10 @@ impl Context {
             (Some(cap), Output::Send { message: bodies @ Message::Bodies { .. }, .. }) => {
                 cap.all.spend(bodies.encoded_size() as f64)
             }
+            (Some(cap), Output::Send { message: check @ Message::Check(_), .. }) => {
+                cap.checks.spend(check.encoded_size() as f64);
+                cap.spend_on_message(self.now, check.encoded_size() as f64);
+            }
             (Some(cap), Output::Send { message, .. }) => cap.spend_on_message(self.now, message.encoded_size() as f64),
             (Some(cap), Output::Serve { body_batch, .. }) => {
                 cap.all.spend(body_batch.entries.iter().map(|it| f64::from(it.size)).sum())
@@ -89,12 +104,24 @@ impl Context {
     /// The repair may use only the upper half of the cap's balance, so it gets just what the flood leaves.
     pub fn may_upload(&mut self, class: Class) -> bool {
         let reserve = if class == Class::Flood { 0.0 } else { 0.5 };
-        self.upload_cap.as_mut().is_none_or(|cap| cap.all.level(self.now) > reserve)
+        let Some(cap) = &mut self.upload_cap else { return true };
+        let has_room = cap.all.level(self.now) > reserve;
+        if !has_room {
+            cap.holds_back_until = self.now + HELD_BACK_FOR;
+        }
+        has_room
     }
 
     /// Whether the cap has room for the answer to a comparison.
     pub fn may_answer(&mut self) -> bool {
         self.upload_cap.as_mut().is_none_or(|cap| cap.answers.level(self.now) > 0.0)
+    }
+
+    /// How many bytes it has room for in checks. The last may go beyond that.
+    pub fn room_for_checks(&mut self) -> usize {
+        let Some(cap) = &mut self.upload_cap else { return usize::MAX };
+        let bucket = if self.now < cap.holds_back_until { &mut cap.checks } else { &mut cap.all };
+        bucket.balance(self.now).min(cap.answers.balance(self.now)).max(0.0) as usize
     }
 
     /// Whether answers have taken so much more that they have to be cut short.

@@ -280,7 +280,10 @@ fn a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves() 
         assert_denies_only_what_is_later(&node);
         node = node.restart(|_| {});
     }
-    let follower = TestNode::start(|config| config.seeds = vec![node.node.listen_address().unwrap().into()]);
+    // A peer that is sure would overrule the node's doubt.
+    let follower = TestNode::start(|config| {
+        (config.seeds, config.relay.discovers) = (vec![node.node.listen_address().unwrap().into()], false);
+    });
     assert_denies_only_what_is_later(&follower);
 }
 

@@ -2,7 +2,7 @@
 
 use tidewire_transaction::Slice;
 
-use crate::wire::{HalfId, Proof, Word};
+use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
 
 pub(crate) trait Knowledge {
@@ -10,9 +10,6 @@ pub(crate) trait Knowledge {
     fn standing(&self, now: Instant, asker: LinkId) -> Standing;
 
     fn role(&self, now: Instant, link: LinkId) -> Role;
-
-    /// The proofs of the transactions with this half ID that a peer has named, and that the node may not hold.
-    fn named(&self, id: HalfId) -> Vec<Proof>;
 
     /// Whether the flood may still be bringing transactions of this slice.
     fn is_live(&self, slice: Slice) -> bool;

@@ -175,10 +175,9 @@ fn nor_one_with_a_new_folder_before_that() {
     assert_not_settled_by_a_new_folder(owed_with_places());
 }
 
-/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`. Carol hears just what she does after a wipe.
+/// W47. Carol hears just what she does after a wipe, so only the names keep her right.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_it_if_the_listeners_do_not_say_where_they_run() {
+fn nor_is_it_denied_if_the_listeners_do_not_say_where_they_run() {
     assert_not_settled_by_a_new_folder(owed());
 }
 

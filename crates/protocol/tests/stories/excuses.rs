@@ -1,4 +1,4 @@
-//! Where a rule knowingly gives up a promise, for the sake of another. Each story demands the promise, and is expected to fail.
+//! Where a rule has knowingly given up a promise, for the sake of another. Each story demands the promise.
 
 use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
 use tidewire_transaction::{Lifetime, Transaction};
@@ -23,10 +23,9 @@ fn held_by_a_third() -> (Network, Vec<Transaction>) {
     (network, hers)
 }
 
-/// A known issue: `journal/bug-W184-what-a-dialler-has-shown.md`.
+/// W184.
 #[test]
-#[should_panic(expected = "it denies")]
-fn what_an_inbound_peer_has_shown_should_not_be_denied() {
+fn what_an_inbound_peer_has_shown_is_not_denied() {
     let (mut network, hers) = held_by_a_third();
     network.introduce(ALICE, CAROL);
     network.run_for(seconds(15));
@@ -34,9 +33,8 @@ fn what_an_inbound_peer_has_shown_should_not_be_denied() {
     run_without_404(&mut network, CAROL, &hers, 5);
 }
 
-/// A known issue: `journal/bug-W184-what-a-dialler-has-shown.md`.
+/// W184.
 #[test]
-#[should_panic(expected = "it denies")]
 fn nor_what_it_has_shown_during_a_catch_up_once_it_has_gone() {
     let (mut network, hers) = held_by_a_third();
     network.introduce(ALICE, CAROL);
@@ -68,17 +66,15 @@ fn the_word_that_a_node_is_behind_is_heeded_sixteen_links_away() {
     run_behind_a_full_node(16, |_, _| {});
 }
 
-/// A known issue: `journal/bug-W185-doubt-fades.md`.
+/// W185.
 #[test]
-#[should_panic(expected = "it denies")]
-fn so_it_should_be_further_away() {
+fn so_it_is_further_away() {
     run_behind_a_full_node(17, |_, _| {});
 }
 
-/// A known issue: `journal/bug-W185-doubt-fades.md`.
+/// W185.
 #[test]
-#[should_panic(expected = "it denies")]
-fn what_is_unproven_at_one_outbound_peer_should_not_be_denied_beside_another() {
+fn what_is_unproven_at_one_outbound_peer_is_not_denied_beside_another() {
     let (mut network, hers) = described_by_a_holder_that_leaves();
     let seed = network.join(listener(), &[]);
     let whole = network.join(listener(), &[seed]);
@@ -104,10 +100,9 @@ fn what_has_ten_seconds_to_live_is_not_denied() {
     run_until_expiry(10_000);
 }
 
-/// A known issue: `journal/bug-W186-last-seconds-are-denied.md`.
+/// W186.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_it_be_in_its_last_seconds() {
+fn nor_is_it_in_its_last_seconds() {
     run_until_expiry(2100);
 }
 

@@ -50,10 +50,9 @@ fn a_clone_that_links_after_the_debtor_has_died_settles_nothing_on_another_machi
     assert_not_settled_by_a_clone_in(Place { path: 1, ..machine_of(BOB).unwrap() });
 }
 
-/// A known issue: `journal/bug-W98-cloned-dialler.md`. That is just what a reboot looks like.
+/// W98. That is just what a reboot looks like, so only the names keep Alice right.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_one_on_a_machine_of_the_same_name() {
+fn nor_does_one_on_a_machine_of_the_same_name() {
     assert_not_settled_by_a_clone_in(Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() });
 }
 

@@ -163,10 +163,9 @@ fn one_that_falls_silent_amid_a_comparison_is_not_slow_and_leaves_nothing_unprov
     }
 }
 
-/// A known issue: `journal/bug-W40-backlog-among-shared-payments.md`.
+/// W40.
 #[test]
-#[should_panic(expected = "it denies")]
-fn what_it_differs_in_should_not_be_denied_however_long_it_takes_to_say_how() {
+fn what_it_differs_in_is_not_denied_however_long_it_takes_to_say_how() {
     let (mut network, hers) = hidden_behind(0);
     link_withholding(&mut network, is_answer_to_a_split);
     network.run_for(seconds(3));

@@ -5,7 +5,7 @@ use tidewire_transaction::Slice;
 use super::vouching::BEHIND;
 use crate::denial::{Knowledge, Role, Standing};
 use crate::repair::Repair;
-use crate::wire::{HalfId, Proof, Word};
+use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
 
 impl Knowledge for Repair {
@@ -36,10 +36,6 @@ impl Knowledge for Repair {
             },
             unsure: it.caveats.own_as_heard(),
         }
-    }
-
-    fn named(&self, _: HalfId) -> Vec<Proof> {
-        Vec::new()
     }
 
     fn is_live(&self, slice: Slice) -> bool {

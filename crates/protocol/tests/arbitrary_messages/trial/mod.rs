@@ -6,6 +6,7 @@
 //!
 //! The fuzzer drives the same trial, from `fuzz/targets/protocol.rs`.
 
+mod checks;
 mod fields;
 mod peers;
 mod questions;
@@ -123,6 +124,7 @@ impl Trial {
                 false => self.say(link, Self::rudeness),
             },
             (16, Some(link)) if self.random.random_ratio(1, 30) => self.pester(link),
+            (37, _) => self.ask_for_range(),
             (38..40, _) => (0..self.pick([1, 1, 1, 20])).for_each(|_| self.ask()),
             (16..40, Some(link)) => self.say(link, Self::remark),
             (_, Some(_)) if self.happens(self.mood.sloth) => {}

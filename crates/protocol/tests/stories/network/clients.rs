@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::Location;
 use std::time::Duration;
-use tidewire_protocol::{Input, Instant, Status, Subject, Ticket};
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_protocol::{Input, Instant, SliceRange, Status, Subject, Ticket};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use super::Network;
 
@@ -204,6 +204,10 @@ impl Network {
         match question {
             Question::Id(id) if is_open && self.lacks(node, &id) => {
                 self.handle(node, Input::Asked { ticket, subject: Subject::Id(id) })
+            }
+            Question::Digest(stamps) if is_open => {
+                let (start, end) = (Slice::containing(stamps.start), Slice::containing(stamps.end - 1).next());
+                self.handle(node, Input::Asked { ticket, subject: Subject::Stamps(SliceRange { start, end }) })
             }
             _ => self.conclude(ticket, is_open),
         }

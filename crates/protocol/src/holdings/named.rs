@@ -1,0 +1,193 @@
+//! The IDs that peers have named and the node lacks.
+//!
+//! A name is evidence that needs no identity: it ends when that transaction is admitted or expires, whatever becomes of the
+//! peer, and it outlasts a restart. It stops the 404 for its own ID, and digests and whole listings of its stamp.
+//!
+//! A peer can invent IDs. So each link has a quota, inbound links share a part of the table that outbound ones do not need,
+//! and what an inbound peer has named stops the digests of other nodes only while it stays.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+use tidewire_transaction::{Slice, TransactionId};
+
+use crate::{Instant, LinkId, Pool, SliceRange};
+
+/// For outbound links and for inbound ones: all of them together, and each. The table takes 2 MB at most, and so does its file.
+const SHARES: [usize; 2] = [16_384, 4096];
+const QUOTAS: [usize; 2] = [4096, 512];
+/// The repair brings sooner what a sound peer holds.
+const OVERDUE_AFTER: Duration = Duration::from_secs(4);
+/// A name stays in the file for so long after its transaction has come, since a crash could take that before it is synced.
+const SYNC_TIME: Duration = Duration::from_secs(5);
+/// The pause after the pool has been given the names to keep, and what each name adds to it.
+const RECORD_PAUSE: Duration = Duration::from_millis(100);
+const RECORD_PAUSE_EACH: Duration = Duration::from_micros(100);
+/// A pool also gains by salvage, so each review looks up so many of the names in turn.
+const LOOKUPS: usize = 32;
+
+/// An ID that a peer has named, as it is kept for the next run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct NamedId {
+    id: TransactionId,
+    is_inbound: bool,
+}
+
+/// A line that is not a [`NamedId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("not an ID followed by `inbound` or `outbound`")]
+pub struct MalformedNamedId;
+
+#[derive(Default)]
+pub(crate) struct Named {
+    lacking: BTreeMap<TransactionId, Origin>,
+    /// How much of each share, and of each link's quota, is taken.
+    shares: [usize; 2],
+    quotas: BTreeMap<LinkId, usize>,
+    arrived: VecDeque<(Instant, NamedId)>,
+    /// As of the last review: all of them, the longest awaited first, and how many are overdue and alive.
+    by_age: Vec<TransactionId>,
+    overdue_count: usize,
+    looked_up: Option<TransactionId>,
+    review_at: Instant,
+    has_changed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Origin {
+    /// Unless an earlier run has kept it.
+    link: Option<LinkId>,
+    is_inbound: bool,
+    overdue_at: Instant,
+}
+
+impl Named {
+    /// Those that the pool has kept from the last run, and still lacks.
+    pub fn recall(pool: &mut impl Pool) -> Self {
+        let mut named = Self { has_changed: true, ..Self::default() };
+        for NamedId { id, is_inbound } in pool.recorded_names() {
+            if pool.contains(&id) != Ok(true) {
+                named.add(id, Origin { link: None, is_inbound, overdue_at: Instant::default() });
+            }
+        }
+        named
+    }
+
+    /// How many more a peer may name.
+    pub fn room(&self, link: LinkId, is_inbound: bool) -> usize {
+        let (side, own) = (usize::from(is_inbound), self.quotas.get(&link).unwrap_or(&0));
+        (SHARES[side] - self.shares[side]).min(QUOTAS[side].saturating_sub(*own))
+    }
+
+    /// A peer holds a transaction that the node lacks. Returns whether there was room for its name.
+    pub fn insert(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId) -> bool {
+        if self.room(link, is_inbound) > 0 {
+            self.add(id, Origin { link: Some(link), is_inbound, overdue_at: now + OVERDUE_AFTER });
+        }
+        self.lacking.contains_key(&id)
+    }
+
+    fn add(&mut self, id: TransactionId, origin: Origin) {
+        let side = usize::from(origin.is_inbound);
+        if self.shares[side] < SHARES[side] && !self.lacking.contains_key(&id) {
+            self.lacking.insert(id, origin);
+            self.shares[side] += 1;
+            origin.link.into_iter().for_each(|link| *self.quotas.entry(link).or_default() += 1);
+            self.has_changed = true;
+        }
+    }
+
+    /// The node has admitted a transaction.
+    pub fn arrived(&mut self, now: Instant, id: &TransactionId) {
+        if let Some(Origin { is_inbound, .. }) = self.remove(id) {
+            self.arrived.drain(..self.arrived.len().saturating_sub(SHARES[0]));
+            self.arrived.push_back((now, NamedId { id: *id, is_inbound }));
+        }
+    }
+
+    fn remove(&mut self, id: &TransactionId) -> Option<Origin> {
+        let origin = self.lacking.remove(id)?;
+        self.shares[usize::from(origin.is_inbound)] -= 1;
+        origin.link.into_iter().for_each(|link| _ = self.quotas.entry(link).and_modify(|taken| *taken -= 1));
+        Some(origin)
+    }
+
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.lacking.contains_key(id)
+    }
+
+    /// Those with these stamps, in ascending order.
+    pub fn within(&self, range: SliceRange) -> impl Iterator<Item = &TransactionId> {
+        self.lacking.range(SliceRange { end: range.end.max(range.start), ..range }.ids()).map(|(id, _)| id)
+    }
+
+    /// Whether one of those should have come by now.
+    pub fn has_overdue(&self, now: Instant, range: SliceRange) -> bool {
+        self.within(range).any(|id| now >= self.lacking[id].overdue_at)
+    }
+
+    /// Those that peers are to hear of before they give a digest, the longest awaited first. An inbound link's are among them
+    /// only if it `is_heeded`.
+    pub fn to_tell(
+        &self,
+        range: SliceRange,
+        is_heeded: impl Fn(LinkId) -> bool,
+    ) -> impl Iterator<Item = TransactionId> {
+        let is_told = move |it: &Origin| !it.is_inbound || it.link.is_some_and(&is_heeded);
+        self.by_age
+            .iter()
+            .copied()
+            .filter(move |id| range.contains(id.slice()) && self.lacking.get(id).is_some_and(&is_told))
+    }
+
+    /// How many were overdue at the last review.
+    pub fn overdue_count(&self) -> usize {
+        self.overdue_count
+    }
+
+    /// Forgets what has expired for certain, which is all before `floor`, and has the pool keep the rest.
+    pub fn review(&mut self, now: Instant, pool: &mut impl Pool, floor: Slice, alive: SliceRange) {
+        if now < self.review_at {
+            return;
+        }
+        for id in Vec::from_iter(self.within(SliceRange { start: Slice(0), end: floor }).copied()) {
+            self.has_changed |= self.remove(&id).is_some();
+        }
+        let next = self.lacking.keys().filter(|&&id| Some(id) > self.looked_up).take(LOOKUPS);
+        let next = Vec::from_iter(next.copied());
+        self.looked_up = next.last().copied();
+        next.iter().filter(|id| pool.contains(id) == Ok(true)).for_each(|id| self.arrived(now, id));
+        while self.arrived.pop_front_if(|(at, _)| now - *at > SYNC_TIME).is_some() {
+            self.has_changed = true;
+        }
+        self.quotas.retain(|_, taken| *taken > 0);
+
+        let mut all = Vec::from_iter(self.lacking.iter().map(|(&id, it)| (it.overdue_at, it.is_inbound, id)));
+        all.sort_unstable();
+        let name = |&(_, is_inbound, id): &(Instant, bool, TransactionId)| NamedId { id, is_inbound };
+        self.by_age = all.iter().map(|it| it.2).collect();
+        self.overdue_count = all.iter().filter(|it| it.0 <= now && alive.contains(it.2.slice())).count();
+        if std::mem::take(&mut self.has_changed) {
+            pool.record_names(all.iter().map(name).chain(self.arrived.iter().map(|it| it.1)).collect());
+        }
+        self.review_at = now + RECORD_PAUSE + RECORD_PAUSE_EACH * (all.len() + self.arrived.len()) as u32;
+    }
+}
+
+impl fmt::Display for NamedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{} {}", self.id, if self.is_inbound { "inbound" } else { "outbound" })
+    }
+}
+
+impl FromStr for NamedId {
+    type Err = MalformedNamedId;
+
+    fn from_str(line: &str) -> Result<Self, MalformedNamedId> {
+        match line.split_once(' ').map(|(id, side)| (id.parse(), side)) {
+            Some((Ok(id), side @ ("inbound" | "outbound"))) => Ok(Self { id, is_inbound: side == "inbound" }),
+            _ => Err(MalformedNamedId),
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! The read barrier before a digest or a whole listing: does the node now hold all that its peers held when the client asked?
+//!
+//! 1. **All who wait share one round,** which asks every peer about the hull of their ranges. Rounds follow each other, with a
+//!    pause that bounds their bytes.
+//! 2. **Settled stamps are compared by the hash tree, and those in flight by a [parity].** Where that shows no subset, the
+//!    peer's [leg] splits the range down to slices, and the peer [names](super::naming) what the node lacks there.
+//! 3. **Any peer's word that it holds more stops the read,** until that has come: a name, a count or a sample.
+//! 4. **An outbound peer that says that it is whole has to finish.** Beside one that has, it is excused once it is silent or
+//!    gone, or has held reads up for [`PATIENCE`]. A node without such peers goes by its inbound ones. All others get the round's
+//!    time if they answer, and no more.
+
+mod leg;
+mod parity;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::{Slice, TransactionId};
+
+use super::pause::Pause;
+use super::pulls;
+use crate::context::{Context, Violation};
+use crate::holdings::Holdings;
+use crate::links::{Links, Peer};
+use crate::wire::{Check, Describe, Described, Features, ParityQuery, Parts, Query};
+use crate::{Instant, Key, LinkId, Message, Pool, SliceRange, Ticket};
+pub(super) use leg::parts_of;
+use leg::{Leg, PARITY_WAIT, Parity};
+pub(super) use parity::parities;
+use parity::{ARRIVALS_PER_GROUP, Verifier};
+
+/// Time for a parity's wait, and then for a split, the names and a pull, on a long path.
+const ROUND_MAX: Duration = Duration::from_secs(4);
+/// How long a round that has heard all waits for what is known to be lacking.
+const ARRIVAL_WAIT: Duration = Duration::from_millis(1500);
+/// How long a peer that need not finish has for an answer, and after what silence any peer is excused.
+const GRACE: Duration = Duration::from_secs(1);
+const SILENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A link rests for so many times as long as an answer has queued beyond this.
+const YIELD_FACTOR: u32 = 10;
+const QUEUE_TOLERATED: Duration = Duration::from_millis(500);
+/// A peer may lack what the node has admitted for so long, and still pass by its parity.
+const RECENT: Duration = Duration::from_secs(3);
+/// 4 MB, and 3 s of 43,000 a second.
+const RECENT_MAX: usize = 1 << 17;
+/// The pause after a round keeps its answers to so many bytes a second, and so many more for each admission.
+const BYTES_PER_SECOND: f64 = 20_000.0;
+const BYTES_PER_ADMISSION: f64 = 16.0;
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+const QUEUED_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Barrier {
+    /// The reads that wait for the next round.
+    queued: Reads,
+    queued_count: usize,
+    round: Option<Round>,
+    next_round_at: Instant,
+    recent: VecDeque<(Instant, Slice, Key)>,
+    /// The question that each link has yet to answer, even if its round is over.
+    questions: BTreeMap<LinkId, Question>,
+    pauses: BTreeMap<LinkId, Pause>,
+    /// Since when each peer that has to finish has not.
+    held_up_since: BTreeMap<LinkId, Instant>,
+    /// The reads that are decided, each with whether it may go ahead.
+    pub decided: Vec<(Ticket, bool)>,
+}
+
+type Reads = BTreeMap<SliceRange, Vec<Ticket>>;
+
+struct Round {
+    reads: Reads,
+    range: SliceRange,
+    began_at: Instant,
+    ends_at: Instant,
+    verifier: Option<Verifier>,
+    legs: BTreeMap<LinkId, Leg>,
+    bytes: usize,
+}
+
+struct Question {
+    asked_at: Instant,
+    queries: Vec<Query>,
+    has_parity: bool,
+    /// Whether it is of the round that is running.
+    is_current: bool,
+    /// If it went as a split, how many of the link's other splits will be answered before it.
+    splits_ahead: Option<usize>,
+}
+
+/// What the rest of the repair knows of a link.
+pub(super) trait Standing {
+    /// Its peer says that it is catching up, or full.
+    fn is_behind(&self, link: LinkId) -> bool;
+    fn open_splits(&self, link: LinkId) -> usize;
+}
+
+impl Barrier {
+    /// A client wants to be told all that exists with these stamps.
+    pub fn ask(&mut self, now: Instant, holdings: &Holdings<impl Pool>, ticket: Ticket, stamps: SliceRange) {
+        let alive = stamps.within(holdings.span());
+        if self.queued_count >= QUEUED_MAX || holdings.named.has_overdue(now, alive) {
+            return self.decided.push((ticket, false));
+        }
+        self.queued.entry(stamps).or_default().push(ticket);
+        self.queued_count += 1;
+    }
+
+    pub fn admitted(&mut self, now: Instant, id: &TransactionId) {
+        while self.recent.front().is_some_and(|it| now - it.0 > RECENT) || self.recent.len() >= RECENT_MAX {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((now, id.slice(), Key::of(&id.hash)));
+        let verifier = self.round.as_mut().and_then(|round| round.verifier.as_mut());
+        verifier
+            .filter(|it| it.query.range.contains(id.slice()))
+            .into_iter()
+            .for_each(|it| it.allow(Key::of(&id.hash)));
+    }
+
+    /// Its leg stays, with what it has shown.
+    pub fn link_down(&mut self, link: LinkId) {
+        self.questions.remove(&link);
+        self.pauses.remove(&link);
+        self.held_up_since.remove(&link);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.round.is_none() && self.queued.is_empty()
+    }
+
+    /// Ends a round that is over, begins one that is due, and sends what the legs have to ask. `live` is the flood's slices.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        (links, standing): (&Links, &impl Standing),
+        holdings: &mut Holdings<impl Pool>,
+        live: SliceRange,
+    ) {
+        self.review(context.now, (links, standing), holdings);
+        if self.round.is_none() && !self.queued.is_empty() && context.now >= self.next_round_at {
+            self.round = Some(self.begin(context, (links, standing), holdings, live));
+            self.review(context.now, (links, standing), holdings);
+        }
+        let Some(round) = &self.round else { return };
+        for (link, peer) in links.iter() {
+            if !self.questions.contains_key(&link)
+                && self.pauses.get(&link).is_none_or(|it| it.is_over(context.now))
+                && let Some((queries, message)) = round.question(context.now, (link, peer), holdings)
+            {
+                let has_parity = matches!(round.legs[&link].parity, Parity::Wanted(_));
+                let splits_ahead = matches!(message, Message::Split(_)).then(|| standing.open_splits(link));
+                self.questions.insert(
+                    link,
+                    Question { asked_at: context.now, queries, has_parity, is_current: true, splits_ahead },
+                );
+                context.send(link, message);
+            }
+        }
+        // The node's own clients have caused that, at a bounded pace.
+        holdings.take_work();
+    }
+
+    fn begin(
+        &mut self,
+        context: &mut Context,
+        (links, standing): (&Links, &impl Standing),
+        holdings: &mut Holdings<impl Pool>,
+        live: SliceRange,
+    ) -> Round {
+        let (now, reads) = (context.now, std::mem::take(&mut self.queued));
+        self.queued_count = 0;
+        let range = reads.keys().copied().reduce(hull).unwrap_or(live).within(holdings.span());
+        let reach = ParityQuery::WIDTH_MAX / 2;
+        let near = SliceRange { start: Slice(live.start.0.saturating_sub(reach)), end: Slice(live.start.0 + reach) };
+        let recent = || self.recent.iter().filter(|it| now - it.0 <= RECENT && near.within(range).contains(it.1));
+        let moving = recent().map(|it| SliceRange::of_slice(it.1)).fold(live, hull).within(range);
+        // As many again may come while the answers do, and then while they wait.
+        let expected = recent().count() * (RECENT + PARITY_WAIT).as_millis() as usize / RECENT.as_millis() as usize;
+        let groups = (expected / ARRIVALS_PER_GROUP + 1).min(ParityQuery::GROUPS_MAX);
+        let query = (moving.width() > 0).then(|| ParityQuery { range: moving, salt: context.new_salt(), groups });
+        let mut verifier = query.and_then(|query| Verifier::new(holdings, query).ok());
+        verifier.iter_mut().for_each(|verifier| recent().rev().for_each(|it| verifier.allow(it.2)));
+        let leg = |(link, peer): (LinkId, &Peer)| {
+            let has_parity = verifier.is_some() && peer.features.has(Features::CHECK) && !standing.is_behind(link);
+            (link, Leg::new(range, moving, has_parity))
+        };
+        let legs = links.iter().filter(|_| range.width() > 0).map(leg).collect();
+        Round { reads, range, began_at: now, ends_at: now + ROUND_MAX, verifier, legs, bytes: 0 }
+    }
+
+    /// Whether the answer to a split that has just come is the barrier's. Call it once for each.
+    pub fn is_its_split(&mut self, link: LinkId) -> bool {
+        let ahead = self.questions.get_mut(&link).and_then(|it| it.splits_ahead.as_mut());
+        ahead.is_some_and(|ahead| std::mem::replace(ahead, ahead.saturating_sub(1)) == 0)
+    }
+
+    /// Takes an answer of so many bytes. Returns the slices in which the peer differs.
+    pub fn answered(
+        &mut self,
+        now: Instant,
+        (link, peer): (LinkId, &Peer),
+        holdings: &mut Holdings<impl Pool>,
+        (answer, bytes): (Described, usize),
+    ) -> Result<Vec<Slice>, Violation> {
+        let question = self.questions.remove(&link).ok_or(Violation("an answer to no question"))?;
+        if answer.parts.len() > question.queries.len() {
+            return Err(Violation("an answer that does not fit its question"));
+        }
+        let is_refusal = answer.parts.len() < question.queries.len()
+            || answer.parts.contains(&Parts::Refused)
+            || question.has_parity && answer.parities.is_empty();
+        let queued = pulls::queued(peer, now - question.asked_at).saturating_sub(QUEUE_TOLERATED);
+        self.pauses.entry(link).or_default().answered(now, YIELD_FACTOR * queued, is_refusal);
+        let Some(round) = self.round.as_mut().filter(|_| question.is_current) else { return Ok(Vec::new()) };
+        let Some(leg) = round.legs.get_mut(&link) else { return Ok(Vec::new()) };
+        round.bytes += bytes;
+        if !std::mem::replace(&mut leg.has_answered, true) {
+            (leg.missing, leg.claimed) = (answer.missing, answer.claimed);
+        }
+        round.verifier.iter().for_each(|verifier| leg.take_parities(now, verifier, &answer.parities));
+        let can_name = peer.features.has(Features::CHECK);
+        let answers = question.queries.into_iter().zip(&answer.parts);
+        Ok(answers.flat_map(|answer| leg.read(now, (holdings, &peer.salt), answer, can_name)).collect())
+    }
+
+    /// The slices for which the round waits for a peer's names.
+    pub fn unnamed(&self, link: LinkId) -> impl Iterator<Item = (Slice, u64)> {
+        self.round.iter().filter_map(move |round| round.legs.get(&link)).flat_map(Leg::unnamed)
+    }
+
+    /// A peer has named all that the node lacks in these slices, in answer to a question that was sent then.
+    pub fn named(&mut self, link: LinkId, asked_at: Instant, slices: &[Slice]) {
+        let round = self.round.as_mut().filter(|round| asked_at > round.began_at);
+        if let Some(leg) = round.and_then(|round| round.legs.get_mut(&link)) {
+            slices.iter().for_each(|&slice| leg.named(slice));
+        }
+    }
+
+    /// Decides the reads once no peer is waited for any more.
+    fn review(
+        &mut self,
+        now: Instant,
+        (links, standing): (&Links, &impl Standing),
+        holdings: &mut Holdings<impl Pool>,
+    ) {
+        let Some(round) = &mut self.round else { return };
+        if let Some(verifier) = &round.verifier {
+            round.legs.values_mut().for_each(|leg| leg.explain(now, verifier));
+        }
+        let counts =
+            |link, peer: &Peer| (peer.is_outbound() || links.outbound_count() == 0) && !standing.is_behind(link);
+        let legs = || links.iter().filter_map(|(link, peer)| Some((link, peer, round.legs.get(&link)?)));
+        let has_word = legs().any(|(link, peer, leg)| counts(link, peer) && leg.is_done());
+        let (mut needed, mut is_waiting) = (Vec::new(), false);
+        for (link, peer, _) in legs().filter(|(.., leg)| !leg.is_done()) {
+            let asked_at = self.questions.get(&link).map_or(now, |it| it.asked_at);
+            let is_tiresome = self.held_up_since.get(&link).is_some_and(|&since| now - since >= PATIENCE);
+            let is_excused =
+                has_word && (now - peer.link.heard_at >= SILENCE && now - asked_at >= GRACE || is_tiresome);
+            let is_needed = counts(link, peer) && !is_excused;
+            needed.extend(is_needed.then_some(link));
+            is_waiting |= is_needed || now - asked_at < GRACE + peer.round_trip().least().min(GRACE);
+        }
+        if is_waiting && now < round.ends_at {
+            return;
+        }
+        round.ends_at = round.ends_at.min(now + ARRIVAL_WAIT);
+        for (stamps, tickets) in std::mem::take(&mut round.reads) {
+            let alive = stamps.within(holdings.span());
+            let is_clear = holdings.named.within(alive).next().is_none()
+                && !needed.iter().any(|link| round.legs[link].is_open_in(alive))
+                && !round.legs.values().any(|leg| leg.shows_more(holdings, alive));
+            if is_clear || now >= round.ends_at {
+                self.decided.extend(tickets.into_iter().map(|ticket| (ticket, is_clear)));
+            } else {
+                round.reads.insert(stamps, tickets);
+            }
+        }
+        if round.reads.is_empty() {
+            self.end_round(now, &needed);
+        }
+    }
+
+    fn end_round(&mut self, now: Instant, unfinished: &[LinkId]) {
+        let Some(round) = self.round.take() else { return };
+        self.held_up_since.retain(|link, _| round.legs.get(link).is_none_or(|leg| !leg.is_done()));
+        unfinished.iter().for_each(|&link| _ = self.held_up_since.entry(link).or_insert(round.began_at));
+        self.questions.values_mut().for_each(|question| question.is_current = false);
+        let rate = self.recent.iter().rev().take_while(|it| now - it.0 <= RECENT).count() as f64 / RECENT.as_secs_f64();
+        let pause = Duration::from_secs_f64(round.bytes as f64 / (BYTES_PER_SECOND + BYTES_PER_ADMISSION * rate));
+        self.next_round_at = round.began_at + pause.min(PAUSE_MAX);
+    }
+}
+
+impl Round {
+    /// A leg's next question, if it has one. A peer without [`Features::CHECK`] gets a split.
+    fn question(
+        &self,
+        now: Instant,
+        (link, peer): (LinkId, &Peer),
+        holdings: &mut Holdings<impl Pool>,
+    ) -> Option<(Vec<Query>, Message)> {
+        let leg = self.legs.get(&link)?;
+        let queries = leg.next_queries(now)?;
+        if !peer.features.has(Features::CHECK) {
+            return Some((queries.clone(), Message::Split(queries)));
+        }
+        let ours = queries.iter().map(|&query| Some((query, holdings.fingerprint(query, &peer.salt).ok()?.hash)));
+        let describe = Describe {
+            missing_in: (!leg.has_answered).then_some(self.range),
+            parity: self.verifier.as_ref().filter(|_| matches!(leg.parity, Parity::Wanted(_))).map(|it| it.query),
+            queries: ours.collect::<Option<_>>()?,
+        };
+        Some((queries, Message::Check(Box::new(Check::Describe(describe)))))
+    }
+}
+
+fn hull(one: SliceRange, other: SliceRange) -> SliceRange {
+    SliceRange { start: one.start.min(other.start), end: one.end.max(other.end) }
+}

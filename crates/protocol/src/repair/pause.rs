@@ -1,0 +1,29 @@
+//! When a peer may be asked again whose line or processor is short. Questions must not crowd out what it has to deliver.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The pause doubles with each refusal in a row, since a thin uplink has no room for refusals either.
+const REFUSAL_MIN: Duration = Duration::from_millis(250);
+const REFUSAL_MAX: Duration = Duration::from_secs(4);
+const YIELD_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct Pause {
+    until: Instant,
+    for_refusal: Duration,
+}
+
+impl Pause {
+    /// An answer has come, after which the link is to `rest` for so long in any case.
+    pub fn answered(&mut self, now: Instant, rest: Duration, is_refusal: bool) {
+        let doubled = (2 * self.for_refusal).clamp(REFUSAL_MIN, REFUSAL_MAX);
+        self.for_refusal = if is_refusal { doubled } else { Duration::ZERO };
+        self.until = now + rest.min(YIELD_MAX) + self.for_refusal;
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        now >= self.until
+    }
+}

@@ -1,0 +1,228 @@
+//! A digest is given only once the node holds all that its peers did when it was asked for, and all that has been named to it.
+
+use tidewire_protocol::wire::{Check, Features};
+use tidewire_protocol::{Config, MemoryPool, Message, Pool, SliceRange, Traffic};
+use tidewire_transaction::{Lifetime, Slice, Transaction};
+
+use crate::interceptors::{behave, never_announce, withhold_bodies};
+use crate::network::{Answer, Form, Network, Question};
+use crate::unproven::run_without_404;
+use crate::*;
+
+const ALL: Question = Question::Digest(0..u64::MAX);
+const DAVE: usize = 4;
+
+fn digest_of(payment: &Transaction) -> Question {
+    Question::Digest(payment.id().created_ms..payment.id().created_ms + 1)
+}
+
+fn withhold(to: usize, message: Message) -> Option<Message> {
+    withhold_bodies(to, never_announce(to, message)?)
+}
+
+fn with_wrong_clock(network: &mut Network) -> Transaction {
+    let random = network.transaction().id().hash;
+    network.stamped(
+        network.now_ms() - 60_000 + u64::from(u16::from_le_bytes([random[0], random[1]])) * 120_000 / 65_536,
+        &[],
+    )
+}
+
+#[test]
+fn what_any_peer_has_just_accepted_is_not_left_out() {
+    for features in [Features::ALL, Features::ALL.without(Features::ASK).without(Features::CHECK)] {
+        for (holder, age_ms) in [(ALICE, 0), (ALICE, 60_000), (MALLORY, 0), (MALLORY, 60_000)] {
+            let mut network = Network::new(&[&[], &[], &[ALICE, BOB], &[CAROL]], |node, config| {
+                config.features = if node == holder { features } else { Features::ALL };
+            });
+            network.load(&[BOB], 500, seconds(5));
+            network.intercept(holder, never_announce);
+            let hers = network.stamped(network.now_ms() - age_ms, &[]);
+            network.accept(holder, &hers);
+            let answer = network.await_answer(CAROL, ALL);
+            assert!(answer == Answer::NotReady || network.holds(CAROL, &hers), "{holder} holds one of {age_ms} ms");
+            network.run_for(seconds(3));
+            assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
+            assert!(network.holds(CAROL, &hers));
+        }
+    }
+}
+
+/// Each of eight nodes is asked for a whole digest every second. Returns the bytes that this adds for each payment and node.
+fn cost_under_load(make: fn(&mut Network) -> Transaction, configure: fn(usize, &mut Config)) -> u64 {
+    let overhead = |is_asked: bool| {
+        let (mut network, nodes) = (Network::mesh(8, configure), Vec::from_iter(0..8));
+        network.load_with(&nodes, 500, seconds(20), make);
+        let (before, mut tickets) = (network.overhead(), Vec::new());
+        for _ in 0..10 {
+            tickets.extend(nodes.iter().filter(|_| is_asked).map(|&node| network.ask(node, ALL)));
+            network.load_with(&nodes, 500, seconds(1), make);
+        }
+        network.load_with(&nodes, 500, seconds(8), make);
+        assert!(tickets.into_iter().all(|ticket| network.answer(ticket) == Some(Answer::Denied)), "one is refused");
+        network.overhead() - before
+    };
+    overhead(true).saturating_sub(overhead(false)) / (8 * 5000)
+}
+
+#[test]
+fn digests_that_reach_the_present_are_given_under_load_for_few_bytes_whatever_the_clients_clocks() {
+    for make in [Network::transaction, with_wrong_clock] {
+        let cost = cost_under_load(make, |_, _| {});
+        assert!(cost <= 24, "{cost} B");
+    }
+}
+
+#[test]
+fn they_are_given_beside_peers_that_only_know_splits() {
+    for make in [Network::transaction, with_wrong_clock] {
+        cost_under_load(make, |node, config| {
+            config.features = if node % 2 == 0 { Features::ALL } else { Features::ALL.without(Features::CHECK) };
+        });
+    }
+}
+
+#[test]
+fn all_who_wait_share_one_comparison() {
+    let mut network = Network::mesh(3, |_, _| {});
+    network.load(&[BOB], 100, seconds(5));
+    network.run_for(seconds(5));
+    let asked = network.overhear(ALICE, |_, it| matches!(it, Message::Check(it) if matches!(**it, Check::Describe(_))));
+    let tickets = Vec::from_iter((0..1000).map(|at| network.ask(ALICE, Question::Digest(at..u64::MAX))));
+    network.await_answers();
+    assert!(tickets.into_iter().all(|ticket| network.answer(ticket) == Some(Answer::Denied)));
+    assert!(asked.take().len() <= 2 * network.status(ALICE).peers.len());
+}
+
+#[test]
+fn a_peer_that_is_frozen_or_has_been_wiped_causes_no_refusal() {
+    let mut network = Network::mesh(5, |_, _| {});
+    network.load(&[ALICE, BOB], 1000, seconds(20));
+    network.pause(DAVE);
+    *network.pool(MALLORY) = MemoryPool::default();
+    network.restart(MALLORY);
+    let mut tickets = Vec::new();
+    for _ in 0..15 {
+        tickets.push(network.ask(ALICE, ALL));
+        network.load(&[ALICE, BOB], 1000, seconds(1));
+    }
+    network.await_answers();
+    assert!(tickets.into_iter().all(|ticket| network.answer(ticket) == Some(Answer::Denied)));
+}
+
+#[test]
+fn an_outbound_peer_that_will_not_say_stops_digests_for_half_a_minute() {
+    let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |_, _| {});
+    network.intercept(ALICE, |_, it| (!matches!(it, Message::Check(_))).then_some(it));
+    let began_ms = network.now_ms();
+    while network.await_answer(CAROL, ALL) == Answer::NotReady {
+        assert!(network.now_ms() - began_ms < 40_000);
+    }
+    assert!(network.now_ms() - began_ms >= 30_000);
+}
+
+/// Carol and Dave dial Bob, and Dave dials Carol too. Alice has shown Carol a payment, on a link that the `dialler` made, and
+/// is back with an empty folder. No client has asked for anything.
+fn named_by_one_that_has_lost_it(dialler: usize) -> (Network, [Transaction; 1]) {
+    let lifetime = Lifetime { ttl_ms: 120_000, max_clock_error_ms: 2000 };
+    let mut network = Network::new(&[&[], &[3], &[BOB], &[], &[BOB, CAROL]], |_, config| config.lifetime = lifetime);
+    let hers = [network.transaction()];
+    network.accept(ALICE, &hers[0]);
+    network.run_for(seconds(20));
+    network.intercept(ALICE, withhold);
+    network.introduce(dialler, ALICE + CAROL - dialler);
+    network.run_for(seconds(8));
+    *network.pool(ALICE) = MemoryPool::default();
+    network.restart(ALICE);
+    network.intercept(ALICE, behave);
+    network.introduce(dialler, ALICE + CAROL - dialler);
+    network.run_for(seconds(15));
+    (network, hers)
+}
+
+#[test]
+fn a_name_outlasts_its_peer_and_a_restart_until_it_expires_and_stops_nothing_else() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(CAROL);
+    let lines = network.pool(CAROL).recorded_names().into_iter().map(|it| it.to_string().parse().unwrap()).collect();
+    network.pool(CAROL).record_names(lines);
+    network.restart_with_new_key(CAROL);
+    run_without_404(&mut network, CAROL, &hers, 40);
+    run_without_404(&mut network, DAVE, &hers, 5);
+    let (stamp, later) = (hers[0].id().created_ms, hers[0].id().slice().next().start_ms());
+    let unknown = *network.stamped(stamp, &[]).id();
+    for node in [CAROL, DAVE] {
+        assert_eq!(network.await_answer(node, Question::Id(unknown)), Answer::Denied);
+        assert_eq!(network.await_answer(node, Question::Digest(later..u64::MAX)), Answer::Denied);
+    }
+    assert_eq!([CAROL, DAVE].map(|node| network.status(node).missing), [1, 0], "only the first hand keeps it");
+    network.run_for(milliseconds(stamp + 126_000 - network.now_ms()));
+    assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
+    assert!(network.pool(CAROL).recorded_names().is_empty());
+}
+
+#[test]
+fn or_until_it_arrives() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(CAROL);
+    assert_eq!(network.await_answer(CAROL, ALL), Answer::NotReady);
+    network.salvage(ALICE, &hers[0]);
+    network.run_for(seconds(20));
+    assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
+    assert!(network.holds(CAROL, &hers[0]) && network.pool(CAROL).recorded_names().is_empty());
+}
+
+#[test]
+fn what_a_stranger_has_named_stops_no_other_nodes_digests() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(ALICE);
+    assert_eq!(network.await_answer(CAROL, digest_of(&hers[0])), Answer::NotReady);
+    assert_eq!(network.await_answer(DAVE, ALL), Answer::Denied);
+}
+
+#[test]
+fn strangers_cannot_take_the_room_for_an_outbound_peers_names_nor_much_of_the_line() {
+    let strangers = 3..15;
+    let mut network = Network::new(&vec![&[][..]; strangers.end], |_, _| {});
+    network.introduce(CAROL, BOB);
+    for stranger in strangers.clone() {
+        network.load(&[stranger], 1000, seconds(1));
+    }
+    let hers = network.load(&[ALICE], 100, seconds(1));
+    network.run_for(seconds(20));
+    for stranger in strangers {
+        network.intercept(stranger, withhold);
+        network.introduce(stranger, CAROL);
+    }
+    network.run_for(seconds(60));
+    assert_eq!(network.status(CAROL).missing, 4096);
+    assert!(network.received(CAROL, Traffic::Fingerprints) < 60 * 20_000);
+    network.intercept(ALICE, withhold);
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(8));
+    assert_eq!(network.status(CAROL).missing, 4096 + hers.len());
+}
+
+/// W199: Alice's caveat has lasted, and she has not caught up herself, so her return ends her debt.
+#[test]
+fn a_holder_that_is_back_and_cannot_read_it_leaves_it_undenied_though_others_have_met_its_count() {
+    for form in [Form::NotFound, Form::Digest] {
+        let mut network = Network::new(&[&[], &[3], &[BOB], &[]], |_, _| {});
+        network.judge_only(form);
+        let (hers, stamp) = ([network.transaction()], network.now_ms());
+        network.accept(ALICE, &hers[0]);
+        network.run_for(seconds(10));
+        network.intercept(ALICE, withhold);
+        network.introduce(CAROL, ALICE);
+        network.run_for(seconds(5));
+        network.restart(ALICE);
+        network.cut_off([ALICE]);
+        let other = network.stamped(stamp, &[]);
+        network.accept(BOB, &other);
+        network.run_for(seconds(5));
+        network.pool(ALICE).remove(hers[0].id());
+        network.pool(ALICE).in_doubt = Some(SliceRange { start: Slice(0), end: hers[0].id().slice().next() });
+        network.restart(ALICE);
+        network.intercept(ALICE, behave);
+        network.heal();
+        run_without_404(&mut network, CAROL, &hers, 90);
+        assert!(network.peers(CAROL, |_| true).contains(&ALICE));
+    }
+}
