@@ -48,6 +48,8 @@ Each node is asked all along for what it must not deny, and each release stops o
 | 1 | `0388a62f` | Only the trial's own import failed, since I had given it a flag that does not exist. The machine's disk also filled up during the run, and no OK was lost to that |
 | 2 | The same, with the trial mended | No promise broken |
 | 3 | `0a3f7f3b`, with the pool's format 2 and the new rules of time | No promise broken. No OK was lost, and none of 6,634 lookups was denied wrongly |
+| 4 | `9cf78edf`, with the fixes of delivery | No promise broken |
+| 5 | `6e014b79`, with digests that compare first | No promise broken. No OK was lost, and none of 6,710 lookups was denied wrongly |
 
 A full node carried 100 payments each way in all four mixed arrangements (`full_node_carries_between_releases`).
 Three nodes of 0.1.0 with 9,000 payments were stopped together and started as this release, once. They became ready, with equal digests of all 9,000.
