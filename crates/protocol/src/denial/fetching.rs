@@ -42,7 +42,17 @@ struct Want {
     tickets: Vec<Ticket>,
     /// Whom to ask and from when, unless that is done or no peer holds it.
     holder: Option<(LinkId, Instant)>,
+    /// The peer that has said that it holds it, and whether that is inbound.
+    shown_by: Option<(LinkId, bool)>,
     until: Instant,
+}
+
+impl Want {
+    /// What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
+    fn give_up(self, node: &mut Node<impl Pool>, id: TransactionId) {
+        self.shown_by.into_iter().for_each(|peer| _ = node.holdings.named.insert(node.context.now, peer, id));
+        self.tickets.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
+    }
 }
 
 impl Fetcher {
@@ -59,15 +69,25 @@ impl Fetcher {
     /// A peer has proven that a client's transaction exists.
     pub fn want(&mut self, node: &mut Node<impl Pool>, ticket: Ticket, id: TransactionId, holder: Option<LinkId>) {
         let now = node.context.now;
-        if node.holdings.pool.contains(&id) != Ok(false)
-            || !node.holdings.can_take(&id)
-            || self.wanted.len() >= WANTED_MAX
-        {
+        if node.holdings.pool.contains(&id) != Ok(false) || !node.holdings.span().contains(id.slice()) {
             return conclude(node.context, ticket, Finding::Exists);
         }
+        let shown_by = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())));
         let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
-        let want = Want { tickets: Vec::new(), holder: holder.map(|link| (link, from)), until: now + WAIT };
-        self.wanted.entry(id).or_insert(want).tickets.push(ticket);
+        let mut want =
+            Want { tickets: Vec::new(), holder: holder.map(|link| (link, from)), shown_by, until: now + WAIT };
+        if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
+            want.tickets.push(ticket);
+            return want.give_up(node, id);
+        }
+        let want = self.wanted.entry(id).or_insert(want);
+        want.shown_by = want.shown_by.or(shown_by);
+        want.tickets.push(ticket);
+    }
+
+    /// Whether a peer has just proven that it exists. That peer may have gone since.
+    pub fn wants(&self, id: &TransactionId) -> bool {
+        self.wanted.contains_key(id)
     }
 
     pub fn admitted(&mut self, context: &mut Context, id: &TransactionId) {
@@ -75,14 +95,13 @@ impl Fetcher {
         tickets.for_each(|ticket| conclude(context, ticket, Finding::Exists));
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
-        let now = context.now;
+    pub fn tick(&mut self, node: &mut Node<impl Pool>) {
+        let now = node.context.now;
         for (_, child) in Vec::from_iter(self.children.extract_if(.., |(since, _)| now - *since >= WAIT)) {
-            self.waste(context, &child);
+            self.waste(node.context, &child);
         }
-        let tickets = self.wanted.extract_if(.., |_, want| now >= want.until).flat_map(|(_, want)| want.tickets);
-        tickets.for_each(|ticket| conclude(context, ticket, Finding::Exists));
-        self.send(context);
+        self.wanted.extract_if(.., |_, want| now >= want.until).for_each(|(id, want)| want.give_up(node, id));
+        self.send(node.context);
     }
 
     /// Sends the fetches that are due.
@@ -136,7 +155,12 @@ impl Fetcher {
         let is_here = |id: &TransactionId| self.children.iter().any(|(_, it)| it.id() == id);
         let parents = self.children.iter().flat_map(|(since, child)| child.parents().map(|id| (id, *since + WAIT)));
         for (id, until) in parents.filter(|(id, _)| !is_here(id) && lacks(id, &ready)).take(CHILDREN_MAX) {
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder: Some((link, now)), until });
+            self.wanted.entry(id).or_insert(Want {
+                tickets: Vec::new(),
+                holder: Some((link, now)),
+                shown_by: None,
+                until,
+            });
         }
         self.send(node.context);
         Ok(ready)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tidewire_protocol::wire::{Features, HalfId, Inquiry, Proof, Reason, Remark, Terms, Topic, Word};
-use tidewire_protocol::{Config, Event, Message, Room, Traffic};
+use tidewire_protocol::{Config, Event, MemoryPool, Message, Room, Traffic};
 use tidewire_transaction::Transaction;
 
 use crate::network::{Answer, Network, ONE_WAY, Question};
@@ -116,6 +116,22 @@ fn a_chain_that_is_too_long_for_that_is_not_fetched_again_and_again() {
 }
 
 #[test]
+fn what_a_peer_has_said_that_it_holds_is_not_denied_once_that_has_gone() {
+    let mut network = around_bob(|_, _| {});
+    let hers = hide(&mut network, CAROL, 1);
+    let first = network.ask(BOB, Question::Id(*hers.id()));
+    network.run_for(ONE_WAY + milliseconds(10));
+    *network.pool(CAROL) = MemoryPool::default();
+    network.restart_without_seeds(CAROL);
+    for pause in [milliseconds(100), seconds(60)] {
+        network.run_for(pause);
+        assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+        assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
+    }
+    assert_eq!(network.answer(first), Some(Answer::NotReady));
+}
+
+#[test]
 fn a_peer_of_the_last_release_that_has_more_in_the_slice_stops_the_denial() {
     let mut network = around_bob(|_, config| without_questions(config));
     let hers = hide(&mut network, ALICE, 1);
@@ -160,6 +176,61 @@ fn a_full_peer_forwards_the_question_however_many_more_are_in_the_way() {
     let hers = network.load(&[0], 1, seconds(1));
     assert_eq!(get(&mut network, 13, &hers[0]).0, Answer::NotReady);
     assert_eq!(miss(&mut network, 13).0, Answer::Denied);
+}
+
+/// Only a full node that ferries nothing links Alice with the last node, which also dials one that is sure.
+fn beyond_a_full_peer(configure: impl Fn(&mut Config)) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[ALICE], &[], &[BOB, CAROL]], |node, config| {
+        config.features = Features::ALL.without(Features::FERRY);
+        if node == BOB {
+            configure(config);
+        }
+    });
+    network.pool(BOB).room = Room::Full;
+    network.run_for(seconds(10));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    (network, hers)
+}
+
+/// W35.
+#[test]
+fn what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest() {
+    let (mut network, _) = beyond_a_full_peer(|_| {});
+    assert_ne!(network.await_answer(3, Question::Digest(0..u64::MAX)), Answer::Denied, "it is left out");
+}
+
+/// A known issue: `journal/bug-W35-denied-behind-a-full-peer.md`.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn nor_should_it_be_denied_if_that_peer_is_of_the_last_release() {
+    let (mut network, hers) = beyond_a_full_peer(|config| config.features = config.features.without(Features::ASK));
+    assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
+}
+
+/// Beyond a full node that ferries nothing, each node dials the two before it.
+fn get_at_the_end_of_a_ladder(count: usize) -> Answer {
+    let all = Vec::from_iter(0..count);
+    let seeds = (0..count).map(|node| &all[if node > 2 { node - 2 } else { node.saturating_sub(1) }..node]);
+    let mut network =
+        Network::new(&Vec::from_iter(seeds), |_, it| it.features = Features::ALL.without(Features::FERRY));
+    network.pool(BOB).room = Room::Full;
+    network.run_for(seconds(20));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    get(&mut network, count - 1, &hers[0]).0
+}
+
+#[test]
+fn it_is_not_denied_at_the_end_of_a_ladder() {
+    assert_eq!(get_at_the_end_of_a_ladder(16), Answer::NotReady);
+}
+
+/// A known issue: `journal/bug-W185-doubt-fades.md`.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn nor_should_it_be_if_that_is_over_sixteen_links_long() {
+    assert_ne!(get_at_the_end_of_a_ladder(40), Answer::Denied, "it is denied");
 }
 
 #[test]
