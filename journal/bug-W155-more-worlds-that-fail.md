@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** all the seeds that it had are cured. Fresh ones show four more, which are older than those fixes.
+- **State:** partly fixed. Two known seeds give wrong 404s and digests, and one a wrong `/readyz`.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -28,7 +28,9 @@
 
 ## Still open
 
-Four of 11,500 fresh worlds have a wrong answer. Each has a test that is expected to fail.
+Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz`. In 912751 and 913786 the holder dies before it has named anything. Those three have tests that are expected to fail.
+
+As they were first seen:
 
 In 912751 a node is catching up from a holder behind 5 kB/s, which dies, while a burst comes from another peer.
 The node then denies the holder's rest. By reading, the holder had shown those only in the flood's slices, of which a debt keeps just the count, and the burst has met that. No fix was tried.

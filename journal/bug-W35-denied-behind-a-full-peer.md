@@ -1,7 +1,7 @@
 # W35: a node denied what could not get past a full peer
 
 - **State:** partly fixed. It was one of [W1](bug-W1-denials-while-behind.md)'s holes.
-- **What you may still see:** Through several full nodes, or from one of many peers of 0.1.0, the first payment takes 10 to 40 s to come, and may be denied meanwhile. [Other forms](#still-open) last for as long as the node between is full.
+- **What you may still see:** Beyond a full peer of `c1710f9c`, a payment may be denied until it has crossed. [None crosses](#still-open) over 17 full nodes in a row.
 - **How it showed:** A full node was all that linked a payment's holder with the rest. A node that it dialled, or that also had a whole outbound peer, denied the payment for as long as it stayed full.
   A node whose only outbound peer it was, and that had an inbound one, denied from when it left until just after it was back.
 - **Cause:** Nothing passes a full node, and its doubt is only a word. A word counts only if all outbound peers give it, and it was forgotten with the link.
@@ -58,21 +58,18 @@
 - **Cost:** 503s for the newest stamps while a node is fed through a ferry, and for 20 s after. Beside a full node of 0.1.0, for all stamps until it has room, whether or not anybody lies beyond it.
 - **Not done:** To deny nothing beside any full peer that is not bypassed. A few small pools would then stop all denials in a large network that lacks nothing.
 
+## Asking through a full node
+
+- **How it showed:** Beside a whole outbound peer, a node denied what lay beyond a full one until the first crossing, which could take 40 s.
+- **Fix:** A node now [asks its peers](asking-before-a-denial.md) before a 404, and a full one forwards the question. A "yes" from beyond it stops the denial, whoever else is sure. The forms with peers of 0.1.0 have gone, since those are refused.
+- **Test:** `a_full_peer_forwards_the_question_however_many_more_are_in_the_way` has 11 full nodes that ferry nothing. `what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest` has one, and asks 10 s after the payment. Digests in the first seconds, or through several, were not tried.
+
 ## Still open
 
-`nor_if_the_full_node_is_of_an_older_release`, `nor_if_the_one_that_lacks_it_is` and `so_should_they_a_row_of_eighteen` are expected to fail.
+`nor_should_it_be_denied_if_that_peer_is_of_the_last_release` and `so_should_they_a_row_of_eighteen` are expected to fail.
 
-- **The full node is of 0.1.0, and next to nothing new comes on the node's own side.** No fix is possible. It then looks like any listener that has all its downstream peers.
-- **The node that lacks it is of 0.1.0.** It denies whatever it lacks once it has first caught up, and no peer can stop that. A ferry could still bring it the payment, by offering what it does not hold and passing on its pulls. That was not built.
-- **The holder is of 0.1.0, and has just as many as the taker** in every part of a range that is not its newest. The link's salt would make the hashes comparable, but a taker that knew it could hide payments on that link.
+- **The full node is of `c1710f9c`,** which forwards no question. Until something crosses, it sends the same bytes whether or not a payment lies beyond it. To deny nothing beside it would let one small pool stop all its peers' 404s for as long as an upgrade takes.
 - **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.
   A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
 - The time until a first crossing. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
   A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.
-
-## Why no rule closes those
-
-- **Where the node that denies is of 0.1.0,** its own code decides. A ferry for it would shorten the denial, and could not prevent it.
-- **In all other forms** the node has a whole outbound peer, and until something crosses, the full one sends it the same bytes whether or not a payment lies beyond it.
-  So the only sound rule is to deny nothing for as long as any outbound peer is full, or says so. But a liar can say that for ever, and one among 32 peers would then stop all of a node's digests. That is the choice of [W48](bug-W48-backlog-that-comes-by-other-peers.md#still-open).
-  A time limit, as there, does not help: a payment can be accepted beyond the full peer at any moment, and nothing tells the node when.

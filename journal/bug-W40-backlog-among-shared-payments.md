@@ -1,7 +1,6 @@
 # W40: a node denied a backlog that it was being sent, if that lay among shared payments
 
-- **State:** fixed, but for the first seconds, and among late stamps.
-- **What you may still see:** The peer has fewer than the node in a range, and some of its own among them. The node denies those for the first 2.5 to 4.5 s, and in [two more cases](#still-open).
+- **State:** fixed. [What the first fixes left](#what-those-left) is cured by asking.
 - **How it showed:** A whole node linked with a slow peer that had fewer in every slice, of which one in 200 was its own. It answered 404 for those during all the 30 s in which they were coming.
 - **Cause:** Only a count or a sample showed a backlog, and neither did here.
 - **Fix:** If pulls from a new outbound peer bring old stamps 2.5 s apart or more, that peer is put *on trial*: the node covers it as after an absence, and what it has described is unproven until then.
@@ -31,10 +30,13 @@
   If it has sent old stamps meanwhile, they stay unproven until it is back.
 - **Not done:** Entering every range that differs until all of it has been followed. A full peer differs everywhere for hours, and all its peers would refuse as long.
 
-## Still open
+## What those left
 
-The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md): `what_it_differs_in_should_not_be_denied_however_long_it_takes_to_say_how` is expected to fail.
+The time until the comparison is overdue. A peer that says nothing for 30 s, which is [W48](bug-W48-backlog-that-comes-by-other-peers.md).
 And while late stamps are in flight, all hashes differ all the time and are not compared, so only the pulls tell, and [answers that are late](bug-W173-burst-behind-a-thin-uplink.md).
 Those cure the case `backlog_among_late_stamps_is_denied_while_it_comes`. But if such a holder dies before any pull has begun, it leaves no debt, and the rest is denied 30 s later.
 A debt of all stamps for each slow peer that dies would be [H81](bug-H81-silent-death-leaves-a-debt.md) again.
 - **Attacked:** on real nodes; [the list of tests](testing.md) has the finds.
+
+A node now [asks its peers](asking-before-a-denial.md) about the very ID, and compares with them before a digest. Neither depends on counts or samples, or on a comparison being overdue.
+`what_it_differs_in_is_not_denied_however_long_it_takes_to_say_how` failed before. A holder that dies before it has named anything is [W155](bug-W155-more-worlds-that-fail.md).

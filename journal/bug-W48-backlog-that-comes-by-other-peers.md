@@ -1,6 +1,6 @@
 # W48: a node denied a backlog that one peer had shown, if that came by way of others
 
-- **State:** fixed, but for a holder that does just what a liar does.
+- **State:** fixed. [What the first fixes left](#what-those-left) is cured by asking.
 - **How it showed:** In the audit's `absentee`, in five runs of five on `f97a773`, and in one of two on `cb7f1b1`. A listener with an upload of 100 kB/s was cut off, accepted 30 or 60 large payments, and was killed 10 s after the heal, when a third or less had crossed.
   A dialler that had been linked with it for those 10 s answered 404 for the rest, and gave digests without them. Its other two outbound peers said `not_ready`.
 - **Cause:** A node that has caught up believed a minority's claim only while that very peer delivered. In the dialler's trace the holder's claims were overdue for 6 s, but no pull brought an old stamp from it. So no debt was recorded.
@@ -31,9 +31,12 @@
 
 A liar gains 2.5 s by the first, and nothing by the others that withholding did not give it. On old links too, the first made a node refuse that only pulls its late stamps.
 
-## Still open
+## What those left
 
 The first 2.5 s of a few payments, or among late stamps: that is how a payment looks that is on its way. So is a burst whose holder dies in its first 2.5 s, which is what is left of [W177](bug-W177-burst-of-a-holder-that-dies.md).
 
-And a holder that stays for 30 s and delivers none of it (`nor_should_one_that_is_withheld_for_long`, and seed 1000159). No rule can keep both promises there. A liar can send the very same bytes for as long as it likes,
+And a holder that stays for 30 s and delivers none of it (`nor_is_one_that_is_withheld_for_long`, and seed 1000159). We thought that no rule could keep both promises there. A liar can send the very same bytes for as long as it likes,
 so a node that believed this one for ever would let any liar among 32 peers stop all its digests.
+
+That holds only while a claim is about a range. A node now [asks its peers](asking-before-a-denial.md) about the very ID, and a "yes" has to prove that it knows the ID. So it can be believed for ever, and stops no other 404.
+That story and that seed failed before, and pass. `a_peer_that_shows_and_withholds_stops_denials_only_for_a_while` demanded the wrong 404, and now demands one for an ID that nobody has.
