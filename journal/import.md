@@ -44,4 +44,10 @@ A record's CRC starts from the pool's secret, which is in `format`. But a CRC ca
 
 For a whole pool, `verify` runs beside the import. Only the manifest knows of a file that is gone, or tells a torn write from a loss.
 
+## A pool within a pool
+
+The command first read only `PATH/pool`, or else only the files in `PATH` itself. `cp --archive pool "$backup"` puts the second backup inside the first, and starting afresh leaves `pool.TIME` in the data folder.
+In a trial of each, it imported 100 payments of 700 and exited with 0, which says that `PATH` may be removed. It now refuses a `PATH` that has segments in any other folder, and names both.
+Importing them all would save a step, but the other may be a test network's. The case is `import_overlooks_a_second_pool`.
+
 ## What it costs

@@ -5,12 +5,12 @@
 
 mod delivery;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
@@ -46,15 +46,34 @@ pub struct Flags {
 pub fn run(Flags { path, mut node, admin_token_file }: Flags) -> Result<ExitCode> {
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.api_token_file = admin_token_file.or(node.api_token_file);
-    let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir());
-    let export = Export::open(pool.as_ref().unwrap_or(&path));
-    let export = Arc::new(export.with_context(|| format!("cannot import {}", path.display()))?);
+    let export = Arc::new(open(&path).with_context(|| format!("cannot import {}", path.display()))?);
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
     let outcome = runtime.block_on(async { import(&export, Destination::open(client).await?).await });
     let (tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
     report(&tally, &flaws)
+}
+
+/// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read.
+fn open(path: &Path) -> Result<Export> {
+    let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir()).unwrap_or_else(|| path.to_owned());
+    let export = Export::open(&pool)?;
+    if let Some(other) = other_pool(path, &pool) {
+        let (pool, other) = (pool.display(), other.display());
+        bail!("it holds a pool in {pool}, and another in {other}; move them apart, and import each");
+    }
+    Ok(export)
+}
+
+/// A folder other than `pool`, at or below `folder`, that has a segment in it.
+fn other_pool(folder: &Path, pool: &Path) -> Option<PathBuf> {
+    std::fs::read_dir(folder).ok()?.flatten().find_map(|entry| {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            return other_pool(&entry.path(), pool);
+        }
+        (folder != pool && entry.file_name().to_string_lossy().contains(".segment")).then(|| folder.to_owned())
+    })
 }
 
 /// Reads the files again for as long as that brings parents that some child was refused for.
