@@ -11,7 +11,7 @@ use super::sweep::Sweep;
 use super::{Parties, Repair, responder};
 use crate::context::Violation;
 use crate::denial::Knowledge;
-use crate::holdings::Holdings;
+use crate::holdings::{Holdings, STUFFED_FROM};
 use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange, Ticket};
@@ -214,7 +214,7 @@ impl Repair {
         Described { missing, claimed: claimed.into_iter().take(few).collect(), ..Described::default() }
     }
 
-    /// The newest slices go first, as they do at the asker.
+    /// What a pull would bring last goes first: the newest slices, and in each what was admitted last.
     fn answer_name(
         &mut self,
         now: Instant,
@@ -230,11 +230,11 @@ impl Repair {
         let (mut outcomes, mut ids) = (vec![Outcome::Truncated; pull.slices.len()], Vec::new());
         for (held, outcome) in pull.slices.iter().zip(&mut outcomes).rev() {
             let room @ 1.. = limit - ids.len() else { break };
-            let lacking = |_: &Self, it: &mut _| responder::lacking(it, &pull.salt, held, room + 1).ok();
+            let lacking = |_: &Self, it: &mut _| responder::lacking(it, &pull.salt, held, STUFFED_FROM as usize).ok();
             *outcome = match self.paid(now, link, holdings, lacking) {
                 Some(None) => Outcome::Undecodable,
                 Some(Some(entries)) => {
-                    ids.extend(entries.iter().take(room).map(|entry| entry.id));
+                    ids.extend(entries.iter().rev().take(room).map(|entry| entry.id));
                     if entries.len() > room { Outcome::Truncated } else { Outcome::Done }
                 }
                 None => Outcome::Refused,
