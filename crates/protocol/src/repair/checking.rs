@@ -60,6 +60,29 @@ impl Repair {
         }
     }
 
+    /// The same for the flood's own slices, of which only the echo in a catch-up speaks. Other traffic soon meets their counts,
+    /// so where the peer has more, readiness keeps its fingerprints too.
+    pub(super) fn note_live_claims(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        holdings: &mut Holdings<impl Pool>,
+        comparison: &Comparison,
+        answers: &[Parts],
+    ) {
+        let live = comparison.live.filter(|_| comparison.is_probing);
+        let Some((query, Parts::Slices(slices))) = live.and_then(|at| comparison.queries.get(at).zip(answers.get(at)))
+        else {
+            return;
+        };
+        let claims = query.range.slices().zip(slices.iter().copied());
+        let more = Vec::from_iter(claims.filter(|(slice, theirs)| theirs.whole.count > holdings.pool.count(*slice)));
+        self.name_later(now, link, &more);
+        if let Some(witness) = self.readiness.witness(link) {
+            more.into_iter().for_each(|(slice, theirs)| witness.claimed(slice, theirs.whole));
+        }
+    }
+
     pub(super) fn tick_checks(&mut self, parties: &mut Parties<impl Pool>) {
         self.advance_barrier(parties);
         let links = Vec::from_iter(parties.links.iter().map(|(link, _)| link));

@@ -70,12 +70,12 @@ cured! {
     a_trickle_of_late_stamps_does_not_keep_up_what_was_once_unresolved: 1901020,
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159,
     a_payment_is_not_denied_behind_peers_that_wait_for_it: 914342,
+    a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751,
 }
 
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
-    a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751 breaks Shown,
-    or_while_another_fills_the_same_slice: 913786 breaks Shown and Claimed,
+    a_holder_on_a_thin_line_dies_while_another_fills_the_same_slice: 913786 breaks Shown and Claimed,
     three_that_a_peer_held_are_denied_after_a_lapse: 915752 breaks Ready,
 }
 
