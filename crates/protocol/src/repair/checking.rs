@@ -60,11 +60,10 @@ impl Repair {
         }
     }
 
-    /// The same for the flood's own slices, of which only the echo in a catch-up speaks. Other traffic soon meets their counts,
-    /// so where the peer has more, readiness keeps its fingerprints too.
+    /// Only the echo in a catch-up speaks of the flood's own slices. Other traffic soon meets their counts, so where the peer
+    /// has more, readiness keeps its fingerprints too.
     pub(super) fn note_live_claims(
         &mut self,
-        now: Instant,
         link: LinkId,
         holdings: &mut Holdings<impl Pool>,
         comparison: &Comparison,
@@ -77,7 +76,6 @@ impl Repair {
         };
         let claims = query.range.slices().zip(slices.iter().copied());
         let more = Vec::from_iter(claims.filter(|(slice, theirs)| theirs.whole.count > holdings.pool.count(*slice)));
-        self.name_later(now, link, &more);
         if let Some(witness) = self.readiness.witness(link) {
             more.into_iter().for_each(|(slice, theirs)| witness.claimed(slice, theirs.whole));
         }

@@ -2,7 +2,8 @@
 //!
 //! The question is a pull, and the answer has IDs in place of bodies. It is asked for the slices that the
 //! [barrier](super::barrier) waits for, and for claims that the pulls have not met in time, the newest first, since those will
-//! be pulled last. In a heal nearly all names are wasted, so they are rationed. A link's questions yield to its queue,
+//! be pulled last. A claim that another linked node makes too can wait until one of them has gone.
+//! In a heal nearly all names are wasted, so they are rationed. A link's questions yield to its queue,
 //! and while it delivers, the names of its claims take only a share of what it has brought.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
 use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
-use crate::{Instant, Key, LinkId, Message, Pool, Salt, SliceRange};
+use crate::{Instant, Key, LinkId, Message, NodeKey, Pool, Salt, SliceRange};
 
 /// A claim that is met sooner needs no names. One that is in flight gets the flood's time on top.
 const CLAIM_AGE: Duration = Duration::from_millis(750);
@@ -49,6 +50,8 @@ pub(super) struct Naming {
 
 #[derive(Default)]
 struct Namer {
+    /// Two listeners may have a link each way.
+    key: Option<NodeKey>,
     /// When each claim is to be named.
     claims: BTreeMap<Slice, (Instant, Fingerprint)>,
     /// Those that have been named in full. Every comparison makes them again until they have come.
@@ -75,8 +78,8 @@ impl Naming {
         Self { peers: BTreeMap::new(), rations: RATIONS.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)) }
     }
 
-    pub fn link_up(&mut self, link: LinkId) {
-        self.peers.insert(link, Namer::default());
+    pub fn link_up(&mut self, link: LinkId, key: Option<NodeKey>) {
+        self.peers.insert(link, Namer { key, ..Namer::default() });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -141,13 +144,9 @@ impl Naming {
             let is_nearly_done =
                 is_on_credit && pulls.claimed_by(link) < BACKLOG_FACTOR * peer.repair.earned(now) as u64;
             let patience = if is_nearly_done { DELIVERY_TIME } else { Duration::ZERO };
-            awaited.extend(
-                namer.claims.iter().filter(|(_, it)| now >= it.0 + patience).map(|(&slice, it)| (slice, it.1.count)),
-            );
+            awaited = self.unshared(link, |due_at| now >= due_at + patience);
         }
-        if awaited.is_empty() {
-            return;
-        }
+        let Some(namer) = self.peers.get_mut(&link).filter(|_| !awaited.is_empty()) else { return };
         let room = context.room_for_checks() / size_of::<u32>();
         if let Some(pull) = namer.pull(&peer.salt, holdings, &awaited, (limit, room)) {
             let elements: usize = pull.slices.iter().map(|it| 1 + it.description.words().len()).sum();
@@ -157,6 +156,17 @@ impl Naming {
             namer.credit -= i64::from(is_on_credit) * (4 * elements + ID_SIZE * limit) as i64;
             context.send(link, Message::Check(Box::new(Check::Name(pull))));
         }
+    }
+
+    /// A peer's claims that are due, and that no other node matches in count.
+    fn unshared(&self, link: LinkId, is_due: impl Fn(Instant) -> bool) -> Vec<(Slice, u64)> {
+        let namer = &self.peers[&link];
+        let is_shared = |&(slice, count): &(Slice, u64)| {
+            let mut others = self.peers.values().filter(|other| other.key != namer.key);
+            others.any(|other| other.claims.get(&slice).is_some_and(|it| it.1.count == count))
+        };
+        let due = namer.claims.iter().filter(|(_, it)| is_due(it.0)).map(|(&slice, it)| (slice, it.1.count));
+        due.filter(|it| !is_shared(it)).collect()
     }
 
     /// Takes the answer. Returns when its question was sent, and the slices of which all that the node lacks now has a name.
