@@ -4,6 +4,7 @@ import contextlib
 import math
 import random
 
+from clients import kind_of
 from history import DELIVERY_S, HEAL_S
 from network import Network
 from node import NO_ANSWER
@@ -51,7 +52,9 @@ def spend_the_last(network, node):
         last = [[id for id in parents if now() - stamp(id) / 1000 < history.ttl_s - 1] for parents in last]
         bodies = bodies if is_fresh else [history.send(make(parents, size=6000)) for parents in last]
         with contextlib.suppress(*NO_ANSWER):
-            confirmed, codes = node.confirmed, [answer["code"] for answer in node.submit_batch(bodies)]
+            confirmed, sent_at, answers = node.confirmed, now(), node.submit_batch(bodies)
+            kinds = [kind_of(history, node, id_of(body), sent_at, answer) for body, answer in zip(bodies, answers)]
+            codes = [kind if kind == "outvoted" else answer["code"] for kind, answer in zip(kinds, answers)]
             history.codes.update(codes)
             for id in (id_of(body) for body, code in zip(bodies, codes) if code == "accepted"):
                 history.accepted.setdefault(id, (now(), {node}))
