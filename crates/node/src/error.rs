@@ -30,7 +30,7 @@ pub enum StartError {
     RuleName(String, #[source] MalformedNetworkName),
     #[error("cannot use the key file {0}")]
     Key(PathBuf, #[source] io::Error),
-    #[error("cannot read the bans in {0}; mend the file, or delete it")]
+    #[error("cannot read the bans in {0}; restore it, or delete it and {0}.tidewire-copy to start with none")]
     Bans(PathBuf, #[source] io::Error),
     #[error(transparent)]
     Pins(#[from] TooMany),
