@@ -9,7 +9,7 @@ import math
 import random
 
 from history import DELIVERY_S
-from node import NO_ANSWER, is_disputed, is_near_a_wrong_clock, parse_lines
+from node import NO_ANSWER, is_near_a_wrong_clock, parse_lines
 from record import check, log, now, sleep, until
 from transactions import digest, id_of, make, parents_of, stamp
 
@@ -88,6 +88,11 @@ def follower(history, node):
         sleep(0.05)
 
 
+def is_disputed(history, node, answer, asked_at):
+    """Whether this rightly refuses what may have expired by a wrong clock."""
+    return b"clock is in dispute" in answer and is_near_a_wrong_clock(asked_at, node if history.right_clocks_prevail else None)
+
+
 def reader(network, node):
     """Asks for any transaction that the node confirmed, for the latest, and for one that is about to expire."""
     history = network.history
@@ -113,7 +118,7 @@ def reader(network, node):
                 status, body = node.request("/v1/transactions/" + id)
                 if status == 200:
                     check("bodies match their IDs", id_of(body) == id, (node, id))
-                elif status == 503 and (asked_at < node.unreadable_until or is_last_word(node, json.loads(body)) or is_disputed(body, asked_at)):
+                elif status == 503 and (asked_at < node.unreadable_until or is_last_word(node, json.loads(body)) or is_disputed(history, node, body, asked_at)):
                     continue
                 if history.expiry(id) > now() and confirmed is node.confirmed and not node.is_damaged:
                     check("what was accepted is served until it expires", status == 200, (node, id, status, body[:200]))
@@ -125,7 +130,7 @@ def reader(network, node):
                         expect_denial(history, node, id)
             asked_at = now()
             expired = node.json(f"/v1/digest?partial=true&from_ms=0&to_ms={int((asked_at - history.life_s - 5) * 1000)}")
-            if asked_at > node.unreadable_until and not is_last_word(node, expired) and not is_disputed(json.dumps(expired).encode(), asked_at):
+            if asked_at > node.unreadable_until and not is_last_word(node, expired) and not is_disputed(history, node, json.dumps(expired).encode(), asked_at):
                 judge_gone(asked_at, expired == digest([]), expired)
 
 

@@ -25,6 +25,7 @@ class History:
     def __init__(self, ttl_s, clock_error_s):
         self.ttl_s, self.clock_error_s, self.life_s = ttl_s, clock_error_s, ttl_s + clock_error_s
         self.may_be_outvoted = False  # Whether half of a sound node's peers can have wrong clocks at once.
+        self.right_clocks_prevail = False  # Whether most of each sound node's outbound peers always have right clocks.
         self.sent = {}  # By ID, the bytes.
         self.accepted = {}  # By ID, when the first OK came, and the nodes that it may have come from.
         self.codes = collections.Counter()

@@ -19,6 +19,9 @@ STATUSES = {"accepted": [200], "busy": [503], "missing_parents": [409], "clock":
 STOP_S = 5 + 2  # To hand on what it holds, and then to close its files.
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("TIDEWIRE_")}
 
+# Until when each node's clock has been wrong.
+WRONG_CLOCKS = {}
+
 processes = []
 _numbers = itertools.count()
 
@@ -40,17 +43,11 @@ def command(*arguments, input=b""):
 
 def parse_lines(lines):
     return json.loads(b"[%s]" % b",".join(lines))  # Several times as fast as one by one.
-# Until when each node's clock has been wrong.
-WRONG_CLOCKS = {}
 
 
-def is_near_a_wrong_clock(asked_at):
-    return any(asked_at < until + 30 for until in list(WRONG_CLOCKS.values()))
-
-
-def is_disputed(answer, asked_at):
-    """Whether this refuses what may have expired by a wrong clock. That takes one, now or in the last 30 s."""
-    return b"clock is in dispute" in answer and is_near_a_wrong_clock(asked_at)
+def is_near_a_wrong_clock(asked_at, node=None):
+    """Whether that node's, or else any node's, is wrong now or has been in the last 30 s."""
+    return any(asked_at < until + 30 for number, until in list(WRONG_CLOCKS.items()) if node is None or node.number == number)
 
 
 class Node:
@@ -225,4 +222,7 @@ class Node:
         return [line["id"] for line in self.listing(query)]
 
     def serves(self, body):
-        return self.request("/v1/transactions/" + id_of(body)) == (200, body)
+        """It must list it first. A GET would fetch it from a peer, and so hide that neither the flood nor the repair has."""
+        id = id_of(body)
+        status, lines = self.request(f"/v1/admissions?follow=false&partial=true&sample={int(id[-8:], 16) or 1}")
+        return (status != 200 or id.encode() in lines) and self.request("/v1/transactions/" + id) == (200, body)

@@ -8,7 +8,7 @@ import random
 
 from history import DELIVERY_S, HEAL_S
 from network import Network
-from node import command, parse_lines
+from node import command, is_near_a_wrong_clock, parse_lines
 from record import check, log, now, sleep, spawn, together, until
 from transactions import id_of, make, stamp
 
@@ -192,7 +192,7 @@ def holds(node, ids):
     try:
         status, lines = node.request("/v1/admissions?follow=false&partial=true")
     except http.client.IncompleteRead:
-        log("broken off", node.number)
+        check("only a wrong clock breaks off a listing", is_near_a_wrong_clock(now()), node)
         return False
     return status == 200 and {line["id"] for line in parse_lines(lines.splitlines())}.issuperset(ids)
 
@@ -250,6 +250,7 @@ def expect_work(network, node, old):
 def clocks():
     """Nodes start hours ahead or behind, linked or cut off, with their folder or none. Then the clock is put right."""
     network = Network(5, rate=300)
+    network.history.right_clocks_prevail = True
     a, b, c, _, dialler = network.nodes
     sleep(DELIVERY_S + 2)
     with wrong_clock(network, a, 3 * HOUR_S) as owed:

@@ -145,6 +145,7 @@ def steps():
     # With four listeners, one wrong clock is less than half of any node's votes.
     network = Network(5, rate=120, ttl_s=30, clock_error_s=5)
     history, (a, b, c, _, dialler) = network.history, network.nodes
+    history.right_clocks_prevail = True
     sleep(DELIVERY_S + 2)
     a.change("PUT", "/v1/admin/bans?target=192.0.2.1&duration=1h")
     with stepped(network, a, 3 * HOUR_S):

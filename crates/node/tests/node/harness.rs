@@ -124,8 +124,15 @@ impl TestNode {
     }
 
     pub fn wait_for(&self, transaction: &Transaction) {
-        let path = format!("/v1/transactions/{}", transaction.id());
-        eventually("it arrives", || self.request("GET", &path, b"") == (200, transaction.bytes().to_vec()));
+        eventually("it arrives", || self.holds(transaction));
+    }
+
+    /// It must list it first. A GET would fetch it from a peer, and so hide that neither the flood nor the repair has.
+    pub fn holds(&self, transaction: &Transaction) -> bool {
+        let id = transaction.id();
+        let path = format!("/v1/admissions?follow=false&partial=true&sample={}", id.sample_number().max(1));
+        String::from_utf8_lossy(&self.request("GET", &path, b"").1).contains(&id.to_string())
+            && self.request("GET", &format!("/v1/transactions/{id}"), b"") == (200, transaction.bytes().to_vec())
     }
 
     /// The sum of the samples that begin so.

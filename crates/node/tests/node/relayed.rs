@@ -59,7 +59,7 @@ fn a_node_that_is_cut_off_says_so_until_it_has_a_peer_and_then_confirms_a_repeat
     let node = node.restart(|_| {});
     forward(detour, peer.node.listen_address().unwrap());
     eventually("it is relayed", || is_relayed(&node, &transaction));
-    assert_eq!(peer.request("GET", &format!("/v1/transactions/{}", transaction.id()), b"").0, 200);
+    assert!(peer.holds(&transaction));
 }
 
 #[test]

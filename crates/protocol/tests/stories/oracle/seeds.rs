@@ -12,17 +12,15 @@ macro_rules! cured {
     )*};
 }
 
-/// Each is expected to break just this rule. If one comes to pass, move it up.
+/// Each is expected to break the first rule, and none that is not named. If one comes to pass, move it up.
 macro_rules! known_to_fail {
-    ($($name:ident: $seed:literal breaks $rule:ident $(and $other:ident)?,)*) => {$(
+    ($($name:ident: $seed:literal breaks $rule:ident $(and $other:ident)*,)*) => {$(
         #[test]
         #[should_panic(expected = "it is still broken")]
         fn $name() {
             let mut failures = super::run(&World::draw($seed), None, false);
             let known = failures.remove(&Rule::$rule);
-            // A node that refuses a 404 by asking may still be ready without what it lacks. That is the same fault.
-            known.iter().for_each(|_| _ = failures.remove(&Rule::Ready));
-            $(failures.remove(&Rule::$other);)?
+            $(failures.remove(&Rule::$other);)*
             assert!(failures.is_empty(), "seed {} breaks another promise: {failures:?}", $seed);
             assert!(known.is_none(), "it is still broken: {known:?}");
         }

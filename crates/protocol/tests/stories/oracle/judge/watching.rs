@@ -157,7 +157,7 @@ impl Judge<'_> {
         }
         let it = &self.nodes[node];
         let (is_silent, is_full) = (now - it.heard_at > SILENCE, now - it.room_at.max(it.life_since) > 200);
-        if is_silent && it.is_ready {
+        if is_silent && it.status.caught_up {
             self.fail(Rule::Unheard, node, "is ready after a silence", &Set::new());
         }
         [(is_silent, true), (is_full, false)].into_iter().filter(|it| it.0).for_each(|it| self.lapse(node, it.1));
