@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewire_store::{Disk, DiskError, Flaw, Store};
+use tidewire_store::{Disk, DiskError, Flaw, Room, Store};
 use tidewire_transaction::Transaction;
 
 use crate::damage::{RECORD_SIZE, closed_pool};
@@ -254,4 +254,21 @@ fn no_loss_of_power_makes_a_file_of_its_own_pass_for_foreign() {
         let store: Store = open(&SimulatedDisk::holding(image.after_power_loss(0.5, &mut random)), START_MS);
         assert_eq!(store.reader().stats().foreign_files, 0, "moment {moment}");
     }
+}
+
+#[test]
+fn a_segment_of_its_own_with_one_damaged_record_leaves_nothing_in_doubt_and_can_be_made_up_for() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let held = fill(&mut store, START_MS, 1, 400);
+    sync(&store).unwrap();
+    drop(store);
+    disk.tamper(&disk.segments()[0], |bytes| bytes[100] ^= 1);
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    let stats = store.reader().stats();
+    assert_eq!((store.has_unread_files(), store.is_mending(), stats.foreign_files), (false, false, 0));
+    assert_eq!((store.room(), stats.damage_found), (Room::Plenty, 1));
+    store.insert(&held[0], START_MS);
+    assert_holds(&store, &held);
 }
