@@ -8,8 +8,8 @@
 //!    One that pulls what others have confirmed gets there sooner, if clients have a window and all answers queue.
 //! 2. That may be its own fault. It counts only if the line has been **short** meanwhile: the window or the cap says so, or
 //!    half of the peers are late and no outbound one answers at its usual speed.
-//! 3. Clients then get only what is unused of half the line. So a slow peer leaves them over a third of it, and one that is
-//!    paused or cut off leaves them all. While most outbound peers keep up they still get a trickle, and strangers also leave
+//! 3. Clients then get only what is unused of half the line, or of the cap. So a slow peer leaves them much of it, and one
+//!    that is paused or cut off leaves them all. While most outbound peers keep up they still get a trickle, and strangers also leave
 //!    them their usual rate.
 //!
 //! A line can be so full that peers' pulls wait too long to show any of that. It is **jammed** while all outbound peers
@@ -42,7 +42,10 @@ const QUEUE_FROM: Duration = Duration::from_millis(50);
 /// The trickle is this share of the line, divided among the late peers, of which so many count.
 const TRICKLE_SHARE: f64 = 0.125;
 const LATE_PEERS_MAX: usize = 16;
-/// Clients may submit so many times what is unused of half the line. With no other traffic that settles at 40% of it.
+/// Clients may submit so many times what is unused of this share of the line. With no other traffic they get four fifths of
+/// that share. A cap shows at once when a pull has to wait, and a line only has an estimate, which buffers make too high.
+const USABLE_OF_LINE: f64 = 0.5;
+const USABLE_OF_CAP: f64 = 1.0;
 const UNUSED_GAIN: f64 = 4.0;
 /// Clients can save their allowance of so many seconds.
 const SAVED_SECONDS: f64 = 4.0;
@@ -70,6 +73,8 @@ pub(in crate::flood) struct Arrears {
     short_until: Instant,
     /// While a peer is in arrears, the most bytes a second that the line has carried when it was short.
     capacity: Option<f64>,
+    /// That is the operator's cap.
+    is_cap_short: bool,
     /// The bytes that clients may still submit, while they have to wait.
     balance: Option<f64>,
     is_jammed: bool,
@@ -162,9 +167,10 @@ impl Arrears {
             self.short_until = now + SHORT_FOR;
         }
         if !self.lags.values().any(|lag| lag.is_in_arrears) {
-            self.capacity = None;
+            (self.capacity, self.is_cap_short) = (None, false);
         } else if now < self.short_until {
             self.capacity = Some(self.capacity.unwrap_or(0.0).max(self.sent.per_second(now)));
+            self.is_cap_short |= line.is_capped;
         }
         let pay = |rate: f64| (self.balance.unwrap_or(0.0) + rate * elapsed).min(SAVED_SECONDS * rate);
         self.balance = self.allowance(now, links, line).map(pay);
@@ -216,7 +222,8 @@ impl Arrears {
             true => trickle,
             false => trickle.max(line.usual),
         };
-        let unused = if line.is_capped { 0.0 } else { capacity / 2.0 - self.sent.per_second(now) };
+        let usable = if self.is_cap_short { USABLE_OF_CAP } else { USABLE_OF_LINE };
+        let unused = if line.is_capped { 0.0 } else { usable * capacity - self.sent.per_second(now) };
         Some(least.max(UNUSED_GAIN * unused))
     }
 

@@ -108,9 +108,9 @@ fn a_peer_that_falls_behind_by_its_own_fault_costs_clients_nothing() {
 }
 
 #[test]
-fn and_leaves_them_a_quarter_of_a_cap_that_they_overload() {
+fn and_leaves_them_half_of_a_cap_that_they_overload() {
     let accepted = accepted_beside_a_slow_peer(400);
-    assert!(accepted > 60 * 200 / 4, "only {accepted}");
+    assert!(accepted > 60 * 200 / 2, "only {accepted}");
 }
 
 /// It pulls the oldest again and again, as fast as the cap allows.
