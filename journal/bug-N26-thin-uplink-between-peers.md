@@ -1,7 +1,7 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Partly fixed: with a cap, [peers no longer fall ever further behind](#peers-in-arrears). It takes a node that is offered more than its uplink carries, and whose peers have no other way to each other.
-- **What you may still see.** Such peers can still be a minute behind at first, and for as long as a backlog takes. [Some](#what-is-left) fall ever further behind.
+- **State.** Fixed, but for two forms in which the node sees just what a slow or lying peer would show it. [A bound on each peer's gap](arrears.md) has replaced the rule under "Peers in arrears".
+- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Two forms](#what-is-left) have no bound.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
   A node that reads its links 0.9 s late took its uplink for thin, and did the same.
@@ -26,12 +26,23 @@
   Followers are told of whatever has no parents. More strangers are followed, and a burst of large payments goes in several batches.
 - **Test.** `busy::peers_that_are_late_do_not_fall_ever_further_behind`, `nor_do_eight_that_have_dialled_the_node`, `bursts_of_large_payments_on_a_thin_line_do_not_pass_for_a_cut` and `and_while_they_catch_up_on_a_backlog`. All failed before.
 
+## The bound
+
+- **Causes, fix and cost** are in [arrears](arrears.md).
+- **Test.** In `busy`: `nor_do_they_behind_a_line_that_has_no_cap`, `nor_does_a_stranger_while_the_only_outbound_peer_keeps_up`, `nor_do_peers_whose_comparisons_take_most_of_a_cap` and `a_line_that_is_jammed_with_large_payments_does_not_pass_for_a_cut`. All failed before.
+  `busy::stories` guards the other side, with a slow peer and a stranger that never gains.
+- **On real nodes,** in the case `peers_fall_ever_further_behind_a_thin_line`, six peers were 151 s behind after 190 s, and nothing had been refused. Now they are 42 s behind at worst, and catch up.
+
 ## What is left
 
-- **Without a cap,** the first hop can stay prompt while another peer falls ever further behind. The node sees just what it would if that peer were slow, and a slow peer must not make it `busy`. `nor_should_they_behind_a_line_that_has_no_cap` is expected to fail.
-  Giving clients a window once most peers fall behind cured five such worlds of ten. It was not kept, since most peers being slow would then make a node `busy` though one is prompt.
-- **A listener with no cap and one outbound peer** can take itself for cut off while that waits for a large answer, since strangers' answers do not count. It then accepts everything, though its peers are linked with each other (seed 20276, in the same test).
-  Of 500 fresh worlds, 16 still leave some peer behind, where 29 did.
-- **On 30 kB/s,** comparisons with six peers take most of the line, and a backlog takes ten minutes. The node is `busy` meanwhile. Payments that each take a line seconds can also stay late. `so_should_they_on_a_very_thin_line` is expected to fail.
-- **A newcomer** whose only peer is such a node is never in arrears while it pulls history. With chains at 40% of the cap, and one other dialler, a real one had under a third after 70 s, and 6% of the load was refused, as before this fix. Whether it ever catches up was not tried.
-- **Strangers** beyond the 16th are not followed. Nothing tells those that have no other way from those that pose so, and either kind costs clients their usual rate if its copies fill the cap: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.
+| Form | One history | The other, with the same inputs |
+|---|---|---|
+| Without a cap, fewer than half of the peers fall behind, or an outbound one answers as promptly as ever, and the first hop is prompt (seed 1942) | The line is full, and its share for that link is too small. The node should refuse | That peer's own line is too thin. The node must not refuse, or any slow peer would set its rate |
+| Only strangers fall behind, and clients submit no more than they usually do (seed 10878) | They have no other way. The node should refuse | They pose, to make it `busy` |
+
+`nor_should_one_of_three_while_the_others_are_prompt` is expected to fail. A `--max-upload` a little under the line's speed ends the first form, since the node then sees its own queue.
+
+These are late, and not lost:
+
+- **A backlog that was accepted before the node noticed** ([T2](bug-T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile. `so_should_they_on_a_very_thin_line` is expected to fail.
+- **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.

@@ -15,7 +15,7 @@
 - **Found by** the search, in 3 of its first 1,500 worlds (seeds 260, 1197 and 989). The backlog took minutes, or got nowhere.
 - **Causes.** Peers that were put off went on to newer slices, so half of what they pulled was orphans, and 70% was more than they could make up for.
   And a peer asks for no more while one pull waits. If that was of nothing that clients leave room for, it waited behind the flood for good. So did all history after a restart.
-- **Fix.** A peer that is late, and falls half as far behind again or comes no closer for 48 s, is in *arrears* (`flood/first_hop/laggards.rs`). Clients then get a third of the line. While its pulls wait for the cap, clients that submit children earn only a third of what it gets.
+- **Fix.** A peer that is late, and falls half as far behind again or comes no closer for 48 s, is in *arrears*, by a rule that has since been [replaced](arrears.md). Clients then get a third of the line. While its pulls wait for the cap, clients that submit children earn only a third of what it gets.
   And once clients have a window, they leave room for any pull of a peer that the node has dialled or follows.
 - **Test.** `busy::and_though_it_is_a_chain_that_several_peers_lack`, which now runs all its seeds, and `busy::stories::history_leaves_though_clients_fill_the_cap_for_good`. Both failed before. `nor_does_a_long_backlog_of_them_while_it_shrinks` guards the other side.
 - **Cost.** Half the cap's load meets `busy` for half a minute in those worlds. So did 40% of it on real nodes with three peers, from 37 s after a cut of 25 s, though in that run everything had arrived without `busy` before. Clients that fill the cap get 70% of it while any history is pulled.

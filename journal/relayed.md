@@ -15,7 +15,7 @@ The first hop remembers its batches for 6 s. That covers a new submission, but n
 | Keep a bit on disk for each submission | A change of format, for a rare question |
 | **Announce it again, and wait for the receipt** | It costs what a submission does, and a peer that has had it for long may fetch it twice. It also gives a stuck transaction another first hop |
 
-Only the last was built; the first two were dropped on reading the code.
+Only the last was built; the first two were dropped on reading the code. It was too slow for thousands at once, so [a peer is now asked first](bug-T95-many-repeats-are-not-relayed.md).
 
 ## Lying peers
 
