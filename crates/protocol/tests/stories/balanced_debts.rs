@@ -178,7 +178,9 @@ fn nor_one_with_a_new_folder_before_that() {
 /// W47. Carol hears just what she does after a wipe, so only the names keep her right.
 #[test]
 fn nor_is_it_denied_if_the_listeners_do_not_say_where_they_run() {
-    assert_not_settled_by_a_new_folder(owed());
+    let (mut network, hers) = owed();
+    network.excuse_the_status();
+    assert_not_settled_by_a_new_folder((network, hers));
 }
 
 #[test]

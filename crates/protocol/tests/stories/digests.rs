@@ -147,6 +147,7 @@ fn a_name_outlasts_its_peer_and_a_restart_until_it_expires_and_stops_nothing_els
     network.pool(CAROL).record_names(lines);
     network.restart_with_new_key(CAROL);
     run_without_404(&mut network, CAROL, &hers, 40);
+    network.excuse_the_status();
     run_without_404(&mut network, DAVE, &hers, 5);
     let (stamp, later) = (hers[0].id().created_ms, hers[0].id().slice().next().start_ms());
     let unknown = *network.stamped(stamp, &[]).id();

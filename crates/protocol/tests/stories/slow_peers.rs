@@ -167,6 +167,7 @@ fn one_that_falls_silent_amid_a_comparison_is_not_slow_and_leaves_nothing_unprov
 #[test]
 fn what_it_differs_in_is_not_denied_however_long_it_takes_to_say_how() {
     let (mut network, hers) = hidden_behind(0);
+    network.excuse_the_status();
     link_withholding(&mut network, is_answer_to_a_split);
     network.run_for(seconds(3));
     run_without_404(&mut network, CAROL, &hers, 60);

@@ -86,7 +86,9 @@ impl Readiness {
         let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
         let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
         let (mut unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
-        let unresolved = witness.record.unresolved.owed(self.present).filter(|_| self.absence.is_none());
+        // A catch-up has the peer's fingerprints to go by, unless it has got no further than counts.
+        let is_undescribed = self.absence.is_none() || unproven.is_empty();
+        let unresolved = witness.record.unresolved.owed(self.present).filter(|_| is_undescribed);
         unproven.extend(unresolved.map(Unproven::all_of));
         match debts.iter_mut().find(|debt| debt.end == end) {
             Some(debt) => debt.unproven = unproven,

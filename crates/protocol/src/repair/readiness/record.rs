@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::sample::Sample;
-use super::unproven::Unproven;
+use super::unproven::{Unproven, hull};
 use super::unresolved::Unresolved;
 use super::{LEASE, Shown};
 use crate::holdings::{self, Holdings};
@@ -341,6 +341,12 @@ impl Record {
 
     pub(super) fn counts(&self) -> Shown {
         self.entries.iter().map(|it| (it.range, it.count)).chain(self.counts_in_flood()).collect()
+    }
+
+    /// Where it may hold more by all that it has said so far, whether or not that is overdue.
+    pub(super) fn under_way(&self) -> Option<SliceRange> {
+        let claimed = self.claims.iter().map(|it| SliceRange::of_slice(it.slice));
+        hull(claimed.chain(self.entries.iter().map(|it| it.range)).chain(self.unresolved.under_way()))
     }
 
     pub(super) fn counts_in_flood(&self) -> impl Iterator<Item = (SliceRange, u64)> {

@@ -133,6 +133,11 @@ impl Unresolved {
         self.overdue = None;
     }
 
+    /// Where it differs or is being pulled from, whether or not that is overdue.
+    pub(super) fn under_way(&self) -> Option<SliceRange> {
+        hull(self.differing.into_iter().chain(self.pull).map(|(range, _)| range))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.differing.is_none() && self.overdue.is_none()
     }

@@ -3,7 +3,7 @@
 //! An answer can take round trips. So a story that forbids a denial does not wait for it: it goes on at its own pace, and fails
 //! when the denial comes, at the latest as its network is dropped.
 //!
-//! `FORM=404` or `FORM=digest` has them ask in only that way.
+//! `FORM=404`, `FORM=digest` or `FORM=status` has them ask in only that way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,15 +23,21 @@ pub enum Form {
     /// A digest of its slice that leaves it out.
     Digest,
     NotFound,
+    /// A status or a heartbeat that is not `partial`. Nobody is asked for that, and peers of the last release go by the same.
+    Status,
 }
 
 impl Form {
-    /// Those that are judged.
-    pub fn all() -> Vec<Self> {
+    /// Those for which a node asks its peers.
+    pub const ASKED: [Self; 2] = [Self::Digest, Self::NotFound];
+
+    /// Those that are judged: these, unless the environment names one.
+    pub fn all(these: &[Self]) -> Vec<Self> {
         match std::env::var("FORM").as_deref() {
             Ok("404") => vec![Self::NotFound],
             Ok("digest") => vec![Self::Digest],
-            _ => vec![Self::Digest, Self::NotFound],
+            Ok("status") => vec![Self::Status],
+            _ => these.to_vec(),
         }
     }
 }
@@ -83,7 +89,7 @@ struct Request {
 impl Default for Clients {
     fn default() -> Self {
         let (open, sought, answers, denials) = Default::default();
-        Self { forms: Form::all(), open, sought, answers, denials }
+        Self { forms: Form::all(&[Form::Digest, Form::NotFound, Form::Status]), open, sought, answers, denials }
     }
 }
 
@@ -104,6 +110,11 @@ impl Network {
     /// From now on, [`look_for`](Self::look_for) and all that builds on it ask in only this way.
     pub fn judge_only(&mut self, form: Form) {
         self.clients.forms = vec![form];
+    }
+
+    /// From now on, a status that is not `partial` is not judged. It goes by what the node knows without asking.
+    pub fn excuse_the_status(&mut self) {
+        self.clients.forms.retain(|&form| form != Form::Status);
     }
 
     pub fn is_ready(&self, node: usize) -> bool {
@@ -146,13 +157,17 @@ impl Network {
         self.seek(node, accepted.iter().map(|it| *it.id()), Some(Location::caller()));
     }
 
-    /// Looks for these, and runs until all answers have come. Returns whether one was denied, in every form that is judged.
+    /// Looks for these, and runs until all answers have come. Returns whether one was denied, in every form that is judged and asks.
     pub fn denies(&mut self, node: usize, accepted: &[Transaction]) -> bool {
         self.await_answers();
         self.look_for(node, accepted.iter().map(|it| *it.id()));
         self.await_answers();
         let denials = self.take_denials();
-        self.clients.forms.iter().all(|&form| denials.iter().any(|it| it.node == node && it.form == form))
+        self.clients
+            .forms
+            .iter()
+            .filter(|it| Form::ASKED.contains(it))
+            .all(|&form| denials.iter().any(|it| it.node == node && it.form == form))
     }
 
     /// Runs until no client is waiting.
@@ -181,11 +196,16 @@ impl Network {
         let mut ids = Vec::from_iter(ids.into_iter().filter(is_exposed));
         ids.sort_unstable_by_key(|id| (id.slice(), *id));
         for form in self.clients.forms.clone() {
+            if form == Form::Status {
+                let denied = ids.iter().filter(|_| is_open(&status, 0..u64::MAX) && status.missing == 0);
+                denied.for_each(|&id| self.note_denial(Denial { node, id, form, asked_at: self.now }, forbidden_at));
+                continue;
+            }
             let new = Vec::from_iter(ids.iter().copied().filter(|&id| self.clients.sought.insert((node, form, id))));
             for sought in new.chunk_by(|one, next| form == Form::Digest && one.slice() == next.slice()) {
                 let question = match form {
                     Form::NotFound => Question::Id(sought[0]),
-                    Form::Digest => Question::Digest(sought[0].slice().start_ms()..sought[0].slice().next().start_ms()),
+                    _ => Question::Digest(sought[0].slice().start_ms()..sought[0].slice().next().start_ms()),
                 };
                 self.request(
                     Request { node, question, asked_at: self.now, sought: sought.to_vec(), forbidden_at },
@@ -233,13 +253,16 @@ impl Network {
             self.clients.sought.remove(&(node, form, id));
             let has_just_expired = asked_at < self.now && id.created_ms < lifetime.oldest_alive_ms(self.now_ms());
             if answer == Answer::Denied && self.lacks(node, &id) && !has_just_expired {
-                let denial = Denial { node, id, form, asked_at };
-                if let Some(at) = forbidden_at {
-                    panic!("it denies what {at} forbids: {denial:?}");
-                }
-                self.clients.denials.push(denial);
+                self.note_denial(Denial { node, id, form, asked_at }, forbidden_at);
             }
         }
+    }
+
+    fn note_denial(&mut self, denial: Denial, forbidden_at: Option<&'static Location<'static>>) {
+        if let Some(at) = forbidden_at {
+            panic!("it denies what {at} forbids: {denial:?}");
+        }
+        self.clients.denials.push(denial);
     }
 
     fn give_up_overdue(&mut self) {

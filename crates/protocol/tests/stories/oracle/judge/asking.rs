@@ -25,10 +25,14 @@ impl Judge<'_> {
             match duties.iter().find(|(rule, set)| !set.is_disjoint(&denied) || is_ready && self.must_wait(node, *rule))
             {
                 Some((_, set)) if set.is_disjoint(&denied) => self.fail(Rule::Ready, node, "is ready without", set),
-                Some((rule, set)) if denials().all(|it| it.form == Form::Digest) => {
-                    self.fail(*rule, node, "gives a digest without", &(set & &denied))
+                Some((rule, set)) => {
+                    let what = match denials().map(|it| it.form).min() {
+                        Some(Form::Digest) => "gives a digest without",
+                        Some(Form::Status) => "says that it is not partial without",
+                        _ => "denies",
+                    };
+                    self.fail(*rule, node, what, &(set & &denied))
                 }
-                Some((rule, set)) => self.fail(*rule, node, "denies", &(set & &denied)),
                 None => {}
             }
         }
