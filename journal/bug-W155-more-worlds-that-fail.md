@@ -37,3 +37,14 @@ The node then denies the holder's rest. By reading, the holder had shown those o
 Keeping those slices unproven might cure it, but would do so for every peer that dies during a catch-up under load.
 
 In 913786 a holder behind 20 kB/s dies while another node fills the same slice, and a node denies its rest. In 914342 a node denies one payment that its peers are waiting for, and in 915752 three that a peer held at its last lapse. None of these three has been traced.
+
+## Four more, in 3,000 fresh worlds
+
+Each was a wrong digest after a holder had died, and is older than the comparison for digests.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 4000000 | A node kept losing its lease behind the holder's large payments, so its catch-up got no further than counts. The holder died amid a pull, and left nothing | The slices of that pull stay unproven, as they do at a node that has caught up |
+| 4000073, 4000818, 4002487 | A holder came back from a cut, answered a node that had caught up, and died within 2 s. Nothing of it was overdue yet | If an outbound peer that is not whole hangs up before it has brought anything, where it differed is unproven for 30 s |
+
+Two guesses failed first: keeping the counts of single slices in a catch-up's debt, and keeping only wide ranges that differed.

@@ -2,7 +2,7 @@
 
 A node that is unsure of some stamps refuses their 404s and digests. That is right, and costs little. But in two ways it made *all* nodes refuse, until those stamps expired.
 Now a node keeps only what was shown to it, and passes a word on only while it has no sure outbound peer. After a heal, 0 of 14 other nodes refuse, where 14 did.
-The audit's `tumult` failed three runs of four, and then passed eight in a row.
+The audit's `tumult` failed three runs of four, and now all nodes settle in each of 16.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ The first change also made two things needless: remembering that a caveat had be
 | Heed a direct peer's caveat, and pass nothing on. The commit "Try passing no caveat on at all" | Both of those pass. But `what_is_unproven_is_not_denied_by_the_nodes_for_which_that_one_vouches` fails, by a 404 and by a digest |
 | **Pass it on, by the farthest reason** | All stories pass but one, whose layout is the cure itself |
 
-A forwarded question could make up for the third option in a 404 or a digest. It cannot in `partial`, which the status, pages and heartbeats give without asking anybody, nor at a peer of `c1710f9c`, which never asks.
+A forwarded question could make up for the third option in a 404 or a digest. It cannot in `partial`, which the status and heartbeats give without asking anybody, nor at a peer of `c1710f9c`, which never asks.
 So the word is still told. It is not stored: it is a function of what the node's peers say now, and of those that left within 10 s.
 
 ## What it costs
@@ -57,5 +57,7 @@ The earlier trials asked for three of the payments that a node lacked, and waite
 - A client asks for *all* that the node lacks and would not refuse at once, and for a digest of each such slice.
 - The story does not wait. It fails when a denial comes, at the latest as its network is dropped.
 - A "yes" fetches the payment, which can hide a wrong digest. So the oracle plays a world once for each form. In most worlds no question gets past the first refusal, and one play is enough.
+- A status asks nobody. Once digests did, nothing judged that any more, so the stories now take a status that is not `partial` for a denial too. Seven are excused, by name. In six, only asking ever cured the denial.
+  The seventh, `one_whose_peers_clocks_are_behind_waits_for_a_backlog_that_is_spreading`, passed until names and the comparison for digests came. Why was not traced.
 
 A seed cost 0.30 s of processor time just after that change.
