@@ -30,7 +30,7 @@ def lacking() -> int:
 is_linked.append(True)
 need(until(lambda: lacking() < BACKLOG, 60), "nothing came")
 time.sleep(6)
-answers = []
+answers: list[bool] = []
 while lacking() > 100 and len(answers) < 200:
     answers.append(node.is_ready())
     time.sleep(0.5)
