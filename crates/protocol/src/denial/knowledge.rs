@@ -36,7 +36,7 @@ pub(crate) struct Role {
     pub is_stranger: bool,
     /// It is bringing transactions that should have come before.
     pub is_delivering: bool,
-    /// Its being unsure stops a denial, unless an outbound peer is sure.
+    /// Its being unsure stops a denial, unless an outbound peer is sure. An outbound one that is not heeded is neutral.
     pub is_heeded: bool,
     /// It may hold, or lead to, what the node lacks. So even a node that keeps up forwards questions to it.
     pub gives_cause: bool,

@@ -158,7 +158,11 @@ impl Wave {
             return Word::Sure;
         }
         let is_doubted = words().any(|(leg, word)| leg.role.is_heeded && word == Word::Unsure);
-        if !is_doubted && words().any(|(_, word)| word != Word::Unsure) { Word::Neutral } else { Word::Unsure }
+        if !is_doubted && words().any(|(leg, word)| leg.is_outbound || word != Word::Unsure) {
+            Word::Neutral
+        } else {
+            Word::Unsure
+        }
     }
 
     fn is_vouched(&self) -> bool {

@@ -24,10 +24,12 @@ impl Knowledge for Repair {
     fn role(&self, now: Instant, link: LinkId) -> Role {
         let it = &self.readiness.witnesses[&link];
         let is_supplying = if it.is_outbound() { it.lag.bears_out(now) } else { it.lag.is_supplying(now) };
+        // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
+        let is_bypassed = it.is_bypassed() && it.caveats.own_as_heard().is_none();
         Role {
             is_stranger: it.is_stranger,
             is_delivering: is_supplying,
-            is_heeded: it.is_outbound() || it.caveats.dates_from_catch_up(),
+            is_heeded: if it.is_outbound() { !is_bypassed } else { it.caveats.dates_from_catch_up() },
             gives_cause: !it.is_stranger && (it.record.is_overdue(now) || it.is_outbound() && it.is_behind()),
             word: match it.doubt {
                 _ if it.is_behind() => Word::Unsure,
