@@ -45,7 +45,7 @@ Each row is the count of worlds that break a rule. *Behind* is of the 244, and *
 
 The commit "Keep the trial in which clients earn by what late peers pull" has the rows with earnings, as one file with its switches.
 
-Five changes came from other tests, and each was measured by itself:
+Six changes came from other tests, and each was measured by itself:
 
 | Change | Before | After |
 |---|---|---|
@@ -54,6 +54,7 @@ Five changes came from other tests, and each was measured by itself:
 | The clients' window stays while they are turned away | Seed 115 was late, by the rush at each reopening | It is not |
 | Only stretches of the pool that are mostly the node's own submissions count | A capped node that carried others' traffic refused 156 of 1,200 of its own | None |
 | Under a cap, clients may use all that is unused, and not only half | A slow peer left them 63 kB/s of 200 | 131, and none of the 314 capped worlds is behind, as before |
+| A late peer lowers the ration while the cap binds, and not only under a window. It came after the figures at the top | Seed 39 was late again after other changes, and so were 7 of 24 capped worlds | It is not, and 4 are. One is needlessly `busy` either way |
 
 **Wrong guesses.** That the peer which pays clients would pace them smoothly, as an acknowledgement clock does. That a spell without pulls says something of a gap: a peer that had caught up then seemed to be losing.
 That making a late stranger lower the ration would do in place of the first change above: it changed 3 of the 24 lines, one for the worse.

@@ -40,7 +40,7 @@
 | Without a cap, fewer than half of the peers fall behind, or an outbound one answers as promptly as ever, and the first hop is prompt (seed 1942) | The line is full, and its share for that link is too small. The node should refuse | That peer's own line is too thin. The node must not refuse, or any slow peer would set its rate |
 | Only strangers fall behind, and clients submit no more than they usually do (seed 10878) | They have no other way. The node should refuse | They pose, to make it `busy` |
 
-`nor_should_one_of_three_while_the_others_are_prompt` is expected to fail. A `--max-upload` a little under the line's speed ends the first form, since the node then sees its own queue.
+Neither form has a test: any change of timing moves it to other seeds, and these two no longer show it. A `--max-upload` a little under the line's speed ends the first form, since the node then sees its own queue.
 
 These are late, and not lost:
 
