@@ -36,6 +36,8 @@ That verdict lets the operator remove the files, so it must not rest on a clock 
 
 **A wrong guess:** that it should take the same time as deleting does. A new node with no peer has no such time until it has accepted something, and a log begins with its oldest records. So restoring a backup into an empty network stayed `busy` for ever. It now goes by the earliest credible time, and a node that has nothing but its own clock goes by that.
 
+**Another wrong guess:** that the node's word is enough. A user's trial imported 600 living payments into a lone node three hours ahead, and into one with a shorter `ttl`. Both runs ended with `Complete`, and the runbook went on to `rm`. Now the `ttl` in the pool's label and the command's own clock must agree, or the status is 1. The same trial found that a path with two pools in it, as a second `cp` to one name leaves, was imported in part with status 0. That is now refused.
+
 An import cannot tell a pool that is three hours old from one that a lone node filled by a clock three hours behind. That is [L10](bug-L10-one-wrong-clock.md). The command prints how many had expired.
 
 ## A file without its folder

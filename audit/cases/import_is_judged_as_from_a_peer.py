@@ -1,12 +1,13 @@
 """W92: an import takes any unexpired stamp, waits for no expired parent, spreads, and is for the operator alone.
 
-The command counts what has expired and still exits with 0. It does not if the node refuses anything, or uses the folder.
+The command counts what has expired and still exits with 0. It does not if only the node's clock or `ttl` says so,
+if the node refuses anything, or if one uses the folder.
 """
 
 import json
 import time
 
-from harness import ROOT, Node, framed, make, now, say, until
+from harness import ROOT, Node, framed, make, need, now, say, until
 from importing import holds_just, run_import, stopped_node_with
 
 HOUR_MS = 3_600_000
@@ -42,15 +43,23 @@ def operator_only() -> bool:
     return is_refused and run_import(source.folder, node, "--admin-token-file", TOKEN)[0] == 0 and holds_just(node, payments)
 
 
-def expired_and_refused() -> bool:
-    old, living = make(created=now() - 100_000), make()
-    source = stopped_node_with([old, living])
-    node = Node("brief", "--ttl", "60s", "--max-clock-error", "5s").start()
+def expired_is_counted() -> bool:
+    brief = ("--ttl", "60s", "--max-clock-error", "5s")
+    source, node = Node("source", *brief).start(), Node("node", *brief).start()
+    old, living = make(created=now() - 61_000), make()
+    need(codes(source, "/v1/imports", [old, living]) == ["accepted"] * 2, "the source did not take them")
+    source.kill()
+    time.sleep(5)
     status, output = run_import(source.folder, node)
-    is_counted = status == 0 and "Imported: 1. There already: 0. Expired: 1." in output and holds_just(node, [living])
-    behind = Node("behind").set_clock_error(-3 * HOUR_MS).start()
-    status, output = run_import(source.folder, behind)
-    return is_counted and status == 1 and "refuses 2" in output
+    return status == 0 and "Imported: 1. There already: 0. Expired: 1." in output and holds_just(node, [living])
+
+
+def living_is_not_counted_as_expired() -> bool:
+    source = stopped_node_with([make(created=now() - 100_000)])
+    nodes = [Node("brief", "--ttl", "60s", "--max-clock-error", "5s")]
+    nodes += [Node("wrong").set_clock_error(hours * HOUR_MS) for hours in (-3, 3)]
+    outcomes = [run_import(source.folder, it.start()) for it in nodes]
+    return all(status == 1 and "refuses 1" in output for status, output in outcomes)
 
 
 def wrong_paths() -> bool:
@@ -60,6 +69,6 @@ def wrong_paths() -> bool:
     return [status for status, _ in outcomes] == [1, 1, 1, 3] and "running node" in outcomes[0][1]
 
 
-verdicts = [stamps_and_parents(), operator_only(), expired_and_refused(), wrong_paths()]
+verdicts = [stamps_and_parents(), operator_only(), expired_is_counted(), living_is_not_counted_as_expired(), wrong_paths()]
 say(verdicts)
 raise SystemExit(0 if all(verdicts) else 1)

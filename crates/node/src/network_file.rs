@@ -176,8 +176,7 @@ fn settings(config: &Config) -> [(&'static str, String); 4] {
 
 /// What has never been recorded is taken to be unchanged, unless the pool has come from elsewhere.
 fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
-    let text_of = |label: &String| label.replace(',', "\n").replace(['=', '_'], " ");
-    let mut records: Vec<_> = store.labels()?.iter().map(text_of).collect();
+    let mut records: Vec<_> = store.labels()?.iter().map(|label| text_of(label)).collect();
     let unknown = || settings(config).map(|(setting, _)| format!("{setting} {UNKNOWN}"));
     if records.is_empty() && adopted_path(config, store).exists() {
         records.extend(unknown());
@@ -196,6 +195,16 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
         Some(Change { setting, was: was.into(), is })
     });
     Ok(Changes(changes.collect()))
+}
+
+/// For how long after its stamp a pool with this label has promised to keep a transaction.
+pub fn promised_life(label: &str) -> Option<Duration> {
+    let time = |setting| humantime::parse_duration(value_of(setting, &text_of(label))?).ok();
+    time(TTL)?.checked_add(time(MAX_CLOCK_ERROR)?)
+}
+
+fn text_of(label: &str) -> String {
+    label.replace(',', "\n").replace(['=', '_'], " ")
 }
 
 fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {

@@ -66,6 +66,11 @@ impl Export {
         self.files.iter().map(|(_, size)| size).sum()
     }
 
+    /// The [labels](crate::Store::labels) of the pool, or of the one that the single file lies in.
+    pub fn labels(&self) -> io::Result<Vec<String>> {
+        Ok(self.folder.list()?.iter().filter_map(|name| folder::label::label_in(name)).map(Into::into).collect())
+    }
+
     /// Visits each intact transaction, expired or not, with the bytes read so far. Parents come first, unless damage
     /// once took them. Returns all that may have cost a transaction, each with its file's name.
     pub fn read(&self, mut visit: impl FnMut(Transaction, u64) -> ControlFlow<()>) -> Vec<(String, Flaw)> {

@@ -2,7 +2,7 @@
 
 mod cleared;
 mod identity;
-mod label;
+pub(crate) mod label;
 mod names;
 
 use std::collections::BTreeSet;

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
-use tidewire_node::{Export, Flaw, POOL_FOLDER};
+use tidewire_node::{Export, Flaw, POOL_FOLDER, promised_life};
 use tokio::sync::mpsc;
 
 use crate::{connect, print, tell};
@@ -47,10 +47,11 @@ pub fn run(Flags { path, mut node, admin_token_file }: Flags) -> Result<ExitCode
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.api_token_file = admin_token_file.or(node.api_token_file);
     let export = Arc::new(open(&path).with_context(|| format!("cannot import {}", path.display()))?);
+    let life = export.labels()?.iter().filter_map(|label| promised_life(label)).max();
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
-    let outcome = runtime.block_on(async { import(&export, Destination::open(client).await?).await });
+    let outcome = runtime.block_on(async { import(&export, Destination::open(client, life).await?).await });
     let (tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
     report(&tally, &flaws)
 }

@@ -8,9 +8,14 @@ use super::Folder;
 
 pub(super) const SUFFIX: &str = ".label";
 
+/// The label that a file of this name stands for, if any.
+pub(crate) fn label_in(name: &str) -> Option<&str> {
+    name.strip_suffix(SUFFIX)
+}
+
 impl Folder {
     pub fn labels(&self) -> io::Result<Vec<String>> {
-        Ok(self.disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)).map(Into::into).collect())
+        Ok(self.disk.list()?.iter().filter_map(|name| label_in(name)).map(Into::into).collect())
     }
 
     pub fn set_labels(&self, new: &[String]) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::ops::AddAssign;
 use std::time::Duration;
 use tidewire_client::{Answer, Client, Error, Transaction};
 use tidewire_node::status::Report;
+use tidewire_node::{SystemClock, WallClock};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long the node may be silent, or `busy` for all that is left of a batch.
@@ -50,11 +51,14 @@ pub struct Destination {
     client: Client,
     /// Earlier stamps have expired by the node's clock, though it may not be sure of that.
     oldest_alive_ms: u64,
+    /// The longer of the lives that the node and the source give a stamp.
+    life_ms: u64,
+    max_clock_error_ms: u64,
 }
 
 impl Destination {
     /// Fails at once if the node cannot be reached, or will not take an import from here.
-    pub async fn open(client: Client) -> Result<Self> {
+    pub async fn open(client: Client, life_at_source: Option<Duration>) -> Result<Self> {
         if let Err(error) = patiently(|| client.lacking(&[])).await {
             let is_unknown = matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. }));
             return Err(if is_unknown {
@@ -64,8 +68,19 @@ impl Destination {
             });
         }
         let status: Report = serde_json::from_value(patiently(|| client.status_json()).await?)?;
-        let oldest_alive_ms = status.time_ms.saturating_sub(status.ttl_ms.saturating_add(status.max_clock_error_ms));
-        Ok(Self { client, oldest_alive_ms })
+        let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
+        Ok(Self {
+            client,
+            oldest_alive_ms: status.time_ms.saturating_sub(life_ms),
+            life_ms: life_at_source.map_or(life_ms, |life| life_ms.max(life.as_millis() as u64)),
+            max_clock_error_ms: status.max_clock_error_ms,
+        })
+    }
+
+    /// Whether the source's `ttl` and this machine's clock bear out a node that has refused a stamp as expired.
+    fn has_expired(&self, transaction: &Transaction, node_ms: u64) -> bool {
+        let time_ms = node_ms.min(SystemClock.unix_ms().saturating_add(self.max_clock_error_ms));
+        transaction.id().created_ms.saturating_add(self.life_ms) <= time_ms
     }
 
     /// Sends what the node lacks of a batch. With `waits`, its children wait there for parents from another.
@@ -75,7 +90,7 @@ impl Destination {
         let mut lacking = Vec::from_iter(places.into_iter().map(|place| batch[place].clone()));
         let mut tally = Tally { held: batch.len().saturating_sub(lacking.len()) as u64, ..Tally::default() };
 
-        // Only the node can say what has expired, but its word on the newest holds for all that are older.
+        // It takes the node to say what has expired, but the verdict on the newest holds for all that are older.
         let is_old = |transaction: &Transaction| transaction.id().created_ms < self.oldest_alive_ms;
         if let Some(newest) = lacking.iter().filter(|it| is_old(it)).max_by_key(|it| it.id().created_ms)
             && self.send(vec![newest.clone()], false).await?.expired > 0
@@ -96,7 +111,10 @@ impl Destination {
                 match answer {
                     Answer::Accepted { .. } => tally.imported += 1,
                     Answer::MissingParents { .. } => tally.orphans += 1,
-                    Answer::Clock { time_ms } if transaction.id().created_ms < time_ms => tally.expired += 1,
+                    Answer::Clock { time_ms } if self.has_expired(&transaction, time_ms) => tally.expired += 1,
+                    Answer::Clock { time_ms } if transaction.id().created_ms < time_ms => {
+                        tally.refuse(&transaction, "it has expired only there, by a shorter ttl or a later clock");
+                    }
                     Answer::Clock { .. } => tally.refuse(&transaction, "its stamp is far ahead of the node's clock"),
                     Answer::Invalid { detail } => tally.refuse(&transaction, &detail),
                     Answer::Busy { detail } => {
