@@ -26,6 +26,9 @@ const CLAIM_AGE: Duration = Duration::from_millis(750);
 /// A peer that is delivering gets so much more, unless it has claimed so many times what it has lately delivered.
 const DELIVERY_TIME: Duration = Duration::from_secs(4);
 const BACKLOG_FACTOR: u64 = 4;
+/// What was stamped since the link came up is a matter of pace, and names would only take from a line that is short. So a peer
+/// that has delivered within this time gets as much for those.
+const LAG_MAX: Duration = Duration::from_secs(20);
 /// For each link. The oldest slices are dropped.
 const CLAIMS_MAX: usize = 512;
 /// The bytes a second of descriptions and names: for the claims of outbound peers, for those of inbound ones, and the same for reads.
@@ -52,6 +55,8 @@ pub(super) struct Naming {
 struct Namer {
     /// Two listeners may have a link each way.
     key: Option<NodeKey>,
+    linked_at: Option<Slice>,
+    delivered_at: Option<Instant>,
     /// When each claim is to be named.
     claims: BTreeMap<Slice, (Instant, Fingerprint)>,
     /// Those that have been named in full. Every comparison makes them again until they have come.
@@ -78,8 +83,8 @@ impl Naming {
         Self { peers: BTreeMap::new(), rations: RATIONS.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)) }
     }
 
-    pub fn link_up(&mut self, link: LinkId, key: Option<NodeKey>) {
-        self.peers.insert(link, Namer { key, ..Namer::default() });
+    pub fn link_up(&mut self, link: LinkId, key: Option<NodeKey>, present: Slice) {
+        self.peers.insert(link, Namer { key, linked_at: Some(present), ..Namer::default() });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -127,6 +132,9 @@ impl Naming {
         let (now, is_inbound) = (context.now, !peer.is_outbound());
         let is_free = |it: &&mut Namer| it.question.is_none() && it.pause.is_over(now);
         let Some(namer) = self.peers.get_mut(&link).filter(is_free) else { return };
+        if peer.repair.earned(now) + peer.flood.earned(now) > 0 {
+            namer.delivered_at = Some(now);
+        }
         let ration = 2 * usize::from(!awaited.is_empty()) + usize::from(is_inbound);
         let is_on_credit = awaited.is_empty() && peer.repair.earned(now) > 0;
         let affordable = usize::try_from(namer.credit).map_or(0, |credit| LIMIT_MIN + credit / ID_SIZE);
@@ -144,7 +152,9 @@ impl Naming {
             let is_nearly_done =
                 is_on_credit && pulls.claimed_by(link) < BACKLOG_FACTOR * peer.repair.earned(now) as u64;
             let patience = if is_nearly_done { DELIVERY_TIME } else { Duration::ZERO };
-            awaited = self.unshared(link, |due_at| now >= due_at + patience);
+            let lagging_from = namer.linked_at.filter(|_| namer.delivered_at.is_some_and(|at| now - at < LAG_MAX));
+            let patience = |slice| if lagging_from.is_some_and(|from| slice >= from) { LAG_MAX } else { patience };
+            awaited = self.unshared(link, |slice, due_at| now >= due_at + patience(slice));
         }
         let Some(namer) = self.peers.get_mut(&link).filter(|_| !awaited.is_empty()) else { return };
         let room = context.room_for_checks() / size_of::<u32>();
@@ -159,13 +169,14 @@ impl Naming {
     }
 
     /// A peer's claims that are due, and that no other node matches in count.
-    fn unshared(&self, link: LinkId, is_due: impl Fn(Instant) -> bool) -> Vec<(Slice, u64)> {
+    fn unshared(&self, link: LinkId, is_due: impl Fn(Slice, Instant) -> bool) -> Vec<(Slice, u64)> {
         let namer = &self.peers[&link];
         let is_shared = |&(slice, count): &(Slice, u64)| {
             let mut others = self.peers.values().filter(|other| other.key != namer.key);
             others.any(|other| other.claims.get(&slice).is_some_and(|it| it.1.count == count))
         };
-        let due = namer.claims.iter().filter(|(_, it)| is_due(it.0)).map(|(&slice, it)| (slice, it.1.count));
+        let due =
+            namer.claims.iter().filter(|(slice, it)| is_due(**slice, it.0)).map(|(&slice, it)| (slice, it.1.count));
         due.filter(|it| !is_shared(it)).collect()
     }
 
