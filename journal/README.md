@@ -60,6 +60,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md), [one-record-for-each-peer](one-record-for-each-peer.md), [where-a-node-runs](where-a-node-runs.md) | When a node may say that it has caught up |
 | [spreading-doubt](spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
+| [digests-and-names](digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |
 | [trusting-the-clock](trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [clock-rules](clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
 | [small-files](small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows |

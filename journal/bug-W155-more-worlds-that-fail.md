@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** partly fixed. Two known seeds give wrong 404s and digests, and one a wrong `/readyz`.
+- **State:** partly fixed. One known seed gives wrong 404s and digests, and one a wrong `/readyz`.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -28,7 +28,11 @@
 
 ## Still open
 
-Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz`. In 912751 and 913786 the holder dies before it has named anything. Those three have tests that are expected to fail.
+Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz`. In 912751 and 913786 the holder dies before it has named what is denied.
+
+912751 is cured: where a peer has more in the flood's slices during a catch-up, its fingerprints are now kept like any others. Asking it to name those slices did not help.
+913786 stays. Naming first what was admitted last did not cure it, since one slice has thousands that the holder never named, and others meet its count.
+It has a test that is expected to fail.
 
 As they were first seen:
 

@@ -1,6 +1,6 @@
 # W47: another listener behind a load balancer settled a debt
 
-- **State:** fixed, unless the listeners cannot be told apart by where they run.
+- **State:** fixed, unless the listeners cannot be told apart by where they run and the payment [has not been named](#since-ids-are-named).
 - **How it showed:** In a story. A new node's seed led to a listener that showed it payments and went away. The next dial led to another listener, and the node then denied them. A visit could do the same.
 - **Cause:** A listener draws a new key at each start, so a debtor was known again by its address.
 - **Fix:** A listener says for how long it has been running. One that was running when the debtor's link came up is not the debtor. The address is then visited, although it has a link, until the balancer leads to the debtor.
@@ -34,7 +34,7 @@
 
 ## Still open
 
-All that follows holds only where [that does not tell](where-a-node-runs.md#what-it-does-not-tell). `nor_should_it_if_the_listeners_do_not_say_where_they_run` is expected to fail. The address has only ever led to the debtor, and then leads to a listener whose folder is newer than the debtor's last answer.
+All that follows holds only where [that does not tell](where-a-node-runs.md#what-it-does-not-tell). The address has only ever led to the debtor, and then leads to a listener whose folder is newer than the debtor's last answer.
 That is all that the node sees of a listener with an address of its own after a wipe, too. There it must become whole, or a wipe would cost more than time. No rule keeps both promises, and the wipe is the usual case.
 
 Two listeners of 0.1.0 are not told apart, unless a newer one has shown that the address is shared. Nor are two that were cloned from one folder, once one of them or the node has restarted: remove `secret` from a clone.
@@ -47,3 +47,11 @@ Take two runs that are the same until the debtor goes. In one it is wiped, and c
 With no `key-file`, the two draw their keys and folder names alike, so the node receives the same bytes in both for as long as the balancer chooses. It must therefore answer alike.
 In the first it must come to give digests, since a wipe may cost only time. In the second it must not. More that a listener says of its machine, such as a hardware address, only moves the line,
 since a wiped node may have a new one and a new node may have the old. A `key-file` for each listener, or a seed for each, makes the runs differ.
+
+## Since IDs are named
+
+What a peer shows and does not send is now [turned into IDs](digests-and-names.md), which are not denied until they arrive or expire, whoever passes for that peer. `protocol: nor_is_it_denied_if_the_listeners_do_not_say_where_they_run` passes,
+and so does the case `named_payments_outlast_their_holder`.
+
+**Still open** for what has no name: the rest of a backlog of over 4,096, or 512 from a dialler, what a holder had no time or upload to name, and all that a peer of `c1710f9c` has shown.
+One name is enough to stop whole digests, but the others can get a 404. `nor_should_it_be_if_the_debtor_names_nothing` is expected to fail. For those, the argument above stands.

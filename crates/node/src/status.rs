@@ -71,6 +71,9 @@ pub struct Report {
     /// How many of the transactions that it has accepted since it started no peer is known to hold yet.
     #[serde(default)]
     pub unbroadcast: usize,
+    /// How many transactions peers have named that should have come by now. It gives no digest that would cover one.
+    #[serde(default)]
+    pub missing: usize,
     /// The memory of those that wait for a parent.
     pub orphan_bytes: usize,
     /// Why it would answer `busy`, or null.

@@ -1,6 +1,6 @@
 //! A listener that shares a debtor's address, behind a load balancer, does not settle its debt.
 
-use tidewire_protocol::wire::Place;
+use tidewire_protocol::wire::{Features, Place};
 use tidewire_protocol::{Config, Debt, MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
@@ -181,6 +181,14 @@ fn nor_is_it_denied_if_the_listeners_do_not_say_where_they_run() {
     let (mut network, hers) = owed();
     network.excuse_the_status();
     assert_not_settled_by_a_new_folder((network, hers));
+}
+
+/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_it_be_if_the_debtor_names_nothing() {
+    let features = Features::ALL.without(Features::CHECK);
+    assert_not_settled_by_a_new_folder(owed_among(|_, config| config.features = features));
 }
 
 #[test]

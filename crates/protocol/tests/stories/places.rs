@@ -1,6 +1,6 @@
 //! A dialler is known again by where it runs, whatever its folder.
 
-use tidewire_protocol::wire::Place;
+use tidewire_protocol::wire::{Features, Place};
 use tidewire_protocol::{MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
@@ -11,7 +11,13 @@ use crate::*;
 
 /// Bob dials Alice, and shows her payments that he does not deliver. Carol has a copy of his folder from before those.
 fn owed_by_a_dialler() -> (Network, Vec<Transaction>) {
-    let mut network = Network::new(&[&[], &[ALICE], &[]], |node, config| config.place = machine_of(node));
+    owed_by_one_with(Features::ALL)
+}
+
+fn owed_by_one_with(features: Features) -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[ALICE], &[]], |node, config| {
+        (config.place, config.features) = (machine_of(node), if node == BOB { features } else { Features::ALL });
+    });
     *network.pool(CAROL) = network.pool(BOB).clone();
     network.share_ip(CAROL, BOB);
     network.intercept(BOB, withhold_bodies);
@@ -33,7 +39,10 @@ fn assert_soon_settled(network: &mut Network) {
 }
 
 fn assert_not_settled_by_a_clone_in(place: Place) {
-    let (mut network, his) = owed_by_a_dialler();
+    assert_not_settled_by_a_clone(owed_by_a_dialler(), place);
+}
+
+fn assert_not_settled_by_a_clone((mut network, his): (Network, Vec<Transaction>), place: Place) {
     network.restart(BOB);
     network.cut_off([BOB]);
     network.run_for(seconds(5));
@@ -54,6 +63,14 @@ fn a_clone_that_links_after_the_debtor_has_died_settles_nothing_on_another_machi
 #[test]
 fn nor_does_one_on_a_machine_of_the_same_name() {
     assert_not_settled_by_a_clone_in(Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() });
+}
+
+/// A known issue: `journal/bug-W98-cloned-dialler.md`.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_it_if_the_debtor_names_nothing() {
+    let place = Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() };
+    assert_not_settled_by_a_clone(owed_by_one_with(Features::ALL.without(Features::CHECK)), place);
 }
 
 #[test]
