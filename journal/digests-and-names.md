@@ -55,12 +55,18 @@ Nearly all the work was to keep names off lines that have no room. Each of these
 | A fixed ration for each link | A backlog on a line of 500 B/s came too late | A peer that delivers names a twentieth of what it brings |
 | Each comparison had the same claims named again | 1 kB in 12 s on that line | What has been named in full is remembered |
 | Every peer's claims were named | A node with a thin downlink fetched 175 kB twice, against a limit of 120 | Not what two nodes claim alike |
+| Claims among live traffic were named like a backlog's | Behind a capped node, 143 of 6,129 payments took over 10 s | A peer that delivers has 20 s for what was stamped since the link came up |
 
-Two stories stay close to their limits: `nor_does_one_whose_line_is_thin`, and seed 110 of `busy`, which failed in most of the variants that were tried. In that world clients are let in again while all peers
-still lack 14,000 payments, for 5 s or for 16 s, by chance. Names only tip it.
+Seed 110 of `busy` stays on an edge. It failed in most of the variants that were tried, and passes in this one by chance: a capped node may save 0.2 s of its cap for checks, and with 0.1 s it fails.
+In that world clients are let in again while all peers still lack 14,000 payments, for 5 s or for 16 s. Names only tip it: of 200 such worlds, 10 were late with them and 13 without.
 
 **A wrong guess:** that those failures came from drawing salts, which shifts every later random choice. Deriving the salts from the link's cured none. One came from reading the cap's balance at each tick,
 which made its lazy refill stricter.
+
+## On real nodes
+
+21 nodes had 600 tx/s for six minutes, with churn, a rolling restart, a cut of 90 s and a surge. Healthy ones refused 2.8% of digests and 2.7% of 404s, against 2.0% and 1.9% on `c1710f9c`, in one run each.
+Every refusal was for not having caught up, nearly all just after the heal, and none came from a check. In the case `named_payments_outlast_their_holder`, `c1710f9c` gave 404 for 12 of 12, and this build 503.
 
 ## What a liar gains
 

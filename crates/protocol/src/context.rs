@@ -48,7 +48,7 @@ impl UploadCap {
             all,
             answers: rest.clone(),
             rest,
-            checks: TokenBucket::full(0.1 * rate, CHECKS_SHARE_MAX * rate, now),
+            checks: TokenBucket::full(0.2 * rate, CHECKS_SHARE_MAX * rate, now),
             holds_back_until: now,
         }
     }
