@@ -199,7 +199,7 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
 
 /// For how long after its stamp a pool with this label has promised to keep a transaction.
 pub fn promised_life(label: &str) -> Option<Duration> {
-    let time = |setting| humantime::parse_duration(value_of(setting, &text_of(label))?).ok();
+    let time = |setting| crate::parse_duration(value_of(setting, &text_of(label))?).ok();
     time(TTL)?.checked_add(time(MAX_CLOCK_ERROR)?)
 }
 
