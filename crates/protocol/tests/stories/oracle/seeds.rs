@@ -70,8 +70,13 @@ cured! {
     and_its_pull_waits_for_the_flood_and_a_cap: 724396,
     a_trickle_of_late_stamps_does_not_keep_up_what_was_once_unresolved: 1901020,
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159,
-    a_payment_is_not_denied_behind_peers_that_wait_for_it: 914342,
     a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751,
+}
+
+/// Only its question saves the node. Its status says that it is not partial.
+#[test]
+fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
+    super::passes_in(&crate::network::Form::ASKED, 914342);
 }
 
 // `journal/bug-W155-more-worlds-that-fail.md`
