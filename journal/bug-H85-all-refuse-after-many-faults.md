@@ -7,4 +7,4 @@
 - **Fix:** A debt holds up other nodes for 30 s. A debtor's caveat no longer keeps it from settling. A caveat dies out among nodes that dial each other.
 - **Tried:** Ending [W199's](bug-W199-unreadable-holder-settles-its-debt.md) wait after 30 s in every case, and later curing the spread of caveats alone. The trial still failed after each.
 - **Test:** `protocol: tumult.rs`, `nodes_that_start_together_wait_for_one_that_is_owed_something_only_for_the_time_of_a_heal`, `a_debtor_that_is_back_without_what_it_owes_settles_that_though_it_is_unsure_of_those_stamps`,
-  and the case `heal_spreads_one_listeners_doubt`. In 16 runs of that trial, on two builds, all nodes settled within 42 s with nothing unproven. Two of them failed otherwise: in one the audit took a listing that was broken off for a fault of its own, and the other showed [T113](bug-T113-late-to-deny-in-the-audit.md) before any fault.
+  and the case `heal_spreads_one_listeners_doubt`. In 16 runs of that trial, on two builds, all nodes settled within 42 s with nothing unproven. Two of them failed otherwise: in one the audit took a listing that was broken off for a fault of its own, and the other showed [T113](bug-T113-late-to-deny-in-the-audit.md) before any fault. A later build passed eight runs of eight.

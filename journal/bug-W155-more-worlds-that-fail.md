@@ -52,3 +52,6 @@ Each was a wrong digest after a holder had died, and is older than the compariso
 | 4000073, 4000818, 4002487 | A holder came back from a cut, answered a node that had caught up, and died within 2 s. Nothing of it was overdue yet | If an outbound peer that is not whole hangs up before it has brought anything, where it differed is unproven for 30 s |
 
 Two guesses failed first: keeping the counts of single slices in a catch-up's debt, and keeping only wide ranges that differed.
+
+After those fixes, 4,000 fresh worlds had two wrong answers. In 5002033 a holder showed a backlog to a node that had caught up, and died in the catch-up which that began. Only what it had shown since was owed, and now its record is too.
+All nodes used to wait for ever there, so the [fix of H85](spreading-doubt.md) had laid that bare. In 5002177 a node is ready without payments that are long overdue, and denies none. That is not traced, and has a test that is expected to fail.

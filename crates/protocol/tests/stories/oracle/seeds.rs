@@ -63,6 +63,7 @@ cured! {
     a_holder_dies_amid_a_pull_of_a_catch_up_that_has_had_only_counts: 4000000,
     a_holder_comes_back_and_dies_while_its_payment_is_being_pulled: 4000073,
     or_just_after_its_first_answer: 4002487,
+    what_a_holder_showed_before_a_catch_up_began_is_owed_if_it_dies_in_that: 5002033,
     a_link_comes_up_just_before_a_node_is_ready: 700444,
     a_debt_has_a_stamp_beyond_those_of_a_long_catch_up: 724589,
     a_holder_only_floods_for_half_a_minute: 1721018,
@@ -83,6 +84,7 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 known_to_fail! {
     a_holder_on_a_thin_line_dies_while_another_fills_the_same_slice: 913786 breaks Shown and Claimed,
     three_that_a_peer_held_are_denied_after_a_lapse: 915752 breaks Ready,
+    a_node_is_ready_without_a_hundred_that_are_long_overdue: 5002177 breaks Ready,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`

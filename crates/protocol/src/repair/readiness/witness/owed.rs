@@ -12,7 +12,8 @@ use crate::repair::readiness::{Debt, Shown};
 impl Witness {
     /// What it has shown of the stamps that are open, which end at `end`.
     pub(in crate::repair::readiness) fn debt_in_open(&self, end: Slice, is_borne_out: bool) -> Option<Debt> {
-        let shown = self.record.counts_in_flood().chain(self.shown.iter().copied());
+        // Its record also has what it showed before these stamps were opened.
+        let shown = self.record.counts_in_flood().chain(self.shown.iter().copied()).chain(self.record.counts());
         let mut shown: Shown = shown.filter(|&(range, _)| touches(&self.open.ranges, range)).take(SHOWN_MAX).collect();
         if self.has_delivered && self.is_unheard() {
             shown.truncate(SHOWN_MAX - 1);
