@@ -57,7 +57,7 @@ The earlier trials asked for three of the payments that a node lacked, and waite
 - A client asks for *all* that the node lacks and would not refuse at once, and for a digest of each such slice.
 - The story does not wait. It fails when a denial comes, at the latest as its network is dropped.
 - A "yes" fetches the payment, which can hide a wrong digest. So the oracle plays a world once for each form. In most worlds no question gets past the first refusal, and one play is enough.
-- A status asks nobody. Once digests did, nothing judged that any more, so the stories now take a status that is not `partial` for a denial too. Seven are excused, by name. In six, only asking ever cured the denial.
-  The seventh, `one_whose_peers_clocks_are_behind_waits_for_a_backlog_that_is_spreading`, passed until names and the comparison for digests came. Why was not traced.
+- A status asks nobody. Once digests did, nothing judged that any more, so the stories now take a status that is not `partial` for a denial too. Six are excused, by name, since only asking ever cured their denials.
+  It at once showed a wrong status in `one_whose_peers_clocks_are_behind_waits_for_a_backlog_that_is_spreading`, which later changes ended. Neither was traced.
 
 A seed cost 0.30 s of processor time just after that change.
