@@ -38,7 +38,7 @@ def trial(name, new_ttl):
     payment = make([child], payload=400)
     answer = node.submit(payment)
     newcomer.start(*new, "--seed", node.address)
-    has_arrived = until(lambda: newcomer.get(payment) == 200, 60, 0.25)
+    has_arrived = until(lambda: newcomer.holds(payment), 60, 0.25)
     print(
         f"{name}: a new payment is `{answer}`; its unexpired ancestor gives {node.get(parent)};"
         if new != old

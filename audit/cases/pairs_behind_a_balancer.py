@@ -22,6 +22,6 @@ for at, address in enumerate(addresses):
 need(until(lambda: all(node.status()["peers"]["outbound"] == 1 for node in nodes)), "they did not pair off")
 is_pairing, payment = False, make()
 need(nodes[0].accepted([payment]), "the payment was refused")
-has_come = until(lambda: all(node.get(payment) == 200 for node in nodes), 120)
+has_come = until(lambda: all(node.holds(payment) for node in nodes), 120)
 print("the payment has crossed" if has_come else "after 120 s the payment has not crossed", f"({len(dials)} more dials)")
 sys.exit(int(not has_come))

@@ -28,7 +28,7 @@ first = make()
 need(
     until(lambda: all(node.is_ready() for node in NODES), 30) and NODES[0].accepted([first]), "the nodes are not ready"
 )
-need(until(lambda: all(node.get(first) == 200 for node in NODES), 30), "they are not one network")
+need(until(lambda: all(node.holds(first) for node in NODES), 30), "they are not one network")
 time.sleep(10)
 
 
@@ -51,7 +51,7 @@ payments = [it for node in NODES for it in node.accepted([make()])]
 time.sleep(90)
 report("during the cut")
 cut("del")
-is_whole = lambda: all(node.get(it) == 200 for it in payments for node in NODES)
+is_whole = lambda: all(node.holds(it) for it in payments for node in NODES)
 has_healed = until(is_whole, 30, 0.5)
 report("healed" if has_healed else "30 s after the heal")
 if not has_healed:

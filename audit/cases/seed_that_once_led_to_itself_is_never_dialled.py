@@ -23,7 +23,7 @@ for at, address in enumerate(addresses):
     time.sleep(0.1)
 payment = make()
 need(nodes[0].accepted([payment]), "the payment was refused")
-has_come = until(lambda: nodes[1].get(payment) == 200, 90)
+has_come = until(lambda: nodes[1].holds(payment), 90)
 print(
     "the payment has crossed" if has_come else "after 90 s the payment has not crossed", f"({len(dials)} dials in all)"
 )

@@ -38,7 +38,7 @@ print(f"another program reaches the seed by its name in {time.time() - began_at:
 
 node, payment = Node("node", "--seed", "seed.example.org:7400").as_if_told().start(), make()
 need(node.accepted([payment]), "the payment was refused")
-has_come = until(lambda: seed.get(payment) == 200, 90)
+has_come = until(lambda: seed.holds(payment), 90)
 print(
     "the payment has reached the seed"
     if has_come

@@ -27,7 +27,7 @@ time.sleep(5)
 payments = [make() for _ in range(100)]
 need(all(until(lambda: holder.submit(it) == "accepted", 60, 0.5) for it in payments), "the holder stays busy")
 began = time.time()
-has_crossed = until(lambda: all(asked.get(it) == 200 for it in payments), 40, 0.2)
+has_crossed = until(lambda: all(asked.holds(it) for it in payments), 40, 0.2)
 need(near.get(payments[0]) != 200 and far.get(payments[0]) != 200, "a pool had room after all")
 say(f"after {time.time() - began:.0f} s the answer is {asked.get(payments[-1])}")
 sys.exit(0 if has_crossed else 1)
