@@ -922,3 +922,65 @@ Up to `a0269a96`, commit by commit, and by reading alone. Each was read by someb
 
 Since then, that wait of 17 s is timed too, and the three tests of `Paused::struck` were run once with a sealed segment, and passed.
 W192's new story failed its bound of 10 s before it was committed, since a dial hung across the restart, and allows 17 s. Nobody else has checked that.
+
+## With the question before a denial, imports and the new rules of time
+
+From `c1710f9c` on, by somebody who had written none of it. **The lesson:** the worst weakening was in tests that nobody had touched. A `GET` now fetches from a peer, so a test that polled one ID no longer showed that the flood or the repair works.
+
+### What was weaker, and is restored
+
+| Change | What could pass | Now |
+|---|---|---|
+| A `GET` fetches, and `holds` in the cases, `serves` in the audit and `wait_for` in the node's tests were a `GET` | A flood or repair that delivers nothing, and a false `relayed` while its node still runs | They first look at a digest or a listing with `partial=true`. Six cases with a `GET` of their own use them too |
+| Once digests asked the peers, the oracle no longer judged what a node says without asking | A status that is not `partial` too soon. Peers of `c1710f9c` go by that word | Every pinned world that must pass is judged by that too, but for 914342, which never passed it |
+| `one_whose_peers_clocks_are_behind_waits_for_a_backlog_that_is_spreading` was excused from that, after it failed | The same. The test was right: it failed at `048face9` with nobody asking | The excuse is gone. It passes at `6d6e8f01`, and the cause was not traced |
+| Five checks that forbid being ready, and the oracle's rule on silence, went from `caught_up` to `/readyz` | A node that opens its gate too soon while `/readyz` says 503 for a backlog | They judge `caught_up` again |
+| Any world that is known to fail could also break the rule of `/readyz` | A new fault there, in seven worlds | It must be named. No world needed that |
+| The audit excused "the clock is in dispute" at any node, within 30 s of any wrong clock | A sound node that refuses what it accepted, though most of its peers are right | In `clocks` and `steps` only the node with the wrong clock is excused. The other trials keep the wide excuse |
+| The audit took any listing that was broken off for "not yet" | Listings that break with no cause | Only near a wrong clock |
+| W11's story asserted that nothing is denied of a payment that the node holds | Anything, since nobody asked | It demands 503 |
+| `a_segment_of_its_own_with_one_damaged_record...` went with the tests of other pools | A store that disowns a synced file | It is back, but syncs the record and lets the store tidy up. In its old form it fails: a file with nothing intact that was never synced [can pass for foreign](../docs/store.md#foreign-files) |
+
+### What is still weaker
+
+| Change | Verdict |
+|---|---|
+| `what_is_fetched_again_is_listed_before_its_children` asks again after a 503 | The order is judged as before. But the refusal is new, came in four runs of four, and was not traced |
+| The oracle's search judges the status only with `FORM=status`, and six stories are excused from it | None of those six passed at `c1710f9c` |
+| What is left of [N26](bug-N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
+| `pairs` excuses `busy` and `not_ready` at sound nodes near a wrong clock, `steps` has a fifth node, and `bequest` excuses 503 at all three | The contract allows those refusals, and no 404 or loss is excused. But a needless one would pass there |
+| Seed 913786 may break two rules, and not one | Both are W155 |
+| `arbitrary_messages` and `hostile_network` draw other histories from the same seeds | They send more kinds of message, and demand that each question is answered once |
+
+### What is as strict
+
+| Change | Why |
+|---|---|
+| Stories ask as a client does, by ID and by digest | One question could fetch what the other would have denied. So the 261 stories about denials were run with each form alone, and passed |
+| `tumult` gives a node with no pool room for its start | No release can make a pool on a full disk. It is full again just after |
+| `bequest` looks for losses after the heal | The leaver's pool is gone by then, so only the heirs' disks can have them |
+| The store's search of outages imports a file that has come back | Only what is in that file is offered, and only a file that the test took away may be foreign. One excuse is gone. The model and the search of losses of power are unchanged |
+| `true_time` | Stricter: it also forbids serving what has expired, though only at a node with at most one seed whose own clock was always right |
+| Five cases of a clock that is set back use a network of one | Any OK now fails them, and not only a lost one |
+| Expected failures of T13, T59, W128 and H33 are inverted or deleted | Each demanded what the contract rules out. The netgroup's story no longer shows that three links are one vote, but the next one does |
+| About 250 Rust tests and 80 cases are deleted or renamed | They are of peers of 0.1.0, the all-clear, files that are copied in, the old small files, or the bridge's steps and unnamed parents |
+
+### Planted defects
+
+Each was planted alone, and never committed. All were found.
+
+| Defect | Found by |
+|---|---|
+| A peer's "yes" is ignored | 12 of 294 stories, and 2 of 47 pinned worlds |
+| A digest is given without the comparison | 14 stories, and 2 worlds |
+| A node always says that it has caught up | 18 stories, and 43 worlds |
+| No stamp is ever in dispute | All three tests of `true_time` |
+| A peer in arrears turns no client away (N26) | 6 of the 27 tests of `busy` |
+| A sealed file's new entry is not synced before the rename | 2 of the store's 196 tests. Its older searches did not find it |
+| Nor is a rewritten file's | 1, likewise: `no_loss_of_power_makes_a_file_of_its_own_pass_for_foreign` |
+| A file with sectors that cannot be read is disowned | 3, with the search of outages |
+
+### Not checked
+
+The deleted cases and most deleted tests of the store, the client and the old small files were judged by their names and their authors' reasons.
+Expected failures in Rust were checked only for their messages, and most ordinary tests of the `tidewire` command still take a `GET` for proof that a node holds something.
