@@ -9,4 +9,4 @@
 - **Failed attempt:** The first fix went by the debtor's caveat, which gives no reason. So it had to spare debts whose counts others had met, and give up after 30 s. Even so debtors waited for each other, which was one cause of [H85](bug-H85-all-refuse-after-many-faults.md).
   A debtor of `c1710f9c` is still judged by its caveat, for unmet counts and samples only.
 - **Attacked:** The first fix was attacked on real nodes. [The list of tests](testing.md) has the finds.
-- **Since IDs are [named](digests-and-names.md):** A return ends no name, whatever the holder can read. `protocol: a_holder_that_is_back_and_cannot_read_it_leaves_it_undenied_though_others_have_met_its_count` has the first of those corners.
+- **Since IDs are [named](digests-and-names.md):** A return ends no name, whatever the holder can read. `protocol: a_holder_that_is_back_and_cannot_read_it_leaves_it_undenied_though_others_have_met_its_count` has the first of those corners. It also passes with names switched off, so it does not show their gain.

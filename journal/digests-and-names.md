@@ -5,7 +5,7 @@
 A 404 [asks the peers](asking-before-a-denial.md) about its ID. A digest or a whole listing went by the standing proof alone, so it left out what that proof
 knowingly ignores: a minority's claim (W48), a dialler's (W184), what hides among shared payments (W40) and the last seconds before expiry (W186).
 And what a peer had shown was kept as counts, which only that peer could settle. So whoever passed for it could settle them too (W47, W98, W199).
-Each had a story that was expected to fail. W199's was written now, and is `a_holder_that_is_back_and_cannot_read_it_…`.
+Each but W199 had a story that was expected to fail.
 
 The hard part is a range that reaches the present. Two nodes under load are never equal there, and among wrong clocks they differ in every second of three minutes.
 The question is therefore "do I now hold all that you held when I asked", which is a test for a subset.
