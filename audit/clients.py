@@ -160,13 +160,11 @@ def survey(history, node, is_still):
     log("listed", node.number, len(lines))
     check("nothing is listed twice", len(places) == len(lines), node)
     order = "a listing has parents first" + (", even after damage" if node.is_damaged else "")
-    # A partial listing has all that is held, and so the children of what the trial has destroyed and no peer has replaced.
-    destroyed = node.spoiled.difference(places) if node.partial() else set()
     for place, line in enumerate(lines):
         id, body = line["id"], base64.b64decode(line["body"])
         check("bodies match their IDs", id_of(body) == id, (node, id))
         check("the expired is gone from every answer", history.expiry(id) + 5 > asked_at, (node, id))
-        late = [parent for parent in parents_of(body) if places.get(parent, place) >= place and parent not in destroyed]
+        late = [parent for parent in parents_of(body) if places.get(parent, place) >= place]
         check(order, not (late and history.unexpired(late)), (node, id))
     if is_still and lines:
         compare_answers(history, node, lines)

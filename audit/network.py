@@ -112,7 +112,10 @@ class Network:
             is_still = how != "damage" and not node.has_other_clients
             held = clients.survey(self.history, node.start(), is_still)
             for id in self.history.unexpired(owed):
-                check(f"an OK survives a restart ({how})", id in held, (node, id))
+                # What descends from a lost parent is not listed until that is back, but it is still served.
+                is_held_back = id not in held and how == "damage" and self.history.unexpired(set(self.history.parents(id)) - held)
+                is_served = is_held_back and node.request(f"/v1/transactions/{id}") == (200, self.history.sent[id])
+                check(f"an OK survives a restart ({how})", id in held or is_served, (node, id))
             if how == "damage":
                 check("damage is reported", until(lambda: "damage" in node.said(), 3), node)
                 clients.follow_past_damage(self.history, node)
