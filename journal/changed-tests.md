@@ -949,6 +949,8 @@ From `c1710f9c` on, by somebody who had written none of it. **The lesson:** the 
 | The oracle's search judges the status only with `FORM=status`, and six stories are excused from it | None of those six passed at `c1710f9c` |
 | What is left of [N26](bug-N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
 | `pairs` excuses `busy` and `not_ready` at sound nodes near a wrong clock, `steps` has a fifth node, and `bequest` excuses 503 at all three | The contract allows those refusals, and no 404 or loss is excused. But a needless one would pass there |
+| Seed 110 of `busy` is unchanged, but the product was tuned to it | It passes with only [one of the constants that were tried](digests-and-names.md), so its pass is no evidence |
+| Seed 915752 is expected to break only the rule of `/readyz` | At `2dde03e3` it gave a wrong digest too, and at `6d6e8f01` it does not. That fault may only have moved to other seeds |
 | Seed 913786 may break two rules, and not one | Both are W155 |
 | `arbitrary_messages` and `hostile_network` draw other histories from the same seeds | They send more kinds of message, and demand that each question is answered once |
 
@@ -959,6 +961,7 @@ From `c1710f9c` on, by somebody who had written none of it. **The lesson:** the 
 | Stories ask as a client does, by ID and by digest | One question could fetch what the other would have denied. So the 261 stories about denials were run with each form alone, and passed |
 | `tumult` gives a node with no pool room for its start | No release can make a pool on a full disk. It is full again just after |
 | `bequest` looks for losses after the heal | The leaver's pool is gone by then, so only the heirs' disks can have them |
+| After damage, the audit lets a node leave out of its listing what descends from a lost parent (W51) | It must still serve each, while it is cut off from its peers. The order of a listing has lost its excuse |
 | The store's search of outages imports a file that has come back | Only what is in that file is offered, and only a file that the test took away may be foreign. One excuse is gone. The model and the search of losses of power are unchanged |
 | `true_time` | Stricter: it also forbids serving what has expired, though only at a node with at most one seed whose own clock was always right |
 | Five cases of a clock that is set back use a network of one | Any OK now fails them, and not only a lost one |
@@ -975,12 +978,13 @@ Each was planted alone, and never committed. All were found.
 | A digest is given without the comparison | 14 stories, and 2 worlds |
 | A node always says that it has caught up | 18 stories, and 43 worlds |
 | No stamp is ever in dispute | All three tests of `true_time` |
-| A peer in arrears turns no client away (N26) | 6 of the 27 tests of `busy` |
+| A peer in arrears turns no client away (N26) | 5 of the 27 tests of `busy`. A sixth failed at that commit without it too |
 | A sealed file's new entry is not synced before the rename | 2 of the store's 196 tests. Its older searches did not find it |
 | Nor is a rewritten file's | 1, likewise: `no_loss_of_power_makes_a_file_of_its_own_pass_for_foreign` |
 | A file with sectors that cannot be read is disowned | 3, with the search of outages |
 
 ### Not checked
 
+The 14 cases that are expected to fail were run once. Eleven failed with the symptom that they describe, and those of T4, T106 and T112 passed.
 The deleted cases and most deleted tests of the store, the client and the old small files were judged by their names and their authors' reasons.
 Expected failures in Rust were checked only for their messages, and most ordinary tests of the `tidewire` command still take a `GET` for proof that a node holds something.
