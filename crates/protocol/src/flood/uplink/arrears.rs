@@ -39,8 +39,6 @@ const AWAITED_FOR: Duration = Duration::from_secs(4);
 /// The line counts as short for so long after the last sign.
 const SHORT_FOR: Duration = Duration::from_secs(10);
 const QUEUE_FROM: Duration = Duration::from_millis(50);
-/// With clients held back on suspicion, a line that was full stays so. If less than this share leaves, the peer is slow.
-const STILL_FULL: f64 = 0.75;
 /// The trickle is this share of the line, divided among the late peers, of which so many count.
 const TRICKLE_SHARE: f64 = 0.125;
 const LATE_PEERS_MAX: usize = 16;
@@ -73,8 +71,6 @@ pub(in crate::flood) struct Arrears {
     sent_total: u64,
     sent: Rate,
     short_until: Instant,
-    /// It has been so since a peer fell into arrears. Otherwise the line is only suspected.
-    was_short: bool,
     /// While a peer is in arrears, the most bytes a second that the line has carried when it was short.
     capacity: Option<f64>,
     /// That is the operator's cap.
@@ -110,8 +106,6 @@ struct Lag {
     /// The greatest in this spell, and in its first spells.
     gap: u64,
     first_gap: u64,
-    /// It has been found slow, and is not tried again until its gap is this large.
-    excused: u64,
     is_in_arrears: bool,
 }
 
@@ -172,15 +166,9 @@ impl Arrears {
         if line.has_window || line.is_capped || is_held_up {
             self.short_until = now + SHORT_FOR;
         }
-        self.was_short |= now < self.short_until;
-        if !self.was_short && self.capacity.is_some_and(|it| self.sent.per_second(now) < STILL_FULL * it) {
-            for lag in self.lags.values_mut().filter(|lag| lag.is_in_arrears) {
-                (lag.is_in_arrears, lag.excused) = (false, 2 * (self.accepted - lag.reached));
-            }
-        }
         if !self.lags.values().any(|lag| lag.is_in_arrears) {
-            (self.capacity, self.is_cap_short, self.was_short) = (None, false, false);
-        } else if now < self.short_until || do_all_queue(links) {
+            (self.capacity, self.is_cap_short) = (None, false);
+        } else if now < self.short_until {
             self.capacity = Some(self.capacity.unwrap_or(0.0).max(self.sent.per_second(now)));
             self.is_cap_short |= line.is_capped;
         }
@@ -241,18 +229,15 @@ impl Arrears {
 
     /// Whether half of the outbound peers, or of all, are late, and the answers of every outbound one wait in a queue.
     fn are_peers_held_up(&self, links: &Links) -> bool {
+        let queues = |peer: &Peer| peer.round_trip().smoothed() > peer.round_trip().shortest() + QUEUE_FROM;
         !self.lags.is_empty()
-            && do_all_queue(links)
+            && links.trusted().all(|(_, peer)| queues(peer))
             && (self.is_half_late(links.trusted()) || self.is_half_late(links.iter()))
     }
 
     fn is_half_late<'a>(&self, peers: impl Iterator<Item = (LinkId, &'a Peer)>) -> bool {
         peers.map(|(_, peer)| if self.lags.contains_key(&peer.link.key) { 1 } else { -1 }).sum::<isize>() >= 0
     }
-}
-
-fn do_all_queue(links: &Links) -> bool {
-    links.trusted().all(|(_, peer)| peer.round_trip().smoothed() > peer.round_trip().shortest() + QUEUE_FROM)
 }
 
 impl Lag {
@@ -268,7 +253,7 @@ impl Lag {
             self.first_gap = self.first_gap.max(gap);
         } else {
             let allowed = GROWTH_MAX - SHRINKAGE * f64::from(self.spells - FIRST_SPELLS);
-            self.is_in_arrears |= gap > self.excused && gap as f64 > allowed * self.first_gap as f64;
+            self.is_in_arrears |= gap as f64 > allowed * self.first_gap as f64;
         }
     }
 }
