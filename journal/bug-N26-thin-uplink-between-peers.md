@@ -1,6 +1,6 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Fixed, but for two forms in which the node sees just what a slow or lying peer would show it. [A bound on each peer's gap](arrears.md) has replaced the rule under "Peers in arrears".
+- **State.** Open in [two forms](#what-is-left). One has a twin with the same inputs. The other has no fix yet that is free for a slow peer. [A bound on each peer's gap](arrears.md) has replaced the rule under "Peers in arrears".
 - **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Two forms](#what-is-left) have no bound.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
@@ -35,14 +35,50 @@
 
 ## What is left
 
-| Form | One history | The other, with the same inputs |
+The stories are in `busy::twins`, with payments of 1 kB. The search had found these forms on seeds 1942 and 10878, which later changes of timing cured.
+
+### Only strangers fall behind
+
+Alice has a line of 100 kB/s and one outbound peer, and her clients usually submit 40 kB/s. Then three strangers dial her, and each takes a copy.
+
+| History | Right answer | Story, expected to fail |
 |---|---|---|
-| Without a cap, fewer than half of the peers fall behind, or an outbound one answers as promptly as ever, and the first hop is prompt (seed 1942) | The line is full, and its share for that link is too small. The node should refuse | That peer's own line is too thin. The node must not refuse, or any slow peer would set its rate |
-| Only strangers fall behind, and clients submit no more than they usually do (seed 10878) | They have no other way. The node should refuse | They pose, to make it `busy` |
+| They are payees with no other way | Accept at most 25 kB/s, or payments expire before they get there | `strangers_that_have_no_other_way_should_not_fall_behind` |
+| They run the same program for someone who wants her `busy` | Accept the usual 40 kB/s, since anyone can dial, and as often as they like | `but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate` |
 
-Neither form has a test: any change of timing moves it to other seeds, and these two no longer show it. A `--max-upload` a little under the line's speed ends the first form, since the node then sees its own queue.
+**The inputs are the same.** Both stories judge one run, and only the strangers' owner differs. Whatever the node tries, they react alike.
+Nor does any action suit both: four copies of 40 kB/s do not fit the line, nodes that only dial cannot feed each other, and dropping them delivers nothing.
 
-These are late, and not lost:
+Today she meets neither answer. She accepts 55%, and after 240 s a stranger is 108 s behind. With a usual load of 50 kB/s she accepted 30%, and it was 29 s behind.
+
+### A minority falls behind a line with no cap
+
+Alice dials eight peers and is offered 60 kB/s. Seven are linked with each other, and Carol has only her.
+
+| History | Right answer | Story |
+|---|---|---|
+| Alice's line carries 120 kB/s, which is nearly enough | Refuse. She accepts 91%, and after 400 s Carol is 111 s behind | `one_peer_of_eight_should_not_fall_behind_a_line_that_has_no_cap`, expected to fail |
+| Carol's own line carries 35 kB/s, and Alice reads her links 60 ms late | Accept all, as she does. Otherwise any slow peer would set her rate | `but_one_whose_own_line_is_thin_costs_clients_nothing` |
+
+**These inputs are alike, and not the same.** If clients are held back, a starved peer takes up the line and a slow one does not. So this form is not proven impossible.
+A hostile peer can speed up as the starved one does, and then only the other peers' delays differ. With each link given its share of a full line, some of those stayed under 20 ms.
+
+Three rules were tried. The first column is of six worlds with 3 to 8 peers, in which one fell behind for two minutes or more of a run of 240 s. The second is of four with a slow peer, in which all answers queue.
+
+| One peer in arrears holds clients back | Cured, of 6 | Refused beside a slow peer |
+|---|---|---|
+| Never, as today | 0 | None |
+| Once the answers of all outbound peers have queued | 6 | 38% and 42%, in the two that were run |
+| For 10 s after each time that they have | 6 | 35 to 43% |
+| As the second, but it is excused until its gap has doubled if the line then falls to three quarters | 6 | 3 to 7% |
+
+The last is the commit "Keep the trial that holds clients back to test a late peer". It was then run on the stories above, with nine lines from 120 to 160 kB/s.
+Carol ended over 45 s behind on three without it, and on two with it, by just as much. The slow twin lost 6%. So it was removed.
+
+**Not tried:** holding back the *other peers* for a moment in place of the clients, which would test the late one with no refusal.
+A `--max-upload` a little under the line's speed ends this form, since the node then sees its own queue.
+
+### Late, and not lost
 
 - **A backlog that was accepted before the node noticed** ([T2](bug-T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile. `so_should_they_on_a_very_thin_line` is expected to fail.
 - **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.
