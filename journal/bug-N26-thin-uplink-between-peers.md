@@ -36,10 +36,11 @@
 ## What is left
 
 The stories are in `busy::twins`, with payments of 1 kB. The search had found these forms on seeds 1942 and 10878, which later changes of timing cured.
+The same befell the first drafts of these stories, so each tries several lines.
 
 ### Only strangers fall behind
 
-Alice has a line of 100 kB/s and one outbound peer, and her clients usually submit 40 kB/s. Then three strangers dial her, and each takes a copy.
+Alice has a line of 90 to 100 kB/s and one outbound peer, and her clients usually submit 40 kB/s. Then three strangers dial her, and each takes a copy.
 
 | History | Right answer | Story, expected to fail |
 |---|---|---|
@@ -49,31 +50,33 @@ Alice has a line of 100 kB/s and one outbound peer, and her clients usually subm
 **The inputs are the same.** Both stories judge one run, and only the strangers' owner differs. Whatever the node tries, they react alike.
 Nor does any action suit both: four copies of 40 kB/s do not fit the line, nodes that only dial cannot feed each other, and dropping them delivers nothing.
 
-Today she meets neither answer. She accepts 55%, and after 240 s a stranger is 108 s behind. With a usual load of 50 kB/s she accepted 30%, and it was 29 s behind.
+Today she meets neither answer on four lines of five: she accepts 53 to 57%, and after 240 s a stranger is 147 to 163 s behind. On the fifth she accepts 40%, and it is 17 s behind.
 
 ### A minority falls behind a line with no cap
 
-Alice dials eight peers and is offered 60 kB/s. Seven are linked with each other, and Carol has only her.
+Alice dials three peers and is offered 20 kB/s. Two are linked with each other, and Carol has only her.
 
 | History | Right answer | Story |
 |---|---|---|
-| Alice's line carries 120 kB/s, which is nearly enough | Refuse. She accepts 91%, and after 400 s Carol is 111 s behind | `one_peer_of_eight_should_not_fall_behind_a_line_that_has_no_cap`, expected to fail |
-| Carol's own line carries 35 kB/s, and Alice reads her links 60 ms late | Accept all, as she does. Otherwise any slow peer would set her rate | `but_one_whose_own_line_is_thin_costs_clients_nothing` |
+| Alice's line carries 44 to 52 kB/s, which is nearly enough | Refuse. On 9 lines of 11, Carol is 59 to 138 s behind after 300 s | `one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap`, expected to fail |
+| Carol's own line carries 12 kB/s, and Alice reads her links 60 ms late | Accept all, as she does. Otherwise any slow peer would set her rate | `but_one_whose_own_line_is_thin_costs_clients_nothing` |
 
 **These inputs are alike, and not the same.** If clients are held back, a starved peer takes up the line and a slow one does not. So this form is not proven impossible.
 A hostile peer can speed up as the starved one does, and then only the other peers' delays differ. With each link given its share of a full line, some of those stayed under 20 ms.
 
-Three rules were tried. The first column is of six worlds with 3 to 8 peers, in which one fell behind for two minutes or more of a run of 240 s. The second is of four with a slow peer, in which all answers queue.
+Three rules were tried. They ran for 240 s in six worlds with 3 to 8 peers of which one lost ground, and in four with a slow peer in which all answers queue.
 
-| One peer in arrears holds clients back | Cured, of 6 | Refused beside a slow peer |
+| One peer in arrears holds clients back | Worlds in which that peer ended closer, of 6 | Refused beside a slow peer |
 |---|---|---|
-| Never, as today | 0 | None |
-| Once the answers of all outbound peers have queued | 6 | 38% and 42%, in the two that were run |
-| For 10 s after each time that they have | 6 | 35 to 43% |
-| As the second, but it is excused until its gap has doubled if the line then falls to three quarters | 6 | 3 to 7% |
+| Never, as today | | None |
+| Once the answers of all outbound peers have queued | 5 | 38% and 42%, in the two that were run |
+| For 10 s after each time that they have | 5 | 35 to 43% |
+| As the second row, but it is excused until its gap has doubled if the line then falls to three quarters | 5 | 3 to 7% |
 
-The last is the commit "Keep the trial that holds clients back to test a late peer". It was then run on the stories above, with nine lines from 120 to 160 kB/s.
-Carol ended over 45 s behind on three without it, and on two with it, by just as much. The slow twin lost 6%. So it was removed.
+In the sixth it had caught up by itself.
+
+The last is the commit "Keep the trial that holds clients back to test a late peer". With it Carol ends at most 34 s behind on all 11 lines above, but the slow twin loses 5.5% of a load that the line carries.
+With eight peers it cured one line of the three on which she fell behind, presumably since some peer always answered promptly. It was removed for that cost, and ran in neither the search nor the other stories.
 
 **Not tried:** holding back the *other peers* for a moment in place of the clients, which would test the late one with no refusal.
 A `--max-upload` a little under the line's speed ends this form, since the node then sees its own queue.

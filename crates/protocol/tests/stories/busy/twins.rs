@@ -35,63 +35,61 @@ fn offer(network: &mut Network, rate: u64, duration: Duration) -> Outcome {
     Outcome { accepted: held.len() as f64 / (rate * duration.as_secs()) as f64, behind }
 }
 
-#[track_caller]
 fn assert_keeps_up(Outcome { accepted, behind }: Outcome) {
     assert!(behind < seconds(45), "Carol is behind by {behind:?}, and {accepted:.2} of the load was accepted");
 }
 
-/// Alice dials eight peers. Seven are linked with each other, and Carol has only her.
-fn one_of_eight_depends_on_alice() -> Network {
-    let others = Vec::from_iter((1..=8).filter(|&peer| peer != CAROL));
-    let mut seeds = [&others[..]; 9];
-    (seeds[ALICE], seeds[CAROL]) = (&[1, 2, 3, 4, 5, 6, 7, 8], &[]);
-    Network::new(&seeds, |_, _| {})
+/// Alice dials three peers. Two are linked with each other, and Carol has only her.
+fn one_of_three_depends_on_alice() -> Network {
+    Network::new(&[&[BOB, CAROL, 3], &[BOB, 3], &[], &[BOB, 3]], |_, _| {})
 }
 
-/// A known issue. It shows only on a line that is nearly enough, and timing decides on which, so several are tried.
+/// A known issue. It shows on a line that is nearly enough, and timing decides on which, so several are tried.
 #[test]
 #[should_panic(expected = "Carol is behind")]
-fn one_peer_of_eight_should_not_fall_behind_a_line_that_has_no_cap() {
-    for line in (120_000..=160_000).step_by(5000) {
-        let mut network = one_of_eight_depends_on_alice();
+fn one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap() {
+    for line in (44_000..=52_000).step_by(800) {
+        let mut network = one_of_three_depends_on_alice();
         network.limit_uplink(ALICE, line);
-        assert_keeps_up(offer(&mut network, 60, seconds(400)));
+        assert_keeps_up(offer(&mut network, 20, seconds(300)));
     }
 }
 
 /// Here too all answers wait, since Alice reads them late.
 #[test]
 fn but_one_whose_own_line_is_thin_costs_clients_nothing() {
-    let mut network = one_of_eight_depends_on_alice();
-    network.limit_downlink(CAROL, 35_000);
+    let mut network = one_of_three_depends_on_alice();
+    network.limit_downlink(CAROL, 12_000);
     network.starve(ALICE, milliseconds(60));
-    let Outcome { accepted, behind } = offer(&mut network, 60, seconds(240));
+    let Outcome { accepted, behind } = offer(&mut network, 20, seconds(300));
     assert!(behind > seconds(45), "she has kept up");
     assert_eq!(accepted, 1.0);
 }
 
-/// Alice dials Bob, and her clients usually fill two fifths of her line. Then three strangers dial her, Carol among them.
-/// Each takes a copy, so they can keep up only if she accepts under five eighths of that load.
-fn strangers_take_more_than_the_line_has_left() -> Outcome {
-    let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
-    network.limit_uplink(ALICE, 100_000);
-    let dialler = Config { discovers: false, ..Config::default() };
-    assert_eq!(accept(&mut network, 40, seconds(65)).len(), 40 * 65);
-    (0..3).for_each(|_| _ = network.join(dialler.clone(), &[ALICE]));
-    offer(&mut network, 40, seconds(240))
+/// Alice dials Bob, and her clients usually submit 40 kB/s. Then three strangers dial her, Carol among them.
+/// Each takes a copy, so on each of these lines they can keep up only if she accepts under five eighths of that.
+fn strangers_take_more_than_the_line_has_left() -> impl Iterator<Item = Outcome> {
+    (90_000..=100_000).step_by(2500).map(|line| {
+        let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
+        network.limit_uplink(ALICE, line);
+        assert_eq!(accept(&mut network, 40, seconds(65)).len(), 40 * 65);
+        (0..3).for_each(|_| _ = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]));
+        offer(&mut network, 40, seconds(240))
+    })
 }
 
-/// A known issue. No node can pass both this and the next, which judge the very same run.
+/// A known issue. No node can pass both this and the next, which judge the very same runs.
 #[test]
 #[should_panic(expected = "Carol is behind")]
 fn strangers_that_have_no_other_way_should_not_fall_behind() {
-    assert_keeps_up(strangers_take_more_than_the_line_has_left());
+    strangers_take_more_than_the_line_has_left().for_each(assert_keeps_up);
 }
 
 /// A known issue too. They run the same program, for someone who has no use for the payments.
 #[test]
 #[should_panic(expected = "they have cost")]
 fn but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate() {
-    let Outcome { accepted, .. } = strangers_take_more_than_the_line_has_left();
-    assert!(accepted > 2.0 / 3.0, "they have cost {:.2} of the load", 1.0 - accepted);
+    for Outcome { accepted, .. } in strangers_take_more_than_the_line_has_left() {
+        assert!(accepted > 2.0 / 3.0, "they have cost {:.2} of the load", 1.0 - accepted);
+    }
 }
