@@ -38,7 +38,7 @@ pub(super) struct Fetcher {
 }
 
 struct Want {
-    /// None for an ancestor.
+    /// None for an ancestor, or for a name.
     tickets: Vec<Ticket>,
     /// Whom to ask and from when, unless that is done or no peer holds it.
     holder: Option<(LinkId, Instant)>,
@@ -83,6 +83,14 @@ impl Fetcher {
         let want = self.wanted.entry(id).or_insert(want);
         want.shown_by = want.shown_by.or(shown_by);
         want.tickets.push(ticket);
+    }
+
+    /// A read waits for a transaction that a peer has named, and that no pull is going to bring in time.
+    pub fn want_named(&mut self, now: Instant, link: LinkId, id: TransactionId) {
+        if self.wanted.len() < WANTED_MAX {
+            let holder = Some((link, now + FLOOD_WAIT));
+            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, shown_by: None, until: now + WAIT });
+        }
     }
 
     /// Whether a peer has just proven that it exists. That peer may have gone since.

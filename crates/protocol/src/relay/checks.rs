@@ -27,6 +27,7 @@ impl<P: Pool> Relay<P> {
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
             self.repair.check(parties, vouched);
         }
+        self.repair.take_awaited().into_iter().for_each(|(link, id)| self.denial.fetch(self.context.now, link, id));
         for (ticket, is_clear) in self.repair.take_checked() {
             let finding = if is_clear { Finding::Absent } else { Finding::Unknown };
             self.context.output(Output::Found { ticket, finding });

@@ -64,6 +64,8 @@ pub(super) struct Barrier {
     held_up_since: BTreeMap<LinkId, Instant>,
     /// The reads that are decided, each with whether it may go ahead.
     pub decided: Vec<(Ticket, bool)>,
+    /// What a read waits for among the stamps that pulls leave to the flood, each with the peer that has named it.
+    pub awaited: Vec<(LinkId, TransactionId)>,
 }
 
 type Reads = BTreeMap<SliceRange, Vec<Ticket>>;

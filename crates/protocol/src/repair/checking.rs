@@ -168,10 +168,22 @@ impl Repair {
         {
             let lacking = holdings.named.within(SliceRange::of_slice(ids[0].slice())).count().min(ids.len());
             self.hurry_pull(now, holdings, link, (ids[0].slice(), lacking as u64));
+            if self.is_left_to_the_flood(ids[0].slice()) && !holdings.is_full() {
+                self.barrier.awaited.extend(ids.iter().filter(|id| holdings.named.contains(id)).map(|&id| (link, id)));
+            }
         }
         self.ask_for_names(parties, link);
         self.advance_barrier(parties);
         Ok(())
+    }
+
+    /// The flood does not pass a node that only dials, so what it has not brought soon has to be fetched.
+    pub fn take_awaited(&mut self) -> Vec<(LinkId, TransactionId)> {
+        std::mem::take(&mut self.barrier.awaited)
+    }
+
+    fn is_left_to_the_flood(&self, slice: Slice) -> bool {
+        self.zones.live().contains(slice) || self.zones.in_flight(slice) > 0
     }
 
     /// A read waits for so many that a peer has in a slice, and the next sweep would be too late for it.
@@ -182,8 +194,7 @@ impl Repair {
         link: LinkId,
         (slice, count): (Slice, u64),
     ) {
-        let is_coming =
-            self.zones.live().contains(slice) || self.zones.in_flight(slice) > 0 || self.pulls.has_claim(link, slice);
+        let is_coming = self.is_left_to_the_flood(slice) || self.pulls.has_claim(link, slice);
         if count > 0 && !is_coming && !holdings.is_full() {
             self.pulls.freed(now, holdings, link, (slice, count));
         }

@@ -227,3 +227,19 @@ fn a_holder_that_is_back_and_cannot_read_it_leaves_it_undenied_though_others_hav
         assert!(network.peers(CAROL, |_| true).contains(&ALICE));
     }
 }
+
+/// The flood does not pass a node that only dials, so each listener always lacks the last seconds of the others' payments.
+#[test]
+fn listeners_that_only_a_dialler_joins_give_digests_that_reach_the_present() {
+    let mut network =
+        Network::new(&[&[], &[], &[], &[], &[], &[0, 1, 2, 3, 4]], |node, config| config.listens = node < 5);
+    network.load(&[0, 3, 4, 5], 40, seconds(10));
+    let mut tickets = Vec::new();
+    for turn in 0..60 {
+        tickets.push(network.ask(turn % 6, ALL));
+        network.load(&[0, 3, 4, 5], 40, seconds(1));
+    }
+    network.load(&[0, 3, 4, 5], 40, seconds(8));
+    let refused = tickets.into_iter().filter(|&ticket| network.answer(ticket) != Some(Answer::Denied)).count();
+    assert_eq!(refused, 0, "of 60");
+}
