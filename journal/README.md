@@ -86,6 +86,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [store-failed-reads](store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
 | [parents-after-damage](parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
 | [only-the-node-writes](only-the-node-writes.md) | Why the store stopped taking in files that are copied into its folder, and how they are kept off its own |
+| [import](import.md) | Restoring and retiring by a command: what it sends, in what order, and what its exit status rests on |
 | [store-time-bomb](store-time-bomb.md) | An attack that makes every look-up read every file of the store |
 | [audit-of-durability](audit-of-durability.md) | Never delete data because of a fault that may be temporary |
 | [node-threads](node-threads.md), [node-encryption](node-encryption.md), [node-api](node-api.md) | Threads, encryption of links, and the API's memory |

@@ -78,3 +78,16 @@ It spreads one link, since a node tells those who ask what it is missing. To kee
 
 Counts and identities. Names are rationed, and peers of `c1710f9c` give none, so a large backlog is still mostly a count that only its holder can settle.
 Deleting the messages that tell two listeners apart would bring W47 and W98 back for all that has no name.
+
+## Names that the flood does not bring
+
+World 1200009 of the search on real nodes never gave all six whole digests at once. One dialler joins five listeners, and all go on accepting. Nothing was missing for long, and no answer was wrong.
+
+A read hurried a pull for what a peer had named, but not in the newest slices, which it left to the flood. The flood does not pass a node that only dials, so those came by the repair, after the read's 1.5 s had run out. Now they are fetched by ID, as a client's payment is, if they have not come within 400 ms.
+
+| | Before | After |
+|---|---|---|
+| That world, eight runs | 4 failed | 0 failed, and 1 starved |
+| Digests refused in `listeners_that_only_a_dialler_joins_give_digests_that_reach_the_present` | 6 of 60 | 0 |
+
+The first guess was that a name had outlived a wiped holder, since the dialler is wiped in that world. But the digests of older stamps all agreed.

@@ -2,7 +2,7 @@
 
 - **The problem.** Operators put files back by copying them into `pool`, and retired a node on the word of its stop. No rule can tell a paused copy from damage ([L15](bug-L15-removed-while-being-copied-back.md)), and the stop's all-clear never came at the peak's size ([T77](bug-T77-large-pool-gets-no-all-clear.md)).
 - **The choice.** `tidewire import` reads the files from outside and sends their transactions through the API. The node judges them as a peer's. The command keeps no state: it asks the node what that cannot read back, and sends that.
-- **The number.** [Below](#what-it-costs).
+- **The number.** Five million payments of 400 B take 11 s on four cores, from memory to memory.
 
 ## Sending only what is lacking
 
@@ -36,7 +36,7 @@ That verdict lets the operator remove the files, so it must not rest on a clock 
 
 **A wrong guess:** that it should take the same time as deleting does. A new node with no peer has no such time until it has accepted something, and a log begins with its oldest records. So restoring a backup into an empty network stayed `busy` for ever. It now goes by the earliest credible time, and a node that has nothing but its own clock goes by that.
 
-**Another wrong guess:** that the node's word is enough. A user's trial imported 600 living payments into a lone node three hours ahead, and into one with a shorter `ttl`. Both runs ended with `Complete`, and the runbook went on to `rm`. Now the `ttl` in the pool's label and the command's own clock must agree, or the status is 1. The same trial found that a path with two pools in it, as a second `cp` to one name leaves, was imported in part with status 0. That is now refused.
+**Another wrong guess:** that the node's word is enough. A user's trial imported 600 living payments into a lone node three hours ahead, and into one with a shorter `ttl`. Both runs ended with `Complete`, and the runbook went on to `rm`. Now the `ttl` in the pool's label and the command's own clock must agree, or the status is 1. Files without a label, such as the first release's, count as having the default `ttl`. The same trial found that a path with two pools in it, as a second `cp` to one name leaves, was imported in part with status 0. That is now refused.
 
 An import cannot tell a pool that is three hours old from one that a lone node filled by a clock three hours behind. That is [L10](bug-L10-one-wrong-clock.md). The command prints how many had expired.
 
@@ -53,3 +53,12 @@ In a trial of each, it imported 100 payments of 700 and exited with 0, which say
 Importing them all would save a step, but the other may be a test network's. The case is `import_overlooks_a_second_pool`.
 
 ## What it costs
+
+Five million payments of 400 B, with the dev profile, in one run each on a crowded machine:
+
+| | Into an empty node | Again, sending nothing |
+|---|---|---|
+| Two cores for the command and the node, on a disk, with chains (`import_of_five_million`) | 73 s | 19 s |
+| Four cores, in memory | 11 s | 18 s |
+
+The second run is no quicker, since the node reads each record back and hashes it. That is what exit status 0 rests on.

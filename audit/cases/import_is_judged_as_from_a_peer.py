@@ -5,7 +5,9 @@ if the node refuses anything, or if one uses the folder.
 """
 
 import json
+import shutil
 import time
+from pathlib import Path
 
 from harness import ROOT, Node, framed, make, need, now, say, until
 from importing import holds_just, run_import, stopped_node_with
@@ -56,9 +58,11 @@ def expired_is_counted() -> bool:
 
 def living_is_not_counted_as_expired() -> bool:
     source = stopped_node_with([make(created=now() - 100_000)])
+    without_label = shutil.ignore_patterns("*.label")
     nodes = [Node("brief", "--ttl", "60s", "--max-clock-error", "5s")]
     nodes += [Node("wrong").set_clock_error(hours * HOUR_MS) for hours in (-3, 3)]
     outcomes = [run_import(source.folder, it.start()) for it in nodes]
+    outcomes.append(run_import(Path(shutil.copytree(source.pool, ROOT / "bare", ignore=without_label)), nodes[0]))
     return all(status == 1 and "refuses 1" in output for status, output in outcomes)
 
 

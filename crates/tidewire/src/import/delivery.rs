@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewire_client::{Answer, Client, Error, Transaction};
 use tidewire_node::status::Report;
 use tidewire_node::{SystemClock, WallClock};
+use tidewire_transaction::Lifetime;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long the node may be silent, or `busy` for all that is left of a batch.
@@ -57,7 +58,8 @@ pub struct Destination {
 }
 
 impl Destination {
-    /// Fails at once if the node cannot be reached, or will not take an import from here.
+    /// Fails at once if the node cannot be reached, or will not take an import from here. A source that does not say what
+    /// life it has promised is taken to have the default.
     pub async fn open(client: Client, life_at_source: Option<Duration>) -> Result<Self> {
         if let Err(error) = patiently(|| client.lacking(&[])).await {
             let is_unknown = matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. }));
@@ -72,7 +74,8 @@ impl Destination {
         Ok(Self {
             client,
             oldest_alive_ms: status.time_ms.saturating_sub(life_ms),
-            life_ms: life_at_source.map_or(life_ms, |life| life_ms.max(life.as_millis() as u64)),
+            life_ms: life_ms
+                .max(life_at_source.map_or(Lifetime::default().expires_at_ms(0), |life| life.as_millis() as u64)),
             max_clock_error_ms: status.max_clock_error_ms,
         })
     }
