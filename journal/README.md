@@ -58,6 +58,7 @@ Each file says how the bug showed, its cause, its fix and its test. Those in bol
 | [stuffed-slices](stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](readiness.md), [wiped-nodes](wiped-nodes.md), [one-record-for-each-peer](one-record-for-each-peer.md), [where-a-node-runs](where-a-node-runs.md) | When a node may say that it has caught up |
+| [snapshots](snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
 | [digests-and-names](digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |

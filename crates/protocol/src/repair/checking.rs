@@ -8,11 +8,13 @@ use super::comparison::Comparison;
 use super::naming::ID_SIZE;
 use super::readiness::Readiness;
 use super::sweep::Sweep;
+use super::zones::Depth;
 use super::{Parties, Repair, responder};
-use crate::context::Violation;
+use crate::context::{Context, Violation};
 use crate::denial::Knowledge;
 use crate::holdings::{Holdings, STUFFED_FROM};
-use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, SliceFingerprint};
+use crate::links::Peer;
+use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange, Ticket};
 
@@ -105,6 +107,26 @@ impl Repair {
         holdings.take_work();
     }
 
+    /// A probe has just left, so that the snapshot will be right behind its echo. Or that echo has come, and is the first to show wrong clocks.
+    pub(super) fn ask_for_snapshot(
+        &mut self,
+        context: &mut Context,
+        (link, peer): (LinkId, &Peer),
+        comparison: &Comparison,
+    ) {
+        let (live, clock_error) = (self.zones.live(), context.config.lifetime.max_clock_error_ms / Slice::MS);
+        let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
+        let may_ask =
+            comparison.depth == Depth::Hashes && peer.features.has(Features::CHECK) && self.snapshots.may_ask();
+        let witness = self.readiness.witness(link).filter(|_| may_ask);
+        if let Some(start) = witness.and_then(|it| it.ask_for_snapshot(oldest_late, live.end)) {
+            // The echo that is on its way may have a wider part there.
+            let parts = comparison.queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
+            let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);
+            context.send(link, Message::Check(Box::new(Check::TakeSnapshot(start))));
+        }
+    }
+
     /// Takes a peer's question or answer. The node has `room` for an answer of about so many bytes.
     pub fn receive_check(
         &mut self,
@@ -120,6 +142,19 @@ impl Repair {
                 Check::Described(self.answer_describe(now, (link, &peer.salt), holdings, describe, room))
             }
             Check::Name(pull) => self.answer_name(now, link, holdings, &pull, room),
+            Check::TakeSnapshot(start) => {
+                let is_sound = self.readiness.is_fit() && holdings.pool.in_doubt().is_none();
+                let snapshot =
+                    is_sound.then(|| self.snapshots.take(now, (holdings, &self.zones), &peer.salt, (start, room)));
+                // Snapshots have a budget of their own.
+                holdings.take_work();
+                Check::Snapshot(snapshot.flatten())
+            }
+            Check::Snapshot(snapshot) => {
+                snapshot.iter().for_each(|it| self.snapshots.received(it));
+                let was_asked = self.readiness.witness(link).is_some_and(|it| it.take_snapshot(snapshot));
+                return was_asked.then_some(()).ok_or(Violation("an answer to no question"));
+            }
             Check::Described(described) => return self.described(parties, link, described),
             Check::Named(outcomes, ids) => return self.take_names(parties, link, &outcomes, &ids),
         };

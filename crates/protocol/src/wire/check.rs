@@ -2,7 +2,7 @@
 
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::{Outcome, Parts, Pull, Query};
+use super::{Fingerprint, Outcome, Parts, Pull, Query};
 use crate::{Salt, SliceRange};
 
 /// A question or its answer. A node has at most one question of each kind open on a link.
@@ -16,6 +16,10 @@ pub enum Check {
     Name(Pull),
     /// The answer to that: how each slice went, and the IDs in ascending order. A refusal has neither.
     Named(Vec<Outcome>, Vec<TransactionId>),
+    /// What do you hold from this slice on, in a form that a larger pool can be checked against?
+    TakeSnapshot(Slice),
+    /// The answer to that, or a refusal.
+    Snapshot(Option<Snapshot>),
 }
 
 impl Check {
@@ -61,4 +65,35 @@ impl ParityQuery {
     pub const GROUPS_MAX: usize = 4096;
     /// The widest range: that of two sums, one on each side of the present.
     pub const WIDTH_MAX: u64 = 2 * Query::SUM_WIDTH_MAX;
+}
+
+/// All that the sender holds from some slice on, in three ranges and under the link's salt.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Snapshot {
+    /// Where each range starts, in order. The last has no end.
+    pub borders: [Slice; 3],
+    /// By [`Method::Tree`](super::Method::Tree).
+    pub settled: Fingerprint,
+    /// Its words are a sketch, as in a pull.
+    pub sketched: Section,
+    /// Its words are the elements.
+    pub listed: Section,
+}
+
+/// One range of a [`Snapshot`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Section {
+    /// How many transactions.
+    pub count: u64,
+    /// Of their salted hashes, modulo 2^64.
+    pub sum: u64,
+    /// What tells which they are.
+    pub words: Vec<u32>,
+}
+
+impl Snapshot {
+    /// The ranges between such borders.
+    pub fn ranges([first, second, third]: [Slice; 3]) -> [SliceRange; 3] {
+        [(first, second), (second, third), (third, SliceRange::END_MAX)].map(|(start, end)| SliceRange { start, end })
+    }
 }

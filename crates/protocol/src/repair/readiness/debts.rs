@@ -19,6 +19,7 @@ use super::outvoted::Lead;
 use super::place::PLACE_WORD;
 use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
+use super::snapshot::KeptSnapshot;
 use super::unproven::{self, Unproven, hull};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
@@ -54,6 +55,8 @@ pub struct Debt {
     pub(super) samples: Vec<Sample>,
     pub(super) outline: Vec<Outlined>,
     pub(super) unproven: Vec<Unproven>,
+    /// It is not part of the text.
+    pub(super) snapshot: Option<KeptSnapshot>,
     /// It counts only once the node's clock has been set forward.
     pub(super) lead: Option<Lead>,
 }
@@ -99,7 +102,17 @@ impl Debt {
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
         let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
         let unproven = vec![Unproven::all_of(range)];
-        Self { debtor, is_borne_out: false, end: range.end, shown, samples, outline, unproven, lead: None }
+        Self {
+            debtor,
+            is_borne_out: false,
+            end: range.end,
+            shown,
+            samples,
+            outline,
+            unproven,
+            snapshot: None,
+            lead: None,
+        }
     }
 
     /// Whether nothing is left that keeps the node from being whole.
@@ -129,6 +142,13 @@ impl Debt {
     /// Anyone may dial in and claim.
     fn is_believed(&self, is_vouched: bool) -> bool {
         self.debtor.dialled.is_some() || self.debtor.key == NOBODY || !is_vouched
+    }
+
+    fn prove(&mut self, is_proven: impl FnMut(&mut Unproven) -> bool) {
+        let proven = self.unproven.extract_if(.., is_proven);
+        for (range, count) in proven.filter_map(|it| Some((it.range, it.count()?))) {
+            self.outline.retain(|part| !part.is_count(range, count));
+        }
     }
 
     pub(super) fn unproven(&self) -> Option<SliceRange> {
@@ -263,6 +283,7 @@ impl Debts {
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
         self.prove(|it| it.is_met(holdings, &mut turn.budget));
+        self.read_snapshot(holdings, turn);
         self.prove(|it| it.is_outgrown(holdings, turn));
         self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
     }
@@ -272,13 +293,19 @@ impl Debts {
         self.met.retain(|debt| debt.is_believed(true));
     }
 
-    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
-        for debt in self.met.iter_mut().chain(&mut self.list) {
-            let proven = debt.unproven.extract_if(.., &mut is_proven);
-            for (range, count) in proven.filter_map(|it| Some((it.range, it.count()?))) {
-                debt.outline.retain(|part| !part.is_count(range, count));
+    /// Reads one that is due, and no more, since that may take a tenth of a second.
+    fn read_snapshot(&mut self, holdings: &mut Holdings<impl Pool>, turn: &Turn) {
+        let debts = self.met.iter_mut().chain(&mut self.list).filter(|_| turn.may_search);
+        for debt in debts.filter(|debt| debt.unproven.iter().any(|it| it.is_in_snapshot)) {
+            if let Some(covered) = debt.snapshot.as_mut().and_then(|it| it.read_if_due(turn.now, holdings)) {
+                return debt
+                    .prove(|it| it.is_in_snapshot && covered.iter().any(|range| range.within(it.range) == it.range));
             }
         }
+    }
+
+    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
+        self.met.iter_mut().chain(&mut self.list).for_each(|debt| debt.prove(&mut is_proven));
     }
 
     /// Waits no longer for inbound peers that may only have been behind. A whole peer's word would have ended that, but
@@ -408,7 +435,7 @@ impl FromStr for Debt {
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
             debtor.recall_places(&places);
-            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, lead })
+            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, snapshot: None, lead })
         };
         read().ok_or(MalformedDebt)
     }

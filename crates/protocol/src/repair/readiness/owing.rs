@@ -13,6 +13,7 @@ impl Readiness {
         let mut debts = self.debts.clone();
         debts.restore(&self.recalled);
         self.witnesses.values().flat_map(|witness| self.debts_of(witness, usize::MAX)).for_each(|debt| debts.add(debt));
+        debts.iter_mut().for_each(|debt| debt.snapshot = None);
         debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
     }
 
@@ -112,6 +113,8 @@ impl Readiness {
         {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }
+        let described = debts.iter_mut().filter(|debt| debt.unproven.iter().any(|it| it.is_in_snapshot));
+        described.for_each(|debt| debt.snapshot.clone_from(&witness.description.snapshot));
         debts
     }
 

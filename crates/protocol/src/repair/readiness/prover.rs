@@ -32,8 +32,8 @@ pub(super) struct Attempts {
 /// What one tick may spend on proofs.
 pub(super) struct Turn<'a> {
     prover: &'a mut Prover,
-    now: Instant,
-    may_search: bool,
+    pub now: Instant,
+    pub may_search: bool,
     pub budget: u64,
 }
 

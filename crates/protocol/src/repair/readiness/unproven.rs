@@ -11,6 +11,7 @@ use std::fmt;
 use tidewire_transaction::Slice;
 
 use super::prover::{Attempts, Turn};
+use super::snapshot::KeptSnapshot;
 use super::witness::SHOWN_MAX;
 use crate::holdings::{self, Holdings};
 use crate::wire::{Fingerprint, Method, Parts, Query};
@@ -20,7 +21,10 @@ use crate::{Pool, Salt, SliceRange};
 ///
 /// A fingerprint says nothing of a part of its range. So where a later answer replaces only part of one, all of it is kept for the rest.
 #[derive(Default)]
-pub(super) struct Description(BTreeMap<Slice, (SliceRange, Unproven)>);
+pub(super) struct Description {
+    parts: BTreeMap<Slice, (SliceRange, Unproven)>,
+    pub snapshot: Option<KeptSnapshot>,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::repair) struct Unproven {
@@ -30,6 +34,8 @@ pub(in crate::repair) struct Unproven {
     /// That has been compared with what the node held when it first had as many.
     is_compared: bool,
     attempts: Attempts,
+    /// It was described before the peer's last snapshot.
+    pub(super) is_in_snapshot: bool,
 }
 
 impl Description {
@@ -55,7 +61,7 @@ impl Description {
     /// Takes its fingerprint of a slice, unless a wider range stands for that.
     pub fn note_slice(&mut self, salt: Salt, slice: Slice, theirs: Fingerprint) {
         let range = SliceRange::of_slice(slice);
-        let before = self.0.range(..=slice).next_back();
+        let before = self.parts.range(..=slice).next_back();
         if theirs.count > 0 && before.is_none_or(|(_, (it, _))| *it == range || !it.contains(slice)) {
             self.insert(Unproven::of_slice(salt, slice, theirs));
         }
@@ -81,44 +87,55 @@ impl Description {
     /// which no fingerprint proves.
     pub fn in_brief(&self, end: Slice, parts_max: usize, wanted: impl Fn(SliceRange) -> bool) -> Vec<Unproven> {
         let counts = |&&(range, ref part): &&(SliceRange, Unproven)| part.range.start < end && wanted(range);
-        if self.0.len() <= parts_max {
-            let mut parts = Vec::with_capacity(self.0.len());
-            self.0.values().filter(counts).for_each(|&(_, part)| parts.push(part));
+        if self.parts.len() <= parts_max {
+            let mut parts = Vec::with_capacity(self.parts.len());
+            self.parts.values().filter(counts).for_each(|&(_, part)| parts.push(part));
             return parts;
         }
-        let ends = [self.0.values().find(counts), self.0.values().rfind(counts)];
+        let ends = [self.parts.values().find(counts), self.parts.values().rfind(counts)];
         let Some(ends) = hull(ends.into_iter().flatten().map(|(_, part)| part.range)) else { return Vec::new() };
         // What is left of a wide range stands for all of it.
-        let wider = self.0.values().filter(|(_, part)| part.range.within(ends) != part.range).filter(counts);
+        let wider = self.parts.values().filter(|(_, part)| part.range.within(ends) != part.range).filter(counts);
         Vec::from_iter(hull(wider.map(|(_, part)| part.range).chain([ends])).map(Unproven::all_of))
     }
 
-    fn last_in(&self, range: SliceRange) -> Option<(SliceRange, Unproven)> {
-        self.0.range(..range.end).next_back().map(|(_, &last)| last).filter(|(it, _)| it.end > range.start)
+    /// Where a snapshot has to start to take in the whole part that has this slice.
+    pub fn start_of(&self, slice: Slice) -> Slice {
+        self.last_in(SliceRange::of_slice(slice)).map_or(slice, |(_, part)| part.range.start)
+    }
+
+    /// A link keeps the order of its messages, and a pool only grows. So a snapshot has all that has been described so far.
+    pub fn keep_snapshot(&mut self, snapshot: KeptSnapshot) {
+        self.parts.values_mut().for_each(|(_, part)| part.is_in_snapshot = true);
+        self.snapshot = Some(snapshot);
+    }
+
+    pub fn last_in(&self, range: SliceRange) -> Option<(SliceRange, Unproven)> {
+        self.parts.range(..range.end).next_back().map(|(_, &last)| last).filter(|(it, _)| it.end > range.start)
     }
 
     fn clear(&mut self, range: SliceRange) {
         while let Some((last, part)) = self.last_in(range) {
-            self.0.remove(&last.start);
+            self.parts.remove(&last.start);
             let rest = range.complement().map(|outside| last.within(outside));
-            self.0.extend(rest.into_iter().filter(|it| it.width() > 0).map(|it| (it.start, (it, part))));
+            self.parts.extend(rest.into_iter().filter(|it| it.width() > 0).map(|it| (it.start, (it, part))));
         }
     }
 
     fn insert(&mut self, part: Unproven) {
-        self.0.insert(part.range.start, (part.range, part));
-        while self.0.len() > SHOWN_MAX
-            && let (Some((start, _)), Some((_, (next, _)))) = (self.0.pop_first(), self.0.pop_first())
+        self.parts.insert(part.range.start, (part.range, part));
+        while self.parts.len() > SHOWN_MAX
+            && let (Some((start, _)), Some((_, (next, _)))) = (self.parts.pop_first(), self.parts.pop_first())
         {
             let both = SliceRange { start, ..next };
-            self.0.insert(start, (both, Unproven::all_of(both)));
+            self.parts.insert(start, (both, Unproven::all_of(both)));
         }
     }
 }
 
 impl Unproven {
     fn new(range: SliceRange, theirs: Option<(Method, Salt, Fingerprint)>) -> Self {
-        Self { range, theirs, is_compared: false, attempts: Attempts::default() }
+        Self { range, theirs, is_compared: false, attempts: Attempts::default(), is_in_snapshot: false }
     }
 
     /// A range in which the peer may have held anything.

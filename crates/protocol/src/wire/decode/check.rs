@@ -4,7 +4,9 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::{Reader, Result, require};
 use crate::SliceRange;
-use crate::wire::{Check, Describe, Described, ParityQuery, Pull, Query, tag};
+use crate::wire::{
+    Check, Describe, Described, Description, Fingerprint, ParityQuery, Pull, Query, Section, Snapshot, tag,
+};
 
 impl Reader {
     pub(super) fn check(&mut self, kind: u8) -> Result<Check> {
@@ -16,12 +18,31 @@ impl Reader {
                 let parities = (0..groups).map(|_| self.array().map(u128::from_le_bytes)).collect::<Result<_>>()?;
                 Check::Described(Described { missing, claimed, parities, parts: self.all_parts()? })
             }
+            tag::TAKE_SNAPSHOT => Check::TakeSnapshot(self.slice_after(Slice(0))?),
+            tag::SNAPSHOT => Check::Snapshot((!self.0.is_empty()).then(|| self.snapshot()).transpose()?),
             tag::NAME => Check::Name(self.pull()?),
             _ => {
                 let ids = self.ids()?;
                 Check::Named(self.until_end(Pull::SLICES_MAX, Self::outcome)?, ids)
             }
         })
+    }
+
+    fn snapshot(&mut self) -> Result<Snapshot> {
+        let first = self.slice_after(Slice(0))?;
+        let second = self.slice_after(first)?;
+        let borders = [first, second, self.slice_after(second)?];
+        let settled = Fingerprint { count: self.count()?, hash: self.word()? };
+        let (sketched, listed) = (self.section()?, self.section()?);
+        let syndromes = sketched.words.len();
+        require(syndromes > 0 && syndromes.is_multiple_of(Description::SYNDROMES_MAX), "number of syndromes")?;
+        Ok(Snapshot { borders, settled, sketched, listed })
+    }
+
+    fn section(&mut self) -> Result<Section> {
+        let (count, sum, words) = (self.count()?, u64::from_le_bytes(self.array()?), self.count()?);
+        require(words <= Description::ELEMENTS_MAX as u64, "number of elements")?;
+        Ok(Section { count, sum, words: (0..words).map(|_| self.word()).collect::<Result<_>>()? })
     }
 
     fn describe(&mut self) -> Result<Describe> {

@@ -4,7 +4,7 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::Writer;
 use crate::SliceRange;
-use crate::wire::{Check, Describe, Described, tag};
+use crate::wire::{Check, Describe, Described, Snapshot, tag};
 
 pub(super) fn write(out: &mut (impl Writer + ?Sized), check: &Check) {
     match check {
@@ -34,12 +34,35 @@ pub(super) fn write(out: &mut (impl Writer + ?Sized), check: &Check) {
             parities.iter().for_each(|parity| out.bytes(&parity.to_le_bytes()));
             parts.iter().for_each(|parts| out.parts(parts));
         }
+        Check::TakeSnapshot(start) => {
+            out.byte(tag::TAKE_SNAPSHOT);
+            out.number(start.0);
+        }
+        Check::Snapshot(answer) => {
+            out.byte(tag::SNAPSHOT);
+            answer.iter().for_each(|it| snapshot(out, it));
+        }
         Check::Name(pull) => out.pull(tag::NAME, pull),
         Check::Named(outcomes, named) => {
             out.byte(tag::NAMED);
             ids(out, named);
             outcomes.iter().for_each(|&outcome| out.byte(outcome as u8));
         }
+    }
+}
+
+fn snapshot(out: &mut (impl Writer + ?Sized), Snapshot { borders, settled, sketched, listed }: &Snapshot) {
+    borders.iter().fold(Slice(0), |previous, &border| {
+        out.number(border.0 - previous.0);
+        border
+    });
+    out.number(settled.count);
+    out.word(settled.hash);
+    for section in [sketched, listed] {
+        out.number(section.count);
+        out.bytes(&section.sum.to_le_bytes());
+        out.number(section.words.len() as u64);
+        section.words.iter().for_each(|&word| out.word(word));
     }
 }
 

@@ -28,6 +28,9 @@ impl Trial {
         let queries = self.queries(Query::MAX).into_iter().map(|it| (it, self.word())).collect();
         let parity = moving.map(|range| ParityQuery { range, salt, groups });
         let (describe, slices) = (Describe { missing_in: self.any_range(), parity, queries }, self.slices());
+        if let Some(range) = describe.missing_in.filter(|_| self.random.random_ratio(1, 4)) {
+            return Message::Check(Box::new(Check::TakeSnapshot(range.start)));
+        }
         Message::Check(Box::new(if self.random.random() {
             Check::Describe(describe)
         } else {
@@ -55,7 +58,16 @@ impl Trial {
                 }
                 Check::Named(slices.iter().map(|_| self.outcome()).collect(), ascending(ids, limit as usize))
             }
-            Check::Described(_) | Check::Named(..) => return None,
+            Check::TakeSnapshot(start) => {
+                let [sketched, listed] = [64, 2].map(|words| Section {
+                    count: self.count(),
+                    sum: 0,
+                    words: (0..words).map(|_| self.word()).collect(),
+                });
+                let snapshot = Snapshot { borders: [start; 3], settled: Default::default(), sketched, listed };
+                Check::Snapshot(self.lies().then_some(snapshot))
+            }
+            Check::Described(_) | Check::Named(..) | Check::Snapshot(_) => return None,
         };
         Some(Message::Check(Box::new(answer)))
     }

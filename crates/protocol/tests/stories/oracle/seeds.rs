@@ -28,6 +28,7 @@ macro_rules! known_to_fail {
 }
 
 cured! {
+    a_capped_node_of_a_ring_dies: 1262,
     the_tail_of_a_backlog_is_not_denied_three_links_on: 3554,
     deliveries_of_what_was_shown_later_put_off_the_timeout: 856,
     a_node_that_waits_for_an_inbound_peer_says_that_it_is_behind: 202535,
@@ -91,6 +92,5 @@ known_to_fail! {
 known_to_fail! {
     a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
     a_dialler_dies_while_the_disk_is_full: 2669 breaks UnsureAfterLoss,
-    a_capped_node_of_a_ring_dies: 1262 breaks UnsureAfterLoss,
     a_seed_dies_while_reads_fail: 1914 breaks UnsureAfterLoss,
 }

@@ -50,6 +50,16 @@ impl Witness {
 
     pub(in crate::repair::readiness) fn debt(&self, shown: Shown, end: Slice) -> Debt {
         let (debtor, (samples, outline, unproven)) = (self.identity.clone(), Default::default());
-        Debt { debtor, is_borne_out: self.is_borne_out, end, shown, samples, outline, unproven, lead: None }
+        Debt {
+            debtor,
+            is_borne_out: self.is_borne_out,
+            end,
+            shown,
+            samples,
+            outline,
+            unproven,
+            snapshot: None,
+            lead: None,
+        }
     }
 }

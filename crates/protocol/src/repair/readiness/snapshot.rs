@@ -1,0 +1,61 @@
+//! When a peer is asked for a [snapshot](crate::repair::snapshot), and when that is read once the peer has gone.
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::Witness;
+use crate::holdings::Holdings;
+use crate::repair::snapshot::covered;
+use crate::wire::Snapshot;
+use crate::{Instant, Pool, Salt, SliceRange};
+
+/// Between the readings. What the node lacks may be in flight, or may come from a peer that links later.
+const PAUSES: [Duration; 4] =
+    [Duration::from_secs(2), Duration::from_secs(4), Duration::from_secs(15), Duration::from_secs(120)];
+
+/// A peer's last snapshot. It is kept only in memory, so a later run has to [guess](super::prover).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct KeptSnapshot {
+    snapshot: Snapshot,
+    salt: Salt,
+    readings: usize,
+    due_at: Instant,
+}
+
+impl KeptSnapshot {
+    /// The stamps in which the node has admitted all of it.
+    pub fn read_if_due(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) -> Option<Vec<SliceRange>> {
+        (self.readings <= PAUSES.len() && now >= self.due_at).then_some(())?;
+        self.due_at = now + PAUSES.get(self.readings).copied().unwrap_or_default();
+        self.readings += 1;
+        let covered = covered(holdings, &self.salt, &self.snapshot);
+        // The peer that has gone cannot pay for that, and no other is to.
+        holdings.take_work();
+        Some(covered)
+    }
+}
+
+impl Witness {
+    /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
+    ///
+    /// Only stamps beyond the `present` show that clients' clocks are wrong. Late ones also come of congestion, which
+    /// snapshots would add to. And a peer that is not whole has a pool that changes everywhere.
+    pub fn ask_for_snapshot(&mut self, oldest_late: Slice, present: Slice) -> Option<Slice> {
+        let future = SliceRange { start: present, end: SliceRange::END_MAX };
+        let (is_wanted, first_open) = (self.is_outbound() && self.doubt == 0, self.open.ranges.first()?.start);
+        (is_wanted && !self.owes_snapshot && self.description.last_in(future).is_some()).then(|| {
+            self.owes_snapshot = true;
+            self.description.start_of(oldest_late.max(first_open))
+        })
+    }
+
+    /// Takes the answer. Returns whether there was such a question.
+    pub fn take_snapshot(&mut self, snapshot: Option<Snapshot>) -> bool {
+        let was_asked = std::mem::take(&mut self.owes_snapshot);
+        if let Some(snapshot) = snapshot.filter(|_| was_asked) {
+            let kept = KeptSnapshot { snapshot, salt: self.salt, readings: 0, due_at: Instant::default() };
+            self.description.keep_snapshot(kept);
+        }
+        was_asked
+    }
+}

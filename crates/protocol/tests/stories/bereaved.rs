@@ -1,0 +1,141 @@
+//! A listener dies for good while a newcomer is catching up with it, among wallets of which some have wrong clocks.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use tidewire_protocol::wire::{Check, Features};
+use tidewire_protocol::{Config, Message, Pool};
+use tidewire_transaction::Transaction;
+
+use crate::interceptors::{is_delivery, never_announce};
+use crate::network::Network;
+use crate::unproven::run_without_404;
+use crate::*;
+
+const LISTENERS: usize = 4;
+const RATE: u32 = 300;
+
+/// Each spends its last payment. Three in ten payments are the first wallet's, and 17 a second are up to a minute off.
+struct Wallets {
+    random: ChaCha8Rng,
+    last: Vec<(i64, Option<Transaction>)>,
+}
+
+impl Wallets {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let last = (0..5000).map(|at| (random.random_range(-60_000..60_000) * i64::from(at % 12 == 1), None)).collect();
+        Self { random, last }
+    }
+
+    fn pay(&mut self, network: &mut Network, duration: Duration) {
+        for _ in 0..duration.as_millis() as u32 * RATE / 3000 {
+            for _ in 0..3 {
+                let wallet =
+                    if self.random.random_bool(0.3) { 0 } else { self.random.random_range(0..self.last.len()) };
+                let (error_ms, last) = &mut self.last[wallet];
+                let next = network.stamped(network.now_ms().saturating_add_signed(*error_ms), &Vec::from_iter(&*last));
+                network.submit(1 + wallet % (LISTENERS - 1), &next);
+                *last = Some(next);
+            }
+            network.run_for(milliseconds(3000 / u64::from(RATE)));
+        }
+    }
+}
+
+/// Returns the newcomer, which takes about ten seconds to catch up. Alice dies so long after it has joined.
+fn bereave(network: &mut Network, seed: u64, after: Duration, prepare: impl FnOnce(&mut Network)) -> usize {
+    let mut wallets = Wallets::new(seed);
+    wallets.pay(network, seconds(67 + seed % 7));
+    prepare(network);
+    wallets.pay(network, seconds(3));
+    let newcomer = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
+    network.limit_downlink(newcomer, 800_000);
+    wallets.pay(network, after);
+    assert!(!network.is_whole(newcomer), "it has caught up too soon to tell");
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    wallets.pay(network, seconds(45));
+    newcomer
+}
+
+#[track_caller]
+fn assert_nothing_is_left_unproven(seed: u64, features: Features) {
+    let mut network = Network::mesh(LISTENERS, |_, config| config.features = features);
+    let newcomer = bereave(&mut network, seed, milliseconds(300 + seed % 40 * 300), |_| {});
+    let is_sure = network.is_whole(newcomer) && network.status(newcomer).unproven_ms.is_empty();
+    assert!(is_sure, "it refuses though nothing is missing: seed {seed}");
+    let absent = [network.transaction()];
+    assert!(network.denies(newcomer, &absent));
+}
+
+/// T33. She dies in its first second, just after an echo, and late in the catch-up.
+#[test]
+fn a_listener_that_dies_among_late_stamps_leaves_a_newcomer_nothing_unproven() {
+    [1, 6, 25].into_iter().for_each(|seed| assert_nothing_is_left_unproven(seed, Features::ALL));
+}
+
+#[test]
+#[ignore = "takes two minutes"]
+fn at_whatever_moment_she_dies() {
+    (0..38).for_each(|seed| assert_nothing_is_left_unproven(seed, Features::ALL));
+}
+
+/// Whether a node is sure in the end, if Alice dies so long after its restart.
+fn is_sure_after_restart(after_ms: u64) -> bool {
+    let (mut network, mut wallets) = (Network::mesh(LISTENERS, |_, _| {}), Wallets::new(after_ms));
+    let node = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
+    wallets.pay(&mut network, seconds(10));
+    network.restart(node);
+    wallets.pay(&mut network, milliseconds(after_ms));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    wallets.pay(&mut network, seconds(40));
+    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+}
+
+#[test]
+fn nor_does_one_that_dies_a_second_after_a_node_has_restarted() {
+    assert!([600, 700, 900, 1000].into_iter().all(is_sure_after_restart));
+}
+
+/// What is left of it: `journal/bug-T33-unproven-for-a-lifetime.md`. Her first echo has come, and her first snapshot has not.
+#[test]
+#[should_panic(expected = "nothing is missing")]
+fn nor_should_one_that_dies_after_its_first_answer() {
+    assert!(is_sure_after_restart(500), "it refuses though nothing is missing");
+}
+
+/// The same. Her debt is a range without a fingerprint.
+#[test]
+#[should_panic(expected = "nothing is missing")]
+fn nor_should_one_that_dies_as_the_catch_up_ends() {
+    assert_nothing_is_left_unproven(38, Features::ALL);
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "nothing is missing")]
+fn nor_should_one_of_an_earlier_release() {
+    assert_nothing_is_left_unproven(1, Features::ALL.without(Features::CHECK));
+}
+
+/// One is in the sketch of her snapshots, and one in the list. She delivers nothing, and names nothing.
+#[test]
+fn but_a_payment_that_only_she_held_is_not_denied() {
+    for lead_ms in [-20_000, 30_000] {
+        let (mut network, mut hers) = (Network::mesh(LISTENERS, |_, _| {}), Vec::new());
+        let newcomer = bereave(&mut network, 3, seconds(2), |network| {
+            network.intercept(ALICE, |to, it| {
+                let is_name = matches!(&it, Message::Check(it) if matches!(**it, Check::Named(..)));
+                never_announce(to, it).filter(|it| !is_name && !is_delivery(it))
+            });
+            hers.push(network.stamped(network.now_ms().saturating_add_signed(lead_ms), &[]));
+            network.accept(ALICE, &hers[0]);
+        });
+        run_without_404(&mut network, newcomer, &hers, 30);
+        // The other listeners are unsure too, which alone would stop its denials.
+        assert!(!network.pool(newcomer).recorded_debts().is_empty(), "her debt has ended: {lead_ms}");
+        assert!(!network.holds(newcomer, &hers[0]), "it has come");
+    }
+}
