@@ -47,6 +47,9 @@ The largest share of the refused 404s came in the half minute of the heal, in wh
 The run from before also had a listener refuse for 87 s after a peer's pause, with no debt. That was not traced.
 Each of the three runs had one 404 within 10 s of the heal, which the trial allows. The three runs before them had none, and an earlier one without snapshots had two.
 
+**The final build missed the limit of 5% on seed 1,** its only run: 5.0% of fresh 404s and 8.4% of digests, and five 404s within 10 s of the heal. One newcomer of 16 kept a debt to the end, and why was not traced.
+The trial gave no verdict, since its recorder stood still for 4 s. One run cannot tell whether the narrower sign caused that debt, or one of the cases [below](#what-is-left).
+
 On 3,000 fresh seeds, the oracle found no wrong answer. The same seven seeds broke a rule of time with snapshots and without. Its seed 1262 is cured.
 A node that takes every sketch for covered fails `but_a_payment_that_only_she_held_is_not_denied`. That story does not notice the same for the list, which a unit test covers.
 
