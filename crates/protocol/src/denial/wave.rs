@@ -157,9 +157,7 @@ impl Wave {
         if self.is_vouched() || words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {
             return Word::Sure;
         }
-        // A full peer has passed an ID on to those beyond it, which it cannot do for a range.
-        let is_heeded = |leg: &Leg| leg.role.is_heeded || leg.is_outbound && matches!(self.topic, Topic::Stamps(_));
-        let is_doubted = words().any(|(leg, word)| is_heeded(leg) && word == Word::Unsure);
+        let is_doubted = words().any(|(leg, word)| leg.role.is_heeded && word == Word::Unsure);
         if !is_doubted && words().any(|(leg, word)| leg.is_outbound || word != Word::Unsure) {
             Word::Neutral
         } else {

@@ -8,6 +8,7 @@
 //! 4. **An outbound peer that says that it is whole has to finish.** Beside one that has, it is excused once it is silent or
 //!    gone, or has held reads up for [`PATIENCE`]. A node without such peers goes by its inbound ones. All others get the round's
 //!    time if they answer, and no more.
+//! 5. **If no outbound peer vouches, a full one that is bypassed has to finish, and so do its sources.** None of them is excused.
 
 mod leg;
 mod parity;
@@ -94,6 +95,8 @@ struct Question {
 pub(super) trait Standing {
     /// Its peer says that it is catching up, or full.
     fn is_behind(&self, link: LinkId) -> bool;
+    /// The node has nothing to go by but a full peer and its sources, and this is one of them.
+    fn is_part_of_bypass(&self, link: LinkId) -> bool;
     fn open_splits(&self, link: LinkId) -> usize;
 }
 
@@ -260,7 +263,7 @@ impl Barrier {
             let is_tiresome = self.held_up_since.get(&link).is_some_and(|&since| now - since >= PATIENCE);
             let is_excused =
                 has_word && (now - peer.link.heard_at >= SILENCE && now - asked_at >= GRACE || is_tiresome);
-            let is_needed = counts(link, peer) && !is_excused;
+            let is_needed = counts(link, peer) && !is_excused || standing.is_part_of_bypass(link);
             needed.extend(is_needed.then_some(link));
             is_waiting |= is_needed || now - asked_at < GRACE + peer.round_trip().least().min(GRACE);
         }

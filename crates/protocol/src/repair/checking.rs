@@ -34,6 +34,10 @@ impl Standing for Standings<'_> {
         self.readiness.is_catching_up(link)
     }
 
+    fn is_part_of_bypass(&self, link: LinkId) -> bool {
+        self.readiness.is_part_of_bypass(link)
+    }
+
     fn open_splits(&self, link: LinkId) -> usize {
         usize::from(self.comparisons.get(&link).is_some_and(|it| !it.is_probing))
             + usize::from(self.sweeps.get(&link).is_some_and(Sweep::is_asking))
