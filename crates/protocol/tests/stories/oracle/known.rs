@@ -45,3 +45,14 @@ fn a_full_dialler_is_no_way_round_a_full_seed() {
     let backlog = load(14_365..14_365, 1, (3780, 16), Stamps::Same);
     assert_kept(3, &[Dials(0, 2), Dials(1, 0), Dials(2, 1), first, second, backlog]);
 }
+
+#[test]
+fn a_catch_up_does_not_time_out_while_its_backlog_waits_behind_the_flood() {
+    let capped = MaxUpload { node: 0, bytes_per_s: 100_000 };
+    let cut = fault(8236..28_236, Fault::Cut(vec![6], (0..6).collect()));
+    let trickle = Load { node: 1, count: 100, stamps: Stamps::Now, parents: Parents::None, size: 90 };
+    let (trickle, backlog) =
+        (Ingredient::Load(8244..53_244, trickle), load(7324..10_324, 4, (270, 60_000), Stamps::Same));
+    let ingredients = vec![Dials(1, 0), capped, Dials(0, 4), Dials(0, 6), cut, trickle, backlog];
+    assert_eq!(super::run(&World { seed: 5_002_177, size: 7, ingredients }, None, false), Failures::new());
+}

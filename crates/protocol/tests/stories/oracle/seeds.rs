@@ -12,15 +12,14 @@ macro_rules! cured {
     )*};
 }
 
-/// Each is expected to break the first rule, and none that is not named. If one comes to pass, move it up.
+/// Each is expected to break that rule, and no other. If one comes to pass, move it up.
 macro_rules! known_to_fail {
-    ($($name:ident: $seed:literal breaks $rule:ident $(and $other:ident)*,)*) => {$(
+    ($($name:ident: $seed:literal breaks $rule:ident,)*) => {$(
         #[test]
         #[should_panic(expected = "it is still broken")]
         fn $name() {
             let mut failures = super::run(&World::draw($seed), None, false);
             let known = failures.remove(&Rule::$rule);
-            $(failures.remove(&Rule::$other);)*
             assert!(failures.is_empty(), "seed {} breaks another promise: {failures:?}", $seed);
             assert!(known.is_none(), "it is still broken: {known:?}");
         }
@@ -73,6 +72,7 @@ cured! {
     a_trickle_of_late_stamps_does_not_keep_up_what_was_once_unresolved: 1901020,
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159,
     a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751,
+    a_holder_on_a_thin_line_dies_while_another_fills_the_same_slice: 913786,
 }
 
 /// Only its question saves the node. Its status says that it is not partial.
@@ -83,9 +83,8 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
-    a_holder_on_a_thin_line_dies_while_another_fills_the_same_slice: 913786 breaks Shown and Claimed,
-    three_that_a_peer_held_are_denied_after_a_lapse: 915752 breaks Ready,
-    a_node_is_ready_without_a_hundred_that_are_long_overdue: 5002177 breaks Ready,
+    a_peer_says_that_it_has_sent_what_it_could_not_read: 915752 breaks Ready,
+    a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
 }
 
 // `journal/bug-T33-unproven-for-a-lifetime.md`
