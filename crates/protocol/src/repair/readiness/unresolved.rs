@@ -37,7 +37,7 @@ pub(in crate::repair) struct Unresolved {
     pub(super) do_submissions_queue: bool,
     overdue: Option<Overdue>,
     /// Some comparison of all stamps has ended on this link.
-    has_compared: bool,
+    pub(super) has_compared: bool,
     /// What counts of what is overdue.
     heeded: Option<SliceRange>,
     /// It has lasted. Most such spells are short, and each word of one would go to all peers.
