@@ -56,7 +56,8 @@ Delivery is at 1,000 tx/s, to the last of eight nodes.
 - **That a budget in bytes bounds forwarding.** On a line, a question goes to one peer, so the bytes allowed 95,000 IDs a second. A flood then used up the forwarder's share of look-ups at that peer, and an honest asker got 503.
   It showed only when the budget for look-ups was raised, since that had been throttling the flood. Forwarding is now also bounded in IDs.
 - **That replies are small.** A question about what a node holds is answered with as many bytes, whatever its cap on upload. Replies with over two remarks now have a budget.
-- **That a full peer's doubt is like any other.** A full node cannot pay a debt by holding, so it stays unsure. Its peers then gave 503 for good, though they heard from all its sources, and [H26](bug-H26-one-full-peer-unsettles-the-rest.md)'s case failed. A peer that is bypassed now counts as neutral about an ID. To do the same for a range gave a wrong digest in the oracle's world 915752, so digests are still refused there unless another outbound peer is sure.
+- **That a full peer's doubt is like any other.** A full node cannot pay a debt by holding, so it stays unsure. Its peers then gave 503 for good, though they heard from all its sources, and [H26](bug-H26-one-full-peer-unsettles-the-rest.md)'s case failed. A peer that is bypassed now counts as neutral about an ID. To do the same for a range gave a wrong digest in the oracle's world 915752, so at first a node with no other outbound peer refused all digests.
+  But the comparison had waited for neither the full peer nor its inbound sources. It now needs them all, and ranges are treated like IDs (`bypass.rs`: `nor_does_it_stop_their_digests`).
 
 The store looks half an ID up in one block of its index, and does not read the slice. That was not measured by itself.
 

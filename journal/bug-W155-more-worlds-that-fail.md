@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** partly fixed. One known seed gives wrong 404s and digests, and one a wrong `/readyz`.
+- **State:** partly fixed. No known seed gives a wrong 404 or digest. Two give a wrong `/readyz`, and [one form is reasoned](#still-open).
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -26,13 +26,12 @@
 - **Cost:** While no peer vouches, late stamps that fall where an outbound peer withholds something put off the timeout, for as long as such stamps are accepted.
   A slice that keeps gaining can cost one more pull from each peer in 2.5 s.
 
-## Still open
+## Four, in 11,500 fresh worlds
 
-Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz`. In 912751 and 913786 the holder dies before it has named what is denied.
+Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz` ([below](#still-open)). In 912751 and 913786 the holder dies before it has named what is denied.
 
 912751 is cured: where a peer has more in the flood's slices during a catch-up, its fingerprints are now kept like any others. Asking it to name those slices did not help.
-913786 stays. Naming first what was admitted last did not cure it, since one slice has thousands that the holder never named, and others meet its count.
-It has a test that is expected to fail.
+Naming first what was admitted last did not cure 913786, since one slice has thousands that the holder never named, and others meet its count. [Keeping its fingerprint](#what-a-node-had-seen-and-dropped) did.
 
 As they were first seen:
 
@@ -40,7 +39,7 @@ In 912751 a node is catching up from a holder behind 5 kB/s, which dies, while a
 The node then denies the holder's rest. By reading, the holder had shown those only in the flood's slices, of which a debt keeps just the count, and the burst has met that. No fix was tried.
 Keeping those slices unproven might cure it, but would do so for every peer that dies during a catch-up under load.
 
-In 913786 a holder behind 20 kB/s dies while another node fills the same slice, and a node denies its rest. In 914342 a node denies one payment that its peers are waiting for, and in 915752 three that a peer held at its last lapse. None of these three has been traced.
+In 913786 a holder behind 20 kB/s dies while another node fills the same slice, and a node denies its rest. In 914342 a node denies one payment that its peers are waiting for, and in 915752 three that a peer held at its last lapse.
 
 ## Four more, in 3,000 fresh worlds
 
@@ -54,4 +53,29 @@ Each was a wrong digest after a holder had died, and is older than the compariso
 Two guesses failed first: keeping the counts of single slices in a catch-up's debt, and keeping only wide ranges that differed.
 
 After those fixes, 4,000 fresh worlds had two wrong answers. In 5002033 a holder showed a backlog to a node that had caught up, and died in the catch-up which that began. Only what it had shown since was owed, and now its record is too.
-All nodes used to wait for ever there, so the [fix of H85](spreading-doubt.md) had laid that bare. In 5002177 a node is ready without payments that are long overdue, and denies none. That is not traced, and has a test that is expected to fail.
+All nodes used to wait for ever there, so the [fix of H85](spreading-doubt.md) had laid that bare. In 5002177 a node is ready without payments that are long overdue, and denies none.
+
+## What a node had seen, and dropped
+
+None of these needed a new message. Each node had been told that its peer differed, and let go of that too soon.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 913786 | Two nodes' clients fill one slice for seconds. Something is always in flight there, so the holder's fingerprint became no claim. Its count was up to 610 ahead of a peer's, or 1,900 behind, and the other's payments met it | Where an outbound peer's count is 16 or more from the node's in such a slice, its last fingerprint is kept for 30 s (`readiness/crowded.rs`). If it leaves, the slice is unproven |
+| 6002889 | A holder came back from a cut, delivered about 20 of 30, and died within a second, amid its first comparison. The rule for 4000073 ended with the first delivery | It also holds until a comparison on that link has ended |
+| 5002177, as shrunk | A capped peer's line was full of the flood, 30 s late, and the backlog waited behind that. Those stamps were not open, so the catch-up timed out | While none vouches, any late stamp puts off the timeout if a trusted peer brings it that has shown more than has come |
+
+The first guess for 913786 was to leave unproven what was being pulled where the peer had given only a count. In the whole world the holder's peers had no count and no pull left when it died, so its 404s stayed wrong.
+For 6002889, neither the link's age nor the holder's doubt would do. A link that is made again keeps the age of the first.
+
+812879 is reported as a child before its parent, and as a late delivery. Two of its clients draw the same dice and submit the very same payment, twice, and the judge counts each as two.
+
+## Still open
+
+- **5002177, in full.** A node's only outbound peer is capped, and is itself being filled over 5 kB/s. The node has covered it, has been shown nothing that is overdue, and is ready once its catch-up has timed out. It denies nothing. That is [W187](bug-W187-ready-though-behind.md).
+- **915752.** While reads fail, the oracle's nodes leave the bodies out of a pull, and still end it in Done. The peer then takes a slice for covered, since its own payments meet the count. It is ready, and on some commits gave a digest.
+  A real node [does not say Done there](bug-W81-receipt-for-a-body-left-out.md). With that one rule of the driver patched into the oracle, the seed passed for 404s, digests and the status. The oracle has been left as harsh as it was.
+- **By reading only:** a holder whose count stays within 16 of the node's in a slice that keeps gaining can still die with payments that are then denied. So can any such holder if the node crashes before it has left, since that fingerprint is not saved.
+  Without the threshold, scattered late stamps would leave something unproven whenever a peer leaves ([T33](bug-T33-unproven-for-a-lifetime.md)). That cost was not measured, and no seed is known for this form.
+
+Both seeds have tests that are expected to fail.

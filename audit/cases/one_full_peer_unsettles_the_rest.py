@@ -38,4 +38,6 @@ for second in range(1, 61):
     if second % 5 == 0:
         say("ready, and the answer for what nobody sent:", states, [node.status()["transactions"] for node in (full, restarted, sound)])
 say(f"the node with no fault was in doubt for {unready_s} s")
-sys.exit(0 if states == [(True, 404)] * 2 and unready_s <= 10 else 1)
+digests = [node.ask("/v1/digest")[0] for node in (restarted, sound)]
+say("asked for a digest:", digests)
+sys.exit(0 if states == [(True, 404)] * 2 and unready_s <= 10 and digests == [200, 200] else 1)
