@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** partly fixed. No known seed gives a wrong 404 or digest. Two give a wrong `/readyz`, and [one form is reasoned](#still-open).
+- **State:** partly fixed. [Four known seeds](#still-open) give a wrong 404 or digest, and two a wrong `/readyz`.
 - **Found by:** [that search](../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](bug-W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -68,14 +68,24 @@ None of these needed a new message. Each node had been told that its peer differ
 The first guess for 913786 was to leave unproven what was being pulled where the peer had given only a count. In the whole world the holder's peers had no count and no pull left when it died, so its 404s stayed wrong.
 For 6002889, neither the link's age nor the holder's doubt would do. A link that is made again keeps the age of the first.
 
-812879 is reported as a child before its parent, and as a late delivery. Two of its clients draw the same dice and submit the very same payment, twice, and the judge counts each as two.
+812879, 6012011 and 6013195 are reported as a child before its parent. In each, the very same payment is submitted twice just before, and the judge counts it as two. By reading, two clients have drawn the same dice.
 
 ## Still open
+
+Of 47,000 fresh worlds, on four revisions, five gave a wrong 404 or digest. One was 6002889. The other four were among the 19,000 that ran on the last, and all have a plot.
+They fail alike without the three fixes above. They have been shrunk, and not traced.
+
+| Seed | As shrunk | It gives |
+|---|---|---|
+| 6012298 | Two nodes' clients trickle into one slice. The holder has a burst on a thin line, and is cut off | A digest without 1 |
+| 6013016 | A holder of large payments is back behind 20 kB/s, the node's own clients fill the same slice, and the holder falls silent | 404 for 24 |
+| 6013139 | A holder of large payments is back behind 5 kB/s, and is paused 30 s later | A digest without 1,044 |
+| 6103839 | A holder is back, the node's own uplink is 5 kB/s, and the holder goes down to be wiped | A digest without 10 |
 
 - **5002177, in full.** A node's only outbound peer is capped, and is itself being filled over 5 kB/s. The node has covered it, has been shown nothing that is overdue, and is ready once its catch-up has timed out. It denies nothing. That is [W187](bug-W187-ready-though-behind.md).
 - **915752.** While reads fail, the oracle's nodes leave the bodies out of a pull, and still end it in Done. The peer then takes a slice for covered, since its own payments meet the count. It is ready, and on some commits gave a digest.
   A real node [does not say Done there](bug-W81-receipt-for-a-body-left-out.md). With that one rule of the driver patched into the oracle, the seed passed for 404s, digests and the status. The oracle has been left as harsh as it was.
 - **By reading only:** a holder whose count stays within 16 of the node's in a slice that keeps gaining can still die with payments that are then denied. So can any such holder if the node crashes before it has left, since that fingerprint is not saved.
-  Without the threshold, scattered late stamps would leave something unproven whenever a peer leaves ([T33](bug-T33-unproven-for-a-lifetime.md)). That cost was not measured, and no seed is known for this form.
+  Without the threshold, scattered late stamps would leave something unproven whenever a peer leaves ([T33](bug-T33-unproven-for-a-lifetime.md)). That cost was not measured. 6012298 may be this form.
 
-Both seeds have tests that are expected to fail.
+All six seeds have tests that are expected to fail.

@@ -84,6 +84,10 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 
 // `journal/bug-W155-more-worlds-that-fail.md`
 known_to_fail! {
+    a_holder_is_cut_off_with_one_payment_of_a_slice_that_keeps_gaining: 6012298 breaks Shown,
+    a_slow_holder_falls_silent_after_others_have_met_its_count: 6013016 breaks Claimed,
+    a_holder_on_a_thin_line_is_paused_amid_its_backlog: 6013139 breaks Shown,
+    a_holder_goes_down_while_the_nodes_own_line_is_thin: 6103839 breaks Shown,
     a_peer_says_that_it_has_sent_what_it_could_not_read: 915752 breaks Ready,
     a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
 }
