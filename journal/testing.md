@@ -90,6 +90,45 @@ The final checks found W203, N75, H85, T110 and T113.
 
 **Not attacked:** T108 to T110, and T37's window and pace. The testers found no loss this time, but `4adbed13` has one that W201's fix ends: root renames a copy over the active segment. Wrong answers are not falling.
 
+## `9cf65797`: the known losses, and questions before a denial
+
+[The fixes were tried on real nodes](trying-the-last-fixes.md) by someone who wrote none of them, and [every changed test was read](changed-tests.md) by another.
+Snapshots, the last three fixes of W155, and the fetching of names came after both. These checks are of the last commit that changes the product, in the dev profile, on a crowded machine:
+
+| Check | Outcome |
+|---|---|
+| The record of clients' answers, checked against each promise (seed 481207) | 52 kept, none broken. A7 and R4 were not tested |
+| 1,000 fresh worlds of real nodes, from seed 1400000 | WORLDS |
+| W203's world, 960474 | Passed ten times of ten |
+| The 47 known cases of `answers/`, `clocks/` and `api/` | 46 kept. W68's cannot be set up, since a node now waits to be told the time, and passes as it is in `audit/cases`. The other 47 were not run |
+| `tumult` | TUMULT |
+| A heal beside one listener's doubt | HEAL |
+| 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bug-W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
+| Five million imported, on a disk, with four cores | FIVE |
+
+Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers that were 503. The limit is 5%. No run lost an OK that had a copy, or gave an answer that its checker counts as wrong:
+
+| Run | Fresh 404s | Digests | Listings | `/readyz` | Verdict |
+|---|---|---|---|---|---|
+| `--spend-others 0`, seed 1 | 3.7% | **9.5%** | **10.2%** | 1.5% | **Failed.** One newcomer kept a debt (T33) |
+| Seed 2 | 3.3% | **5.6%** | **6.1%** | 1.6% | **Failed.** The same |
+| Seed 3 | 1.9% | 2.3% | 2.3% | 0.9% | Passed |
+| The defaults, seed 4 | LIFE4 |
+
+The first three had one, two and five 404s within 10 s of the heal, which the checker excuses. They were not traced. All three seeds had passed [with snapshots for every backlog](snapshots.md), on an earlier commit.
+
+Earlier on the same day:
+
+| Commit | Check | Outcome |
+|---|---|---|
+| `07c4e500` | The acceptance check | **`seeds_file` failed.** It has a new listener accept while its other seeds are down, which the contract's new rule of time forbids. [One exception](clock-rules.md) keeps both nearly whole |
+| `2dde03e3` | `.ci/run` | **Failed** in clippy |
+| `bc61822e` | `.ci/run` | Every test passed. **The README's test network then gave no verdict,** since other work filled the machine |
+| `15da9c41` | 200 fresh worlds, from seed 1200000 | 192 passed, 3 had not settled, 3 starved, and **2 refused digests to the end**: 1200009, [since fixed](digests-and-names.md#names-that-the-flood-does-not-bring), and 1200124 (T115) |
+| Several | The audit's trials, not all of them | **`payees`, `doubt`, `netgroups`, `nicked`, `restored` and `disks` each failed** on a refusal or a late digest, most like T113, and `squeezed` on T41. None was traced |
+
+Leads, none traced: a healthy listener refused for 87 s after its peer's pause, with no debt. Oracle seed 915752 gave a wrong digest on some commits and not on later ones, with no fix aimed at it. Seed 110 of `busy` passes with only one of four values that were tried for a burst of names.
+
 ## Checks
 
 | Commit | Check | Outcome |
@@ -189,6 +228,15 @@ With those faults, the time to an OK at p99 was 7.9 and 13.7 s. That was not tra
 
 Since `4adbed13`: a listener that comes from 0.1.0 waits 33 s for its diallers. A dialler's backlog, or a stranger's 84 payments a second, stops a listener's 404s (T111), and so does a peer's stop, for up to 10 s.
 Followers can warn in vain (T82), a listing takes one more request, and the bridge holds more payments back for 15 s. A node takes up to 5 MB more, and each segment two more empty files. Nothing is new on the wire.
+
+Since `c1710f9c`, on Kestrel's rig: 120 nodes at the peak, with 32 links and nobody asking, three runs each, in turn. All six passed.
+
+| | Overhead, B | p99, s | CPU, µs | Mean memory, MiB |
+|---|---|---|---|---|
+| `c1710f9c` | 4.85, 5.12, 5.10 | 1.09, 1.09, 1.02 | 10.8, 8.0, 7.3 | 42.5, 42.6, 42.3 |
+| `9cf65797` | 4.94, 4.89, 5.12 | 1.13, 1.06, 1.07 | 7.6, 7.8, 8.6 | 43.7, 43.5, 44.6 |
+
+Without their test files, the crates have grown from 61,202 lines to 64,390. The protocol went from 29,596 to 33,654, since questions, names and snapshots stand beside the old proof, and the store from 10,837 to 8,939.
 
 ## Leads
 

@@ -178,6 +178,15 @@ fn what_a_stranger_has_named_stops_no_other_nodes_digests() {
     assert_eq!(network.await_answer(DAVE, ALL), Answer::Denied);
 }
 
+/// T115.
+#[test]
+#[should_panic(expected = "a stranger's word")]
+fn nor_should_it_stop_that_nodes_own_until_it_expires() {
+    let (mut network, _) = named_by_one_that_has_lost_it(ALICE);
+    network.run_for(seconds(60));
+    assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied, "a stranger's word still stops it");
+}
+
 #[test]
 fn strangers_cannot_take_the_room_for_an_outbound_peers_names_nor_much_of_the_line() {
     let strangers = 3..15;
