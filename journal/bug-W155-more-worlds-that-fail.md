@@ -61,7 +61,7 @@ None of these needed a new message. Each node had been told that its peer differ
 
 | Seed | Cause | Now |
 |---|---|---|
-| 913786 | Two nodes' clients fill one slice for seconds. Something is always in flight there, so the holder's fingerprint became no claim. Its count was up to 610 ahead of a peer's, or 1,900 behind, and the other's payments met it | Where an outbound peer's count is 16 or more from the node's in such a slice, its last fingerprint is kept for 30 s (`readiness/crowded.rs`). If it leaves, the slice is unproven |
+| 913786 | Two nodes' clients fill one slice for seconds. Something is always in flight there, so the holder's fingerprint became no claim. Its count was up to 610 ahead of a peer's, or 1,900 behind, and the other's payments met it | Where an outbound peer's count is 16 or more from the node's in such a slice, its last fingerprint is kept for 30 s (`readiness/crowded.rs`). If it leaves, the slice is unproven. That first held for slices of any size, and a starved heal in the simulator then left nodes 33 s behind, where 30 are allowed. Asking for a difference of 512 lost this seed again. Now one of the two must hold 512, which is more than a slice of the peak |
 | 6002889 | A holder came back from a cut, delivered about 20 of 30, and died within a second, amid its first comparison. The rule for 4000073 ended with the first delivery | It also holds until a comparison on that link has ended |
 | 5002177, as shrunk | A capped peer's line was full of the flood, 30 s late, and the backlog waited behind that. Those stamps were not open, so the catch-up timed out | While none vouches, any late stamp puts off the timeout if a trusted peer brings it that has shown more than has come |
 

@@ -93,18 +93,19 @@ The final checks found W203, N75, H85, T110 and T113.
 ## `9cf65797`: the known losses, and questions before a denial
 
 [The fixes were tried on real nodes](trying-the-last-fixes.md) by someone who wrote none of them, and [every changed test was read](changed-tests.md) by another.
-Snapshots, the last three fixes of W155, and the fetching of names came after both. These checks are of the last commit that changes the product, in the dev profile, on a crowded machine:
+Snapshots, the last three fixes of W155, and the fetching of names came after both. These checks are of `9cf65797`, in the dev profile, on a crowded machine.
+The product has changed once since: that commit **failed a long heal of the simulator**, and its rule for crowded slices [was narrowed](bug-W155-more-worlds-that-fail.md).
 
 | Check | Outcome |
 |---|---|
 | The record of clients' answers, checked against each promise (seed 481207) | 52 kept, none broken. A7 and R4 were not tested |
-| 1,000 fresh worlds of real nodes, from seed 1400000 | WORLDS |
+| 1,000 fresh worlds of real nodes, from seed 1400000 | 960 passed, 24 had not settled, 14 starved, and **2 failed**, neither by a wrong answer. 1400030 refused digests to the end ([T115](bug-T115-a-name-stops-digests-until-expiry.md)). In 1400834 a third of the payments took 10 to 17 s, with the machine's load over 100. Four more runs of it passed, as did four of `c1710f9c` |
 | W203's world, 960474 | Passed ten times of ten |
 | The 47 known cases of `answers/`, `clocks/` and `api/` | 46 kept. W68's cannot be set up, since a node now waits to be told the time, and passes as it is in `audit/cases`. The other 47 were not run |
-| `tumult` | TUMULT |
-| A heal beside one listener's doubt | HEAL |
+| `tumult` | No promise broken in eight runs of eight |
+| A heal beside one listener's doubt | Only that listener refused, from 5 s after the heal on |
 | 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bug-W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
-| Five million imported, on a disk, with four cores | FIVE |
+| Five million imported, on a disk, with four cores | 25.7 s, and 23.7 s for a second run that sends nothing |
 
 Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers that were 503. The limit is 5%. No run lost an OK that had a copy, or gave an answer that its checker counts as wrong:
 
@@ -113,9 +114,9 @@ Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers t
 | `--spend-others 0`, seed 1 | 3.7% | **9.5%** | **10.2%** | 1.5% | **Failed.** One newcomer kept a debt (T33) |
 | Seed 2 | 3.3% | **5.6%** | **6.1%** | 1.6% | **Failed.** The same |
 | Seed 3 | 1.9% | 2.3% | 2.3% | 0.9% | Passed |
-| The defaults, seed 4 | LIFE4 |
+| The defaults, seed 4 | **29.8%** | **37.8%** | **36.9%** | **19.8%** | **Failed.** Not traced. The defaults have wallets inherit stamps, which is not yet cured |
 
-The first three had one, two and five 404s within 10 s of the heal, which the checker excuses. They were not traced. All three seeds had passed [with snapshots for every backlog](snapshots.md), on an earlier commit.
+They had one, two, five and four 404s within 10 s of the heal, which the checker excuses. They were not traced. All three seeds had passed [with snapshots for every backlog](snapshots.md), on an earlier commit.
 
 Earlier on the same day:
 

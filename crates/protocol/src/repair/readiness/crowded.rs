@@ -15,6 +15,8 @@ use crate::wire::{Fingerprint, SliceFingerprint};
 
 /// Scattered late stamps differ by less, and would leave something unproven whenever a peer leaves.
 const FAR_FROM: u64 = 16;
+/// More than a slice of the peak has. A flood that merely lags leaves ordinary slices as far apart.
+const CROWDED_FROM: u64 = 512;
 /// The oldest are dropped.
 const SLICES_MAX: usize = 64;
 
@@ -26,7 +28,9 @@ impl Crowded {
     /// The peer differs in a slice that is not the flood's, where the node holds so many.
     pub fn note(&mut self, now: Instant, slice: Slice, theirs: SliceFingerprint, ours: u64) {
         let is_kept = self.0.get(&slice).is_some_and(|&(at, _)| now - at < TIMEOUT);
-        if is_kept || theirs.is_in_flight && theirs.whole.count > 0 && theirs.whole.count.abs_diff(ours) >= FAR_FROM {
+        let count = theirs.whole.count;
+        let is_far = count > 0 && count.max(ours) >= CROWDED_FROM && count.abs_diff(ours) >= FAR_FROM;
+        if is_kept || theirs.is_in_flight && is_far {
             self.0.insert(slice, (now, theirs.whole));
         }
         if self.0.len() > SLICES_MAX {
