@@ -10,9 +10,9 @@ Changes that only add tests or reword code are left out. The sections before [th
 ## A scenario that was bent to fit
 
 From `26d6844` to `1d7bf38`. **`sim-discovery.toml`** demands that no link is missing at the end. As that proved slow to come, its warm-up went from 14 s to 29, 69 and 109 s, and its rate from 20 to 2.
-At 14 s, [50 of 64,000 links were missing](referrals.md#the-last-links-are-slow-to-find) among 2,000 nodes. The cause [was then found](referrals.md#the-address-book-was-stale), and the warm-up and the rate are as they were.
+At 14 s, [50 of 64,000 links were missing](decisions/referrals.md#the-last-links-are-slow-to-find) among 2,000 nodes. The cause [was then found](decisions/referrals.md#the-address-book-was-stale), and the warm-up and the rate are as they were.
 
-The other changes were sound. The three `fleet-*.toml` drain for 16 s, where it was 12 or 15, which [no failure prompted](fleet.md#mistakes). **links** is not judged among attackers, whom no earlier scenario had.
+The other changes were sound. The three `fleet-*.toml` drain for 16 s, where it was 12 or 15, which [no failure prompted](decisions/fleet.md#mistakes). **links** is not judged among attackers, whom no earlier scenario had.
 The checker's excuses for a stopped origin and for orphans of a wiped node were narrowed, and four changes that undo a part of that each fail one or two of its tests.
 
 ## Replacing a check that was wrong
@@ -110,7 +110,7 @@ The new test with slow senders allowed 20 s, and so did not check the promise of
 | The choice of `152db60` over judging all by pace; giving up a stale request that another peer offers | Not by those two tests |
 | All three changes for thin uplinks at once | By no test of the protocol or the simulator |
 
-The rule for overloaded nodes [was then removed](slow-nodes.md#why-it-went), and the attacks tried again:
+The rule for overloaded nodes [was then removed](decisions/slow-nodes.md#why-it-went), and the attacks tried again:
 
 | | `d04bba8` | `9419104` | `2ea222c` |
 |---|---|---|---|
@@ -149,11 +149,11 @@ p99 is over the 20 s after they turn. One inbound stranger keeps the node catchi
 | 31 of 32, with no stranger | 9 of 12; in two, p99 was over 30 s | The same |
 
 With only the later hedging of that commit left, the third and fourth rows are 0 and 5 of 60, and no story noticed if that was taken out. Honest cases cost little: upstream peers that were cut off or paused gave at most 1.4 s on both commits,
-and two that talked but sent no bodies gave 3.1 to 4.3 s, from 1.6 to 1.7. The change was taken back. **The first column was a finding too,** since the list of promises admitted only slow senders, and only 13 s. It led to [the second design](second-design.md).
+and two that talked but sent no bodies gave 3.1 to 4.3 s, from 1.6 to 1.7. The change was taken back. **The first column was a finding too,** since the list of promises admitted only slow senders, and only 13 s. It led to [the second design](decisions/second-design.md).
 
 ## The second design
 
-It lists [the stories that ask less of it](second-design.md#tests-that-ask-less). The audit itself changed too:
+It lists [the stories that ask less of it](decisions/second-design.md#tests-that-ask-less). The audit itself changed too:
 
 | Change to the audit since `b743d6d` | As strict? |
 |---|---|
@@ -174,13 +174,13 @@ And from `9624f89` to `99054ae`:
 | Three stories turn pushes off: links that die after the requests, no news, and expiry on the way | The same of announcements, but **no longer of the default settings** |
 | A submission must be unbroadcast after 40 ms, where it was 100 | Slightly less. The half second stands |
 | The rate of admission after an overload was to be 50 to 150% of the old one | **Gone** with that design. The new test bounds its share of the time |
-| The tests of [two rules that bought nothing](ablations.md#gone) | **Gone** with them. `a_backlog_does_not_queue_ahead_of_the_flood` is unchanged |
-| A peer cannot write a long line of the log | **Gone**, [on purpose](log-formats.md) |
+| The tests of [two rules that bought nothing](decisions/ablations.md#gone) | **Gone** with them. `a_backlog_does_not_queue_ahead_of_the_flood` is unchanged |
+| A peer cannot write a long line of the log | **Gone**, [on purpose](decisions/log-formats.md) |
 | `sim-kestrel.toml` warms up for 6 s at 100 tx/s, and allows 1.5 s, not 4 | A tighter limit on an easier load: a cold start is no longer judged |
 | `fleet-partition.toml` and `fleet-peak.toml` have families, and other times | Stricter |
 | The checker's sets, and the real times of a cut | Yes. It does not time *distant* nodes, which only the new `sim-uneven.toml` has |
 
-And with [the shorter wait for a recent miss](siege.md#how-long-a-miss-waits), and [the overdraft for orphans](orphans.md):
+And with [the shorter wait for a recent miss](decisions/siege.md#how-long-a-miss-waits), and [the overdraft for orphans](decisions/orphans.md):
 
 | Change | As strict? |
 |---|---|
@@ -211,7 +211,7 @@ Again by a reviewer who wrote none of it. Each fix was also taken out of `be02ab
 
 | Change | As strict? |
 |---|---|
-| The checker's 30 s for an only copy [leave out the time for which its node was cut off alone](partitions.md#cut-off-twice-and-then-wiped) | Yes, and the old rule was wrong: it demanded a transaction 24 s after a heal, and after its only copy was destroyed. A node that sits on one for 30 s of being connected still fails, and so does any that some node holds and another lacks |
+| The checker's 30 s for an only copy [leave out the time for which its node was cut off alone](decisions/partitions.md#cut-off-twice-and-then-wiped) | Yes, and the old rule was wrong: it demanded a transaction 24 s after a heal, and after its only copy was destroyed. A node that sits on one for 30 s of being connected still fails, and so does any that some node holds and another lacks |
 | In its draft, the same longer time exempted an orphan from being timed | **No.** Nothing there asks whether the wipe took the parent, so a child that came 14 s after a heal with a limit of 10 passed. That excuse keeps its old length, and `a_cut_before_a_wipe_does_not_excuse_a_late_orphan` fails on the draft. It may wrongly blame a node whose orphan did lose its parent so, which has not been seen |
 | `990e0fc`: a newcomer among clients with wrong clocks has 37 s to be ready, not 32 | **No.** The test was right, and followed the code: the node now takes 35 s, where it took 30. The list of promises admits that. If only what a pull brings earned the grace, the 32 s would hold, and no story or test of readiness would fail. So nothing tests the half of the rule that costs the 5 s |
 | `d90fb10`, `990e0fc`: three more tests of readiness | They only add. The one of what was announced fails if the flood's debts are ignored, and the one of the timeout without either the last look or the grace. The one of what the flood brings fails with all of `d90fb10` out, but **no test of readiness notices if only an old arrival by the flood is ignored** |
@@ -244,7 +244,7 @@ Again by a reviewer who wrote none of it. All 203 stories pass on `6b4470a`. Wit
 | Change | As strict? |
 |---|---|
 | `5b39aa9`: the first peer to be linked does not decide while another is being dialled | It only adds, and fails with "it is ready too soon" without its fix. The fix waits until 3 s after the return at most, so a dial that never ends cannot hold a node, and one that takes longer is not waited for |
-| `5edda3a`: a newcomer among clients with wrong clocks has 32 s again | Stricter: the old limit is back. A test of the timeout still fails if the grace is taken out altogether. [The 24 harsh runs](readiness.md#the-flood-brings-old-transactions-too) had the wider grace, and I did not repeat them |
+| `5edda3a`: a newcomer among clients with wrong clocks has 32 s again | Stricter: the old limit is back. A test of the timeout still fails if the grace is taken out altogether. [The 24 harsh runs](decisions/readiness.md#the-flood-brings-old-transactions-too) had the wider grace, and I did not repeat them |
 | `6b4470a`: strangers that also fill a payment's slice, in eight cases | Stricter. The old case is the first, with the same 10 s. It fails if a begun claim is forgotten, or must yield, or if only a failed sketch counts as begun. A liar can make its claims count as begun, but the limits on its claims, window, speculation and work still apply |
 
 ## From `6b4470a` to `fc9a6f0`
@@ -273,7 +273,7 @@ No scenario of 0.1.0 has changed. Of its 812 named tests, three are gone, and th
 | The unit tests of the clock, the requests, the pulls and the pace pass other arguments | Yes. Each outbound peer has a vote of its own, the window has its old floor, and every claim counts, as it did there |
 | The search allows `busy` if a pool is limited | Yes. Only seeds from 1,000,000 on draw that, and the earlier ones draw what they did |
 | The store's `ancestry.rs` has a second search | Yes. The first draws the same steps from the same seeds |
-| `f1fa42b`: `a_clock_that_is_behind_does_not_hold_up_a_heal` has 500 payments of 4 kB a second, where it had 3,000 of 400 B, and 18 s, where it had 15 | **No.** It gained a case, and lost the one that first showed [N18](bug-N18-slow-clock-holds-up-a-heal.md). That is back, unchanged, as `nor_a_heal_of_many_small_payments`, and passed at the first try |
+| `f1fa42b`: `a_clock_that_is_behind_does_not_hold_up_a_heal` has 500 payments of 4 kB a second, where it had 3,000 of 400 B, and 18 s, where it had 15 | **No.** It gained a case, and lost the one that first showed [N18](bugs/closed/N18-slow-clock-holds-up-a-heal.md). That is back, unchanged, as `nor_a_heal_of_many_small_payments`, and passed at the first try |
 | `aaaa688`: `a_node_whose_clock_is_refuted_does_not_blame_the_stamp_of_a_repeat` has become a test of the node, as the rule moved to the driver | **Narrower:** it tries only a clock that is behind, where the story also tried one that is ahead. One line of the driver serves both. [Since restored](#three-tests-made-as-strict-as-they-were) |
 | `96eb5ef`: `nor_if_it_has_been_linked_for_long` has other times and stamps | Yes. It was an expected failure, and expects the same message |
 | `a_wiped_node_denies_nothing…` repeats a submission while the answer is "disk is falling behind" | **Still looser than in 0.1.0**, which took the first answer. A sync that is overdue must get that answer at once, so the old form can fail on a slow disk. Any other refusal fails it, unless the node was held up for half a second |
@@ -303,7 +303,7 @@ By a reviewer who wrote none of it.
 
 | Change | As strict? |
 |---|---|
-| `20b01d8`: `a_node_dials_itself_only_once` became two tests | The old one required [N8](bug-N8-seed-that-led-to-itself.md) itself: that a node with no other link never tries its seed again. The same assertion now holds for 1,000 s, not 60, of a node that has all its links. The other test bounds the dials, and adds that none becomes a link. Sound |
+| `20b01d8`: `a_node_dials_itself_only_once` became two tests | The old one required [N8](bugs/closed/N8-seed-that-led-to-itself.md) itself: that a node with no other link never tries its seed again. The same assertion now holds for 1,000 s, not 60, of a node that has all its links. The other test bounds the dials, and adds that none becomes a link. Sound |
 | `20b01d8`: `Network::balance` | It only adds |
 
 ## Correctness: the API, the client, the bridge, and the cases with real processes
@@ -351,11 +351,11 @@ By a reviewer who wrote none of the node, and none of the changes in the first t
 
 | Change | As strict? |
 |---|---|
-| `d8ec5d4`: the checker let a child precede a parent that had expired by the node's own clock | No, and it is undone. The old rule already went by the fastest steady clock, so that error counted twice. And a clock that had jumped by hours excused every order, which is [W10](bug-W10-child-before-parent.md). With the old rule, `wallets-wipe.toml` and `clock-jumps.toml` pass on 10 nodes, and so do the search's 52 seeds that the tests run |
+| `d8ec5d4`: the checker let a child precede a parent that had expired by the node's own clock | No, and it is undone. The old rule already went by the fastest steady clock, so that error counted twice. And a clock that had jumped by hours excused every order, which is [W10](bugs/closed/W10-child-before-parent.md). With the old rule, `wallets-wipe.toml` and `clock-jumps.toml` pass on 10 nodes, and so do the search's 52 seeds that the tests run |
 | `d8ec5d4`: the checker lets a restarted node fetch again what is alive by its own clock | The old rule was wrong: by the contract a node trusts a clock that nothing refutes, and waits for a parent that has not expired. But the new one excused any error, and now excuses `max-clock-error` at most |
 | The simulator's pool hides and expires in two steps | Yes. That is what the store does. The twin test still compares every answer, and the size once both steps are done |
 | The test network lists a node that has just been ready with `partial=true` | Yes. What it holds is judged at the same moment. The contract no longer says that a node stays ready |
-| The audit takes `not_ready` in place of a 404 at any time | The old rule required [W1](bug-W1-denials-while-behind.md). But the new one would pass a node that never denies. Now a node must say 404 within 3 s if no fault is within 30 s, and at the end of each trial |
+| The audit takes `not_ready` in place of a 404 at any time | The old rule required [W1](bugs/closed/W1-denials-while-behind.md). But the new one would pass a node that never denies. Now a node must say 404 within 3 s if no fault is within 30 s, and at the end of each trial |
 | The audit waits up to 35 s for a whole listing | Not for "a ready node has caught up", which then judged what the node held later. That lists at once again, with `partial=true` |
 | `.ci/api/hooks.py` | It only adds extreme values |
 | Thirteen new scenarios | None was changed. The eight that are reproducers have the same settings and limits as before |
@@ -364,8 +364,8 @@ These are the reviewer's own. Someone else has [checked them](#correctness-the-a
 
 | Change | Why |
 |---|---|
-| The audit's readers and waiters take `busy` from a node that says that it is stopping, if it got SIGTERM and exits within 3 s | Such a request used to get no answer, which was never judged. [H14](bug-H14-submissions-unanswered.md) made it an answer |
-| `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The contract asks for 503, and a node that takes nothing from its peers is behind. Its 3 s to work again are unchanged: see [T11](bug-T11-slow-after-failed-reads.md) |
+| The audit's readers and waiters take `busy` from a node that says that it is stopping, if it got SIGTERM and exits within 3 s | Such a request used to get no answer, which was never judged. [H14](bugs/closed/H14-submissions-unanswered.md) made it an answer |
+| `disks` takes `not_ready` as well as `busy` for a digest while reads fail | The contract asks for 503, and a node that takes nothing from its peers is behind. Its 3 s to work again are unchanged: see [T11](bugs/open/T11-slow-after-failed-reads.md) |
 
 ## Correctness: sweeps and thin lines
 
@@ -423,7 +423,7 @@ These are their author's account. Someone else has [checked them](#correctness-t
 
 | Change | Why |
 |---|---|
-| `stories/repair.rs`: the even split is that of 0.1.0 again | The duplicates were a defect, [T14](bug-T14-two-copies-to-one-peer.md) |
+| `stories/repair.rs`: the even split is that of 0.1.0 again | The duplicates were a defect, [T14](bugs/closed/T14-two-copies-to-one-peer.md) |
 | `audit/`: every `not_ready` from a node that has been ready since its start is judged, whatever was asked | As in 0.1.0 it fails the trial, unless the contract now demands it: up to 10 s after a fault of that very node, 30 s after a partition, or 3 s after a short stall that the shim has seen. A restart, or another node's fault, excuses nothing. It began with 10 s for partitions too, which `netgroups` exceeded within its heal. `--plant needless-doubt` fails it |
 | `strangers_and_clocks.rs`: the helper of T13's stories takes the error | Both earlier stories have the same inputs and assertions |
 | `what_a_peer_had_shown_in_an_earlier_run_is_still_owed` waits 2 s | Stricter: it passed with the saved debts ignored |
@@ -453,13 +453,13 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 
 | Change | Why |
 |---|---|
-| `busy` is not counted if it says that it may be a repeat, the stamp was too old when sent or when the node woke, and a fault had struck that node within 10 s | The contract demands that answer. `expiry` got it 36 times in 34,204, for what its wallets had sent to a paused or dead node, and one in 1,000 is allowed. A stamp that grows old inside the node, as in [T18](bug-T18-child-grows-old-while-it-waits.md), still counts |
+| `busy` is not counted if it says that it may be a repeat, the stamp was too old when sent or when the node woke, and a fault had struck that node within 10 s | The contract demands that answer. `expiry` got it 36 times in 34,204, for what its wallets had sent to a paused or dead node, and one in 1,000 is allowed. A stamp that grows old inside the node, as in [T18](bugs/closed/T18-child-grows-old-while-it-waits.md), still counts |
 
 ## Correctness: the store's model, and the tests made strict again
 
 | Change | As strict? |
 |---|---|
-| `faults.rs` follows a transaction to an earlier file that holds its bytes | **It was not.** That also excused a later copy that was dropped after the injury, which is [L13](bug-L13-dropped-for-a-removed-copy.md) itself. It now excuses only one that had gone by then, or that a rewrite under way may have left out. An outage of the earlier file counts likewise, or it could fail the test by chance |
+| `faults.rs` follows a transaction to an earlier file that holds its bytes | **It was not.** That also excused a later copy that was dropped after the injury, which is [L13](bugs/closed/L13-dropped-for-a-removed-copy.md) itself. It now excuses only one that had gone by then, or that a rewrite under way may have left out. An outage of the earlier file counts likewise, or it could fail the test by chance |
 | `stories/repair.rs`: the even split | Yes. It is that of 0.1.0, byte for byte |
 | `audit/`: each `not_ready` needs a cause | Yes, by reading. 0.1.0 allowed none after the first ready, and the contract now demands one after a pause or a silence. It judges more requests than 0.1.0 did. The 30 s after a partition, at every node, are the promised time for a heal |
 | `strangers_and_clocks.rs`: the helper takes the error | Yes. Same inputs and assertions, and one more case |
@@ -511,7 +511,7 @@ One thing could slip through: that answer to a repeat which the node does hold. 
 | `a_surge_beyond_the_processors_keeps_its_limits` | Became a plain test | The same limits and seeds with `ALL_SEEDS`, but 15 is an expected failure of its own. CI runs that, and 1 and 2, which had failed |
 | `distant_peers_do_not_make_a_small_network_busy` | Became a plain test | As strict |
 | The helpers of admission's tests | Say whether a submission is let in, and take a load | As strict |
-| `a_full_uplink_is_a_vote_...` | Demands that votes alone do not shut the node, and that one peer that is behind does | The old demand broke [H4](bug-H4-false-alarm.md)'s rule |
+| `a_full_uplink_is_a_vote_...` | Demands that votes alone do not shut the node, and that one peer that is behind does | The old demand broke [H4](bugs/closed/H4-false-alarm.md)'s rule |
 
 ## Correctness: the store's tightened model
 
@@ -577,12 +577,12 @@ A full node now carries payments between its peers, so a story in which one lies
 
 | Change | Why, and whether it is as strict |
 |---|---|
-| `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bug-T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked by a second reader, and as strict: it still allows one answer only, and no OK. The contract lets a child whose parent did not come while it could be accepted be sent again, and that repeat gets `clock` |
+| `a_child_whose_stamp_grows_too_old_while_it_waits_is_not_promised_less_than_a_ttl` demands `missing_parents` in place of `clock` | It pinned [T18](bugs/closed/T18-child-grows-old-while-it-waits.md): its node is catching up when the parent comes, so a client would have heard `busy`. An early child is promised `accepted` or `missing_parents`. The story is the same, it now names the parent, and it also demands that the child is not held. Checked by a second reader, and as strict: it still allows one answer only, and no OK. The contract lets a child whose parent did not come while it could be accepted be sent again, and that repeat gets `clock` |
 
 ## With the fixes for N28, N29, L27 and H29
 
 Checked by somebody who did not write them. The two changes to harnesses are as strict. **The first row was looser:** the old test also showed that a slow answer
-hides no restart within 5 s, and no new one did. That was [L31](bug-L31-slow-answer-hides-a-restart.md), and `nor_does_it_hide_a_restart` now demands it.
+hides no restart within 5 s, and no new one did. That was [L31](bugs/closed/L31-slow-answer-hides-a-restart.md), and `nor_does_it_hide_a_restart` now demands it.
 Since then the proxy can edit a status, and the clients' `Node` can log to a pipe. No test's assertions or limits have changed with that.
 A third person has checked both against the diff, and they are as strict. The proxy passes a status on unchanged unless a test says otherwise, a backlog is still paid before the bridge starts,
 and `restart` has the same arguments and log. One weakness of the two new tests that edit a status: they replace text, and would pass without showing anything if the JSON were spelt otherwise.
@@ -630,7 +630,7 @@ No promise was broken. The contract makes that node catch up, demands `not_ready
 |---|---|
 | After failing reads alone, the digest must come in 3 s. After either outage, the node must accept, and list what it held, at 3 s | As before |
 | The digest is asked for every 20 ms from the recovery on. It must be whole or refused, and `busy` only in the first 3 s | Stricter: nothing was asked during those 3 s |
-| The outage at a heal comes three times. Each digest must come in 10 s, and one of them in 3 s | **Looser for a single slow return.** A cause that slows every return, as [T11](bug-T11-slow-after-failed-reads.md) did to 3.7 s, still fails it. T11's stories keep their limits |
+| The outage at a heal comes three times. Each digest must come in 10 s, and one of them in 3 s | **Looser for a single slow return.** A cause that slows every return, as [T11](bugs/open/T11-slow-after-failed-reads.md) did to 3.7 s, still fails it. T11's stories keep their limits |
 
 A third reader found the old limit not wrong: it is the one that showed T11, and a node meets it in most runs. So **each of the three returns must again give a digest in 3 s**.
 A miss is a known issue, T11, and is printed as `open`. The two looser limits still count, so that the issue cannot grow unseen.
@@ -642,7 +642,7 @@ But **the trial now passes where that of 0.1.0 failed**, so its passing does not
 
 | Change | Why it is as strict |
 |---|---|
-| Four tests in `tidewire: clocks.rs`, and those in `node: waiting.rs` that restart a day ahead, first remove the file `expiry`, as if the machine had been rebooted ([W44](bug-W44-clock-set-ahead-during-a-downtime.md)) | They are about a node that hides by a clock that is ahead, which it now does only then. Their assertions are unchanged. Without a reboot, `what_a_correction_expires_is_counted` had the same inputs as W44, and demanded its wrong answer |
+| Four tests in `tidewire: clocks.rs`, and those in `node: waiting.rs` that restart a day ahead, first remove the file `expiry`, as if the machine had been rebooted ([W44](bugs/closed/W44-clock-set-ahead-during-a-downtime.md)) | They are about a node that hides by a clock that is ahead, which it now does only then. Their assertions are unchanged. Without a reboot, `what_a_correction_expires_is_counted` had the same inputs as W44, and demanded its wrong answer |
 
 ## With the fixes for what was left of L15 and L22
 
@@ -744,7 +744,7 @@ Read a second time, with the next one: each is as strict.
 
 | Change | How strict it is |
 |---|---|
-| `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bug-T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
+| `wiped` prints a failure of "a node that has caught up says what is absent" as [T44](bugs/closed/T44-ready-a-moment-before-it-denies.md), and does not count it | The question and its moment are the same, and it is now an expected failure. A new check, which counts, allows 3 s |
 | `take_away` gives the file's name, and `put_back` is a function | The steps are the same |
 
 Somebody who had written none of these then read them, and three more that had not been listed:
@@ -793,7 +793,7 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 
 | Change | Verdict |
 |---|---|
-| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bug-T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
+| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bugs/open/T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
 | Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. A second reading is [below](#a-second-reading-of-balanced-and-two-reverts) |
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
 | The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
@@ -808,27 +808,27 @@ A second reader found the last two as strict. The first had lost the check that 
 
 | Change | Why it is as strict |
 |---|---|
-| `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` is removed | It demanded the brief debts that caused [T48](bug-T48-brief-debts-prove-nothing.md), and checked no answer. Two new stories check the answers in such a heal |
+| `a_node_that_is_short_of_time_does_not_spend_it_on_writing_out_all_that_peers_have_described` is removed | It demanded the brief debts that caused [T48](bugs/closed/T48-brief-debts-prove-nothing.md), and checked no answer. Two new stories check the answers in such a heal |
 
 ## A second reading of `balanced`, and two reverts
 
 | Change | Verdict |
 |---|---|
 | `balanced` prints T33 where a taker was killed with a debt on its disk | The timing is the old one, and no check of an answer is eased. **The excuse is wider than T33:** in such a round any node may refuse digests, for any cause, for 50 s in place of 30. Beyond that it counts. It was used in one run. Since the balancer leads to each listener in turn, it was not needed in four |
-| Undoing the fix for [T35](bug-T35-visits-to-a-liar.md) put `should_panic` back on `a_pause_during_a_visit_is_soon_over` | **Weaker than with that fix**, and as before it: the test is right, and the bug is open again. The stories that came with the fix went with it, and a new one shows the denial that it caused |
-| Undoing the fix for [T40](bug-T40-busy-beside-a-peer-that-fills.md) put it back on `a_node_whose_only_peer_fills_during_a_burst_soon_accepts_again` | The same. Its new story demands `busy` behind a thin line |
+| Undoing the fix for [T35](bugs/open/T35-visits-to-a-liar.md) put `should_panic` back on `a_pause_during_a_visit_is_soon_over` | **Weaker than with that fix**, and as before it: the test is right, and the bug is open again. The stories that came with the fix went with it, and a new one shows the denial that it caused |
+| Undoing the fix for [T40](bugs/closed/T40-busy-beside-a-peer-that-fills.md) put it back on `a_node_whose_only_peer_fills_during_a_burst_soon_accepts_again` | The same. Its new story demands `busy` behind a thin line |
 
 ## The audit's loss of power
 
 | Change | Why it is as strict |
 |---|---|
-| `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bug-W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
+| `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bugs/open/W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
 
 ## With the undoing of T47's fix
 
 | Change | Why, and whether it is as strict |
 |---|---|
-| `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` is expected to fail | [T47](bug-T47-wiped-during-a-pause.md) is open again. What it demands is unchanged |
+| `so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_paused` is expected to fail | [T47](bugs/closed/T47-wiped-during-a-pause.md) is open again. What it demands is unchanged |
 | The audit's `lose_power` no longer truncates a file that is wholly synced | Read by someone else: it leaves the same bytes as before, and only the file's time differs, which a real loss of power does not change |
 
 ## A second reading of the cut in the search, of that removal, and of the audit's narrower excuses
@@ -848,7 +848,7 @@ By somebody who had changed none of them.
 
 | Change | Why, and whether it is as strict |
 |---|---|
-| `sim: nor_do_they_begin_to_in_the_middle_of_a_long_heal` is expected to fail | **Weaker**, as its second reader found too. Its seed and limit are unchanged, but it passed before [W56's fix](bug-W56-backlog-behind-a-peer.md), and nothing was found that makes it pass again. Its promises are still demanded |
+| `sim: nor_do_they_begin_to_in_the_middle_of_a_long_heal` is expected to fail | **Weaker**, as its second reader found too. Its seed and limit are unchanged, but it passed before [W56's fix](bugs/closed/W56-backlog-behind-a-peer.md), and nothing was found that makes it pass again. Its promises are still demanded |
 | `on_the_next_seed_they_do_not` is new | The same on seed 2, which was known to pass when it was chosen. It fails if the fix that the other guarded is undone |
 
 ## With the fixes from `9969ad98` on
@@ -859,11 +859,11 @@ Each was read by somebody who had not made it. Only those that were found weaker
 |---|---|
 | Ten tests of the clock are expected to fail, unchanged | They are the cost of the rule (T13, W106, L42). Each has a sibling that passes. One `expected` text matches any seed |
 | The judge of `true_time`, in `ac6e47d3`, `428bf791` and `681fd130` | **Weaker** than its first form. It no longer judges denying, accepting or order once a node has jumped ahead with the peers that are left (T58's cost), and has two more allowances of time |
-| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up. It is back unchanged, as [T90](bug-T90-holder-waits-for-its-copiers.md)'s expected failure |
+| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up. It is back unchanged, as [T90](bugs/open/T90-holder-waits-for-its-copiers.md)'s expected failure |
 | `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker** at first. The old form is back unchanged under another name, and passes |
 | `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. The first is back unchanged, as an expected failure of T68. That expiry ends it is not tested, and the second no longer shows that the pause is the cause |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` | Still an expected failure, now for **fresh** and not for its sketches. It passed for some commits in between |
-| `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37. The old limit is back as an expected failure, [T83](bug-T83-starved-node-does-not-sweep.md) |
+| `a_strain_that_never_ends...` allows a starved node 90 s, not 20 | **Weaker**, on purpose, for T37. The old limit is back as an expected failure, [T83](bugs/open/T83-starved-node-does-not-sweep.md) |
 | `a_repeat_of_what_has_come_during_the_handover...` is replaced | It asserted L48. Its successor no longer tests a repeat |
 | `settings_that_an_earlier_release_has_adopted...` asks for `adopt` again | The cost of L46 |
 | The bridge's test of a partial node has only a unit test as its successor | **Weaker.** It was new, and pinned T64's cause |
@@ -947,9 +947,9 @@ From `c1710f9c` on, by somebody who had written none of it. **The lesson:** the 
 |---|---|
 | `what_is_fetched_again_is_listed_before_its_children` asks again after a 503 | The order is judged as before. But the refusal is new, came in four runs of four, and was not traced |
 | The oracle's search judges the status only with `FORM=status`, and six stories are excused from it | None of those six passed at `c1710f9c` |
-| What is left of [N26](bug-N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
+| What is left of [N26](bugs/open/N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
 | `pairs` excuses `busy` and `not_ready` at sound nodes near a wrong clock, `steps` has a fifth node, and `bequest` excuses 503 at all three | The contract allows those refusals, and no 404 or loss is excused. But a needless one would pass there |
-| Seed 110 of `busy` is unchanged, but the product was tuned to it | It passes with only [one of the constants that were tried](digests-and-names.md), so its pass is no evidence |
+| Seed 110 of `busy` is unchanged, but the product was tuned to it | It passes with only [one of the constants that were tried](decisions/digests-and-names.md), so its pass is no evidence |
 | Seed 915752 is expected to break only the rule of `/readyz` | At `2dde03e3` it gave a wrong digest too, and at `6d6e8f01` it does not. That fault may only have moved to other seeds |
 | Seed 913786 may break two rules, and not one | Both are W155 |
 | `arbitrary_messages` and `hostile_network` draw other histories from the same seeds | They send more kinds of message, and demand that each question is answered once |

@@ -92,19 +92,19 @@ The final checks found W203, N75, H85, T110 and T113.
 
 ## `9cf65797`: the known losses, and questions before a denial
 
-[The fixes were tried on real nodes](trying-the-last-fixes.md) by someone who wrote none of them, and [every changed test was read](changed-tests.md) by another.
+[The fixes were tried on real nodes](decisions/trying-the-last-fixes.md) by someone who wrote none of them, and [every changed test was read](changed-tests.md) by another.
 Snapshots, the last three fixes of W155, and the fetching of names came after both. These checks are of `9cf65797`, in the dev profile, on a crowded machine.
-The product has changed once since: that commit **failed a long heal of the simulator**, and its rule for crowded slices [was narrowed](bug-W155-more-worlds-that-fail.md).
+The product has changed once since: that commit **failed a long heal of the simulator**, and its rule for crowded slices [was narrowed](bugs/open/W155-more-worlds-that-fail.md).
 
 | Check | Outcome |
 |---|---|
 | The record of clients' answers, checked against each promise (seed 481207) | 52 kept, none broken. A7 and R4 were not tested |
-| 1,000 fresh worlds of real nodes, from seed 1400000 | 960 passed, 24 had not settled, 14 starved, and **2 failed**, neither by a wrong answer. 1400030 refused digests to the end ([T115](bug-T115-a-name-stops-digests-until-expiry.md)). In 1400834 a third of the payments took 10 to 17 s, with the machine's load over 100. Four more runs of it passed, as did four of `c1710f9c` |
+| 1,000 fresh worlds of real nodes, from seed 1400000 | 960 passed, 24 had not settled, 14 starved, and **2 failed**, neither by a wrong answer. 1400030 refused digests to the end ([T115](bugs/open/T115-a-name-stops-digests-until-expiry.md)). In 1400834 a third of the payments took 10 to 17 s, with the machine's load over 100. Four more runs of it passed, as did four of `c1710f9c` |
 | W203's world, 960474 | Passed ten times of ten |
 | The 47 known cases of `answers/`, `clocks/` and `api/` | 46 kept. W68's cannot be set up, since a node now waits to be told the time, and passes as it is in `audit/cases`. The other 47 were not run |
 | `tumult` | No promise broken in eight runs of eight |
 | A heal beside one listener's doubt | Only that listener refused, from 5 s after the heal on |
-| 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bug-W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
+| 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bugs/open/W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
 | Five million imported, on a disk, with four cores | 25.7 s, and 23.7 s for a second run that sends nothing |
 
 Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers that were 503. The limit is 5%. No run lost an OK that had a copy, or gave an answer that its checker counts as wrong:
@@ -116,7 +116,7 @@ Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers t
 | Seed 3 | 1.9% | 2.3% | 2.3% | 0.9% | Passed |
 | The defaults, seed 4 | **29.8%** | **37.8%** | **36.9%** | **19.8%** | **Failed.** Not traced. The defaults have wallets inherit stamps, which is not yet cured |
 
-They had one, two, five and four 404s within 10 s of the heal, which the checker excuses. They were not traced. All three seeds had passed [with snapshots for every backlog](snapshots.md), on an earlier commit.
+They had one, two, five and four 404s within 10 s of the heal, which the checker excuses. They were not traced. All three seeds had passed [with snapshots for every backlog](decisions/snapshots.md), on an earlier commit.
 
 After that last change, all side by side on one machine:
 
@@ -131,10 +131,10 @@ Earlier on the same day:
 
 | Commit | Check | Outcome |
 |---|---|---|
-| `07c4e500` | The acceptance check | **`seeds_file` failed.** It has a new listener accept while its other seeds are down, which the contract's new rule of time forbids. [One exception](clock-rules.md) keeps both nearly whole |
+| `07c4e500` | The acceptance check | **`seeds_file` failed.** It has a new listener accept while its other seeds are down, which the contract's new rule of time forbids. [One exception](decisions/clock-rules.md) keeps both nearly whole |
 | `2dde03e3` | `.ci/run` | **Failed** in clippy |
 | `bc61822e` | `.ci/run` | Every test passed. **The README's test network then gave no verdict,** since other work filled the machine |
-| `15da9c41` | 200 fresh worlds, from seed 1200000 | 192 passed, 3 had not settled, 3 starved, and **2 refused digests to the end**: 1200009, [since fixed](digests-and-names.md#names-that-the-flood-does-not-bring), and 1200124 (T115) |
+| `15da9c41` | 200 fresh worlds, from seed 1200000 | 192 passed, 3 had not settled, 3 starved, and **2 refused digests to the end**: 1200009, [since fixed](decisions/digests-and-names.md#names-that-the-flood-does-not-bring), and 1200124 (T115) |
 | Several | The audit's trials, not all of them | **`payees`, `doubt`, `netgroups`, `nicked`, `restored` and `disks` each failed** on a refusal or a late digest, most like T113, and `squeezed` on T41. None was traced |
 
 Leads, none traced: a healthy listener refused for 87 s after its peer's pause, with no debt. Oracle seed 915752 gave a wrong digest on some commits and not on later ones, with no fix aimed at it. Seed 110 of `busy` passes with only one of four values that were tried for a burst of names.
@@ -161,7 +161,7 @@ Leads, none traced: a healthy listener refused for 87 s after its peer's pause, 
 | Up to `b4b030e3` | The search `true_time` | One of 23,000 seeds failed, by a fault of its judge. On `9969ad98` it finds L37, L39, L40 and L45, but was not seen to find L38, L41 or L42 |
 | Up to `2b8069e8` | The search of small worlds | Seven known seeds fail (W125, T33). Of some hundred fresh ones, 153, 323 and 100983 were late past a full node, and 100152 never came to deny again |
 | `0b831476` | 80 real nodes on a quiet machine, in turn with 0.1.0 | **Failed** (T37): 41.4 s. 0.1.0 took 36.4 s, on memory that had not been used yet |
-| `ffa4a676` | The same, with a trace in the build | **Collapsed** (T37): not healed after 48 s, and 28% `busy`. [Four variants](bug-T37-long-heal-collapses.md#on-a-quiet-machine) |
+| `ffa4a676` | The same, with a trace in the build | **Collapsed** (T37): not healed after 48 s, and 28% `busy`. [Four variants](bugs/open/T37-long-heal-collapses.md#on-a-quiet-machine) |
 | `a21c845d` | The same, twice | **Failed** (T37): 32.7 and 38.0 s, with no `busy` |
 | `a21c845d` | 150 real nodes that start among wrong clocks, on a quiet machine | Passed: 1.6 s at p99, and no `busy`. Listeners had 29.6 B of overhead with 32 links, and 23.3 with 8 |
 | `5c0034d7` | `true_time`, 10,000 fresh seeds | **Two failed:** 315066 is L62, and 316739 was a fault of the judge. With L61's fix taken out, 5,000 seeds did not find that bug |
@@ -194,7 +194,7 @@ Leads, none traced: a healthy listener refused for 87 s after its peer's pause, 
 | `db025e4f` | `.ci/run`, on a crowded machine | All tests passed. **Its test network was overloaded**, so it ended with 2 |
 | Between | 11,500 fresh small worlds | **Four denied wrongly** (W155). 21 stayed unsure after a loss, and 8 were late. All those fail on `4adbed13` too |
 | Between | The store's search of faults, on about 2,000 fresh seeds | **Two failed.** 781757 is a gap in its model. **770094, a denial, is unexplained**, and did not repeat in 1,300 runs |
-| Between | The crowd of T37, 14 runs of eight builds | [Six did not heal](bug-T37-long-heal-collapses.md), among them `de78f2c9` twice. None of those had the flood's window held open |
+| Between | The crowd of T37, 14 runs of eight builds | [Six did not heal](bugs/open/T37-long-heal-collapses.md), among them `de78f2c9` twice. None of those had the flood's window held open |
 | `02b1127b` | T105's case | **Failed**, after three passes on its own branch. T105 is open again |
 | `d50f6144` | `.ci/run` | Passed. Its code is that of `a0269a96` |
 | `a0269a96` | The promises, on seeds 967961, 590918 and 806356, by a checker who wrote no code | 53 kept on the first and the last. **On 590918 two broke:** D5 (T4, 18.0 s), and S5 (T110, since fixed) |
@@ -252,8 +252,8 @@ Without their test files, the crates have grown from 61,202 lines to 64,390. The
 
 - A listing can give a payment twice just after a return from an earlier release. `adopt` does not end while reads fail, and a `pool/draft` of root's stops a start.
 - `wallet.html` once stuck to a cut-off node behind a balancer. An empty `Last-Event-ID` gets 400. A node whose room for orphans is full gains only 2,000 a second. Two walks left an empty file in quarantine after killed starts.
-- Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds, which [was looked for and not found again](only-the-node-writes.md#the-leads).
-- A data folder that is swapped under a running node has its small files unsynced, and a compaction within 5 s of a rename may overwrite a sound backup: [both are closed](only-the-node-writes.md#the-leads). A follower that moves within 12 s may miss `overdue`.
+- Mixed releases behind thin lines denied for 12 s in one world. A failed read of a segment's index at a start gave 404s for some seconds, which [was looked for and not found again](decisions/only-the-node-writes.md#the-leads).
+- A data folder that is swapped under a running node has its small files unsynced, and a compaction within 5 s of a rename may overwrite a sound backup: [both are closed](decisions/only-the-node-writes.md#the-leads). A follower that moves within 12 s may miss `overdue`.
 - A stale `debts.mark` after two passes of `rsync`, SIGHUP during a start, and a cursor after a restore under 0.1.0, all by reading. A wiped dialler with `--proxy` left all nodes refusing digests.
 - With a capped dialler, chains and a cut, all sound nodes refused 404s for a whole run.
 - Two full nodes in a row fall behind at 600 a second if half the stamps are late. A hostile first hop keeps its turn while a cap binds. A segment that is sealed during a slow `mv` gets no spare.

@@ -47,7 +47,7 @@ fn paths_that_turn_longer_do_not_pass_for_a_thin_uplink() {
     assert!(report.verdicts.iter().all(|it| it.kept || !["complete", "delivery"].contains(&&*it.promise)), "{report}");
 }
 
-/// A known issue: `journal/bug-T3-busy-with-an-idle-uplink.md`.
+/// A known issue: `journal/bugs/open/T3-busy-with-an-idle-uplink.md`.
 #[test]
 #[should_panic(expected = "busy without cause")]
 fn a_hiccup_on_long_paths_is_no_reason_to_be_busy() {
@@ -57,7 +57,7 @@ fn a_hiccup_on_long_paths_is_no_reason_to_be_busy() {
     }
 }
 
-/// A known issue: `journal/bug-T25-a-burst-on-cold-links.md`.
+/// A known issue: `journal/bugs/open/T25-a-burst-on-cold-links.md`.
 #[test]
 #[should_panic(expected = "busy without cause")]
 fn a_burst_on_cold_links_does_not_pass_for_an_overload() {
@@ -100,7 +100,7 @@ fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
     broken.map(|it| it.promise.to_string()).collect()
 }
 
-/// Seed 2 is expected to fail, and in just this way: `journal/bug-T12-overload-cpu-is-later.md`.
+/// Seed 2 is expected to fail, and in just this way: `journal/bugs/open/T12-overload-cpu-is-later.md`.
 #[test]
 fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge() {
     seeds(1..=4, []).into_par_iter().for_each(|seed| {

@@ -19,14 +19,14 @@ fn overhead_does_not_grow(text: &str) {
     }
 }
 
-/// `journal/bug-T8-growth-from-8-links-to-32.md` says why it does, here and below.
+/// `journal/bugs/open/T8-growth-from-8-links-to-32.md` says why it does, here and below.
 #[test]
 #[should_panic(expected = "overhead grew")]
 fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
     overhead_does_not_grow(include_str!("../../../scenarios/odd-clocks-clients.toml"));
 }
 
-/// A known issue: `journal/bug-T8-growth-from-8-links-to-32.md`.
+/// A known issue: `journal/bugs/open/T8-growth-from-8-links-to-32.md`.
 #[test]
 #[should_panic(expected = "overhead grew")]
 fn overhead_does_not_grow_with_the_links_without_the_flood() {

@@ -1,6 +1,6 @@
 //! Promises that are still broken. Each test is expected to fail, and does so at the first seed that breaks its promise.
 //!
-//! `journal/bug-T7-heal-short-of-processor-time.md` has the first, and `journal/bug-T9-other-broken-promises.md` the rest.
+//! `journal/bugs/open/T7-heal-short-of-processor-time.md` has the first, and `journal/bugs/open/T9-other-broken-promises.md` the rest.
 
 use std::ops::RangeInclusive;
 use tidewire_scenario::{Override, Plan, Report, Scenario};
@@ -25,7 +25,7 @@ fn keeps(promise: &str, text: &str, changes: &[&str]) {
 }
 
 /// A 56th of the peak, at 56 times the cost for each transaction. These processors carry the load itself in time.
-/// A known issue: `journal/bug-T7-heal-short-of-processor-time.md`.
+/// A known issue: `journal/bugs/open/T7-heal-short-of-processor-time.md`.
 #[test]
 #[should_panic(expected = "the promise `heal` is not kept")]
 fn nodes_that_are_short_of_processor_time_heal_in_thirty_seconds() {
@@ -34,7 +34,7 @@ fn nodes_that_are_short_of_processor_time_heal_in_thirty_seconds() {
     keeps("heal", include_str!("../../../scenarios/fleet-partition.toml"), &[network, load]);
 }
 
-/// A known issue: `journal/bug-T9-other-broken-promises.md`.
+/// A known issue: `journal/bugs/open/T9-other-broken-promises.md`.
 #[test]
 #[should_panic(expected = "the promise `slowdown` is not kept")]
 fn nodes_that_are_short_of_processor_time_do_not_slow_the_others() {
@@ -42,7 +42,7 @@ fn nodes_that_are_short_of_processor_time_do_not_slow_the_others() {
     keeps("slowdown", include_str!("../../../scenarios/slow-cpu.toml"), &[shrunk]);
 }
 
-/// A known issue: `journal/bug-T9-other-broken-promises.md`.
+/// A known issue: `journal/bugs/open/T9-other-broken-promises.md`.
 #[test]
 #[should_panic(expected = "the promise `storm` is not kept")]
 fn an_uneven_heal_costs_little_more_than_it_gains() {
@@ -50,7 +50,7 @@ fn an_uneven_heal_costs_little_more_than_it_gains() {
     keeps("storm", include_str!("../../../scenarios/partition-uneven.toml"), &[shrunk]);
 }
 
-/// A known issue: `journal/bug-T9-other-broken-promises.md`.
+/// A known issue: `journal/bugs/open/T9-other-broken-promises.md`.
 #[test]
 #[should_panic(expected = "the promise `delivery` is not kept")]
 fn one_honest_link_is_enough_though_it_is_long() {
@@ -68,7 +68,7 @@ fn distant_peers_do_not_make_a_small_network_busy() {
     keeps("busy", "warm_up = '10s'\nduration = '10s'", &[network, "load.rate=2000 load.skew=0"]);
 }
 
-/// A known issue: `journal/bug-T9-other-broken-promises.md`.
+/// A known issue: `journal/bugs/open/T9-other-broken-promises.md`.
 #[test]
 #[should_panic(expected = "the promise `overhead` is not kept")]
 fn listeners_that_trickle_cost_honest_ones_little() {

@@ -166,7 +166,7 @@ async fn a_ferried_load_may_wait_beside_a_links_megabyte_but_two_may_not() {
     assert!(outbox.push(Outgoing::Encoded(vec![0; 512 << 10])).is_ok());
 }
 
-/// A known issue: `journal/bug-H76-ferried-load-beyond-the-limit.md`.
+/// A known issue: `journal/bugs/open/H76-ferried-load-beyond-the-limit.md`.
 #[tokio::test]
 #[should_panic(expected = "bytes may wait")]
 async fn no_more_than_a_megabyte_should_wait_for_a_peer_though_it_is_ferried() {

@@ -80,7 +80,7 @@ fn a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it() {
     assert_settled_with_an_empty_folder(owed_with_places());
 }
 
-/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`. Carol cannot tell this from the story of
+/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`. Carol cannot tell this from the story of
 /// [`nor_one_with_a_new_folder_once_the_address_has_led_to_several`], and a wrong answer would be worse.
 #[test]
 #[should_panic(expected = "network.is_whole(CAROL)")]
@@ -183,7 +183,7 @@ fn nor_is_it_denied_if_the_listeners_do_not_say_where_they_run() {
     assert_not_settled_by_a_new_folder((network, hers));
 }
 
-/// A known issue: `journal/bug-W47-debt-settled-behind-a-balancer.md`.
+/// A known issue: `journal/bugs/open/W47-debt-settled-behind-a-balancer.md`.
 #[test]
 #[should_panic(expected = "it denies")]
 fn nor_should_it_be_if_the_debtor_names_nothing() {
@@ -250,7 +250,7 @@ fn so_it_does_if_it_was_wiped_while_its_last_answer_waited_for_a_node_that_was_p
     assert_settled_though_wiped_in_a_pause(owed_with_places);
 }
 
-/// A known issue: `journal/bug-T33-unproven-for-a-lifetime.md`, which is what is left of T47.
+/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`, which is what is left of T47.
 #[test]
 #[should_panic(expected = "it is not settled")]
 fn and_so_it_should_then_if_it_does_not_say_where_it_runs() {

@@ -99,7 +99,7 @@ fn nor_does_one_that_dies_a_second_after_a_node_has_restarted() {
     assert!([600, 700, 900, 1000].into_iter().all(is_sure_after_restart));
 }
 
-/// What is left of it: `journal/bug-T33-unproven-for-a-lifetime.md`. Her first echo has come, and her first snapshot has not.
+/// What is left of it: `journal/bugs/open/T33-unproven-for-a-lifetime.md`. Her first echo has come, and her first snapshot has not.
 #[test]
 #[should_panic(expected = "nothing is missing")]
 fn nor_should_one_that_dies_after_its_first_answer() {

@@ -41,7 +41,7 @@ fn the_chains_of_nine_nodes_heal_in_time() {
     assert_heal_in_time(9, 100, 75);
 }
 
-/// A known issue: `journal/bug-T106-chains-from-many-sides.md`.
+/// A known issue: `journal/bugs/open/T106-chains-from-many-sides.md`.
 #[test]
 #[should_panic(expected = "the heal is late")]
 fn and_those_of_twenty_over_long_lines() {

@@ -146,7 +146,7 @@ fn but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most(
     }
 }
 
-/// A known issue: `journal/bug-H82-dialler-is-known-by-its-place.md`.
+/// A known issue: `journal/bugs/open/H82-dialler-is-known-by-its-place.md`.
 #[test]
 #[should_panic(expected = "it is known again")]
 fn a_dialler_without_its_secret_should_be_new_to_a_listener() {
@@ -161,7 +161,7 @@ fn a_dialler_without_its_secret_should_be_new_to_a_listener() {
     assert!(first.is_none() || first != second, "it is known again");
 }
 
-/// A known issue: `journal/bug-T100-thin-uplink-resets-links.md`.
+/// A known issue: `journal/bugs/open/T100-thin-uplink-resets-links.md`.
 #[test]
 #[should_panic(expected = "it cut a sound peer off")]
 fn a_thin_uplink_should_close_no_link() {

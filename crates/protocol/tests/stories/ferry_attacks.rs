@@ -141,7 +141,7 @@ fn a_node_that_a_ferry_feeds_stays_ready_meanwhile() {
     network.assert_undenied(BOB, &accepted);
 }
 
-/// A known issue: `journal/bug-T34-ferry-unsettles-sound-peers.md`. Many of the stamps are from before Bob's start.
+/// A known issue: `journal/bugs/open/T34-ferry-unsettles-sound-peers.md`. Many of the stamps are from before Bob's start.
 #[test]
 #[should_panic(expected = "he is not ready after")]
 fn so_does_one_that_began_empty_and_is_ferried_late_stamps() {

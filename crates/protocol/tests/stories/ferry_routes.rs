@@ -65,7 +65,7 @@ fn and_with_the_peak() {
     assert!(keeps_up_with(7000), "it falls behind");
 }
 
-/// A known issue: `journal/bug-N45-ferry-falls-behind.md`.
+/// A known issue: `journal/bugs/open/N45-ferry-falls-behind.md`.
 #[test]
 #[should_panic(expected = "it falls behind")]
 fn so_should_two_in_a_row() {
@@ -207,7 +207,7 @@ fn a_long_chain_under_one_stamp_crosses_though_its_holder_is_full_too() {
     time_to_hold(&mut network, &[CAROL], stamp, 40_000).unwrap();
 }
 
-/// A known issue: `journal/bug-T81-distant-peers-take-turns.md`.
+/// A known issue: `journal/bugs/open/T81-distant-peers-take-turns.md`.
 #[test]
 #[should_panic(expected = "they have not crossed")]
 fn large_payments_should_reach_all_of_five_distant_peers_in_time_too() {

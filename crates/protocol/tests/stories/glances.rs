@@ -104,7 +104,7 @@ fn a_node_that_is_short_of_processor_time_gets_what_is_withheld_by_the_sweeps() 
     assert!(worst < 35_000, "one took {worst} ms");
 }
 
-/// A known issue: `journal/bug-T29-siege-while-short-of-time.md`.
+/// A known issue: `journal/bugs/open/T29-siege-while-short-of-time.md`.
 #[test]
 #[should_panic(expected = "one took")]
 fn and_within_ten_seconds() {
@@ -113,7 +113,7 @@ fn and_within_ten_seconds() {
 }
 
 /// No stamp is late here. It is the thin uplink that slows the probes, and the pulls behind them.
-/// A known issue: `journal/bug-T22-siege-behind-a-thin-uplink.md`.
+/// A known issue: `journal/bugs/open/T22-siege-behind-a-thin-uplink.md`.
 #[test]
 #[should_panic(expected = "it has not come")]
 fn the_bound_under_siege_holds_behind_a_thin_uplink() {

@@ -160,7 +160,7 @@ fn or_if_they_may_have_only_one() {
     }
 }
 
-/// A known issue: `journal/bug-T32-one-link-behind-a-balancer.md`.
+/// A known issue: `journal/bugs/open/T32-one-link-behind-a-balancer.md`.
 #[test]
 #[should_panic(expected = "a payment is late")]
 fn and_within_ten_seconds() {

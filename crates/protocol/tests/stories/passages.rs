@@ -64,7 +64,7 @@ fn payments_cross_a_row_both_ways_though_both_ends_begin_crossings_at_once() {
     }
 }
 
-/// A known issue: `journal/bug-W35-denied-behind-a-full-peer.md`.
+/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`.
 #[test]
 #[should_panic(expected = "it has not crossed")]
 fn so_should_they_a_row_of_eighteen() {
@@ -172,7 +172,7 @@ fn nor_do_many_that_take_turns() {
     }
 }
 
-/// A known issue: `journal/bug-T43-strangers-dilute-the-crossings.md`.
+/// A known issue: `journal/bugs/open/T43-strangers-dilute-the-crossings.md`.
 #[test]
 #[should_panic(expected = "they have not crossed")]
 fn nor_do_many_that_have_room_and_pass_nothing_on() {

@@ -65,7 +65,7 @@ fn nor_does_one_on_a_machine_of_the_same_name() {
     assert_not_settled_by_a_clone_in(Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() });
 }
 
-/// A known issue: `journal/bug-W98-cloned-dialler.md`.
+/// A known issue: `journal/bugs/open/W98-cloned-dialler.md`.
 #[test]
 #[should_panic(expected = "it denies")]
 fn nor_should_it_if_the_debtor_names_nothing() {

@@ -200,7 +200,7 @@ fn what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest() {
     assert_ne!(network.await_answer(3, Question::Digest(0..u64::MAX)), Answer::Denied, "it is left out");
 }
 
-/// A known issue: `journal/bug-W35-denied-behind-a-full-peer.md`.
+/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`.
 #[test]
 #[should_panic(expected = "it is denied")]
 fn nor_should_it_be_denied_if_that_peer_is_of_the_last_release() {
@@ -226,7 +226,7 @@ fn it_is_not_denied_at_the_end_of_a_ladder() {
     assert_eq!(get_at_the_end_of_a_ladder(16), Answer::NotReady);
 }
 
-/// A known issue: `journal/bug-W185-doubt-fades.md`.
+/// A known issue: `journal/bugs/open/W185-doubt-fades.md`.
 #[test]
 #[should_panic(expected = "it is denied")]
 fn nor_should_it_be_if_that_is_over_sixteen_links_long() {

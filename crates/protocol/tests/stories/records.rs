@@ -86,7 +86,7 @@ fn claimed_by_newcomers(count: usize, stay: Duration, prepare: impl Fn(&mut Netw
     network
 }
 
-/// A known issue: `journal/bug-T72-one-word-of-a-stranger.md`.
+/// A known issue: `journal/bugs/open/T72-one-word-of-a-stranger.md`.
 #[test]
 #[should_panic(expected = "network.is_whole(node)")]
 fn strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole() {
@@ -110,7 +110,7 @@ fn but_a_dialler_that_has_ever_brought_it_a_payment_is_believed() {
     assert!(!network.is_whole(ALICE));
 }
 
-/// A known issue: `journal/bug-T72-one-word-of-a-stranger.md`.
+/// A known issue: `journal/bugs/open/T72-one-word-of-a-stranger.md`.
 #[test]
 #[should_panic(expected = "she gives no 404")]
 fn its_lie_should_not_outlast_it_by_minutes() {
@@ -120,7 +120,7 @@ fn its_lie_should_not_outlast_it_by_minutes() {
     assert!(network.is_whole(ALICE), "she gives no 404");
 }
 
-/// A known issue: `journal/bug-T68-one-liar-of-two.md`.
+/// A known issue: `journal/bugs/open/T68-one-liar-of-two.md`.
 #[test]
 #[should_panic(expected = "he gives no 404")]
 fn nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {

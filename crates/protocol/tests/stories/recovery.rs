@@ -93,7 +93,7 @@ fn a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three() {
     }
 }
 
-/// A known issue: `journal/bug-T11-slow-after-failed-reads.md`. These are the times of the audit's `disks`.
+/// A known issue: `journal/bugs/open/T11-slow-after-failed-reads.md`. These are the times of the audit's `disks`.
 #[test]
 #[should_panic(expected = "it is not whole yet")]
 fn so_should_it_be_if_it_had_been_cut_off_too() {

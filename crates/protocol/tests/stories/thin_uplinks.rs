@@ -65,7 +65,7 @@ fn so_does_a_node_that_only_dials() {
 }
 
 /// This line goes on sending what a closed link was given, as a router with a deep queue does.
-/// A known issue: `journal/bug-T2-accepted-before-noticing.md`.
+/// A known issue: `journal/bugs/open/T2-accepted-before-noticing.md`.
 #[test]
 #[should_panic(expected = "one took")]
 fn so_does_a_listener_that_is_linked_both_ways() {
@@ -271,7 +271,7 @@ fn and_within_seven_seconds_of_a_silent_cut() {
     assert_eq!(network.pool(ALICE).admitted().len(), network.pool(thin).admitted().len());
 }
 
-/// A known issue: `journal/bug-T24-busy-though-no-honest-peer-hears.md`.
+/// A known issue: `journal/bugs/open/T24-busy-though-no-honest-peer-hears.md`.
 #[test]
 #[should_panic(expected = "busy though cut off")]
 fn and_sooner() {

@@ -65,7 +65,7 @@ fn what_is_kept_only_for_peers_takes_no_room_from_clients() {
     assert!((120..=130).contains(&added), "clients could add {added}");
 }
 
-/// A known issue: `journal/bug-T114-kept-for-peers-takes-clients-room.md`.
+/// A known issue: `journal/bugs/open/T114-kept-for-peers-takes-clients-room.md`.
 #[test]
 #[should_panic(expected = "clients could add only")]
 fn nor_does_it_if_the_clock_error_is_a_large_part_of_the_ttl() {

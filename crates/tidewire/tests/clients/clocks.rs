@@ -147,7 +147,7 @@ async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_i
 }
 
 /// To all three this is exactly a right clock and three hours of downtime, after which the payment must be gone.
-/// A known issue: `journal/bug-L10-one-wrong-clock.md`.
+/// A known issue: `journal/bugs/open/L10-one-wrong-clock.md`.
 #[tokio::test]
 #[should_panic(expected = "the payment has not spread")]
 async fn and_should_reach_the_first_peer_of_that_node() {

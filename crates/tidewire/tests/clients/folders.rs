@@ -117,7 +117,7 @@ fn and_should_do_so_in_time() {
     assert!(start_on_a_disk_that_hangs().stops_within(std::time::Duration::from_secs(6)), "the stop is late");
 }
 
-/// A known issue: `journal/bug-T38-stop-on-a-hung-disk-is-late.md`.
+/// A known issue: `journal/bugs/open/T38-stop-on-a-hung-disk-is-late.md`.
 #[tokio::test]
 #[should_panic(expected = "the stop is late")]
 async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {

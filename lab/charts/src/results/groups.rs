@@ -71,7 +71,7 @@ pub(super) const GROUPS: &[Group] = &[
         "The aims. `thousand`: 5 B (listeners 11) and a growth of 10%. `churn`, where a listener fails every 2 s: 3 s and 1 B of \
          duplicates. `uneven`, with thin and distant nodes: 1.5 times the usual p99. `grown` was built up node by node."),
     group("links", "Simulated: beside flooding and Erlay", &[OVERHEAD, DELIVERY],
-        "The other designs are at [their best settings](../journal/baselines.md). Erlay with one peer a second runs at a lower rate, \
+        "The other designs are at [their best settings](../journal/decisions/baselines.md). Erlay with one peer a second runs at a lower rate, \
          which hardly changes its cost.").with_chart("overhead.svg", charts::overhead),
     group("partition", "Simulated: a 90 s partition", &[HEAL, STORM, FRESH, DELIVERY, BUSY],
         "`capped` has lines of 500 Mbit/s for listeners and 150 for the rest. `even` predicts [the real run](#real-a-90-s-partition), \

@@ -38,7 +38,7 @@ pub struct Erlay {
     pub margin_percent: u16,
 }
 
-/// Each has the settings that cost least while keeping the promises. `journal/baselines.md` has the others.
+/// Each has the settings that cost least while keeping the promises. `journal/decisions/baselines.md` has the others.
 impl Baseline {
     /// Flooding with IDs of this many bytes.
     pub fn flooding(id_bytes: usize) -> Self {

@@ -1,4 +1,4 @@
-//! What no rule can mend, since another history gives the node the same inputs: see `journal/clock-rules.md`.
+//! What no rule can mend, since another history gives the node the same inputs: see `journal/decisions/clock-rules.md`.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! What is left of `journal/bug-N26-thin-uplink-between-peers.md`. Each form has a twin whose right answer is the opposite.
+//! What is left of `journal/bugs/open/N26-thin-uplink-between-peers.md`. Each form has a twin whose right answer is the opposite.
 
 use tidewire_protocol::{Config, Instant, Verdict};
 use tidewire_transaction::Transaction;

@@ -82,7 +82,7 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
     super::passes_in(&crate::network::Form::ASKED, 914342);
 }
 
-// `journal/bug-W155-more-worlds-that-fail.md`
+// `journal/bugs/open/W155-more-worlds-that-fail.md`
 known_to_fail! {
     a_holder_is_cut_off_with_one_payment_of_a_slice_that_keeps_gaining: 6012298 breaks Shown,
     a_slow_holder_falls_silent_after_others_have_met_its_count: 6013016 breaks Claimed,
@@ -92,7 +92,7 @@ known_to_fail! {
     a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
 }
 
-// `journal/bug-T33-unproven-for-a-lifetime.md`
+// `journal/bugs/open/T33-unproven-for-a-lifetime.md`
 known_to_fail! {
     a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
     a_dialler_dies_while_the_disk_is_full: 2669 breaks UnsureAfterLoss,

@@ -32,7 +32,7 @@ fn a_node_that_has_handed_over_leaves_nothing_unproven() {
     assert_nothing_stays_unproven(|| Network::mesh(3, |_, _| {}));
 }
 
-/// A known issue: `journal/bug-T105-clean-stop-after-a-cut.md`.
+/// A known issue: `journal/bugs/open/T105-clean-stop-after-a-cut.md`.
 #[test]
 #[should_panic(expected = "refuses, after a gap")]
 fn nor_should_it_at_a_peer_that_it_has_not_asked() {

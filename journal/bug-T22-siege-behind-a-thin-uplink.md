@@ -1,10 +1,0 @@
-# T22: under siege, a node whose uplink is too thin gets withheld payments late
-
-- **State:** open.
-- **How it showed:** 31 of a node's 32 peers withheld bodies, while its clients offered more than its uplink carried. At 100 kB/s the slowest payment took over 16 s, and at 20 kB/s over 24 s, where the bound is 7 s and some round trips.
-  All came in the end. Late stamps made it slower, but were not needed.
-- **Cause:** Not traced. Such a node probes at a third of the pace, so it hears its one honest peer every 6 s, and its requests queue behind its own payments.
-- **Fix:** None.
-- **Test:** `glances::the_bound_under_siege_holds_behind_a_thin_uplink`, which is expected to fail.
-- **Cost:** None.
-- **Failed attempts:** Pulling slices in flight over a thin uplink too, which [N15](bug-N15-late-stamps-hide-a-withheld-payment.md) leaves out, gained nothing in five stories.

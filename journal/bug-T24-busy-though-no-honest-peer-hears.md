@@ -1,10 +1,0 @@
-# T24: a node can blame its uplink though no honest peer hears it
-
-- **State.** Partly fixed: a node with no link accepts at once, and strangers that only withhold receipts [have no effect](bug-T75-busy-for-dropped-orphans.md). The silent cut is open, and so are strangers that read slowly.
-- **How it showed.** A node that was `busy` for a thin uplink stayed so for 6 s after it was cut off, even with no link left. And a listener whose only peers were four strangers refused everything within 5 s of their last receipt, for as long as they stayed.
-- **Cause.** Neither can be told from a thin line. Behind a deep queue, every peer is silent for seconds. A stranger can send just what an honest inbound peer would over a thin line, and [that peer must be believed](bug-T1-thin-uplink-never-busy.md) if there is no other.
-- **Fix.** The clients' window does not apply while the node has no link.
-- **Test.** `a_node_whose_uplink_was_thin_accepts_as_soon_as_it_has_no_peer`, `and_within_seven_seconds_of_a_silent_cut`, and `strangers_cannot_feign_a_thin_uplink_at_a_listener_with_one_honest_peer`. `nor_at_one_with_none` passes too. `and_sooner` is expected to fail.
-- **Cost.** None.
-- **What is left.** With one honest outbound peer, a hundred strangers had no effect. With one honest inbound peer, 31 had none, and a hundred made it `busy` for 2 s in one way of four.
-  Accepting sooner in a silence, or at some least rate whatever strangers say, would make a real thin line deliver late. That is the worse fault, so neither was tried.

@@ -1,20 +1,0 @@
-# T8: overhead grows by over 30% from 8 links to 32
-
-- **State.** Open, and smaller than it was. With wrong clocks it is under the limit over whole rounds of sweeps, but not over the test's 10 s.
-- **How it showed.** With every client's clock wrong, overhead at nodes that only dial grew by 47% in the test's run, and [the sweeps](bug-N9-old-stamps-hide-a-backlog.md) made that 85%. In `peak.toml` it is under 1%.
-- **Cause.** Late stamps are always in flight in the newest zone, so every look at it was answered slice by slice, and 32 links make three times as many looks as 8. A node with 32 links also makes a third more sweeps.
-  And late stamps end the agreement of all peers at once, so all those sweeps come within 3 s of each 12, and the test's 10 s have a whole round.
-- **Fix.** The newest zone is answered by buckets, and looked at by slices only if the peer cannot be proven to be a moment behind (`repair/glance.rs`). The wait comes off the claim's timeout, so no bound grows. Nodes that only dial pay:
-
-  | | 8 links | 32 links | Growth |
-  |---|---|---|---|
-  | The test's 10 s | 4.43 B | 6.35 B | 43% |
-  | Two whole rounds of 12 s | 5.14 B | 6.31 B | 23% |
-
-- **Test.** `overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong` and `overhead_does_not_grow_with_the_links_without_the_flood`, which are expected to fail, and `protocol: glances.rs`.
-- **Left.** In `sim-uneven.toml` at 120 nodes, those that only dial pay 5% less with 32 links on seed 1001, and 49 to 61% more on 1002: up to 4.5 B in place of 2.8. There a quarter of the echoes list the newest zone by slices, though
-  next to nothing is pulled. Why they differ has not been traced. Without the flood it is 81% in the test. In a run of 90 nodes, 32 links made twice the pulls and five times the first-hop announcements. No fix has been tried for either.
-- **Cost.** While late stamps are in flight, a lone miss is found 750 ms and a round trip later.
-- **Failed attempts.** One pause for the whole node gave 1%, but a siege then took 18 s. Spreading those sweeps over the round moves bytes in time, and saves none. It gave 18%, but made 8 links dearer in the test (4.91 B), and `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` failed.
-  Spreading only long rounds gave 32%, and `the_bound_under_siege_holds_while_late_stamps_are_in_flight` failed, which was not traced.
-- **Attacked.** A node that alone held a payment was stopped while it was glancing at 32 peers, and got no all-clear. By reading, a glance counts towards neither readiness nor a handover, and puts off no sweep.

@@ -1,13 +1,0 @@
-# T82: followers warn in vain after a new node's clock was hours behind
-
-- **State:** open. It is left of [W138](bug-W138-overdue-by-a-refuted-clock.md).
-- **Found by:** the attack on the fixes for the clients.
-- **How it showed:** A node with an empty folder started 3 h behind, and was put right. Its followers had missed nothing, and said that payments may have expired unread.
-- **Cause:** Such a node has no other time to date their checkpoints by, so the step looks like an absence.
-- **Fix:** Two were thought through, and each would lose a warning that is due. To date checkpoints by what peers say lets wrong peers date them in the future.
-  To add the correction to those that were dated before it forgives a follower that came back meanwhile from a long absence, which the wrong clock hid. This very warning is the only one that it gets.
-  It would take a mark in each cursor that its follower began after the clock went wrong, which earlier releases would refuse.
-- **Test:** The case `overdue_after_a_clock_that_was_behind` is expected to fail.
-- **Cost:** None.
-- **Other forms:** The fixes of [W179](bug-W179-no-overdue-for-what-was-owed.md) and [W168](bug-W168-follower-from-a-parted-site.md) warn where a node cannot tell whether something was missed.
-  Under load, the first did in five of six runs in which a peer died for good 0.4 s after the node's start, and in none of three in which all came back. The second did at 4 of 236 moves, all to a node that had just restarted.

@@ -1,9 +1,0 @@
-# T83: a node that is short of processor time can sweep nobody for 90 s
-
-- **State:** open. It is the cost of the partial fix of [T37](bug-T37-long-heal-collapses.md#the-cliff).
-- **Found by:** the review of changed tests and promises.
-- **How it showed:** In a unit test, whose limit that fix had raised from 20 s to 90. It takes a node that keeps waiting for a processor, a quarter of its outbound peers slow, and a backlog that keeps coming.
-  Probes and pulls go on, but what only a sweep would find waits, where a round of 4 to 12 s is promised, and 20 s more in a heal.
-- **Cause:** Such a wait counts as severe strain, since a standing queue passes for the path after 10 s.
-- **Tried:** Nothing yet. To undo it would bring back T37's collapse, which is the worse bug. One sweep every 20 s, of one peer at a time, might keep both.
-- **Test:** `and_no_longer_for_a_few_slow_peers_though_the_node_is_short_of_time` has the old limit, and is expected to fail.

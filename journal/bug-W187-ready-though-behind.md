@@ -1,19 +1,0 @@
-# W187: `/readyz` is 200 at a node that knows that it may be behind
-
-- **State:** fixed where a peer is delivering a backlog. Open in the three forms below. The node denies nothing that it may lack in any of them.
-- **Found by:** reading the documents against the promises. They gave it as an exception.
-- **How it showed:** One of three outbound peers slowly delivered a backlog, and the node stayed ready. On real nodes, `/readyz` was 200 in 29 of 29 askings meanwhile, and now in none.
-- **Cause:** That was chosen, so that no liar could keep a node out of service.
-- **Fix:** The node is [unready while such a peer delivers](spreading-doubt.md#ready-while-behind) (`readiness/behind.rs`).
-- **Test:** `protocol: a_node_is_not_ready_while_one_outbound_peer_of_three_delivers_a_backlog` and the one after it, and the case `ready_while_one_peer_of_three_delivers_a_backlog`.
-- **Cost:** A lying outbound peer can take a node out of service for 30 s, and then for a twentieth of the time. With 100 valid old transactions a second, it can for as long as it has those.
-
-## Left
-
-In each, two histories look the same to the node, and in one of them it lacks nothing or is being lied to. A client that needs more finds it as `partial` in `/v1/status`, and in each page.
-
-| It is ready while | One history | The other |
-|---|---|---|
-| A minority's backlog has trickled for over 30 s | An honest peer has a very thin line | A liar sends one valid old payment now and then, for ever |
-| All its outbound peers are behind | They are fetching what it lacks too | They are copying its own pool, or say so falsely. Being unready here was tried, and failed eleven stories |
-| Stamps are unproven | The peer that left held one payment more | It had missed a few. No wait can tell, short of expiry |

@@ -1,0 +1,33 @@
+# L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
+
+- **State:** open in three forms, for which [the clock rules](../../decisions/clock-rules.md) show two histories each: a network of one that later joins others, a machine that is frozen with its client, and most peers sharing the error. `and_should_reach_the_first_peer_of_that_node` is expected to fail.
+- **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.
+- **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
+  node restarts with the right time, or peers confirm that. The documents said that the client refuses.
+- **Cause:** The client checks the node's clock against its own, which is the same one.
+- **Fix:** None. The payment would have to be refused, or kept:
+  1. **It cannot be refused.** Until the correction, node and client get the very same inputs as on a machine whose clock is
+     right, three hours earlier. There a node without peers is not busy, and must accept.
+  2. **It cannot be kept.** After the correction its stamp is older than `ttl + max-clock-error` by the true time. So it must be
+     gone from every answer, and every peer must turn it down. The stamp is part of its ID, so a new one makes another
+     transaction, which only the payer may do.
+
+  The second holds even if the node knows that its clock was stepped. Wherever there is a second clock in time, it is used: a
+  peer's, the folder's record, or that of a client on another machine. The node logs and counts what the correction expires.
+  `submit --until-relayed` prints no ID until a peer has the payment, so it is not misled.
+- **Test:** `a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had`, which is expected to
+  fail. `what_a_correction_expires_is_counted` has the same inputs three hours earlier, and demands the opposite.
+- **Cost:** None.
+- **Failed attempts:** Three were thought through, and not built. Refusing while the time has no witness breaks the first point, for
+  every network of one and every new node that is cut off. Never expiring what has had no receipt breaks the second, and would fill the pool of a
+  network of one for good. Keeping only the bytes would put the payment in no answer, and at no peer.
+- **Attacked:** The proof used to say that a correction during a downtime looks just like a longer downtime. That is so only across
+  a reboot: see [W11](../closed/W11-stranger-revives.md). It no longer rests on that.
+- **Attacked again:** The proof holds for a clock that was wrong from the start, or across a reboot. But one second clock was not used: [L16](../closed/L16-clock-set-back-during-a-downtime.md).
+- **Since [W44](../closed/W44-clock-set-ahead-during-a-downtime.md):** a lone node that is restarted without a reboot goes on serving the payment until peers confirm the new time. It still reaches none of them. Both tests now reboot.
+- **One more attempt** has narrowed it. The first point does not hold for a time at which this program did not exist, and a machine that has lost its clock mostly starts in 1970 or 2000.
+  A start before 2020 now counts as a clock that was set back, so the node is `busy`. Peers that shared that time still confirmed it, and a step back to it went unnoticed before the first OK. Now no such time is ever accepted by
+  (the case `nodes_that_all_start_in_1970_accept`, and `protocol: a_clock_from_before_the_program_was_written_is_refuted_whoever_shares_it`).
+- **It has a second form**, with the same proof: a machine that is paused with its clocks, from when it resumes until a peer has told it the time. It reads just what a node does whose links have been cut, and that must accept. See [L37](../closed/L37-paused-machine.md).
+- **It was wider than this page said, and the proof rested on our own contract.** Two nodes on one machine lost a payment to a correction with no reboot, and a node without a battery accepted before its seed answered.
+  Both are fixed, and so is the lone node's reboot, which this page began with. The cases are `nodes_stepped_together_confirm_each_other`, `stale_clock_accepts_before_the_seed_answers` and `lone_node_counts_a_reboots_downtime`.

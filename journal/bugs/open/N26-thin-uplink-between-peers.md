@@ -1,0 +1,87 @@
+# N26: a thin uplink that is the only way between peers accepts more than it delivers
+
+- **State.** Open in [two forms](#what-is-left). One has a twin with the same inputs. The other has no fix yet that is free for a slow peer. [A bound on each peer's gap](../../decisions/arrears.md) has replaced the rule under "Peers in arrears".
+- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Two forms](#what-is-left) have no bound.
+- **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
+  All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
+  A node that reads its links 0.9 s late took its uplink for thin, and did the same.
+- **Cause.** Over a thin uplink each batch is sent once, and the first receipt opens the clients' window. The other peers are to get it from that one.
+  Here they cannot, and the node answers their comparisons only by turns, and sends a slice to one of them at a time.
+- **Fix.** A peer that pulls what another has confirmed becomes a *follower* (`flood/first_hop/followers.rs`). It is told of each batch once that has had time to spread, and is answered in full. Clients [pay for each copy](../../decisions/busy.md) that is taken.
+- **Test.** `thin_uplinks::and_in_ten_seconds_while_they_go_on`; `busy::peers_that_only_a_capped_node_joins_keep_up`.
+- **Cost.** Once the line is full, strangers can pose as followers: three, or up to 16 while that leaves clients their usual rate. Those then get a sixth of the line, or at worst a fiftieth.
+- **Failed attempts.** Each was tried with two and four peers, with and without chains, for 140 s.
+  Answering every comparison, and pulls that insist, left the worst at 125 s. Sending slices to all as well left it at 71 s, and growing.
+  Turning clients away while peers pull kept two peers within 25 s in three stories of four, but four peers were at 120 s: the node stops taking its uplink for thin, and accepts everything again.
+  Announcing each confirmed batch to the peers that have had to pull left the worst at 131 s. Also turning clients away for 2 s after each pull that was served, and staying limited meanwhile, kept two peers within 23 s, but four were at up to 83 s.
+  It also let any peer that pulls keep the node `busy`.
+  A fix has to keep clients waiting for the slowest peer, and must not let a stranger that only pretends to be one keep the node `busy`.
+
+## Peers in arrears
+
+- **Found by** the search, once it let the load go on for two more minutes. In 27 of 800 worlds some peer was still over 20 s behind by then.
+- **Causes.** Followers were told nothing while a backlog was pulled, so clients paid for one copy where several were owed. Once one peer had the backlog, the others' pulls of it counted as history. Only three strangers were followed.
+  And without a cap, a burst of large payments was one batch, whose peer said nothing until it had all. That passed for a cut, and the node was never `busy`.
+- **Fix.** Clients pay for a copy for each peer [in arrears](../closed/N41-cap-strands-children.md#a-backlog-of-chains-that-several-peers-lack). All that was accepted since the line has been short is waited for.
+  Followers are told of whatever has no parents. More strangers are followed, and a burst of large payments goes in several batches.
+- **Test.** `busy::peers_that_are_late_do_not_fall_ever_further_behind`, `nor_do_eight_that_have_dialled_the_node`, `bursts_of_large_payments_on_a_thin_line_do_not_pass_for_a_cut` and `and_while_they_catch_up_on_a_backlog`. All failed before.
+
+## The bound
+
+- **Causes, fix and cost** are in [arrears](../../decisions/arrears.md).
+- **Test.** In `busy`: `nor_do_they_behind_a_line_that_has_no_cap`, `nor_does_a_stranger_while_the_only_outbound_peer_keeps_up`, `nor_do_peers_whose_comparisons_take_most_of_a_cap` and `a_line_that_is_jammed_with_large_payments_does_not_pass_for_a_cut`. All failed before.
+  `busy::stories` guards the other side, with a slow peer and a stranger that never gains.
+- **On real nodes,** in the case `peers_fall_ever_further_behind_a_thin_line`, six peers were 151 s behind after 190 s, and nothing had been refused. Now they are 42 s behind at worst, and catch up.
+
+## What is left
+
+The stories are in `busy::twins`, with payments of 1 kB. The search had found these forms on seeds 1942 and 10878, which later changes of timing cured.
+The same befell the first drafts of these stories, so each tries several lines.
+
+### Only strangers fall behind
+
+Alice has a line of 90 to 100 kB/s and one outbound peer, and her clients usually submit 40 kB/s. Then three strangers dial her, and each takes a copy.
+
+| History | Right answer | Story, expected to fail |
+|---|---|---|
+| They are payees with no other way | Accept at most 25 kB/s, or payments expire before they get there | `strangers_that_have_no_other_way_should_not_fall_behind` |
+| They run the same program for someone who wants her `busy` | Accept the usual 40 kB/s, since anyone can dial, and as often as they like | `but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate` |
+
+**The inputs are the same.** Both stories judge one run, and only the strangers' owner differs. Whatever the node tries, they react alike.
+Nor does any action suit both: four copies of 40 kB/s do not fit the line, nodes that only dial cannot feed each other, and dropping them delivers nothing.
+
+Today she meets neither answer on four lines of five: she accepts 53 to 57%, and after 240 s a stranger is 147 to 163 s behind. On the fifth she accepts 40%, and it is 17 s behind.
+
+### A minority falls behind a line with no cap
+
+Alice dials three peers and is offered 20 kB/s. Two are linked with each other, and Carol has only her.
+
+| History | Right answer | Story |
+|---|---|---|
+| Alice's line carries 44 to 52 kB/s, which is nearly enough | Refuse. On 9 lines of 11, Carol is 59 to 138 s behind after 300 s | `one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap`, expected to fail |
+| Carol's own line carries 12 kB/s, and Alice reads her links 60 ms late | Accept all, as she does. Otherwise any slow peer would set her rate | `but_one_whose_own_line_is_thin_costs_clients_nothing` |
+
+**These inputs are alike, and not the same.** If clients are held back, a starved peer takes up the line and a slow one does not. So this form is not proven impossible.
+A hostile peer can speed up as the starved one does, and then only the other peers' delays differ. With each link given its share of a full line, some of those stayed under 20 ms.
+
+Three rules were tried. They ran for 240 s in six worlds with 3 to 8 peers of which one lost ground, and in four with a slow peer in which all answers queue.
+
+| One peer in arrears holds clients back | Worlds in which that peer ended closer, of 6 | Refused beside a slow peer |
+|---|---|---|
+| Never, as today | | None |
+| Once the answers of all outbound peers have queued | 5 | 38% and 42%, in the two that were run |
+| For 10 s after each time that they have | 5 | 35 to 43% |
+| As the second row, but it is excused until its gap has doubled if the line then falls to three quarters | 5 | 3 to 7% |
+
+In the sixth it had caught up by itself.
+
+The last is the commit "Keep the trial that holds clients back to test a late peer". With it Carol ends at most 34 s behind on all 11 lines above, but the slow twin loses 5.5% of a load that the line carries.
+With eight peers it cured one line of the three on which she fell behind, presumably since some peer always answered promptly. It was removed for that cost, and ran in neither the search nor the other stories.
+
+**Not tried:** holding back the *other peers* for a moment in place of the clients, which would test the late one with no refusal.
+A `--max-upload` a little under the line's speed ends this form, since the node then sees its own queue.
+
+### Late, and not lost
+
+- **A backlog that was accepted before the node noticed** ([T2](T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile. `so_should_they_on_a_very_thin_line` is expected to fail.
+- **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.

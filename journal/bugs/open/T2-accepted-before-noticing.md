@@ -1,0 +1,22 @@
+# T2: what was accepted before a thin uplink was noticed came late
+
+- **State.** Partly fixed. Real nodes in five kinds of network took 3.5 to 8.8 s at p99 in 14 runs of 15, on crowded cores. A listener that is linked both ways has the least margin, and once took 10.9 s, and once 25.5 s on cores that were far more crowded. Behind the kernel's own shaper, four kinds took 3.5 to 6.2 s. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](../../decisions/thin-uplinks.md#what-tcp-has-already-sent).
+- **How it showed.** 11 to 22 s, since all that is accepted until then has to leave too.
+- **Cause.** A receipt counted as prompt by a timeout that the node's own queue lengthened. Meanwhile it pushed three copies of everything, and a listener offered it to all its neighbours too.
+- **Fix.** Promptness goes by the least round trip. Once a receipt is overdue, batches are only announced, and to one peer. If the line has just carried such a load, clients get their window 0.7 s into a stall with late receipts, and 1.1 to 1.6 s into one with none.
+  While they have it, the node does not take itself for behind, which had delayed what it was owed.
+- **Test.** `a_node_with_one_peer_that_is_offered_eight_times_its_line_says_busy_in_time` and those after it. `so_does_a_listener_that_is_linked_both_ways` is expected to fail.
+- **Cost.** During a hiccup of over a third of a second, batches take a round trip more and have one first hop.
+- **Failed attempts.** Forgetting a batch after 5 s let new ones starve it: 43 s on real nodes. Taking a full send buffer for evidence made a node `busy` in a one-way cut. Not closing links was slower on most seeds.
+  At first, the queue that the window keeps passed for a longer path after 10 s, and so widened the window. In one run the others' payments then took 25 s to reach the node (`the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path`).
+- **Attacked:** the others' payments came late too ([T23](../closed/T23-late-behind-its-own-queue.md)). The story that is expected to fail takes 13 to 16 s in eight timings: three copies of the first half second are in the queue before any receipt is overdue, and they and what is accepted are 9 s of the line.
+- **The run of 25.5 s** was of `f97a773`: a listener with six peers, linked both ways, whose line fell to 1 Mbit/s under a load of 3.2. The machine was so crowded that the clients stalled, and then sent 2,200 payments in the first second of the thin line.
+  The node accepted 3,800 in the 3 s before it said `busy`, which are 12 s of that line for a single copy. Those were the late ones, and nearly all of their time went before the first hop.
+  Eight of its twelve links were closed and made again within 6 s. What it accepted once the backlog had left took under 5 s. The same seed took 8.4 s with four cores to itself.
+- **Nodes that only dial** show it too, if they are offered many times their line. In stories at 13 times a line of 30 kB/s, the slowest took 14.5 s with one peer, whether or not that had a slot left, and over 70 s with three.
+
+## The search
+
+[The search of thin lines](../../decisions/busy.md) begins each load at once, on links that have carried nothing. In one world in eight, over 1% of what is accepted is late because it came in the first seconds. That was one in four.
+Most are offered three to eight times an uncapped line, or have payments that each take it a second or two, and the slowest then takes up to 90 s. `busy::what_is_accepted_in_the_first_seconds_arrives_in_time` is expected to fail.
+A node with `--max-upload` knows its line, and is late only in corners.

@@ -1,0 +1,70 @@
+# What the fixes cost together
+
+**Status:** current.
+
+Each [bug's file](../README.md#bugs) has the cost of its own fix. This is `4d7d72a` beside `b78c7ed`, which has all but the last few fixes, on
+[Kestrel's rig](../../results/rig.md): 120 real nodes at 7,000 tx/s, `rig tidewire --tmpfs`. The figures are medians of three runs each, made in turn on 32 idle cores. All twelve passed.
+
+| | 32 links, before | After | 8 links, before | After |
+|---|---|---|---|---|
+| Overhead | 4.90 B | 5.01 B | 4.80 B | 4.75 B |
+| At listeners | 9.39 B | 9.91 B | 9.50 B | 9.47 B |
+| p99 | 1.10 s | 1.13 s | 0.98 s | 0.92 s |
+| CPU for each transaction | 6.18 µs | 7.25 µs | 6.24 µs | 6.71 µs |
+| Memory | 39.5 MiB | 39.9 MiB | 38.8 MiB | 39.1 MiB |
+
+The CPU is up by 8 to 17% at the median, though the ranges overlap.
+
+A heal costs clearly more. With `--nodes 60 --outbound 8 --partition 5,90,0.5`, where all six runs passed too:
+
+| | Before | After |
+|---|---|---|
+| The median node heals in | 9.7 s | 14.8 s |
+| The last one, of 30 s allowed | 18.0 s | 21.7 s |
+| Overhead | 7.41 B | 10.80 B |
+| CPU for each transaction | 10.4 µs | 15.0 µs |
+
+## Later, with faults
+
+`4d7d72a` beside `a6e6f50`, in the same way. That is before the last fixes to the store, the stop and the debts.
+
+| | 32 links, before | After | 8 links, `--crash-every 2 --pause-every 5`, before | After |
+|---|---|---|---|---|
+| Overhead | 4.94 B | 4.89 B | 5.44 B | 5.51 B |
+| p99 | 1.06 s | 1.04 s | 3.38 s | 2.85 s |
+| CPU for each transaction | 6.10 µs | 7.17 µs | 6.55 µs | 7.09 µs |
+| Memory | 39.3 MiB | 40.7 MiB | 39.7 MiB | 40.7 MiB |
+
+All twelve passed. With `--nodes 100 --outbound 8 --partition 5,90,0.5` the machine ran out of processor time in all six runs, so the rig gave no verdict. Overhead was 7.98 B before and 9.48 B after,
+and CPU 9.6 µs and 13.7 µs. In one of the three runs after, the last node took 31.2 s to heal, which none did before: the fixes have made [T7](../bugs/open/T7-heal-short-of-processor-time.md) more likely.
+
+## At the end
+
+`4d7d72a` beside `be8600c`, which lacks only the fixes of W52 and H34, in the same way.
+
+| | 32 links, before | After | 8 links, crashes and pauses, before | After | 100 nodes, 90 s partition, before | After |
+|---|---|---|---|---|---|---|
+| Overhead | 4.93 B | 4.84 B | 5.67 B | 5.84 B | 7.52 B | 9.12 B |
+| p99 | 1.04 s | 1.15 s | 3.07 s | 2.85 s | | |
+| CPU for each transaction | 5.95 µs | 6.89 µs | 6.41 µs | 8.01 µs | 9.5 µs | 11.7 µs |
+| Memory | 39.3 MiB | 40.7 MiB | 39.6 MiB | 41.2 MiB | 67 MiB | 70 MiB |
+
+The first twelve runs passed. In all six with the partition the machine ran out of processor time, so the rig gave no verdict, and its times are only a guide: the median node healed in 12 s before and 18 s after,
+and the last in 22 to 27 s before and 24 to 25 s after. With 32 links and less processor time, [a heal is much worse than before](../bugs/open/T37-long-heal-collapses.md).
+
+An overload was run beside `f97a773`, with `--nodes 30 --outbound 8 --seconds 20 --rate 120000`, on a machine that lost time to others. The rig's generator lagged in all six runs, so there is no verdict either.
+
+| Seeds 1, 2 and 3 | Before | After |
+|---|---|---|
+| p99 | 11.3, 47.6, 46.6 s | 11.7, 11.6, 29.6 s |
+| Never accepted | 18, 27, 23% | 25, 29, 30% |
+| Failed `complete` | Seeds 1 and 2 | Seed 1, where the first report was of a digest smaller than the list read after it |
+
+## The last fixes
+
+`7837c82` beside `a518355`, with `--nodes 60 --outbound 8 --seconds 12`, on 20 cores while others were in use. Medians of three runs each, in turn, which all passed:
+overhead was 4.89 B before and 4.77 after, p99 0.93 and 0.95 s, CPU 9.9 and 10.3 µs, and memory 36.7 and 36.9 MiB. The ranges of the last three overlap.
+
+## Answers
+
+The other cost is time in which a node [answers 503](../bugs/closed/W1-denials-while-behind.md), where it used to deny. After a peer has died for good, that can last [until expiry](../bugs/open/T33-unproven-for-a-lifetime.md).
