@@ -152,7 +152,7 @@ impl Listing {
 }
 
 /// What a claim that would bring so many counts towards the limit. A sweep thus keeps only a little ahead of the pulls.
-pub(in crate::repair) fn weight(gain: u64) -> usize {
+pub(crate) fn weight(gain: u64) -> usize {
     1 + gain.min(1024) as usize / 8
 }
 

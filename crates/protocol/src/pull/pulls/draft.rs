@@ -4,7 +4,7 @@ use tidewire_transaction::Slice;
 
 use crate::Salt;
 use crate::holdings::STUFFED_FROM;
-use crate::repair::claim::{Claim, STUFFED_LIMIT};
+use crate::pull::claim::{Claim, STUFFED_LIMIT};
 use crate::wire::{Held, MESSAGE_SIZE_MAX, Pull};
 
 /// What a pull may bring beyond what is expected. Allowed for each slice, it would keep a window from opening on a

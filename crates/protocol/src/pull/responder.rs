@@ -10,11 +10,11 @@ use tidewire_transaction::{Entry, Slice};
 use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::sketcher::Sketcher;
 use super::spreading::Spreading;
-use super::zones::Zones;
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
+use crate::repair::zones::Zones;
 use crate::wire::{Description, Held, Method, Outcome, Parts, Pull, Query};
 use crate::work::price;
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
@@ -29,14 +29,14 @@ const BACKLOG_FROM: f64 = 2000.0;
 const MUTUAL_FLOORS: [f64; 2] = [64.0, 256.0];
 
 #[derive(Default)]
-pub(super) struct Responder {
+pub(crate) struct Responder {
     pub spreading: Spreading,
     /// The bytes that each peer has lately been sent.
     served: BTreeMap<LinkId, Rate>,
 }
 
 /// The answer to one pull.
-pub(super) struct Answer {
+pub(crate) struct Answer {
     pub entries: Vec<Entry>,
     limit: usize,
     pub bytes: usize,
@@ -63,7 +63,7 @@ impl Answer {
 }
 
 /// What the node holds in each part of a range. A probe gives the hash of what its sender holds in the whole.
-pub(super) fn describe(
+pub(crate) fn describe(
     holdings: &mut Holdings<impl Pool>,
     zones: &Zones,
     salt: &Salt,
@@ -147,7 +147,7 @@ impl Responder {
 }
 
 /// The first `count` entries that a description leaves out. `None` if that is a sketch, and too small.
-pub(super) fn lacking(
+pub(crate) fn lacking(
     holdings: &mut Holdings<impl Pool>,
     salt: &Salt,
     &Held { slice, ref description }: &Held,

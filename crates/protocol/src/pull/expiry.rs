@@ -20,7 +20,7 @@ use crate::{LinkId, Pool, SliceRange};
 const RACE_TIME: Duration = Duration::from_secs(5);
 
 /// How many of the oldest slices are left out with this peer.
-pub(super) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> u64 {
+pub(crate) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> u64 {
     if context.now >= holdings.orphans.races_expiry_until {
         return surely_expired_at(context, peer) + BUCKET;
     }
@@ -30,7 +30,7 @@ pub(super) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, p
 }
 
 /// Where the slices end that will have expired at a peer, or nearly, by the time that its oldest have expired here.
-pub(super) fn expiring_end(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
+pub(crate) fn expiring_end(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
     Slice(holdings.span().start.0 + 2 * expired_at(context, peer) + 4 * BUCKET)
 }
 

@@ -17,7 +17,7 @@ const LAST_SLICES: u64 = 4;
 const LAST_FERRIED_SLICES: u64 = 10_000 / Slice::MS;
 
 #[derive(Default)]
-pub(in crate::repair) struct Unmet {
+pub(crate) struct Unmet {
     /// Where the last such slice ends.
     pub before: Slice,
     /// Where the living stamps began when that was noticed, and at the last tick.

@@ -36,7 +36,7 @@ const SERVED_MEMORY: Duration = Duration::from_secs(10);
 /// All peers together may insist on one byte for so many of first copies.
 const FIRST_COPIES_PER_REPEAT: usize = 4;
 
-pub(super) struct Spreading {
+pub(crate) struct Spreading {
     /// When each slice was last sent, and to whom.
     sent: BTreeMap<Slice, (Instant, LinkId)>,
     takers: BTreeMap<LinkId, Taker>,

@@ -27,7 +27,7 @@
 //! peers do, short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust
 //! to spend. It does not hold for an overdue claim whose peer never runs out of others.
 //!
-//! [sweep]: super::sweep
+//! [sweep]: crate::repair::sweep
 //! [window]: crate::measure::Window
 
 mod chase;
@@ -46,19 +46,19 @@ use tidewire_transaction::Slice;
 use super::claim::Claim;
 use super::expiry::{expiring_end, expiry_margin};
 use super::progress::Progress;
-use super::zones::{FLIGHT_TIME, live_at};
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::pace::Pace;
 use crate::range::BUCKET;
+use crate::repair::zones::{FLIGHT_TIME, live_at};
 use crate::wire::{Fingerprint, Outcome, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use downlink::{Downlink, LastAnswer};
 use source::{Open, Source};
 use unmet::Unmet;
 
-pub(super) const SUPPLIERS_MAX: usize = 4;
+pub(crate) const SUPPLIERS_MAX: usize = 4;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const HEDGE_NEWEST_AFTER: Duration = Duration::from_secs(1);
@@ -80,7 +80,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Pulls {
+pub(crate) struct Pulls {
     sources: BTreeMap<LinkId, Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
@@ -92,7 +92,7 @@ pub(super) struct Pulls {
 }
 
 /// What bounds the next pull.
-pub(super) struct Terms<F> {
+pub(crate) struct Terms<F> {
     /// What a peer may owe that has delivered nothing.
     pub floor: usize,
     /// Pulls are bringing more than a liar could make up for nothing.
@@ -447,7 +447,7 @@ impl Pulls {
 }
 
 /// For how long an answer that took so long has queued, beyond what any may.
-pub(super) fn queued(peer: &Peer, took: Duration) -> Duration {
+pub(crate) fn queued(peer: &Peer, took: Duration) -> Duration {
     took.saturating_sub(peer.round_trip().least() * 3 / 2 + QUEUE_TOLERATED)
 }
 

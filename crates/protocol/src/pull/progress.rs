@@ -15,11 +15,11 @@ const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 const REACH_SECONDS: f64 = 2.0;
 /// A backlog with fewer in each slice is *thin*. It is pulled faster than it is described, which costs little, so
 /// comparisons reach so many times as far.
-pub(super) const THIN_BELOW: u64 = 8;
+pub(crate) const THIN_BELOW: u64 = 8;
 const THIN_REACH_FACTOR: f64 = 4.0;
 
 #[derive(Default)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     slices: Rate,
     /// What the peers had in those.
     transactions: Rate,

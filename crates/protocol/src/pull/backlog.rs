@@ -11,7 +11,7 @@ const TOLERATED: f64 = 500.0;
 /// Long enough for a backlog to show that comes over a thin line.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     /// The first copies that pulls have brought: just now, in the last few seconds, and in all.
     pulled: Rate,
     pulled_lately: Rate,

@@ -9,13 +9,13 @@ pub(super) const STEP_BACK: u64 = 128;
 
 /// What the node has in the slice.
 #[derive(Debug, Clone, Copy)]
-pub(in crate::repair) struct Has {
+pub(crate) struct Has {
     pub admitted: u64,
     pub orphans: u64,
 }
 
 #[derive(Debug, Clone, Copy)]
-pub(in crate::repair) enum Walk {
+pub(crate) enum Walk {
     /// The node takes what it has admitted for the peer's first. It `had` so much when it last asked, and so many have come.
     Rest { had: Has, received: u64 },
     /// That has brought orphans, so it has gone so far `back`. Each further orphan doubles that.

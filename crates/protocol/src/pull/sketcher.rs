@@ -10,7 +10,7 @@ use crate::wire::Description;
 /// How many of a part's elements are added at once.
 const PENDING_MAX: usize = 256;
 
-pub(super) struct Sketcher {
+pub(crate) struct Sketcher {
     parts: Vec<Part>,
 }
 

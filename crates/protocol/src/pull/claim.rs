@@ -25,25 +25,25 @@ use crate::holdings::{self, Holdings, STUFFED_FROM};
 use crate::wire::{Description, Outcome, Page, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
-pub(super) use walk::{Has, Walk};
+pub(crate) use walk::{Has, Walk};
 
 /// Syndromes beyond the gap between the counts: for two more differences on each side, and one to spare.
 const SYNDROMES_EXTRA: usize = 5;
 /// In a slice of more than this, which the peak does not fill, a sketch is worth trying at a third of a filter's bytes.
 const LARGE_FROM: usize = 768;
-pub(super) const MEMBERS_PER_SYNDROME_MIN: usize = 4;
+pub(crate) const MEMBERS_PER_SYNDROME_MIN: usize = 4;
 /// The differences that each part of a stuffed slice's sketch is meant for. Chance deals some parts more.
 const DIFFERENCES_PER_PART: usize = Description::SYNDROMES_MAX / 2;
 const PARTS_EXTRA: usize = 4;
 /// The orphans beyond a peer's count that still count as held, since it may have gained some after it spoke.
 const ORPHANS_EXTRA: u64 = 256;
 /// What a pull of a stuffed slice may bring, whatever the window: all that one sketch can find, or one page.
-pub(super) const STUFFED_LIMIT: usize = DIFFERENCES_PER_PART * Description::PARTS_MAX;
+pub(crate) const STUFFED_LIMIT: usize = DIFFERENCES_PER_PART * Description::PARTS_MAX;
 /// Anybody can claim a stuffed slice, so that much is earned only by what is admitted.
 const WORTHWHILE_PER_GAINED: u64 = 16;
 
 #[derive(Debug, Clone)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     pub theirs: SliceFingerprint,
     pub made_at: Instant,
     pub renewed_at: Instant,
@@ -74,7 +74,7 @@ pub(super) struct Claim {
     pub is_of_present: bool,
     /// The node has had some of it, and dropped it. The flood will not bring that again, even in its own slices.
     pub is_known: bool,
-    /// A [sweep](super::sweep) has found it, so it is never dropped unpulled.
+    /// A [sweep](crate::repair::sweep) has found it, so it is never dropped unpulled.
     pub is_owed: bool,
     /// Its last description was of the whole slice, and of nothing but what is admitted.
     pub was_exact: bool,
@@ -98,7 +98,7 @@ pub(super) struct Claim {
 
 /// What pulling a claim would bring.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Prospect {
+pub(crate) enum Prospect {
     Nothing,
     /// The peer has no more than this node, and its sample is held. But it does not have a subset that can be proven.
     Speculative {

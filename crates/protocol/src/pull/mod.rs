@@ -1,0 +1,21 @@
+//! Fetching what comparisons have shown the node to lack, and serving what peers lack.
+//!
+//! | Part        | Decides                                                  |
+//! |-------------|----------------------------------------------------------|
+//! | `claim`     | what a differing slice is worth, and how it is asked for |
+//! | `pulls`     | which of those are pulled when, and from whom            |
+//! | `expiry`    | how close to expiry the node compares and pulls          |
+//! | `responder` | what a peer's pulls are answered with                    |
+//! | `spreading` | which peer is sent a slice that many want                |
+//! | `sketcher`  | nothing: it builds and decodes sketches                  |
+//! | `backlog`   | nothing: it knows how much is lacking                    |
+//! | `progress`  | nothing: it knows how far the pulls have come            |
+
+pub(crate) mod backlog;
+pub(crate) mod claim;
+pub(crate) mod expiry;
+pub(crate) mod progress;
+pub(crate) mod pulls;
+pub(crate) mod responder;
+pub(crate) mod sketcher;
+mod spreading;
