@@ -27,7 +27,7 @@ The question can only turn a 404 into a 200 or a 503, so it cannot bring a wrong
   32 bits in the question would have saved two fifths of its bytes. But a second ID with the same 32 bits is cheap to make, so that was dropped on paper.
 - **Inbound peers get the whole wait.** The first prototype gave them about 300 ms, which denies what a dialler on a long line has just accepted. The price is that a dialler can slow every 404: to 2.5 s, or to 1 s if it has never been of use.
   None is *needed* beside a sure outbound peer, unless it delivers a backlog, so none can cause a 503 by silence.
-- **A healthy node forwards only along a line.** To forward always would multiply each question by the links, and cost a second round trip. Never to forward keeps [W185](../bugs/open/W185-doubt-fades.md)'s limit.
+- **A healthy node forwards only along a line.** To forward always would multiply each question by the links, and cost a second round trip. Never to forward keeps [W185](../bugs/closed/W185-doubt-fades.md)'s limit.
   So a node forwards if it may lack something, or if both it and the asker have one outbound peer. Where every node has two or more, and only the first layer is behind, the hint to forward is still Unfed, which fades after 16 links.
 - **A second visit is neutral.** If a node that a wave reaches again said "sure", an asker's own word could come back round a ring, and overrule the one peer that doubts.
 - **Nobody is asked while the gate is shut.** That could serve a payment from the tail of a backlog. But the contract says 503 there, a client at a cut-off node would wait 2.5 s for it, and a heal would carry every poller's questions, forwarded by every node. Not built.

@@ -7,7 +7,7 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 
 | The stronger promise | What another page said | Now |
 |---|---|---|
-| A fault never costs a right answer | A node may deny what it was told of | Only four exceptions are left, which no node could know. The other five are bugs: [W48](../bugs/closed/W48-backlog-that-comes-by-other-peers.md), [W184](../bugs/closed/W184-what-a-dialler-has-shown.md), [W185](../bugs/open/W185-doubt-fades.md), [W186](../bugs/closed/W186-last-seconds-are-denied.md) |
+| A fault never costs a right answer | A node may deny what it was told of | Only four exceptions are left, which no node could know. The other five are bugs: [W48](../bugs/closed/W48-backlog-that-comes-by-other-peers.md), [W184](../bugs/closed/W184-what-a-dialler-has-shown.md), [W185](../bugs/closed/W185-doubt-fades.md), [W186](../bugs/closed/W186-last-seconds-are-denied.md) |
 | What a peer has shown is owed until it arrives or expires | Not for an inbound peer, nor once it is back without it | The first is [W184](../bugs/closed/W184-what-a-dialler-has-shown.md). In the second nobody is known to hold it, so it stays an exception |
 | `/readyz` is 200 early only after 30 s of nothing | Also while a minority delivers | Broken: [W187](../bugs/open/W187-ready-though-behind.md) |
 | A node is ready only with proof | It stays ready without | Broken: [W187](../bugs/open/W187-ready-though-behind.md) |

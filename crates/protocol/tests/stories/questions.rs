@@ -226,9 +226,8 @@ fn it_is_not_denied_at_the_end_of_a_ladder() {
     assert_eq!(get_at_the_end_of_a_ladder(16), Answer::NotReady);
 }
 
-/// A known issue: `journal/bugs/open/W185-doubt-fades.md`.
+/// W185.
 #[test]
-#[should_panic(expected = "it is denied")]
 fn nor_should_it_be_if_that_is_over_sixteen_links_long() {
     assert_ne!(get_at_the_end_of_a_ladder(40), Answer::Denied, "it is denied");
 }
