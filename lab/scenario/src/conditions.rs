@@ -59,9 +59,9 @@ impl Plan {
 
     /// Whether a node's disk or clock ever does what a real one cannot be made to.
     pub fn needs_faulty_machine(&self, node: usize) -> bool {
-        use FaultKind::{ClockJump, FailedSync, FullDisk, PowerLoss, SlowDisk};
+        use FaultKind::{ClockJump, FailedSync, FullDisk, Outage, PowerLoss, SlowDisk};
         let mut kinds = self.episodes.iter().filter(|episode| episode.strikes(node)).map(|episode| episode.kind);
         self.topology.clock_error_ms(node) != 0
-            || kinds.any(|kind| matches!(kind, ClockJump | FailedSync | FullDisk | PowerLoss | SlowDisk))
+            || kinds.any(|kind| matches!(kind, ClockJump | FailedSync | FullDisk | Outage | PowerLoss | SlowDisk))
     }
 }

@@ -47,6 +47,7 @@ impl Episode {
         match self.kind {
             FaultKind::Partition => self.strikes(from) != self.strikes(to),
             FaultKind::OneWayPartition => self.strikes(from) && !self.strikes(to),
+            FaultKind::Outage => self.strikes(from) || self.strikes(to),
             FaultKind::PartialPartition => {
                 // Steps of the golden ratio choose evenly, and in step with neither regions nor listeners.
                 let is_chosen = ((from + to) as f64 * GOLDEN_RATIO).fract() < self.degree;
@@ -83,14 +84,18 @@ pub(crate) fn draw(scenario: &Scenario, topology: &Topology, random: &mut impl R
                 !fault.kind.is_stop() || !episodes.iter().any(stopped)
             };
             let mut nodes = match fault.share.or((fault.kind == FaultKind::Surge).then_some(1.0)) {
-                Some(share) => (0..scenario.first_nodes(share)).filter(is_free).collect(),
-                None => {
+                Some(share) if !fault.listeners => (0..scenario.first_nodes(share)).filter(is_free).collect(),
+                share => {
                     let exposed =
                         (0..scenario.network.nodes).filter(|&node| !fault.listeners || topology.listens(node));
-                    exposed.filter(is_free).choose_multiple(random, fault.count.unwrap_or(1))
+                    let of_share = share.map(|share| (share * exposed.clone().count() as f64 - 1e-9).ceil() as usize);
+                    let others = exposed.filter(|&node| !fault.gateway || node >= scenario.load.gateways.len());
+                    others.filter(is_free).choose_multiple(random, of_share.or(fault.count).unwrap_or(1))
                 }
             };
+            nodes.extend(fault.gateway.then_some(0).filter(is_free));
             nodes.sort_unstable();
+            nodes.dedup();
             if !nodes.is_empty() {
                 episodes.push(Episode { kind: fault.kind, degree: fault.degree.unwrap_or(0.0), from, until, nodes });
             }
@@ -123,6 +128,15 @@ mod tests {
         let text = "fault = [{ kind = 'pause', every = '2s', lasting = '1s', listeners = true }]";
         let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), 1);
         assert!(plan.episodes.len() > 20 && plan.episodes.iter().all(|it| plan.topology.listens(it.nodes[0])));
+    }
+
+    #[test]
+    fn a_fault_can_strike_the_first_gateway_and_a_share_of_the_listeners_besides() {
+        let text = "load.gateways = [0.5, 0.3]
+            fault = [{ kind = 'outage', lasting = '1s', gateway = true, listeners = true, share = 0.1 }]";
+        let plan = Plan::new(Scenario::parse(text, &[]).unwrap(), 1);
+        let [0, others @ ..] = &plan.episodes[0].nodes[..] else { panic!("the gateway is spared") };
+        assert!(others.len() == 5 && others.iter().all(|&node| node > 1 && plan.topology.listens(node)));
     }
 
     #[test]

@@ -145,6 +145,11 @@ impl Scenario {
         let load = &self.load;
         within("load.rate", load.rate, 0.0..=1e6)?;
         within("load.warm_up_rate", load.warm_up_rate, 0.0..=load.rate)?;
+        let can_rise = load.ramp <= self.duration && load.warm_up_rate.is_some_and(|rate| rate >= 1.0);
+        require("load.ramp", load.ramp.is_zero() || can_rise, "needs a `warm_up_rate`, and must fit in `duration`")?;
+        load.gateways.iter().try_for_each(|&value| within("load.gateways", value, 0.001..=1.0))?;
+        require("load.gateways", load.gateways.iter().sum::<f64>() <= 1.0, "add up to more than 1")?;
+        lasts("load.failover", load.failover, Duration::ZERO)?;
         within("load.mean_size", load.mean_size as f64, 100.0..=30_000.0)?;
         within("load.skew", load.skew, 0.0..=10.0)?;
         lasts("load.patience", load.patience, Duration::ZERO)?;
@@ -155,6 +160,7 @@ impl Scenario {
             ("fan_in", load.fan_in),
             ("fan_out", load.fan_out),
             ("wallets", load.wallets),
+            ("hot_keys", load.hot_keys),
         ];
         let others = [
             ("submitters", load.submitters),
@@ -167,6 +173,8 @@ impl Scenario {
         let shaped: f64 = shapes.iter().map(|(_, share)| share).sum();
         require("load.families", shaped <= 1.0 + 1e-9, "and the other shapes add up to more than 1")?;
         require("load.submitters", self.first_nodes(load.submitters) > 0, "leaves no node to submit to")?;
+        let are_few = load.gateways.len() < self.first_nodes(load.submitters);
+        require("load.gateways", are_few, "must be fewer than the submitters")?;
         let refused = load.wrong_clocks > 0.0 && load.clock_error >= self.node.max_clock_error;
         require("load.clock_error", !refused, "must be less than `node.max_clock_error`, or nodes refuse the stamps")?;
         require("load.rate", self.expected_transactions() < 1e8, "makes more transactions than can be checked")?;
@@ -215,7 +223,7 @@ impl Scenario {
         within(&key("degree"), fault.degree, degrees)?;
         let is_plain = fault.every.is_none() && fault.share.is_none() && fault.count.is_none();
         require(&key("kind"), is_plain || fault.kind != FaultKind::Surge, "is a surge, which strikes all nodes once")?;
-        require(&key("listeners"), !fault.listeners || fault.share.is_none(), "and `share` exclude each other")?;
+        require(&key("gateway"), !fault.gateway || !self.load.gateways.is_empty(), "needs `load.gateways`")?;
         // A partition needs a node on its other side.
         let most = self.network.nodes - usize::from(fault.kind.is_partition());
         within(&key("count"), fault.count.map(|count| count as f64), 1.0..=most as f64)?;

@@ -54,7 +54,7 @@ impl Fleet {
         epoch_ms: u64,
         real_network: bool,
     ) -> Result<Self, ScenarioError> {
-        use FaultKind::{Kill, OneWayPartition, Partition, Pause, PowerLoss};
+        use FaultKind::{Kill, OneWayPartition, Outage, Partition, Pause, PowerLoss};
         scenario.seed.get_or_insert(epoch_ms / 1000);
         let Scenario { network, node, faults, limits, .. } = &scenario;
         let one_machine = "is for runs on one machine";
@@ -64,7 +64,7 @@ impl Fleet {
         require("limits.drift", limits.drift.is_none(), one_machine)?;
         require("node.ttl", node.ttl > scenario.deadline(), "must outlast a run on several machines")?;
         for (index, fault) in faults.iter().enumerate() {
-            let is_known = matches!(fault.kind, Partition | OneWayPartition | Pause | Kill | PowerLoss);
+            let is_known = matches!(fault.kind, Partition | OneWayPartition | Pause | Kill | PowerLoss | Outage);
             require(&format!("fault.{index}.kind"), is_known, one_machine)?;
         }
         let region = |host: &String| REGIONS.iter().position(|&it| host.split_whitespace().nth(1) == Some(it));

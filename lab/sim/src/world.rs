@@ -46,7 +46,7 @@ impl World {
             checker: Arc::new(Checker::new(plan.clone(), epoch_ms)),
             catalog: Arc::new(Catalog::of_load(plan.clone(), epoch_ms)),
             listeners: plan.topology.listeners().map(|node| addresses.of(node)).collect(),
-            partitions: episodes(FaultKind::is_partition),
+            partitions: episodes(FaultKind::cuts_links),
             long_paths: episodes(|kind| kind == FaultKind::LongPaths),
             plan,
         }

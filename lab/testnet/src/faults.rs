@@ -24,7 +24,7 @@ pub(crate) async fn inject(run: Arc<Run>) {
     for step in run.plan.steps() {
         let episode = &run.plan.episodes[step.episode];
         run.sleep_until(step.at).await;
-        if episode.kind.is_partition() {
+        if episode.kind.cuts_links() {
             run.wan.set_partition(step.episode, step.begins);
             continue;
         }
@@ -76,6 +76,7 @@ pub(crate) async fn hold_down(run: &Run, node: &Arc<Node>, episode: &Episode) ->
     }
     let order = match episode.kind {
         FaultKind::PowerLoss => Some(Order::CutPower),
+        FaultKind::Outage => Some(Order::CutPowerSilently),
         FaultKind::FailedSync => Some(Order::FailSync),
         _ => None,
     };

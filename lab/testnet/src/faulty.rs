@@ -22,6 +22,8 @@ pub(crate) enum Order {
     Set(Conditions),
     /// Drop or tear all that is not synced, and die.
     CutPower,
+    /// The same, but freeze until killed, so that the system closes no connection.
+    CutPowerSilently,
     /// Let the next sync that has anything to save lose it instead.
     FailSync,
 }
@@ -39,6 +41,7 @@ pub fn start_faulty_node(config: Config) -> Result<Node> {
                 Order::Set(new) => *conditions.lock() = new,
                 Order::FailSync => disk.fail_next_sync(),
                 Order::CutPower => disk.cut_power(|| _ = kill_process(getpid(), Signal::KILL))?,
+                Order::CutPowerSilently => disk.cut_power(freeze)?,
             }
             anyhow::Ok(())
         }
@@ -49,6 +52,14 @@ pub fn start_faulty_node(config: Config) -> Result<Node> {
         panic!("cannot obey the harness: {error:?}");
     });
     Ok(Node::start_on(config, Box::new(disk), Arc::new(clock))?)
+}
+
+fn freeze() {
+    _ = kill_process(getpid(), Signal::STOP);
+    // The signal may take a moment to reach this thread, which holds the disk still.
+    loop {
+        std::thread::park();
+    }
 }
 
 struct FaultyClock(Arc<Mutex<Conditions>>);

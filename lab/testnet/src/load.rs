@@ -2,18 +2,21 @@
 //!
 //! A batch is answered when its slowest member is, and a late OK would flatter the time from OK to delivery. So only
 //! transactions without parents share batches, and each child goes alone for as long as there are connections to spare.
+//! In a scenario with gateways, children share batches too. Only the time from the first submission means much there.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{self as api, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
-use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, Submission};
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::run::Run;
 
 const TICK: Duration = Duration::from_millis(5);
+/// How long clients collect a batch in a scenario with gateways.
+const GATEWAY_TICK: Duration = Duration::from_millis(20);
 /// Requests in flight beyond which children are batched too: to one node, and to all.
 const NODE_REQUESTS_MAX: u32 = 512;
 pub(crate) const REQUESTS_MAX: usize = 3000;
@@ -63,7 +66,7 @@ pub(crate) async fn send(run: Arc<Run>) {
 pub(crate) async fn send_for(run: &Arc<Run>, clients: &mut Clients, overhear: impl Fn(Duration, &Submission, Answer)) {
     let mut lanes: Vec<_> = (0..2 * (run.nodes.len() + run.attackers.len())).map(|_| Lane::default()).collect();
     let mut requests = JoinSet::new();
-    let mut ticks = interval(TICK);
+    let mut ticks = interval(if run.plan.scenario.load.gateways.is_empty() { TICK } else { GATEWAY_TICK });
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     while !clients.are_done() {
         ticks.tick().await;
@@ -85,8 +88,8 @@ pub(crate) async fn send_for(run: &Arc<Run>, clients: &mut Clients, overhear: im
 }
 
 fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSet<Exchange>) {
-    let carries_children = index % 2 == 1;
-    while carries_children && lane.singles < NODE_REQUESTS_MAX && requests.len() < REQUESTS_MAX {
+    let go_alone = index % 2 == 1 && run.plan.scenario.load.gateways.is_empty();
+    while go_alone && lane.singles < NODE_REQUESTS_MAX && requests.len() < REQUESTS_MAX {
         let Some(child) = lane.waiting.pop_front() else { return };
         lane.singles += 1;
         requests.spawn(exchange(run.clone(), index, false, vec![child]));
@@ -97,9 +100,16 @@ fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSe
 }
 
 async fn exchange(run: Arc<Run>, lane: usize, is_batch: bool, submissions: Vec<Submission>) -> Exchange {
-    let request = request(&run.machine(submissions[0].node).client, is_batch, &submissions);
-    let answers = match timeout(ANSWER_TIMEOUT, request).await {
-        Ok(Ok(answers)) => answers.iter().zip(&submissions).map(|(answer, sent)| understand(answer, sent)).collect(),
+    let (node, now) = (submissions[0].node, run.now());
+    // No answer comes once an outage has begun, and it is for the clients to say when they notice that.
+    let outages =
+        run.plan.episodes.iter().filter(|it| it.kind == FaultKind::Outage && it.stops(node, now, Duration::MAX));
+    let patience = outages.map(|it| it.from.saturating_sub(now)).fold(ANSWER_TIMEOUT, Duration::min);
+    let answers = match timeout(patience, request(&run.machine(node).client, is_batch, &submissions)).await {
+        Ok(Ok(answers)) => {
+            answers.iter().for_each(|answer| run.note_answer(answer));
+            answers.iter().zip(&submissions).map(|(answer, sent)| understand(answer, sent)).collect()
+        }
         Err(_) | Ok(Err(api::Error::Connection(_))) => vec![Answer::None; submissions.len()],
         Ok(Err(_)) => vec![Answer::Malformed; submissions.len()],
     };

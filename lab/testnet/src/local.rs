@@ -99,5 +99,6 @@ async fn measure(run: &Arc<Run>, wires: &Handle) -> Result<Measurements> {
     let first_scrape = first_scrape.context("the measured time never began")?.await?;
     last_scrape.unwrap_or_else(scrape).await?.note_rise_since(&first_scrape, &mut measurements);
     run.note_failed_dials(&mut measurements);
+    run.note_refusals(&mut measurements);
     Ok(measurements)
 }

@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewire_client::Answer;
 use tidewire_scenario::{Checker, Measurements, Plan};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -12,6 +13,9 @@ use tokio::time::Instant;
 use crate::machine::Gauges;
 use crate::node::Node;
 use crate::wan::Wan;
+
+/// A reason may have a figure in it, and so be new each time.
+const REASONS_MAX: usize = 12;
 
 /// A run whose nodes are laid out.
 pub(crate) struct Run {
@@ -25,6 +29,8 @@ pub(crate) struct Run {
     pub attackers: Vec<Arc<Node>>,
     /// The nodes that a fault has stopped and that have not been ready since. The run waits for them.
     pub nodes_away: Mutex<BTreeSet<usize>>,
+    /// How often the nodes have given each reason for `busy`.
+    refusals: Mutex<BTreeMap<String, u64>>,
     began_at: Instant,
 }
 
@@ -37,7 +43,16 @@ impl Run {
         attackers: Vec<Arc<Node>>,
         began_at: Instant,
     ) -> Self {
-        Self { plan, checker, wan, nodes, attackers, nodes_away: Mutex::default(), began_at }
+        Self {
+            plan,
+            checker,
+            wan,
+            nodes,
+            attackers,
+            nodes_away: Mutex::default(),
+            refusals: Mutex::default(),
+            began_at,
+        }
     }
 
     /// The time since the load began.
@@ -53,6 +68,19 @@ impl Run {
     pub fn machine(&self, index: usize) -> &Node {
         let place = index - self.nodes[0].index;
         self.nodes.get(place).unwrap_or_else(|| &self.attackers[place - self.nodes.len()])
+    }
+
+    pub fn note_answer(&self, answer: &Answer) {
+        let Answer::Busy { detail } = answer else { return };
+        let mut refusals = self.refusals.lock();
+        if refusals.len() < REASONS_MAX || refusals.contains_key(detail) {
+            *refusals.entry(detail.clone()).or_default() += 1;
+        }
+    }
+
+    pub fn note_refusals(&self, measurements: &mut Measurements) {
+        let refusals = self.refusals.lock();
+        measurements.counters.extend(refusals.iter().map(|(reason, &count)| (format!("busy: {reason}"), count)));
     }
 
     pub fn note_failed_dials(&self, measurements: &mut Measurements) {

@@ -135,3 +135,35 @@ fn wallets_spend_their_last_payment_for_the_whole_run() {
     }
     assert_eq!(unspent.len(), 150);
 }
+
+#[test]
+fn a_load_can_rise_slowly_and_come_mostly_from_gateways_and_a_few_keys() {
+    let sent = sent("[load]\nwarm_up_rate = 1000\nramp = '4s'\ngateways = [0.5, 0.3]\nfamilies = 0\nhot_keys = 0.02");
+    let count_in = |second| sent.iter().filter(|it| it.sent_at.as_secs() == second).count() as f64;
+    [(0, 1750.0), (2, 4750.0), (5, 7000.0)].into_iter().for_each(|(at, rate)| assert_near(count_in(at), rate, 250.0));
+    assert_near(share(&sent, |it| it.node == 0), 0.5, 0.02);
+    assert_near(share(&sent, |it| it.node == 1), 0.3, 0.02);
+    let parents: BTreeSet<_> = sent.iter().flat_map(|it| it.transaction.parents()).collect();
+    let ends = sent.iter().filter(|it| it.transaction.parents().len() > 0 && !parents.contains(it.transaction.id()));
+    assert_eq!(ends.count(), 8);
+}
+
+#[test]
+fn clients_fail_over_after_a_second_and_send_the_ends_of_their_chains_again() {
+    let text = "fault = [{ kind = 'outage', at = '5s', lasting = '5s', gateway = true, share = 0.01 }]
+        load = { gateways = [1.0], families = 0, hot_keys = 0.5 }";
+    let (mut clients, mut at_standby, mut unanswered) = (clients(text, 1), Vec::new(), BTreeSet::new());
+    while let Some(it) = clients.poll(Duration::MAX) {
+        let is_lost = it.node == 0 && it.sent_at.as_secs() >= 5;
+        assert_eq!(it.node, usize::from(it.sent_at.as_secs() >= 6));
+        unanswered.extend(is_lost.then_some(*it.transaction.id()));
+        at_standby.extend((it.node == 1).then(|| it.clone()));
+        clients.answered(it.sent_at, it, if is_lost { Answer::None } else { Answer::Accepted });
+    }
+    let places = places(&at_standby);
+    assert!(unanswered.len() > 6000 && unanswered.iter().all(|id| places.contains_key(id)));
+    for (place, it) in at_standby.iter().enumerate() {
+        let mut recent = it.transaction.parents().filter(|parent| parent.created_ms > EPOCH_MS + 3000);
+        assert!(recent.all(|parent| places[&parent] < place));
+    }
+}

@@ -22,9 +22,12 @@ pub struct Fault {
     pub share: Option<f64>,
     /// It strikes this many nodes, drawn anew each time. With neither `share` nor `count`, one.
     pub count: Option<usize>,
-    /// Whether those are drawn among the listeners alone.
+    /// Whether they are drawn among the listeners alone. A `share` is then of those, rounded up.
     #[serde(default)]
     pub listeners: bool,
+    /// Whether it also strikes the first of `load.gateways`.
+    #[serde(default)]
+    pub gateway: bool,
     /// How bad it is, for the kinds that have a [unit](FaultKind::unit).
     pub degree: Option<f64>,
 }
@@ -49,6 +52,8 @@ pub enum FaultKind {
     Kill,
     /// The same, and what they had not synced is dropped or torn.
     PowerLoss,
+    /// A loss of power that no connection is told of. Their clients fail over to another node.
+    Outage,
     /// One sync fails and loses what it was to save. They may stop; in the end they are killed and started again.
     FailedSync,
     /// They are killed, and then started on empty folders.
@@ -75,6 +80,11 @@ impl FaultKind {
         matches!(self, Self::Partition | Self::OneWayPartition | Self::PartialPartition)
     }
 
+    /// Whether the network loses packets while it lasts.
+    pub fn cuts_links(self) -> bool {
+        self.is_partition() || self == Self::Outage
+    }
+
     /// Whether the nodes are away while it lasts.
     pub fn is_stop(self) -> bool {
         self == Self::Pause || self.is_restart()
@@ -82,7 +92,7 @@ impl FaultKind {
 
     /// Whether it ends with new processes.
     pub fn is_restart(self) -> bool {
-        matches!(self, Self::Kill | Self::PowerLoss | Self::FailedSync | Self::Wipe)
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Outage | Self::FailedSync | Self::Wipe)
     }
 
     /// Whether the nodes run on, but cannot keep up with their peers.
@@ -118,6 +128,7 @@ impl FaultKind {
             Self::Pause => "pause",
             Self::Kill => "kill",
             Self::PowerLoss => "power-loss",
+            Self::Outage => "outage",
             Self::FailedSync => "failed-sync",
             Self::Wipe => "wipe",
             Self::SlowDisk => "slow-disk",

@@ -222,7 +222,7 @@ impl Dice {
             let spell = self.spell(storm);
             let (at, lasting) = (spell.start - storm.start, spell.end - spell.start);
             let every = self.maybe(5, |it| lasting.mul_f64(it.size(1.0..5.0)).max(Duration::from_secs(1)));
-            Fault { kind, at, lasting, every, share: None, count, listeners: false, degree: None }
+            Fault { kind, at, lasting, every, share: None, count, listeners: false, gateway: false, degree: None }
         });
         let (faults, network) = (faults.collect(), network.clone());
         let (warm_up, duration) = (storm.start, storm.end - storm.start);

@@ -59,7 +59,7 @@ pub(super) async fn strike(member: Arc<Member>, node: Arc<Node>) {
 
 /// Begins and ends each partition on time, for the links that this machine carries.
 pub(super) async fn partition(run: Arc<Run>) {
-    for step in run.plan.steps().into_iter().filter(|step| run.plan.episodes[step.episode].kind.is_partition()) {
+    for step in run.plan.steps().into_iter().filter(|step| run.plan.episodes[step.episode].kind.cuts_links()) {
         run.sleep_until(step.at).await;
         run.wan.set_partition(step.episode, step.begins);
     }

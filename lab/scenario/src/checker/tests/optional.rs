@@ -74,3 +74,16 @@ fn a_partial_partition_cuts_its_share_of_paths_and_excuses_nothing() {
     run.relay(|_, it, node| Some((it.at + SECOND).max(if node == 0 { partition.until } else { Duration::ZERO })));
     assert!(run.broken().contains(&"delivery".into()));
 }
+
+#[test]
+fn end_to_end_counts_the_time_spent_on_busy_and_what_was_never_accepted() {
+    let is_kept = |refused_seconds: std::ops::Range<u64>, patience: &str| {
+        let text = format!("limits.end_to_end_p99 = '2s'\nload.patience = '{patience}'");
+        let is_refused = |it: &Submission| refused_seconds.contains(&it.sent_at.as_secs());
+        let run =
+            Run::serving(&text, |it| (if is_refused(it) { Answer::Busy } else { Answer::Accepted }, Duration::ZERO));
+        run.relay_soundly();
+        !run.broken().contains(&"end-to-end".into())
+    };
+    assert_eq!([is_kept(0..0, "25s"), is_kept(10..13, "25s"), is_kept(10..11, "0s")], [true, false, false]);
+}
