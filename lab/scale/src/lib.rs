@@ -4,6 +4,7 @@
 //! Every measurement ends by comparing what the nodes serve with what they were given, and fails if they differ. The
 //! figures themselves are only printed, since they depend on the machine. `docs/results.md` has ours.
 
+mod copy;
 mod failover;
 mod files;
 mod full_pool;
@@ -36,6 +37,8 @@ pub struct Flags {
 enum Measurement {
     /// Repair, memory, CPU, restarts, reads and joining, with a whole lifetime of peak traffic on the disk.
     FullPool(full_pool::Options),
+    /// How fast, and for how much CPU, a new node copies a pool from its peers under load.
+    Copy(copy::Options),
     /// The disk that a node takes when it joined late, or holds transactions that are dated far ahead.
     ShortTtl,
     /// How soon one node answers at a steady rate.
@@ -55,6 +58,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
     let measure = async {
         match measurement {
             Measurement::FullPool(options) => full_pool::measure(folder.path(), options).await,
+            Measurement::Copy(options) => copy::measure(folder.path(), options).await,
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
