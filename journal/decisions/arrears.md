@@ -25,7 +25,7 @@ A trace of each link's round trip, and of the age of what it pulled, showed thre
 ## The rule
 
 A peer's *gap* is the bytes accepted since the oldest submission that it still pulls. A gap in bytes, unlike an age, shrinks while a burst drains, and no stamp enters into it.
-[The reference](../../docs/protocol.md) has the rest.
+[The reference](../../docs/protocol.md) has the rest, and [N26](../bugs/open/N26-thin-uplink-between-peers.md#a-minority-falls-behind-a-line-with-no-cap) the test of the line that came later.
 
 ## The options
 

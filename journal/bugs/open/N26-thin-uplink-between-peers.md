@@ -1,7 +1,7 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Open in [two forms](#what-is-left). One has a twin with the same inputs. The other has no fix yet that is free for a slow peer. [A bound on each peer's gap](../../decisions/arrears.md) has replaced the rule under "Peers in arrears".
-- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Two forms](#what-is-left) have no bound.
+- **State.** Open only [where strangers alone fall behind](#only-strangers-fall-behind), which has a twin with the same inputs. [A test of the line](#a-minority-falls-behind-a-line-with-no-cap) has fixed the form with outbound peers. [A bound on each peer's gap](../../decisions/arrears.md) has replaced the rule under "Peers in arrears".
+- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Strangers](#only-strangers-fall-behind) have no bound once their copies of the usual load exceed the line.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
   A node that reads its links 0.9 s late took its uplink for thin, and did the same.
@@ -54,11 +54,11 @@ Today she meets neither answer on four lines of five: she accepts 53 to 57%, and
 
 ### A minority falls behind a line with no cap
 
-Alice dials three peers and is offered 20 kB/s. Two are linked with each other, and Carol has only her.
+**This form is fixed.** Alice dials three peers and is offered 20 kB/s. Two are linked with each other, and Carol has only her.
 
 | History | Right answer | Story |
 |---|---|---|
-| Alice's line carries 44 to 52 kB/s, which is nearly enough | Refuse. On 9 lines of 11, Carol is 59 to 138 s behind after 300 s | `one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap`, expected to fail |
+| Alice's line carries 44 to 52 kB/s, which is nearly enough | Refuse. On 9 lines of 11, Carol was 59 to 138 s behind after 300 s | `one_peer_of_three_does_not_fall_behind_a_line_that_has_no_cap` and `nor_does_one_of_eight` |
 | Carol's own line carries 12 kB/s, and Alice reads her links 60 ms late | Accept all, as she does. Otherwise any slow peer would set her rate | `but_one_whose_own_line_is_thin_costs_clients_nothing` |
 
 **These inputs are alike, and not the same.** If clients are held back, a starved peer takes up the line and a slow one does not. So this form is not proven impossible.
@@ -68,7 +68,7 @@ Three rules were tried. They ran for 240 s in six worlds with 3 to 8 peers of wh
 
 | One peer in arrears holds clients back | Worlds in which that peer ended closer, of 6 | Refused beside a slow peer |
 |---|---|---|
-| Never, as today | | None |
+| Never | | None |
 | Once the answers of all outbound peers have queued | 5 | 38% and 42%, in the two that were run |
 | For 10 s after each time that they have | 5 | 35 to 43% |
 | As the second row, but it is excused until its gap has doubled if the line then falls to three quarters | 5 | 3 to 7% |
@@ -78,8 +78,23 @@ In the sixth it had caught up by itself.
 The last is the commit "Keep the trial that holds clients back to test a late peer". With it Carol ends at most 34 s behind on all 11 lines above, but the slow twin loses 5.5% of a load that the line carries.
 With eight peers it cured one line of the three on which she fell behind, presumably since some peer always answered promptly. It was removed for that cost, and ran in neither the search nor the other stories.
 
-**Not tried:** holding back the *other peers* for a moment in place of the clients, which would test the late one with no refusal.
-A `--max-upload` a little under the line's speed ends this form, since the node then sees its own queue.
+**The fix** holds back the *other peers* first. For an outbound peer that is in arrears and 20 s behind, the node saves up 2 s of submissions and sends them at once.
+Prompt receipts show that the line has room, and nobody is refused. Only late ones lead to the last rule above, which no longer asks that all answers queue. The test is repeated whenever the gap has doubled.
+
+Each row is 300 s of 20 kB/s, with the test switched off and on.
+
+| Worlds | Carol over 45 s behind, before | After | Accepted in those, before | After |
+|---|---|---|---|---|
+| 3 peers, 22 lines of 32 to 72 kB/s | 5, by up to 138 s | None; 34 s at worst | 97 to 100% | 80 to 91% |
+| 5 and 8 peers, the same lines | None | None; 36 s at worst | | |
+| 3, 5 and 8 peers, Carol reads 1.5 s late, 5 lines of 70 to 500 kB/s | 3, by up to 112 s | None; 16 s at worst | 100% | 76 to 91% |
+| 3, 5 and 8 peers, Carol's own line is thin | All, rightly | All | 100% | 100% |
+
+On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the longest wait that was sampled fell from 11, 50, 64 and 12 s to 11, 10, 26 and 15 s. There the old code also recovered by itself.
+
+- **Cost.** Beside an outbound peer that is slow for good, payments wait up to 2 s more once after each doubling of its gap. Where the line cannot show its room, clients are also refused for some seconds then: 4% on one line of 60 kB/s that had just carried the load.
+- **A wrong guess.** At first any peer in arrears was enough. One that stayed 10 s behind then cost clients 20 to 29% on lines of 150 and 250 kB/s.
+- **Not measured.** A peer whose own line is only a little faster than the load, on a line that is also short. The line would empty when clients are held back, so it would pass for slow.
 
 ### Late, and not lost
 

@@ -12,6 +12,14 @@
 //!    that is paused or cut off leaves them all. While most outbound peers keep up they still get a trickle, and strangers also leave
 //!    them their usual rate.
 //!
+//! Those signs can all be missing while a few outbound peers starve on a line that is nearly enough. So the node **tests** the
+//! line when such a peer is in arrears and 20 s behind, and again whenever its gap has doubled:
+//!
+//! 4. It saves up two seconds of submissions, and sends them at once. If their receipts are prompt, the line has room for
+//!    several times the load, and no client has been refused to find that out.
+//! 5. Otherwise clients are held back as in 3. A starved peer takes up the line that they leave. If the line empties, the
+//!    peer is slow by itself, and clients are let in again.
+//!
 //! A line can be so full that peers' pulls wait too long to show any of that. It is **jammed** while all outbound peers
 //! are alive and none has answered anything recent, and then nothing is accepted.
 
@@ -39,6 +47,13 @@ const AWAITED_FOR: Duration = Duration::from_secs(4);
 /// The line counts as short for so long after the last sign.
 const SHORT_FOR: Duration = Duration::from_secs(10);
 const QUEUE_FROM: Duration = Duration::from_millis(50);
+/// The line is tested for a peer that is so far behind. That saves up the submissions of so long.
+const TESTED_FROM: Duration = Duration::from_secs(20);
+const SAVES_UP_FOR: Duration = Duration::from_secs(2);
+/// A line that was full stays so while clients are held back. If less than this share leaves, it has emptied.
+const STILL_FULL: f64 = 0.75;
+/// A cap lets a test's burst out in time only if it is so many times what is being sent.
+const CAP_FOR_BURST: f64 = 8.0;
 /// The trickle is this share of the line, divided among the late peers, of which so many count.
 const TRICKLE_SHARE: f64 = 0.125;
 const LATE_PEERS_MAX: usize = 16;
@@ -71,6 +86,11 @@ pub(in crate::flood) struct Arrears {
     sent_total: u64,
     sent: Rate,
     short_until: Instant,
+    /// It has been so since a peer fell into arrears. Otherwise the line is only under test.
+    was_short: bool,
+    /// Until when the last test saves up submissions, and until when a late receipt tells against the line.
+    pub saves_up_until: Instant,
+    tested_until: Instant,
     /// While a peer is in arrears, the most bytes a second that the line has carried when it was short.
     capacity: Option<f64>,
     /// That is the operator's cap.
@@ -101,11 +121,15 @@ struct Lag {
     /// How much had been accepted before the oldest that it has pulled in this spell, or else in the last in which it did.
     reached: u64,
     has_pulled: bool,
+    /// How old the submission was that it last pulled.
+    age: Duration,
     /// It last pulled what another peer had confirmed, so it may have no other way to that.
     is_follower: bool,
     /// The greatest in this spell, and in its first spells.
     gap: u64,
     first_gap: u64,
+    /// The least since the line was last tested for it.
+    tested_gap: u64,
     is_in_arrears: bool,
 }
 
@@ -115,6 +139,10 @@ pub(in crate::flood) struct Line {
     pub has_window: bool,
     /// The operator's cap is holding bodies back.
     pub is_capped: bool,
+    /// That cap, in bytes a second.
+    pub cap: Option<f64>,
+    /// Some batch has had no receipt in the time that a line with room takes.
+    pub is_receipt_late: bool,
     /// The bytes a second that clients usually submit.
     pub usual: f64,
     /// The transactions a second that the node admits, from any source.
@@ -131,11 +159,11 @@ impl Arrears {
     /// A peer has pulled what lies at this position in the pool.
     pub fn pulled(&mut self, now: Instant, peer: NodeKey, position: u64, is_follower: bool) {
         let next = self.marks.partition_point(|mark| mark.position < position);
-        if self.marks.get(next).is_some_and(|mark| mark.is_own && now - mark.at > LATE_FROM) {
+        if let Some(mark) = self.marks.get(next).filter(|mark| mark.is_own && now - mark.at > LATE_FROM) {
             let before = next.checked_sub(1).map_or(0, |at| self.marks[at].accepted);
             let lag = self.lags.entry(peer).or_insert(Lag { spell_ends_at: now + SPELL, ..Lag::default() });
             lag.reached = if lag.has_pulled { lag.reached.min(before) } else { before };
-            (lag.pulled_at, lag.has_pulled, lag.is_follower) = (now, true, is_follower);
+            (lag.pulled_at, lag.has_pulled, lag.is_follower, lag.age) = (now, true, is_follower, now - mark.at);
             lag.waits(now, self.accepted);
         }
     }
@@ -166,9 +194,10 @@ impl Arrears {
         if line.has_window || line.is_capped || is_held_up {
             self.short_until = now + SHORT_FOR;
         }
+        self.was_short |= now < self.short_until;
         if !self.lags.values().any(|lag| lag.is_in_arrears) {
-            (self.capacity, self.is_cap_short) = (None, false);
-        } else if now < self.short_until {
+            (self.capacity, self.is_cap_short, self.was_short) = (None, false, false);
+        } else if now < self.short_until || self.fails_test(now, links, line) {
             self.capacity = Some(self.capacity.unwrap_or(0.0).max(self.sent.per_second(now)));
             self.is_cap_short |= line.is_capped;
         }
@@ -187,6 +216,26 @@ impl Arrears {
 
     pub fn turns_clients_away(&self) -> bool {
         self.is_jammed || self.balance.is_some_and(|balance| balance <= 0.0)
+    }
+
+    /// Moves the test of the line on. Returns whether clients are to be held back for it.
+    fn fails_test(&mut self, now: Instant, links: &Links, line: Line) -> bool {
+        let sent = self.sent.per_second(now);
+        if self.capacity.take_if(|capacity| !self.was_short && sent < STILL_FULL * *capacity).is_some() {
+            self.tested_until = now;
+        }
+        let may_burst = line.cap.is_none_or(|cap| cap > CAP_FOR_BURST * sent);
+        let is_free = self.capacity.is_none() && now >= self.tested_until;
+        for (_, peer) in links.trusted() {
+            let Some(lag) = self.lags.get_mut(&peer.link.key).filter(|lag| lag.is_awaited(now)) else { continue };
+            let gap = self.accepted - lag.reached;
+            lag.tested_gap = lag.tested_gap.min(gap);
+            if is_free && lag.age > TESTED_FROM && gap > 2 * lag.tested_gap {
+                (lag.tested_gap, self.tested_until) = (gap, now + SPELL);
+                self.saves_up_until = if may_burst { now + SAVES_UP_FOR } else { now };
+            }
+        }
+        now < self.tested_until && if may_burst { line.is_receipt_late } else { do_all_queue(links) }
     }
 
     fn mark(&mut self, now: Instant, admitted: f64) {
@@ -213,7 +262,7 @@ impl Arrears {
 
     /// The bytes a second that clients may submit, if a peer in arrears is waiting for the line.
     fn allowance(&self, now: Instant, links: &Links, line: Line) -> Option<f64> {
-        let is_awaited = |lag: &Lag| lag.is_in_arrears && now - lag.waited_at < AWAITED_FOR;
+        let is_awaited = |lag: &Lag| lag.is_awaited(now);
         let capacity = self.capacity.filter(|_| self.lags.values().any(is_awaited))?;
         let trickle = TRICKLE_SHARE * capacity / self.lags.len().min(LATE_PEERS_MAX) as f64;
         let has_witness = links.trusted().any(|(_, peer)| self.lags.get(&peer.link.key).is_some_and(is_awaited));
@@ -229,9 +278,8 @@ impl Arrears {
 
     /// Whether half of the outbound peers, or of all, are late, and the answers of every outbound one wait in a queue.
     fn are_peers_held_up(&self, links: &Links) -> bool {
-        let queues = |peer: &Peer| peer.round_trip().smoothed() > peer.round_trip().shortest() + QUEUE_FROM;
         !self.lags.is_empty()
-            && links.trusted().all(|(_, peer)| queues(peer))
+            && do_all_queue(links)
             && (self.is_half_late(links.trusted()) || self.is_half_late(links.iter()))
     }
 
@@ -240,7 +288,15 @@ impl Arrears {
     }
 }
 
+fn do_all_queue(links: &Links) -> bool {
+    links.trusted().all(|(_, peer)| peer.round_trip().smoothed() > peer.round_trip().shortest() + QUEUE_FROM)
+}
+
 impl Lag {
+    fn is_awaited(&self, now: Instant) -> bool {
+        self.is_in_arrears && now - self.waited_at < AWAITED_FOR
+    }
+
     fn waits(&mut self, now: Instant, accepted: u64) {
         (self.waited_at, self.gap) = (now, self.gap.max(accepted - self.reached));
     }

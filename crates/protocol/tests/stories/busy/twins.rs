@@ -1,4 +1,4 @@
-//! What is left of `journal/bugs/open/N26-thin-uplink-between-peers.md`. Each form has a twin whose right answer is the opposite.
+//! Peers that fall behind a thin line (`journal/bugs/open/N26-thin-uplink-between-peers.md`). Each story has a twin whose right answer is the opposite.
 
 use tidewire_protocol::{Config, Instant, Verdict};
 use tidewire_transaction::Transaction;
@@ -39,18 +39,34 @@ fn assert_keeps_up(Outcome { accepted, behind }: Outcome) {
     assert!(behind < seconds(45), "Carol is behind by {behind:?}, and {accepted:.2} of the load was accepted");
 }
 
-/// Alice dials three peers. Two are linked with each other, and Carol has only her.
-fn one_of_three_depends_on_alice() -> Network {
-    Network::new(&[&[BOB, CAROL, 3], &[BOB, 3], &[], &[BOB, 3]], |_, _| {})
+/// Alice dials so many peers. Carol has only her, and the others are linked with each other.
+fn one_depends_on_alice(peers: usize) -> Network {
+    let all = Vec::from_iter(1..=peers);
+    let seeds = |node| match node {
+        ALICE => &all[..],
+        CAROL => &[],
+        _ => &[BOB, 3],
+    };
+    Network::new(&Vec::from_iter((0..=peers).map(seeds)), |_, _| {})
 }
 
-/// A known issue. It shows on a line that is nearly enough, and timing decides on which, so several are tried.
+/// It takes a line that is nearly enough, and timing decides which, so several are tried.
 #[test]
-#[should_panic(expected = "Carol is behind")]
-fn one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap() {
+fn one_peer_of_three_does_not_fall_behind_a_line_that_has_no_cap() {
     for line in (44_000..=52_000).step_by(800) {
-        let mut network = one_of_three_depends_on_alice();
+        let mut network = one_depends_on_alice(3);
         network.limit_uplink(ALICE, line);
+        assert_keeps_up(offer(&mut network, 20, seconds(300)));
+    }
+}
+
+/// Carol reads late, so she gets the least of a full line. On one of 150 kB/s she keeps up with all of the load.
+#[test]
+fn nor_does_one_of_eight() {
+    for line in [70_000, 100_000] {
+        let mut network = one_depends_on_alice(8);
+        network.limit_uplink(ALICE, line);
+        network.starve(CAROL, milliseconds(1500));
         assert_keeps_up(offer(&mut network, 20, seconds(300)));
     }
 }
@@ -58,7 +74,7 @@ fn one_peer_of_three_should_not_fall_behind_a_line_that_has_no_cap() {
 /// Here too all answers wait, since Alice reads them late.
 #[test]
 fn but_one_whose_own_line_is_thin_costs_clients_nothing() {
-    let mut network = one_of_three_depends_on_alice();
+    let mut network = one_depends_on_alice(3);
     network.limit_downlink(CAROL, 12_000);
     network.starve(ALICE, milliseconds(60));
     let Outcome { accepted, behind } = offer(&mut network, 20, seconds(300));
