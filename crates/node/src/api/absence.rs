@@ -1,22 +1,40 @@
 //! What it takes to tell a client that a transaction is absent: the node has caught up, its peers then say no to that very ID, and
 //! the node still has caught up.
 
+use axum::extract::FromRequestParts;
+use axum::http::{header, request::Parts};
 use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use tidewire_protocol::{Finding, Subject, Verdict};
 use tidewire_transaction::TransactionId;
 
 use super::Api;
-use crate::driver::{Ask, Request};
+use crate::driver::{Ask, Asker, Request};
 use crate::milestones::CaughtUp;
+
+/// A client is known by its token if the node asks for one, and otherwise by its IP address.
+impl FromRequestParts<Arc<Api>> for Asker {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
+        let shown = request.headers.get(header::AUTHORIZATION).filter(|_| api.tokens.get().api.is_some());
+        let token = shown.and_then(|it| it.to_str().ok()?.split_whitespace().next_back());
+        let address = request.extensions.get().map(SocketAddr::ip).filter(|_| token.is_none());
+        Ok(Self(BuildHasherDefault::<DefaultHasher>::new().hash_one((token, address))))
+    }
+}
 
 impl Api {
     /// Gives one finding for each subject, in their order. Read the pool afterwards.
-    pub(super) async fn ask_peers(&self, subjects: Vec<Subject>) -> Vec<Finding> {
+    pub(super) async fn ask_peers(&self, asker: Asker, subjects: Vec<Subject>) -> Vec<Finding> {
         let count = subjects.len();
         if count == 0 {
             return Vec::new();
         }
-        let findings = self.before_last_call(self.ask(|reply| Request::Ask(Ask { subjects, reply })));
+        let findings = self.before_last_call(self.ask(|reply| Request::Ask(Ask { asker, subjects, reply })));
         findings.await.unwrap_or_else(|_| vec![Finding::Unknown; count])
     }
 
@@ -34,7 +52,7 @@ impl Api {
         });
         let ids =
             Vec::from_iter(misdated.map(|(id, _)| *id).filter(|id| caught_up.holds_at(id.created_ms, &self.pool)));
-        let findings = self.ask_peers(ids.iter().copied().map(Subject::Id).collect()).await;
+        let findings = self.ask_peers(Asker::default(), ids.iter().copied().map(Subject::Id).collect()).await;
         ids.into_iter().zip(findings).filter(|(_, finding)| *finding == Finding::Absent).map(|(id, _)| id).collect()
     }
 

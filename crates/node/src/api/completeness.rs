@@ -8,6 +8,7 @@ use tidewire_transaction::Slice;
 
 use super::Api;
 use super::answer::Problem;
+use crate::driver::Asker;
 
 /// A busy node admits more than a page while it asks its peers. A reader would never reach the end if it had to ask again.
 const PAGES_SHARE_FOR: Duration = Duration::from_secs(2);
@@ -20,7 +21,7 @@ impl Api {
         }
         let slices =
             SliceRange { start: Slice::containing(stamps.start), end: Slice::containing(stamps.end - 1).next() };
-        if self.ask_peers(vec![Subject::Stamps(slices)]).await != [Finding::Absent] {
+        if self.ask_peers(Asker::default(), vec![Subject::Stamps(slices)]).await != [Finding::Absent] {
             let reason = "a peer has shown more with these stamps than this node holds, or has not said what it has";
             return Err(Problem::not_ready(format_args!("{reason}; ask again later, elsewhere, or with partial=true")));
         }

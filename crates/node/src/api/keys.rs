@@ -5,12 +5,14 @@
 //! whoever reads a range leaves a filter of the keys in it, and the others skip the ranges that lack theirs.
 
 use data_encoding::HEXLOWER_PERMISSIVE;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tidewire_store::{Admission, Admissions, Cursor, Progress};
 use tidewire_transaction::Transaction;
 
+use super::Api;
 use super::answer::Problem;
 use crate::Validator;
 
@@ -46,6 +48,12 @@ struct Filter {
     hashes: Vec<u32>,
 }
 
+impl Api {
+    pub(super) fn require_keys(&self) -> Result<&Keys, Problem> {
+        self.keys.as_ref().ok_or_else(|| Problem::invalid("this network's rule gives no keys"))
+    }
+}
+
 impl Keys {
     pub fn given_by(rule: Arc<dyn Validator>) -> Option<Self> {
         Some(Self { key_size: rule.key_size()?, rule, hasher: RandomState::new(), filters: Mutex::default() })
@@ -55,6 +63,14 @@ impl Keys {
         let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).ok().filter(|bytes| bytes.len() == self.key_size);
         let wrong = || Problem::invalid(format_args!("a key on this network is {} hex digits", 2 * self.key_size));
         bytes.map(|bytes| Key(bytes.into())).ok_or_else(wrong)
+    }
+
+    pub(super) fn size(&self) -> usize {
+        self.key_size
+    }
+
+    pub(super) fn bytes_of<'a>(&self, transaction: &'a Transaction) -> Option<Cow<'a, [u8]>> {
+        self.rule.key(transaction)
     }
 
     pub(super) fn of(&self, transaction: &Transaction) -> Option<Key> {

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, admin, admissions, health, import, metrics, page, read, submit};
+use super::{Api, admin, admissions, health, import, lookups, metrics, page, read, submit};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -36,10 +36,11 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(import::batch))
         .routes(routes!(import::lacking))
         .routes(routes!(read::transaction))
+        .routes(routes!(lookups::look_up))
         .routes(routes!(read::digest))
-        .routes(routes!(admissions::stream))
+        .routes(routes!(admissions::stream, admissions::stream_of_keys))
         .routes(routes!(admissions::events))
-        .routes(routes!(admissions::page))
+        .routes(routes!(admissions::page, admissions::page_of_keys))
         .routes(routes!(health::status))
         .routes(routes!(health::alive))
         .routes(routes!(health::ready))

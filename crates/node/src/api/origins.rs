@@ -11,7 +11,8 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 
 /// How long a browser may remember that it has asked. It is the most that Chromium does.
 const PREFLIGHT_LIFE: Duration = Duration::from_hours(2);
-const WALLET_PATHS: [&str; 5] = ["/v1/transactions", "/v1/batches", "/v1/admissions", "/v1/digest", "/v1/status"];
+const WALLET_PATHS: [&str; 6] =
+    ["/v1/transactions", "/v1/batches", "/v1/lookups", "/v1/admissions", "/v1/digest", "/v1/status"];
 
 /// Where a web page comes from, as its browser says it: `https://wallet.example`. Or `*`, for anywhere.
 #[derive(Debug, Clone, PartialEq, Eq)]

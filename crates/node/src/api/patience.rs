@@ -23,6 +23,7 @@ use super::{Api, ApiToken, Shared, read, stopping, token};
 
 /// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
 const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
+const POSTED_READS: [&str; 3] = ["/v1/lookups", "/v1/admissions", "/v1/admissions/page"];
 
 const _: () =
     assert!(HEARTBEAT_INTERVAL.as_secs() < HALF_CLOSED_TIMEOUT.as_secs(), "heartbeats must keep a stream open");
@@ -46,7 +47,7 @@ pub(super) async fn limit(
     request: Request,
     next: Next,
 ) -> Response {
-    if !request.method().is_safe() {
+    if !request.method().is_safe() && !POSTED_READS.contains(&request.uri().path()) {
         return next.run(request).await;
     }
     let needs_token = api.tokens.get().api.is_some() && !token::is_open(request.uri().path());

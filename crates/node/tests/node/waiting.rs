@@ -14,7 +14,7 @@ use crate::harness::{Health, TestNode, answer, eventually, payment, room_for_a_c
 
 /// A payload begins with its payee's number.
 #[derive(Debug, Default)]
-struct Payees {
+pub struct Payees {
     keys_given: AtomicUsize,
 }
 
@@ -42,7 +42,7 @@ fn start() -> (TestNode, Arc<Payees>) {
     (TestNode::start(|config| config.validator = Some(rule.clone())), rule)
 }
 
-fn payment_to(payee: u32) -> Transaction {
+pub fn payment_to(payee: u32) -> Transaction {
     let payload = [&payee.to_be_bytes()[..], payment(400).payload()].concat();
     Transaction::new(SystemClock.unix_ms(), &[], &payload).unwrap()
 }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
+use super::census::Census;
 use super::peers::Peers;
 use super::{Role, WAIT, touches};
 use crate::links::Links;
@@ -39,8 +40,13 @@ pub(super) enum Origin {
     Clients(Vec<Option<(Ticket, TransactionId)>>),
     /// One for each range.
     Readers(Vec<Ticket>),
+    Census(Census),
     /// The node forwards it, and has passed on these `proofs`. It `is_vouched` for by an outbound peer that it need not ask.
-    Peer { asker: LinkId, is_vouched: bool, proofs: BTreeSet<(u16, Proof)> },
+    Peer {
+        asker: LinkId,
+        is_vouched: bool,
+        proofs: BTreeSet<(u16, Proof)>,
+    },
 }
 
 pub(super) struct Leg {

@@ -7,9 +7,22 @@ use crate::context::Violation;
 use crate::denial::{Denial, Node};
 use crate::uploads::Uploads;
 use crate::wire::{Inquiry, Parts, Reason};
-use crate::{Event, LinkId, Pool};
+use crate::{Event, LinkId, Pool, Subject, Ticket};
 
 impl<P: Pool> Relay<P> {
+    /// How many more IDs clients can [ask](crate::Input::Asked) about now, within the budget.
+    pub fn room_for_questions(&mut self) -> usize {
+        self.with_denial(|denial, node, _| denial.room(node))
+    }
+
+    pub(super) fn ask(&mut self, ticket: Ticket, subject: Subject) {
+        self.with_denial(|denial, node, _| match subject {
+            Subject::Id(id) => denial.ask(node, ticket, id),
+            Subject::Stamps(stamps) => denial.ask_stamps(node, ticket, stamps),
+            Subject::Holders(id) => denial.count_holders(node, ticket, id),
+        });
+    }
+
     pub(super) fn with_denial<T>(&mut self, work: impl FnOnce(&mut Denial, &mut Node<P>, &mut Uploads) -> T) -> T {
         let Self { context, links, holdings, repair, .. } = self;
         work(&mut self.denial, &mut Node { context, links, holdings, knowledge: repair }, &mut self.uploads)

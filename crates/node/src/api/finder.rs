@@ -1,0 +1,126 @@
+//! Finding transactions by their IDs. A `GET` and a lookup both end here, so `absent` takes exactly what a 404 does.
+
+use tidewire_protocol::{Finding, Subject};
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::sync::Semaphore;
+
+use super::answer::{Code, Problem};
+use super::stall::unless_stalled;
+use super::{Api, NOT_CAUGHT_UP, stopping};
+use crate::driver::Asker;
+use crate::milestones::CaughtUp;
+
+pub(super) struct Finder<'a, T> {
+    pub api: &'a Api,
+    pub asker: Asker,
+    /// It holds one of these while it reads the pool.
+    pub permits: Option<&'a Semaphore>,
+    /// What is wanted of a transaction that is held.
+    pub keep: fn(Transaction) -> T,
+}
+
+/// Why a transaction is not served.
+#[derive(Clone)]
+pub(super) enum Miss {
+    Absent,
+    Expired,
+    NotCaughtUp,
+    AtPeer,
+    Unsettled,
+    Trouble(Box<Problem>),
+}
+
+impl<T: Send + 'static> Finder<'_, T> {
+    /// An outcome for each, in their order. See [`absence`](super::absence).
+    pub async fn find(&self, ids: &[TransactionId]) -> Vec<Result<T, Miss>> {
+        let mut outcomes = self.read_after_pause(ids).await;
+        let places = Vec::from_iter((0..ids.len()).filter(|&at| matches!(outcomes[at], Err(Miss::Absent))));
+        let findings = self.api.ask_peers(self.asker, places.iter().map(|&at| Subject::Id(ids[at])).collect()).await;
+        let (denied, others): (Vec<_>, Vec<_>) =
+            places.into_iter().zip(findings).partition(|it| it.1 == Finding::Absent);
+        let ids_of = |found: &[(usize, Finding)]| Vec::from_iter(found.iter().map(|&(at, _)| ids[at]));
+        for (&(at, finding), outcome) in others.iter().zip(self.read(&ids_of(&others), CaughtUp::default()).await) {
+            outcomes[at] = outcome.map_err(|miss| match miss {
+                Miss::NotCaughtUp if finding == Finding::Exists => Miss::AtPeer,
+                Miss::NotCaughtUp => Miss::Unsettled,
+                miss => miss,
+            });
+        }
+        for (&(at, _), outcome) in denied.iter().zip(self.read_after_pause(&ids_of(&denied)).await) {
+            outcomes[at] = outcome;
+        }
+        outcomes
+    }
+
+    /// A refusal that is owed to a short pause is better replaced by an answer a moment later.
+    async fn read_after_pause(&self, ids: &[TransactionId]) -> Vec<Result<T, Miss>> {
+        let (api, before) = (self.api, self.api.caught_up());
+        let mut outcomes = self.read(ids, before).await;
+        let is_unsure = |caught_up, at: usize| matches!(Miss::of(api, ids[at], caught_up), Miss::NotCaughtUp);
+        let mut places = Vec::from_iter((0..ids.len()).filter(|&at| outcomes[at].is_err() && is_unsure(before, at)));
+        let caught_up = api.caught_up_soon(!places.is_empty()).await;
+        places.retain(|&at| !is_unsure(caught_up, at));
+        let again = self.read(&Vec::from_iter(places.iter().map(|&at| ids[at])), caught_up).await;
+        places.into_iter().zip(again).for_each(|(at, outcome)| outcomes[at] = outcome);
+        outcomes
+    }
+
+    /// What the pool alone says. No peer has been asked, so a client must not be told that one is absent.
+    pub async fn read(&self, ids: &[TransactionId], caught_up: CaughtUp) -> Vec<Result<T, Miss>> {
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        let outcomes = self.try_to_read(ids, caught_up).await;
+        outcomes.unwrap_or_else(|problem| ids.iter().map(|_| Err(problem.clone().into())).collect())
+    }
+
+    async fn try_to_read(&self, ids: &[TransactionId], caught_up: CaughtUp) -> Result<Vec<Result<T, Miss>>, Problem> {
+        let (api, mut disputes) = (self.api, Vec::with_capacity(ids.len()));
+        let _permit = match self.permits {
+            Some(permits) => Some(unless_stalled(async { permits.acquire().await.map_err(|_| stopping()) }).await?),
+            None => None,
+        };
+        for id in ids {
+            match api.let_expire(id.created_ms, id.created_ms.saturating_add(1)).await {
+                Err(stall) if stall.code() == Code::Busy => return Err(stall),
+                outcome => disputes.push(outcome.map_err(Miss::from)),
+            }
+        }
+        let (pool, wanted, keep) = (api.pool.clone(), ids.to_vec(), self.keep);
+        let read = move || Vec::from_iter(wanted.iter().map(|id| pool.get(id).map(|found| found.map(keep))));
+        let found = api.off_thread(read).await?;
+        let outcomes = ids.iter().zip(disputes).zip(found).map(|((&id, dispute), found)| {
+            dispute?;
+            let held = found.map_err(Problem::busy)?.ok_or_else(|| Miss::of(api, id, caught_up))?;
+            api.require_undisputed(id.created_ms)?;
+            Ok(held)
+        });
+        Ok(outcomes.collect())
+    }
+}
+
+impl Miss {
+    /// For one that the pool lacks. No peer can bring back what has expired, whatever else from that time is unverified.
+    fn of(api: &Api, id: TransactionId, caught_up: CaughtUp) -> Self {
+        let has_expired = api.pool.has_expired(id.created_ms);
+        let (miss, stamp) = if has_expired { (Self::Expired, u64::MAX) } else { (Self::Absent, id.created_ms) };
+        if caught_up.holds_at(stamp, &api.pool) { miss } else { Self::NotCaughtUp }
+    }
+
+    pub fn into_problem(self, id: TransactionId) -> Problem {
+        let not_ready = |reason: &str| Problem::not_ready(format_args!("{reason}; ask again later, or elsewhere"));
+        match self {
+            Self::Absent | Self::Expired => Problem::not_held(id),
+            Self::NotCaughtUp => not_ready(&format!("{NOT_CAUGHT_UP}, and may yet get it")),
+            Self::AtPeer => not_ready("it exists, and has yet to reach this node"),
+            Self::Unsettled => not_ready("this node could not find out whether its peers hold it"),
+            Self::Trouble(problem) => *problem,
+        }
+    }
+}
+
+impl From<Problem> for Miss {
+    fn from(problem: Problem) -> Self {
+        Self::Trouble(Box::new(problem))
+    }
+}

@@ -1,0 +1,101 @@
+//! The parts of a feed that a client can ask for by the transactions alone: a shard, and a set of keys.
+//!
+//! Every node decides alike, so a portable cursor is good for the same part at any node.
+
+use axum::body::Body;
+use serde::Deserialize;
+use std::cmp::Ordering;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use utoipa::ToSchema;
+
+use super::Api;
+use super::answer::Problem;
+use super::submit::receive;
+use crate::limiter::Client;
+
+/// As much as a batch: 131,072 keys of 32 bytes.
+const KEY_SET_SIZE_MAX: usize = 4 << 20;
+const KEY_SETS_SIZE_MAX: usize = 32 * KEY_SET_SIZE_MAX;
+
+/// The numbers that leave one remainder.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Shard {
+    pub index: u64,
+    pub count: NonZeroU64,
+}
+
+/// What a transaction's shard goes by.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ShardBy {
+    Id,
+    Key,
+}
+
+/// The keys that one feed follows.
+pub(super) struct KeySet {
+    /// In ascending order, end to end.
+    keys: Box<[u8]>,
+    key_size: usize,
+    _room: OwnedSemaphorePermit,
+}
+
+/// The memory that all sets share.
+pub(super) struct KeySetRoom(Arc<Semaphore>);
+
+impl Shard {
+    pub fn has(self, number: u32) -> bool {
+        u64::from(number) % self.count == self.index
+    }
+}
+
+impl TryFrom<String> for Shard {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parse =
+            |(index, count): (&str, &str)| Some(Self { index: index.parse().ok()?, count: count.parse().ok()? });
+        let shard = text.split_once('/').and_then(parse).filter(|it| it.index < it.count.get());
+        shard.ok_or("it must be like 0/4, with the first number below the second")
+    }
+}
+
+impl KeySet {
+    pub async fn receive(api: &Api, client: &Client, body: Body) -> Result<Self, Problem> {
+        let (bytes, _loan) = receive(client, body, "set of keys", KEY_SET_SIZE_MAX).await?;
+        let key_size = api.require_keys()?.size();
+        if bytes.is_empty() || !bytes.len().is_multiple_of(key_size) {
+            return Err(Problem::invalid(format_args!("the body must be keys of {key_size} bytes each, end to end")));
+        }
+        let room = api.turns.key_sets.0.clone().try_acquire_many_owned(bytes.len() as u32);
+        let _room = room.map_err(|_| Problem::busy("too many keys are being followed"))?;
+        let sort = move || {
+            let mut keys = Vec::from_iter(bytes.chunks(key_size));
+            keys.sort_unstable();
+            keys.concat().into()
+        };
+        Ok(Self { keys: api.search(sort).await?, key_size, _room })
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let (mut low, mut high) = (0, self.keys.len() / self.key_size);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.keys[middle * self.key_size..][..self.key_size].cmp(key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return true,
+                Ordering::Greater => high = middle,
+            }
+        }
+        false
+    }
+}
+
+impl Default for KeySetRoom {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(KEY_SETS_SIZE_MAX)))
+    }
+}

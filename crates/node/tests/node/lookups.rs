@@ -1,0 +1,116 @@
+//! What became of many transactions.
+
+use serde_json::{Value, json};
+use std::net::TcpListener;
+use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::harness::{Health, Tap, TestNode, eventually, payment, request};
+
+fn body(ids: &[TransactionId]) -> Vec<u8> {
+    json!({"ids": Vec::from_iter(ids.iter().map(ToString::to_string))}).to_string().into()
+}
+
+fn look_up(node: &TestNode, query: &str, ids: &[TransactionId]) -> Vec<Value> {
+    let answer = node.json("POST", &format!("/v1/lookups{query}"), &body(ids));
+    let results = answer["results"].as_array().unwrap_or_else(|| panic!("{answer}")).clone();
+    assert!(results.iter().map(|it| it["id"].as_str().unwrap()).eq(ids.iter().map(ToString::to_string)));
+    results
+}
+
+fn states(node: &TestNode, ids: &[TransactionId]) -> Vec<Value> {
+    look_up(node, "", ids).into_iter().map(|mut it| it["state"].take()).collect()
+}
+
+fn expired() -> TransactionId {
+    *Transaction::new(1_000_000, &[], b"old").unwrap().id()
+}
+
+#[test]
+fn each_id_gets_its_state_and_what_a_peer_has_just_accepted_is_never_absent() {
+    let peer = TestNode::start(|_| {});
+    let (node, held, never_sent) = (peer.start_dialler(None), payment(100), *payment(100).id());
+    node.accept(&held);
+    let ids = [never_sent, *held.id(), expired(), never_sent];
+    eventually("all are settled", || states(&node, &ids) == ["absent", "held", "expired", "absent"]);
+    for fresh in std::iter::repeat_with(|| payment(100)).take(20) {
+        peer.accept(&fresh);
+        assert_ne!(states(&node, &[never_sent, *fresh.id()])[1], "absent");
+    }
+}
+
+#[test]
+fn a_node_that_has_not_caught_up_or_cannot_read_calls_nothing_absent() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let node = TestNode::start(|config| config.seeds = vec![silent.local_addr().unwrap().into()]).once_told();
+    let (held, lone) = (payment(100), TestNode::start(|_| {}));
+    node.accept(&held);
+    assert_eq!(states(&node, &[*held.id(), *payment(100).id(), expired()]), ["held", "unknown", "unknown"]);
+
+    lone.accept(&held);
+    let lone = lone.restart(|_| {});
+    lone.faults.set_disk(Health::ReadsFail);
+    assert_eq!(states(&lone, &[*held.id()]), ["unknown"]);
+}
+
+#[test]
+fn nor_does_one_whose_only_peer_does_not_reply() {
+    let tap = Tap::default();
+    let peer = TestNode::start_tapped(&tap, |_| {});
+    let (node, id) = (peer.start_dialler(None), *payment(100).id());
+    eventually("it denies", || states(&node, &[id]) == ["absent"]);
+    let _stall = tap.stall();
+    assert_eq!(states(&node, &[id]), ["unknown"]);
+}
+
+#[test]
+fn the_peers_that_say_that_they_hold_one_are_counted() {
+    let (tap, held) = (Tap::default(), payment(100));
+    let peers = [TestNode::start(|_| {}), TestNode::start(|_| {}), TestNode::start_tapped(&tap, |_| {})];
+    let seeds = peers.iter().map(|peer| peer.node.listen_address().unwrap().into()).collect();
+    let node = TestNode::start(|config| (config.seeds, config.listen) = (seeds, None));
+    node.accept(&held);
+    let counts = |id| {
+        let result = look_up(&node, "?peers=true", &[id]).remove(0);
+        json!([result["state"], result["peers_asked"], result["peers_holding"]])
+    };
+    eventually("all hold it", || counts(*held.id()) == json!(["held", 3, 3]));
+    eventually("none holds another", || counts(*payment(100).id()) == json!(["absent", 3, 0]));
+    let _stall = tap.stall();
+    eventually("the silent one does not count", || counts(*held.id())[2] == 2);
+}
+
+#[test]
+fn lookups_beyond_the_budget_leave_a_single_question_its_turn() {
+    let peer = TestNode::start(|_| {});
+    let node = TestNode::start(|config| {
+        (config.seeds, config.listen) = (vec![peer.node.listen_address().unwrap().into()], None);
+        // It allows 500 IDs a second.
+        config.relay.max_upload = NonZeroU64::new(20_000);
+    });
+    let is_denied = || node.request("GET", &format!("/v1/transactions/{}", payment(8).id()), b"").0 == 404;
+    eventually("it denies", is_denied);
+    let (api, many) = (node.node.api_address(), body(&Vec::from_iter((0..1000).map(|_| *payment(8).id()))));
+    let [is_over_budget, is_done] = [false; 2].map(AtomicBool::new);
+    let greed = || {
+        while !is_done.load(SeqCst) {
+            let answer = request(api, "POST", "/v1/lookups", &many).unwrap().1;
+            is_over_budget.fetch_or(String::from_utf8_lossy(&answer).contains("unknown"), SeqCst);
+        }
+    };
+    let denied = std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(greed));
+        let denied = (0..40).filter(|_| is_denied()).count();
+        is_done.store(true, SeqCst);
+        denied
+    });
+    assert!(is_over_budget.into_inner() && denied >= 36, "{denied}");
+}
+
+#[test]
+fn a_malformed_or_oversized_lookup_is_invalid() {
+    let node = TestNode::start(|_| {});
+    let bodies = [body(&[]), b"{}".to_vec(), br#"{"ids":["00"]}"#.to_vec(), body(&vec![expired(); 1001])];
+    assert_eq!(bodies.map(|body| node.request("POST", "/v1/lookups", &body).0), [200, 400, 400, 413]);
+}

@@ -1,0 +1,52 @@
+//! Counting the peers that hold a transaction. It is the question that a denial asks, but the first "yes" does not end it.
+
+use std::collections::BTreeSet;
+use tidewire_transaction::TransactionId;
+
+use super::wave::Wave;
+use crate::context::Context;
+use crate::links::Links;
+use crate::wire::{Features, HalfId, Proof, Topic};
+use crate::{Finding, LinkId, Output, Ticket};
+
+pub(super) struct Census {
+    /// In the order of the question.
+    clients: Vec<(Ticket, TransactionId)>,
+    /// For each of them. A peer that forwards a question replies twice.
+    holders: Vec<BTreeSet<LinkId>>,
+}
+
+impl Census {
+    pub fn new(mut clients: Vec<(Ticket, TransactionId)>) -> Self {
+        clients.sort_unstable_by_key(|(_, id)| HalfId::of(id));
+        Self { holders: vec![BTreeSet::new(); clients.len()], clients }
+    }
+
+    pub fn topic(&self) -> Topic {
+        Topic::Ids(self.clients.iter().map(|(_, id)| HalfId::of(id)).collect())
+    }
+
+    /// One of these links for each peer that takes questions.
+    pub fn links_among(candidates: &[LinkId], links: &Links) -> Vec<LinkId> {
+        let mut keys = BTreeSet::new();
+        let mut counts =
+            |link| links.get(link).is_some_and(|it| it.features.has(Features::ASK) && keys.insert(it.link.key));
+        candidates.iter().copied().filter(|&link| counts(link)).collect()
+    }
+
+    pub fn replied(&mut self, link: LinkId, claims: Vec<(u16, Proof, bool)>) {
+        for (index, proof, is_held) in claims {
+            if is_held && Proof::of(&self.clients[usize::from(index)].1) == proof {
+                self.holders[usize::from(index)].insert(link);
+            }
+        }
+    }
+
+    pub fn conclude(&self, context: &mut Context, wave: &Wave) {
+        let asked = wave.legs.values().filter(|leg| leg.due_at.is_none()).count() as u32;
+        for (&(ticket, _), holders) in self.clients.iter().zip(&self.holders) {
+            context
+                .output(Output::Found { ticket, finding: Finding::Holders { asked, holding: holders.len() as u32 } });
+        }
+    }
+}
