@@ -123,7 +123,7 @@ After that last change, all side by side on one machine:
 | Commit | Check | Outcome |
 |---|---|---|
 | `52e398ba` | `.ci/run`, with the acceptance check | Passed, in 18 min 38 s, on 25 cores with a warm build |
-| `52e398ba` | The record of clients' answers (seed 552013) | 51 kept, and **two broken**. D5: a starved node's payments took 20.3 s at p99, as in T4. S4: four early children got their answer late, one after 10.5 s. That is new, was not traced, and has no test yet. A lead: the question about an aged stamp now follows the wait of 8 s |
+| `52e398ba` | The record of clients' answers (seed 552013) | 51 kept, and **two broken**. D5: a starved node's payments took 20.3 s at p99, as in T4. S4: four early children got their answer late, one after 10.5 s. That was [T116](bugs/closed/T116-an-early-child-is-answered-late.md) |
 | `52e398ba` | 200 fresh worlds, from seed 1500000 | 194 passed, 3 had not settled, 3 starved, and none failed |
 | `52e398ba` | Ordinary life, `--spend-others 0`, seed 1 | **Failed**: 503 for 3.1% of 404s and 8.3% of digests. The same newcomer kept a debt |
 

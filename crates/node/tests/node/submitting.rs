@@ -104,3 +104,26 @@ fn a_child_whose_stamp_grows_too_old_in_its_wait_gets_clock_from_a_node_that_has
     let parent = Transaction::new(created_ms, &[], b"parent").unwrap();
     assert_eq!(node.submit(&Transaction::new(created_ms + 500, &[*parent.id()], b"child").unwrap()), "clock");
 }
+
+/// T116. The peer falls silent just before the wait is over, and is then asked about the stale member.
+#[test]
+fn an_early_child_is_answered_within_ten_seconds_beside_a_member_that_a_silent_peer_is_asked_about() {
+    let tap = Tap::default();
+    let peer = TestNode::start_tapped(&tap, |_| {});
+    let node = peer.start_dialler(None);
+    // A starved test may be slow to look, so it has several tries.
+    eventually("the answer comes in time", || {
+        node.get_when_ready("/v1/digest");
+        let (parent, began) = (payment(8), std::time::Instant::now());
+        let child = Transaction::new(parent.id().created_ms, &[*parent.id()], b"").unwrap();
+        let stale = Transaction::new(SystemClock.unix_ms() - 130_000, &[], b"").unwrap();
+        let batch = [framed(&child), framed(&stale)].concat();
+        let mut client = node.begin("POST", "/v1/batches", batch.len());
+        client.write_all(&batch).unwrap();
+        sleep(Duration::from_millis(7800));
+        let _stall = tap.stall();
+        let answer: serde_json::Value = serde_json::from_slice(&answer(client).unwrap().1).unwrap();
+        [0, 1].map(|at| answer["results"][at]["code"].clone()) == ["missing_parents", "busy"]
+            && began.elapsed() < Duration::from_secs(10)
+    });
+}
