@@ -8,7 +8,9 @@ use std::sync::Arc;
 use tidewire_protocol::{Address, PeerAddress};
 
 use crate::peering::Peering;
-use crate::{ApiToken, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity, network_file};
+use crate::{
+    ApiToken, CustomerConfig, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity, network_file,
+};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]
@@ -23,6 +25,8 @@ pub struct Config {
     pub api_token: Option<ApiToken>,
     /// What whoever would change the node must show. Without one, only its own machine may.
     pub admin_token: Option<ApiToken>,
+    /// Clients with tokens of their own. With a list, even an empty one, a token is asked for.
+    pub customers: Option<Vec<CustomerConfig>>,
     /// The web pages that may use the API as wallets.
     pub api_origins: Vec<Origin>,
     /// Where it accepts links, if it does. With port 0 the system picks one.
@@ -58,6 +62,7 @@ impl Config {
             api: any_port,
             api_token: None,
             admin_token: None,
+            customers: None,
             api_origins: Vec::new(),
             listen: Some(any_port),
             advertise: None,
@@ -88,6 +93,10 @@ impl Config {
         network_file::greeting_name(self)?;
         Peering::check(self)?;
         self.key_file.as_deref().map_or(Ok(()), |path| identity::check(path, &self.data_dir))
+    }
+
+    pub(crate) fn asks_for_a_token(&self) -> bool {
+        self.api_token.is_some() || self.customers.is_some()
     }
 
     /// What peers are told of a node that has opened this port.

@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tracing::warn;
 
-use crate::{Listing, logs, reload, settings};
+use crate::{Listing, customers, logs, reload, settings};
 
 /// Handing on takes up to so many.
 const STOP_SECONDS: u32 = 5;
@@ -42,6 +42,9 @@ pub struct Flags {
     /// A file that holds another token, for pinning, dropping and banning peers. Without one, only this machine may do that
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
+    /// A file of customers, each with its own tokens, scopes and limits. Clients must then send one of those, or the API's
+    #[arg(long, value_name = "FILE")]
+    customers_file: Option<PathBuf>,
     /// Let web pages from here submit and read, written like `https://wallet.example`, or `*` for all. May be repeated
     #[arg(long, value_name = "ORIGIN")]
     api_allow_origin: Vec<Origin>,
@@ -293,12 +296,17 @@ impl Flags {
             short_id_bits: tuning.short_id_bits,
             ..RelayConfig::default()
         };
+        let api_token = self.api_token_file.as_deref().map(read_token).transpose()?;
+        let admin_token = self.admin_token_file.as_deref().map(read_token).transpose()?;
+        let customers =
+            self.customers_file.map(|path| customers::read(&path, api_token.into_iter().chain(admin_token)));
         Ok(Config {
             data_dir: self.data_dir.path()?,
             max_pool_size: self.max_pool_size.as_u64(),
             api: self.api,
-            api_token: self.api_token_file.as_deref().map(read_token).transpose()?,
-            admin_token: self.admin_token_file.as_deref().map(read_token).transpose()?,
+            api_token,
+            admin_token,
+            customers: customers.transpose()?,
             api_origins: self.api_allow_origin,
             listen: links.listen,
             advertise: links.advertise,

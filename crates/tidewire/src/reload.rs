@@ -14,7 +14,8 @@ use crate::node::Flags;
 use crate::{Listing, logs, settings};
 
 /// The files that these name are read again too.
-const RELOADABLE: [&str; 6] = ["seed", "seeds-file", "peer", "api-token-file", "admin-token-file", "log-level"];
+const RELOADABLE: [&str; 7] =
+    ["seed", "seeds-file", "peer", "api-token-file", "admin-token-file", "customers-file", "log-level"];
 
 /// The process's command line, whatever its program calls the subcommand that runs a node.
 #[derive(Parser)]

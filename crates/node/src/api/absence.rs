@@ -2,7 +2,7 @@
 //! the node still has caught up.
 
 use axum::extract::FromRequestParts;
-use axum::http::{header, request::Parts};
+use axum::http::request::Parts;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -12,18 +12,18 @@ use tidewire_protocol::{Finding, Subject, Verdict};
 use tidewire_transaction::TransactionId;
 
 use super::Api;
+use super::customer::Customer;
 use crate::driver::{Ask, Asker, Request};
 use crate::milestones::CaughtUp;
 
-/// A client is known by its token if the node asks for one, and otherwise by its IP address.
+/// A client is known as a customer if the node asks for a token, and otherwise by its IP address.
 impl FromRequestParts<Arc<Api>> for Asker {
     type Rejection = Infallible;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Infallible> {
-        let shown = request.headers.get(header::AUTHORIZATION).filter(|_| api.tokens.get().api.is_some());
-        let token = shown.and_then(|it| it.to_str().ok()?.split_whitespace().next_back());
-        let address = request.extensions.get().map(SocketAddr::ip).filter(|_| token.is_none());
-        Ok(Self(BuildHasherDefault::<DefaultHasher>::new().hash_one((token, address))))
+        let customer = request.extensions.get::<Arc<Customer>>().filter(|_| api.tokens.get().are_required);
+        let address = request.extensions.get().map(SocketAddr::ip).filter(|_| customer.is_none());
+        Ok(Self(BuildHasherDefault::<DefaultHasher>::new().hash_one((customer.map(|it| it.name()), address))))
     }
 }
 

@@ -31,6 +31,7 @@ use tokio::time::sleep;
 
 use super::Api;
 use super::patience::HalfClosed;
+use super::token::is_open;
 use crate::limiter::{Client, Purpose};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -137,7 +138,13 @@ impl Connection<'_> {
     }
 
     async fn answer(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
-        let is_stranger = self.api.tokens.get().is_stranger(&request);
+        let (customer, is_stranger) = {
+            let tokens = self.api.tokens.get();
+            let customer = tokens.customer(request.headers());
+            // Anyone could have sent it, even to a node that asks for a token.
+            (customer.cloned(), customer.is_none() || !tokens.are_required && is_open(request.uri().path()))
+        };
+        customer.map(|customer| request.extensions_mut().insert(customer));
         self.client.note_request(is_stranger);
         self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.

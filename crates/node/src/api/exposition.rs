@@ -1,6 +1,6 @@
 //! Prometheus's text format, version 0.0.4, which every scraper and `promtool` read.
 //!
-//! Names, labels and help are all constants of this crate, so nothing needs escaping.
+//! Names, help and all labels but a customer's are constants of this crate, so nothing here needs escaping.
 
 use std::fmt::{Display, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,7 +50,7 @@ impl Metrics {
     }
 
     /// Each sample comes with what follows the name on its line.
-    fn family(
+    pub fn family(
         &mut self,
         kind: &str,
         name: &str,

@@ -3,18 +3,16 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use axum::response::Response;
 use serde::Serialize;
 use tidewire_transaction::TransactionId;
 use utoipa::ToSchema;
 
+use super::Shared;
 use super::answer::{Binary, JSON, Problem, respond, to_json};
 use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
-use super::submit::{Options, Results, receive, respond_with};
-use super::{Query, Shared};
-use crate::driver::Terms;
+use super::submit::{Options, Results, Submitter, receive, respond_with};
 use crate::limiter::Client;
 
 /// Import a batch
@@ -34,13 +32,12 @@ use crate::limiter::Client;
 pub(super) async fn batch(
     _: Operator,
     State(api): Shared,
-    Extension(client): Extension<Client>,
-    Query(options): Query<Options>,
-    headers: HeaderMap,
+    mut from: Submitter,
     body: Body,
 ) -> Result<Response, Problem> {
-    let judged = api.submit_batch(&client, &headers, body, Terms { is_import: true, ..options.terms() }).await?;
-    Ok(respond_with(&client, api.conclude(&client, judged, &options).await))
+    from.terms.is_import = true;
+    let judged = api.submit_batch(&from, body).await?;
+    Ok(respond_with(&from.client, api.conclude(&from, judged).await))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Hex, JSON, Problem, respond, to_json};
+use super::customer::Customer;
 use super::finder::{Finder, Miss};
 use super::submit::receive;
 use super::{Query, Shared};
@@ -98,11 +99,13 @@ enum LookupState {
 pub(super) async fn look_up(
     State(api): Shared,
     Extension(client): Extension<Client>,
+    Extension(customer): Extension<Arc<Customer>>,
     asker: Asker,
     Query(options): Query<Options>,
     body: Body,
 ) -> Result<Response, Problem> {
     let (ids, share) = (read_ids(&client, body).await?, api.turns.lookups.of(asker));
+    customer.add_reads(ids.len().saturating_sub(1));
     let under_way = share.ids.try_acquire_many(ids.len() as u32);
     let _under_way = under_way.map_err(|_| Problem::busy("this client has too many lookups under way"))?;
     let _seat = client.reserve_seat(Purpose::Reading);

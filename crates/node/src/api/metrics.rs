@@ -8,6 +8,7 @@ use tidewire_protocol::Event;
 use tidewire_store::Stats;
 
 use super::answer::{Code, Problem, respond};
+use super::customer::Customer;
 use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
 use crate::ages;
@@ -25,9 +26,11 @@ pub(crate) struct Submissions {
 pub(super) struct Timer<'a>(&'a Histogram, Instant);
 
 impl Submissions {
-    pub(super) fn count(&self, code: Code) {
-        if let Some(at) = Code::OF_SUBMISSIONS.iter().position(|&each| each == code) {
-            self.answers[at].fetch_add(1, Relaxed);
+    pub(super) fn count(&self, customer: &Customer, codes: impl Iterator<Item = Code> + Clone) {
+        for (at, code) in Code::OF_SUBMISSIONS.into_iter().enumerate() {
+            if let count @ 1.. = codes.clone().filter(|&it| it == code).count() as u64 {
+                [&self.answers, &customer.answers].iter().for_each(|answers| _ = answers[at].fetch_add(count, Relaxed));
+            }
         }
     }
 
@@ -55,6 +58,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     metrics.add_relay(&api, &snapshot);
     metrics.add_peering(&api, &snapshot);
     metrics.add_validator(&api);
+    Some(api.tokens.get()).filter(|tokens| tokens.are_shared()).inspect(|it| metrics.add_customers(&it.customers));
     metrics.add_pool(&api, api.pool.stats());
     metrics.prefix = "process";
     metrics.add_process();
@@ -127,7 +131,7 @@ impl Metrics {
     }
 
     fn add_validator(&mut self, api: &Api) {
-        let Some(usage) = api.checker.as_ref().map(|checker| &checker.usage) else { return };
+        let Some(usage) = api.checker.as_ref().map(|checker| checker.usage()) else { return };
         self.counter("validator_transactions", "Transactions put to the rule", usage.transactions.load(Relaxed));
         let seconds = usage.nanoseconds.load(Relaxed) as f64 / 1e9;
         self.counter("validator_seconds", "How long the rule's threads have worked, all together", seconds);

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, admin, admissions, health, import, lookups, metrics, page, read, submit};
+use super::{Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, submit, token};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -54,14 +54,14 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     document.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, token);
     for (path, item) in &mut document.paths.paths {
         for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
-            if !super::token::is_open(path) {
-                describe_token(operation);
+            if !token::is_open(path) {
+                describe_token(operation, token::scope_of(path));
             }
-            let refusal = Response::new(match ["/v1/admin/", "/v1/imports"].iter().any(|it| path.starts_with(it)) {
+            let refusal = Response::new(match token::is_for_operators(path) {
                 true => {
                     "`forbidden`: it lacks the admin token, or there is none and it is from afar, or it is a web page's"
                 }
-                false => "`forbidden`: this node has no token, and the request may be a web page's",
+                false => "`forbidden`: the token lacks the scope, or there is none and the request may be a web page's",
             });
             operation.responses.responses.insert("403".into(), refusal.into());
             let unknown = || Response::new("`invalid`: there is no such parameter").into();
@@ -76,8 +76,13 @@ pub(super) fn routes() -> Router<Arc<Api>> {
 }
 
 /// Whether a token is needed is up to the node's operator, which the empty requirement says.
-fn describe_token(operation: &mut Operation) {
-    operation.security = Some(vec![SecurityRequirement::default(), SecurityRequirement::new(TOKEN_SCHEME, [""; 0])]);
+fn describe_token(operation: &mut Operation, scope: Option<Scope>) {
+    if matches!(scope, Some(Scope::Submit | Scope::Read)) {
+        let refusal = Response::new("`busy`: the token's customer has reached the `limit`, and nothing is done");
+        operation.responses.responses.insert("429".into(), refusal.into());
+    }
+    operation.security =
+        Some(vec![SecurityRequirement::default(), SecurityRequirement::new(TOKEN_SCHEME, scope.map(Scope::name))]);
     let refusal = Response::new("`unauthorized`: this node needs a token, and it is missing or wrong");
     operation.responses.responses.insert("401".into(), refusal.into());
 }
@@ -88,7 +93,7 @@ fn describe_problems(operation: &mut Operation) {
         let RefOr::T(response) = response else { continue };
         let problem = Content::new(Some(Ref::from_schema_name(Problem::name())));
         response.content.insert(PROBLEM_JSON.into(), problem.into());
-        if status == "503" {
+        if status == "429" || status == "503" {
             let mut header = Header::default();
             header.description = Some("The seconds to wait before asking this node again".into());
             response.headers.insert("Retry-After".into(), header.into());

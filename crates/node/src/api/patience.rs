@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admissions::HEARTBEAT_INTERVAL;
 use super::answer::Problem;
-use super::{Api, ApiToken, Shared, read, stopping, token};
+use super::{Api, ApiToken, Scope, Shared, read, stopping, token};
 
 /// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
 const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -37,6 +37,7 @@ struct Patience {
     half_closed: HalfClosed,
     /// The one that it was let in by, if it needed any.
     token: Option<ApiToken>,
+    scope: Option<Scope>,
     /// The end of a wait for one transaction, which costs no work, and so is not cut short for a closed side.
     waits_until: Option<Instant>,
 }
@@ -50,9 +51,15 @@ pub(super) async fn limit(
     if !request.method().is_safe() && !POSTED_READS.contains(&request.uri().path()) {
         return next.run(request).await;
     }
-    let needs_token = api.tokens.get().api.is_some() && !token::is_open(request.uri().path());
+    let needs_token = api.tokens.get().are_required && !token::is_open(request.uri().path());
     let token = needs_token.then(|| token::bearer(request.headers())?.ok()).flatten();
-    let mut patience = Patience { api, half_closed, token, waits_until: read::deadline_of(request.uri()) };
+    let mut patience = Patience {
+        api,
+        half_closed,
+        token,
+        scope: token::scope_of(request.uri().path()),
+        waits_until: read::deadline_of(request.uri()),
+    };
     let response = tokio::select! {
         biased;
         response = next.run(request) => response,
@@ -87,7 +94,7 @@ impl Patience {
         tokio::select! {
             () = self.api.last_call() => stopping().into_response(),
             () = may_be_gone => Problem::busy("the client has closed its side, and may be gone").into_response(),
-            Some(refusal) = async { Some(self.api.tokens.revocation(self.token?).await) } => refusal,
+            Some(refusal) = async { Some(self.api.tokens.revocation(self.token?, self.scope).await) } => refusal,
         }
     }
 }

@@ -1,15 +1,22 @@
-//! The bearer tokens that an operator may ask for: one of clients, and one of whoever would change the node.
+//! The bearer tokens that an operator may ask for: of customers, of other clients, and of whoever would change the node.
 
+use axum::Extension;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
 use sha2::{Digest, Sha256};
+use std::collections::HashMap;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use tokio::sync::watch;
 
+use super::Shared;
 use super::answer::{Code, Problem};
+use super::customer::{Customer, DEFAULT_CUSTOMER, Scope};
 use crate::Config;
 
 const REPLACED: &str = "the token has been replaced";
@@ -17,7 +24,7 @@ const REPLACED: &str = "the token has been replaced";
 const LENGTH_MIN: usize = 16;
 
 /// A secret that clients must show. Only its hash is kept, so how long a comparison takes says nothing about it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ApiToken([u8; 32]);
 
 /// Text that is not fit to be a token.
@@ -40,32 +47,42 @@ impl fmt::Debug for ApiToken {
     }
 }
 
-/// The tokens that a node asks for.
-#[derive(Clone, Copy)]
+/// The tokens that a node asks for, and whose they are.
 pub(crate) struct Tokens {
-    /// Without one, the API serves everybody.
-    pub api: Option<ApiToken>,
-    /// It changes the node, and is also good wherever the other is.
+    /// If not, the API serves everybody.
+    pub are_required: bool,
+    /// It changes the node, and is also good wherever the API's is.
     pub admin: Option<ApiToken>,
+    owners: HashMap<ApiToken, Arc<Customer>>,
+    /// The first is `default`.
+    pub customers: Vec<Arc<Customer>>,
 }
 
 impl Tokens {
-    fn include(self, shown: ApiToken) -> bool {
-        [self.api, self.admin].contains(&Some(shown))
-    }
-
-    /// Whether anyone could have sent this, even to a node that asks for a token.
-    pub(super) fn is_stranger<B>(self, request: &Request<B>) -> bool {
-        match self.api {
-            Some(_) => !matches!(bearer(request.headers()), Some(Ok(shown)) if self.include(shown)),
-            None => is_open(request.uri().path()),
+    /// Those of the `earlier` customers that are still named keep their counts.
+    fn new(config: &Config, earlier: &[Arc<Customer>]) -> Self {
+        let by_name: HashMap<_, _> = earlier[1..].iter().map(|customer| (customer.name(), customer)).collect();
+        let own = config.api_token.into_iter().chain(config.admin_token);
+        let mut owners: HashMap<_, _> = own.map(|token| (token, earlier[0].clone())).collect();
+        let mut customers = vec![earlier[0].clone()];
+        for config in config.customers.iter().flatten() {
+            let known = by_name.get(config.name.as_str()).map(|&customer| customer.clone());
+            let customer = known.unwrap_or_else(|| Arc::new(earlier[0].beside(&config.name)));
+            customer.configure(config);
+            owners.extend(config.tokens.iter().map(|&token| (token, customer.clone())));
+            customers.push(customer);
         }
+        Self { are_required: config.asks_for_a_token(), admin: config.admin_token, owners, customers }
     }
-}
 
-impl From<&Config> for Tokens {
-    fn from(config: &Config) -> Self {
-        Self { api: config.api_token, admin: config.admin_token }
+    /// Whose request this is, unless it lacks a token that it needs.
+    pub(super) fn customer(&self, headers: &HeaderMap) -> Option<&Arc<Customer>> {
+        if self.are_required { self.owners.get(&bearer(headers)?.ok()?) } else { self.customers.first() }
+    }
+
+    /// Whether there is more than one customer.
+    pub(super) fn are_shared(&self) -> bool {
+        self.customers.len() > 1
     }
 }
 
@@ -74,30 +91,38 @@ impl From<&Config> for Tokens {
 pub(crate) struct SharedTokens(watch::Sender<Tokens>);
 
 impl SharedTokens {
-    pub fn new(tokens: Tokens) -> Self {
-        Self(watch::Sender::new(tokens))
+    pub fn new(config: &Config) -> Self {
+        Self(watch::Sender::new(Tokens::new(config, &[Arc::new(Customer::first())])))
     }
 
-    pub fn replace(&self, tokens: Tokens) {
-        self.0.send_replace(tokens);
+    pub fn replace(&self, config: &Config) {
+        self.0.send_modify(|tokens| *tokens = Tokens::new(config, &tokens.customers));
     }
 
-    pub fn get(&self) -> Tokens {
-        *self.0.borrow()
+    pub fn get(&self) -> watch::Ref<'_, Tokens> {
+        self.0.borrow()
     }
 
-    /// Waits until this one is in force no longer, and gives the answer for those who showed it.
-    pub(super) async fn revocation(&self, shown: ApiToken) -> Response {
-        let _ = self.0.subscribe().wait_for(|tokens| !tokens.include(shown)).await;
-        refuse(REPLACED)
+    /// Waits until this one, which a read was let in by, is in force no longer or has lost its scope. Gives the answer to that.
+    pub(super) async fn revocation(&self, shown: ApiToken, scope: Option<Scope>) -> Response {
+        let mut refusal = None;
+        let is_revoked = |tokens: &Tokens| {
+            refusal = allow(tokens.owners.get(&shown), scope).err();
+            refusal.is_some()
+        };
+        let _ = self.0.subscribe().wait_for(is_revoked).await;
+        refuse(refusal.expect("the sender is still there"))
     }
 
-    /// Checks again a request that was let in, since its body may have been long in coming.
+    /// Checks again a submission that was let in, since its body may have been long in coming.
     pub(super) fn confirm(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        let tokens = self.get();
-        let is_good = tokens.api.is_none() || matches!(bearer(headers), Some(Ok(shown)) if tokens.include(shown));
-        is_good.then_some(()).ok_or_else(|| unauthorized(REPLACED))
+        allow(self.get().customer(headers), Some(Scope::Submit))
     }
+}
+
+fn allow(customer: Option<&Arc<Customer>>, scope: Option<Scope>) -> Result<(), Problem> {
+    let customer = customer.ok_or_else(|| unauthorized(REPLACED))?;
+    scope.map_or(Ok(()), |scope| customer.require(scope))
 }
 
 /// Load balancers' probes cannot always send a token, and neither the empty page nor the API's description is a secret.
@@ -105,19 +130,55 @@ pub(super) fn is_open(path: &str) -> bool {
     matches!(path, "/" | "/healthz" | "/readyz" | "/openapi.json")
 }
 
-/// Turns a stranger away before any of the body is read.
-pub(super) async fn require(State(tokens): State<SharedTokens>, request: Request, next: Next) -> Response {
-    let detail = match bearer(request.headers()) {
-        _ if is_open(request.uri().path()) => return next.run(request).await,
-        Some(Ok(shown)) if tokens.get().include(shown) => return next.run(request).await,
-        Some(_) => "the token is wrong",
-        None => "this node needs a token, sent as `Authorization: Bearer TOKEN`",
-    };
-    refuse(detail)
+/// Whether it changes the node, or is otherwise none of a customer's business.
+pub(super) fn is_for_operators(path: &str) -> bool {
+    ["/v1/admin/", "/v1/imports"].iter().any(|start| path.starts_with(start))
 }
 
-fn refuse(detail: &str) -> Response {
-    ([(header::CONNECTION, "close")], unauthorized(detail)).into_response()
+/// What a customer needs for a path. A wallet takes its stamps from the status, so that needs none.
+pub(super) fn scope_of(path: &str) -> Option<Scope> {
+    match path {
+        "/v1/transactions" | "/v1/batches" => Some(Scope::Submit),
+        "/metrics" => Some(Scope::Metrics),
+        _ if path == "/v1/status" || is_open(path) || is_for_operators(path) => None,
+        _ => Some(Scope::Read),
+    }
+}
+
+/// Turns a stranger away before any of the body is read, and a customer who lacks the scope or may read no more.
+pub(super) async fn require(
+    State(api): Shared,
+    customer: Option<Extension<Arc<Customer>>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Response> {
+    let (path, scope) = (request.uri().path(), scope_of(request.uri().path()));
+    let customer = match customer {
+        _ if is_open(path) => return Ok(next.run(request).await),
+        Some(Extension(customer)) => customer,
+        None if bearer(request.headers()).is_some() => return Err(refuse(unauthorized("the token is wrong"))),
+        None => return Err(refuse(unauthorized("this node needs a token, sent as `Authorization: Bearer TOKEN`"))),
+    };
+    allow(Some(&customer), scope).map_err(refuse)?;
+    if is_for_operators(path) && customer.name() != DEFAULT_CUSTOMER {
+        let detail = "this is for the node's operator, and no customer's token will do";
+        return Err(refuse(Problem::new(Code::Forbidden, StatusCode::FORBIDDEN, detail)));
+    }
+    if scope != Some(Scope::Read) {
+        return Ok(next.run(request).await);
+    }
+    let room = api.tokens.get().are_shared().then(|| api.limiter.waiters_max());
+    let holding = customer.begin_read(room).map_err(Problem::into_response)?;
+    let response = next.run(request).await;
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    // The read is open for as long as its stream is.
+    Ok(response.map(|body| Body::new(body.map_frame(move |frame| (frame, &holding).0))))
+}
+
+fn refuse(problem: Problem) -> Response {
+    ([(header::CONNECTION, "close")], problem).into_response()
 }
 
 fn unauthorized(detail: &str) -> Problem {

@@ -4,12 +4,19 @@
 //! anyway would shed no load. So the batch waits in a slot that both threads can reach, and belongs to whichever takes it
 //! out first: the driver, which then judges all of it, or the API, which has given up.
 
-use std::sync::{Arc, Mutex};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tidewire_protocol::Input;
 use tidewire_transaction::Transaction;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
-use super::Judgement;
+use super::{Driver, Judgement};
+use crate::fair_queue::{FairQueue, Share, USUAL_WEIGHT, weight_of};
 use crate::limiter::Loan;
+use crate::pace::Pace;
+
+/// A turn takes no further submission once it has had so much.
+const TURN_WEIGHT: u64 = 256 * USUAL_WEIGHT;
 
 /// The loans go with it, since work that the driver has begun goes on even if the client hangs up.
 pub(crate) struct Submission {
@@ -31,26 +38,84 @@ pub(crate) struct Terms {
     pub waits_for_parents: bool,
 }
 
-/// One thread's right to take a submission out of its slot. Dropping it withdraws one that is still there.
-pub(crate) struct Claim(Arc<Mutex<Option<Submission>>>);
+type Slot = Mutex<Option<Submission>>;
 
-impl Submission {
-    /// Puts it in a slot, and gives a claim for each thread.
-    pub fn into_claims(self) -> [Claim; 2] {
-        let slot = Arc::new(Mutex::new(Some(self)));
-        [Claim(slot.clone()), Claim(slot)]
+/// The submissions that wait for the driver. Customers take turns.
+#[derive(Default)]
+pub(crate) struct Intake {
+    queue: Mutex<FairQueue<Slot>>,
+    bell: Notify,
+}
+
+/// The API's right to take a submission back. Dropping it withdraws one that still waits.
+pub(crate) struct Claim(Arc<Slot>);
+
+impl Intake {
+    /// Queues a submission, and wakes the driver unless an earlier one has.
+    pub fn enter(&self, share: &Share, submission: Submission, pace: &Pace) -> Claim {
+        let weight = weight_of(&submission.transactions).max(1);
+        let slot = Arc::new(Mutex::new(Some(submission)));
+        let mut queue = self.queue.lock();
+        let is_first = queue.is_empty();
+        queue.push(share, weight, &slot);
+        drop(queue);
+        if is_first {
+            self.bell.notify_one();
+            pace.interrupt();
+        }
+        Claim(slot)
+    }
+
+    pub(super) async fn arrival(&self) {
+        while self.is_empty() {
+            self.bell.notified().await;
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.lock().is_empty()
     }
 }
 
 impl Claim {
-    /// `None` if the other thread was first.
-    pub fn take(&self) -> Option<Submission> {
-        self.0.lock().expect("panics abort").take()
+    /// False if the driver was first.
+    pub fn withdraw(&self) -> bool {
+        self.0.lock().take().is_some()
     }
 }
 
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.take();
+impl Driver {
+    /// Judges one turn's worth. A turn of all links is long when the processor is short, so that is more than one request.
+    pub(super) fn take_in(&mut self, intake: &Intake) {
+        let mut room = TURN_WEIGHT;
+        while room > 0 {
+            let Some((_, weight, slots)) = intake.queue.lock().pop(room) else { break };
+            room = room.saturating_sub(weight);
+            slots.into_iter().filter_map(|slot| slot.lock().take()).for_each(|submission| self.submit(submission));
+        }
+    }
+
+    fn submit(&mut self, Submission { transactions, terms, for_bodies, for_answers, reply }: Submission) {
+        let now = self.clocks.now();
+        self.relay.pool_mut().check_syncs();
+        let tickets = self.batches.open(&transactions, for_answers, reply);
+        let mut first = None;
+        for (ticket, transaction) in tickets.zip(transactions) {
+            first.get_or_insert(ticket);
+            match terms.is_import {
+                true => self.give(now, Input::Imported { ticket, transaction }),
+                false => self.give(now, Input::Submitted { ticket, transaction }),
+            }
+        }
+        self.carry_out(now);
+        if let Some(first) = first.filter(|_| !terms.waits_for_parents) {
+            for (ticket, id) in self.batches.unjudged(first) {
+                self.handle(now, Input::GaveUp { ticket, id });
+            }
+        }
+        drop(for_bodies);
+        for withdrawal in self.batches.submitted(self.relay.pool_mut()) {
+            self.handle(now, withdrawal);
+        }
     }
 }

@@ -51,7 +51,7 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    const fn memory_max(self) -> usize {
+    pub const fn memory_max(self) -> usize {
         match self {
             // Six of the largest batches, or 37 of the usual 1,000 x 400 B.
             Self::Submitting => 24 << 20,
@@ -188,6 +188,14 @@ impl Limiter {
 
     pub fn files_max(&self) -> u64 {
         self.lock().files_max
+    }
+
+    pub fn submissions_max(&self) -> usize {
+        self.lock().reservations_max(Purpose::Submitting)
+    }
+
+    pub fn waiters_max(&self) -> usize {
+        self.lock().waiters_max
     }
 
     pub fn is_submitter_waiting(&self) -> bool {

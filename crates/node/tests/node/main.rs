@@ -5,6 +5,7 @@ mod admin;
 mod ancestry;
 mod confirming;
 mod connections;
+mod customers;
 mod discovery;
 mod disk;
 mod expiry;

@@ -81,13 +81,14 @@ fn a_rule_that_cannot_keep_up_means_busy_and_holds_nothing_else_up() {
     let full = batch([&wrap("good").bytes()[..]; 1000]);
     thread::scope(|scope| {
         let clients = [(); 3].map(|()| scope.spawn(|| node.json("POST", "/v1/batches", &full)));
-        eventually("one is turned away", || clients.iter().any(|client| client.is_finished()));
+        // The other thread of the two has begun with one of them.
+        eventually("two are turned away", || clients.iter().filter(|client| client.is_finished()).count() == 2);
         assert_eq!(node.submit(&payment(100)), "busy");
         assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 0);
         drop(gate);
         let refused =
             clients.into_iter().map(|client| client.join().unwrap()).filter(|answer| answer["code"] == "busy");
-        assert_eq!(refused.count(), 1);
+        assert_eq!(refused.count(), 2);
     });
     node.wait_for(&relayed);
     node.accept(&payment(100));
@@ -151,4 +152,14 @@ fn neither_end_closes_a_link_whose_message_waits_for_the_rule_for_longer_than_a_
     sender.accept(&next);
     node.wait_for(&next);
     assert!(before.iter().all(|link| links().contains(link)), "{before:?} have become {:?}", links());
+}
+
+#[test]
+fn what_is_held_is_not_checked_again_even_after_a_restart() {
+    let (rule, held) = (Arc::<Rule>::default(), payment(100));
+    let node = start(&rule, None);
+    node.accept(&held);
+    node.accept(&held);
+    node.restart(|_| {}).accept(&held);
+    assert_eq!(rule.begun.load(SeqCst), 1);
 }

@@ -79,3 +79,20 @@ fn a_port_that_is_taken_or_a_bad_key_file_is_explained() {
         assert!(status == 1 && errors.starts_with("error: ") && errors.contains(reason), "{flags}: {errors}");
     }
 }
+
+#[test]
+fn sighup_adds_a_customer_whose_commands_wait_out_its_limits() {
+    let script = format!(
+        "{WAITS}
+        export TIDEWIRE_API_TOKEN_FILE=token; touch customers; echo the-token-of-the-shop >token
+        env -u TIDEWIRE_API_TOKEN_FILE tidewire node --data-dir data --customers-file customers 2>log & node=$!
+        trap 'kill $node; cat log >&2' EXIT
+        has started cat log
+        printf '%s\\n' '[shop]' 'token = \"the-token-of-the-shop\"' 'transactions-per-second = 20' >customers
+        echo 'reads-per-second = 1' >>customers; kill -HUP $node; has READY tidewire status
+        seq 50 | tidewire submit --format lines >ids 2>errors; grep 'limit of 20 transactions-per-second' errors
+        test \"$(tail -2 ids | tidewire get --format lines | xargs)\" = '49 50'
+        echo 'scopes = \"all\"' >>customers; kill -HUP $node; has 'line 5: the scopes are' cat log; tidewire status"
+    );
+    succeed(&Node::absent(""), &script);
+}
