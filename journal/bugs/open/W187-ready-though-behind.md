@@ -17,3 +17,6 @@ In each, two histories look the same to the node, and in one of them it lacks no
 | A minority's backlog has trickled for over 30 s | An honest peer has a very thin line | A liar sends one valid old payment now and then, for ever |
 | All its outbound peers are behind | They are fetching what it lacks too | They are copying its own pool, or say so falsely. Being unready here was tried, and failed eleven stories |
 | Stamps are unproven | The peer that left held one payment more | It had missed a few. No wait can tell, short of expiry |
+
+Two seeds of the oracle are expected to fail. In 5002177 a node's only outbound peer is capped, and is itself being filled over 5 kB/s, which is the second form.
+In 915752 a peer ends a pull in Done though it has left the bodies out, and the node's own payments meet the count. A real node [does not say Done there](../closed/W81-receipt-for-a-body-left-out.md), so that takes a liar, which could as well have shown nothing.

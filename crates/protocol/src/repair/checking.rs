@@ -70,6 +70,7 @@ impl Repair {
     /// has more, readiness keeps its fingerprints too.
     pub(super) fn note_live_claims(
         &mut self,
+        now: Instant,
         link: LinkId,
         holdings: &mut Holdings<impl Pool>,
         comparison: &Comparison,
@@ -82,8 +83,8 @@ impl Repair {
         };
         let claims = query.range.slices().zip(slices.iter().copied());
         let more = Vec::from_iter(claims.filter(|(slice, theirs)| theirs.whole.count > holdings.pool.count(*slice)));
-        if let Some(witness) = self.readiness.witness(link) {
-            more.into_iter().for_each(|(slice, theirs)| witness.claimed(slice, theirs.whole));
+        if let Some(witness) = self.readiness.witness(link).filter(|it| it.may_hold_more()) {
+            more.into_iter().for_each(|(slice, theirs)| witness.claimed(now, slice, theirs, theirs.whole.count));
         }
     }
 

@@ -252,3 +252,28 @@ fn listeners_that_only_a_dialler_joins_give_digests_that_reach_the_present() {
     let refused = tickets.into_iter().filter(|&ticket| network.answer(ticket) != Some(Answer::Denied)).count();
     assert_eq!(refused, 0, "of 60");
 }
+
+/// W155. Alice's count is never more than a few from Dave's, and she has named nothing when she dies, or hangs and he crashes.
+#[test]
+fn one_payment_that_hides_in_a_slice_that_keeps_gaining_is_not_denied() {
+    for does_he_crash in [false, true] {
+        let mut network = Network::new(&[&[BOB], &[CAROL], &[BOB], &[BOB], &[ALICE, BOB, CAROL]], |_, _| {});
+        network.excuse_the_status();
+        let stamp = network.now_ms();
+        let fill = |network: &mut Network, time| network.load_with(&[BOB], 20, time, |it| it.stamped(stamp, &[]));
+        fill(&mut network, seconds(3));
+        let hers = [network.stamped(stamp, &[])];
+        network.intercept(ALICE, |to, it| withhold(to, it).filter(|it| !matches!(it, Message::Check(_))));
+        network.accept(ALICE, &hers[0]);
+        fill(&mut network, seconds(2));
+        if does_he_crash {
+            network.pause(ALICE);
+            fill(&mut network, seconds(4));
+            network.restart(DAVE);
+        }
+        network.restart(ALICE);
+        network.cut_off([ALICE]);
+        fill(&mut network, seconds(2));
+        run_without_404(&mut network, DAVE, &hers, 90);
+    }
+}

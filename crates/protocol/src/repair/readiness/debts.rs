@@ -44,7 +44,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
 /// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
-/// `ahead:lead:lapse:gain` in place of `claimed`. Last come the numbers of the debtor's places.
+/// `ahead:lead:lapse:gain` in place of `claimed`, and one that lapses has `until:slice`. Last come the numbers of the debtor's places.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,
@@ -59,6 +59,8 @@ pub struct Debt {
     pub(super) snapshot: Option<KeptSnapshot>,
     /// It counts only once the node's clock has been set forward.
     pub(super) lead: Option<Lead>,
+    /// It is a mere difference, which counts only until the present has reached this slice.
+    pub(super) lapses: Option<Slice>,
 }
 
 /// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
@@ -112,6 +114,7 @@ impl Debt {
             unproven,
             snapshot: None,
             lead: None,
+            lapses: None,
         }
     }
 
@@ -205,11 +208,15 @@ impl Debts {
         let (Identity { key, dialled, pseudonym, .. }, lead) = (&debt.debtor, debt.lead);
         let is_twin = |it: &mut Debt| {
             let debtor = (&it.debtor.key, &it.debtor.dialled, &it.debtor.pseudonym);
-            it.is_brief() && debtor == (key, dialled, pseudonym) && it.lead == lead
+            it.is_brief()
+                && debtor == (key, dialled, pseudonym)
+                && it.lead == lead
+                && it.lapses.is_some() == debt.lapses.is_some()
         };
         let twins = Vec::from_iter(self.met.extract_if(.., is_twin));
         let range = hull(twins.iter().filter_map(Debt::unproven).chain([range])).unwrap_or(range);
-        self.met.push(Debt { debtor: debt.debtor, lead, ..Debt::of_unknown(NOBODY, range) });
+        let lapses = twins.iter().map(|it| it.lapses).fold(debt.lapses, Option::max);
+        self.met.push(Debt { debtor: debt.debtor, lead, lapses, ..Debt::of_unknown(NOBODY, range) });
     }
 
     /// No peer can settle what that leaves, so those of inbound peers go first.
@@ -288,6 +295,10 @@ impl Debts {
         self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
     }
 
+    pub fn forget_lapsed(&mut self, present: Slice) {
+        self.met.retain(|debt| debt.lapses.is_none_or(|at| present < at));
+    }
+
     /// An outbound peer vouches, and what only inbound ones have left unproven has had its time.
     pub fn forget_strangers(&mut self) {
         self.met.retain(|debt| debt.is_believed(true));
@@ -345,7 +356,11 @@ impl Debts {
 
     /// Where the debtors listen, of those that the node had dialled.
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
-        self.list.iter().chain(&self.met).filter_map(|debt| debt.debtor.dialled.as_ref())
+        self.list
+            .iter()
+            .chain(&self.met)
+            .filter(|debt| debt.lapses.is_none())
+            .filter_map(|debt| debt.debtor.dialled.as_ref())
     }
 
     /// All but those of strangers, if an outbound peer vouches.
@@ -389,7 +404,8 @@ impl fmt::Display for Debt {
         let pseudonym = self.debtor.own_pseudonym().map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
         let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
-        let kind = self.lead.map_or(kind.into(), |lead| lead.to_string());
+        let kind = self.lapses.map_or(kind.into(), |at| format!("until:{}", at.0));
+        let kind = self.lead.map_or(kind, |lead| lead.to_string());
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
@@ -435,7 +451,18 @@ impl FromStr for Debt {
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
             debtor.recall_places(&places);
-            Some(Self { debtor, is_borne_out, end, shown, samples, outline, unproven, snapshot: None, lead })
+            Some(Self {
+                debtor,
+                is_borne_out,
+                end,
+                shown,
+                samples,
+                outline,
+                unproven,
+                snapshot: None,
+                lead,
+                lapses: kind.strip_prefix("until:").and_then(slice),
+            })
         };
         read().ok_or(MalformedDebt)
     }

@@ -1,7 +1,10 @@
 //! What a peer that is still linked would leave as a [debt](super::debts), and what it leaves [unproven](super::unproven) already.
 
+use std::collections::BTreeSet;
 use tidewire_transaction::Slice;
 
+use super::absence::TIMEOUT;
+use super::differences::Weight;
 use super::unproven::{self, Unproven};
 use super::witness::Witness;
 use super::{Debt, Readiness};
@@ -9,10 +12,16 @@ use crate::{Address, Instant, LinkId, NodeKey, SliceRange};
 
 impl Readiness {
     /// What would be owed if all peers left now.
-    pub fn debts(&self) -> Vec<Debt> {
+    pub fn debts(&self, now: Instant) -> Vec<Debt> {
         let mut debts = self.debts.clone();
         debts.restore(&self.recalled);
-        self.witnesses.values().flat_map(|witness| self.debts_of(witness, usize::MAX)).for_each(|debt| debts.add(debt));
+        for witness in self.witnesses.values() {
+            let mut owed = self.debts_of(witness, usize::MAX);
+            if witness.is_unresponsive {
+                self.add_differences(now, witness, &mut owed);
+            }
+            owed.into_iter().for_each(|debt| debts.add(debt));
+        }
         debts.iter_mut().for_each(|debt| debt.snapshot = None);
         debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
     }
@@ -49,14 +58,16 @@ impl Readiness {
     /// A peer that is stopping has seen that the node holds all that it does. That covers it.
     pub fn handed_over(&mut self, now: Instant, link: LinkId) {
         let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
-        self.witnesses.entry(link).and_modify(|witness| witness.close(now, vec![all]));
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        witness.close(now, vec![all]);
+        witness.has_handed_over = true;
     }
 
     /// The stamps that linked peers leave unproven. A link that has died is no different before it has been closed.
     pub(super) fn unproven_by_linked(&self) -> Option<SliceRange> {
         let may_hide = self.witnesses.values().any(|it| it.may_hide);
         let hidden = may_hide.then_some(SliceRange { start: Slice(0), end: self.present });
-        unproven::hull(self.unproven_by_each(false).map(|(_, range)| range).chain(hidden))
+        unproven::hull(self.unproven_by_each(false).map(|(_, range)| range).chain(hidden).chain(self.unanswered))
     }
 
     /// The same for each of them. If that `is_for_peers`, only what has lasted counts, or is on trial: among late stamps,
@@ -113,9 +124,31 @@ impl Readiness {
         {
             debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
         }
+        self.add_differences(now, witness, &mut debts);
         let described = debts.iter_mut().filter(|debt| debt.unproven.iter().any(|it| it.is_in_snapshot));
-        described.for_each(|debt| debt.snapshot.clone_from(&witness.description.snapshot));
+        described.for_each(|debt| debt.snapshot.clone_from(&witness.differences.snapshot));
         debts
+    }
+
+    /// The least weight at which a peer's [differences](super::differences) count, if any do.
+    pub(super) fn weight_that_counts(&self, now: Instant, witness: &Witness) -> Option<Weight> {
+        let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
+        let counts = witness.is_outbound() || !self.has_outbound() || self.absence.is_some();
+        (counts && !witness.has_handed_over).then_some(if is_heeded { Weight::Any } else { Weight::Firm })
+    }
+
+    /// Adds those of them that are not among its debts yet.
+    fn add_differences(&self, now: Instant, witness: &Witness, debts: &mut Vec<Debt>) {
+        let Some(least) = self.weight_that_counts(now, witness) else { return };
+        let lapses = Slice(self.present.0 + TIMEOUT.as_millis() as u64 / Slice::MS);
+        let mut known = BTreeSet::from_iter(debts.iter().flat_map(|it| &it.unproven).map(|it| (it.range, it.count())));
+        for (weight, lapses) in [(least.max(Weight::Pointed), None), (least, Some(lapses))] {
+            let unproven =
+                Vec::from_iter(witness.differences.unproven(weight).filter(|it| known.insert((it.range, it.count()))));
+            if !unproven.is_empty() {
+                debts.push(Debt { unproven, lapses, ..witness.debt(Vec::new(), self.latest_stamp()) });
+            }
+        }
     }
 
     fn would_owe(&self, witness: &Witness) -> bool {
@@ -137,7 +170,12 @@ impl Readiness {
         let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
         let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();
         let is_described = is_open || was_turned_away || witness.is_on_trial() || is_binding || is_recorded;
-        let mut unproven = if is_described { witness.unproven(before, parts_max) } else { Vec::new() };
+        let parts = witness.differences.unproven(Weight::Any).filter(|it| it.range.start < before);
+        let mut unproven = match parts_max {
+            _ if !is_described => Vec::new(),
+            0 => Vec::from_iter(witness.differences.stamps(Weight::Any).map(Unproven::all_of)),
+            _ => parts.collect(),
+        };
         unproven.splice(..0, undelivered.into_iter().chain(recorded));
         (unproven, if is_open { self.end } else { self.latest_stamp() })
     }

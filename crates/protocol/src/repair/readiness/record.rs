@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::crowded::Crowded;
 use super::sample::Sample;
 use super::unproven::{Unproven, hull};
 use super::unresolved::Unresolved;
@@ -45,7 +44,7 @@ pub(in crate::repair) struct Record {
     /// Those that only a pull can settle, until the repair takes them.
     pub to_pull: Vec<(Slice, SliceFingerprint)>,
     pub unresolved: Unresolved,
-    pub crowded: Crowded,
+
     /// When the oldest question was sent that it has not answered in full since.
     asked_at: Option<Instant>,
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
@@ -162,7 +161,6 @@ impl Record {
 
     /// A pull that was sent then has ended in Done for these slices, which are in order.
     pub fn pulled(&mut self, asked_at: Instant, slices: &[Slice]) {
-        self.crowded.proven(asked_at, |slice| slices.binary_search(&slice).is_err());
         let claims = self.claims.iter_mut().take_while(|it| it.made_at <= asked_at);
         claims
             .filter(|it| slices.binary_search(&it.slice).is_ok())
@@ -230,7 +228,6 @@ impl Record {
             self.entries.retain(|it| it.shown_at > as_of || is_left(it.range));
             self.claims.retain(|it| it.made_at > as_of || is_left(SliceRange::of_slice(it.slice)));
             self.unresolved.proven(as_of, is_left);
-            self.crowded.proven(as_of, |slice| is_left(SliceRange::of_slice(slice)));
         }
     }
 
@@ -238,7 +235,6 @@ impl Record {
     pub(super) fn covered(&mut self, as_of: Instant) {
         self.entries.retain(|it| it.shown_at > as_of);
         self.claims.retain(|it| it.made_at > as_of);
-        self.crowded.proven(as_of, |_| false);
         self.unresolved.proven(as_of, |_| false);
         self.unresolved.settle();
     }
@@ -319,6 +315,10 @@ impl Record {
         self.is_slow && self.owes_bodies || has_been_late && (self.is_slow || self.is_mute())
     }
 
+    pub(super) fn is_slow(&self) -> bool {
+        self.is_slow || self.is_mute()
+    }
+
     pub(super) fn is_answering(&self) -> bool {
         !self.is_mute
     }
@@ -337,11 +337,6 @@ impl Record {
 
     pub(super) fn has_counts(&self) -> bool {
         !self.entries.is_empty()
-    }
-
-    /// Whether it has shown more in this very range, which is wider than a slice.
-    pub(super) fn has_range(&self, range: SliceRange) -> bool {
-        range.width() > 1 && self.entries.iter().any(|it| it.range == range)
     }
 
     pub(super) fn counts(&self) -> Shown {

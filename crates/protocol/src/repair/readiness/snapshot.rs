@@ -4,6 +4,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Witness;
+use super::differences::Weight;
 use crate::holdings::Holdings;
 use crate::repair::snapshot::covered;
 use crate::wire::Snapshot;
@@ -41,11 +42,11 @@ impl Witness {
     /// Only stamps beyond the `present` show that clients' clocks are wrong. Late ones also come of congestion, which
     /// snapshots would add to. And a peer that is not whole has a pool that changes everywhere.
     pub fn ask_for_snapshot(&mut self, oldest_late: Slice, present: Slice) -> Option<Slice> {
-        let future = SliceRange { start: present, end: SliceRange::END_MAX };
+        let has_future = self.differences.stamps(Weight::Any).is_some_and(|it| it.end > present);
         let (is_wanted, first_open) = (self.is_outbound() && self.doubt == 0, self.open.ranges.first()?.start);
-        (is_wanted && !self.owes_snapshot && self.description.last_in(future).is_some()).then(|| {
+        (is_wanted && !self.owes_snapshot && has_future).then(|| {
             self.owes_snapshot = true;
-            self.description.start_of(oldest_late.max(first_open))
+            self.differences.start_of(oldest_late.max(first_open))
         })
     }
 
@@ -54,7 +55,7 @@ impl Witness {
         let was_asked = std::mem::take(&mut self.owes_snapshot);
         if let Some(snapshot) = snapshot.filter(|_| was_asked) {
             let kept = KeptSnapshot { snapshot, salt: self.salt, readings: 0, due_at: Instant::default() };
-            self.description.keep_snapshot(kept);
+            self.differences.keep_snapshot(kept);
         }
         was_asked
     }

@@ -200,6 +200,10 @@ impl<'a> Judge<'a> {
     }
 
     pub fn note_accepted(&mut self, node: usize, payment: Transaction) {
+        // Two clients may draw the same dice, and the same bytes are the same payment.
+        if self.places.contains_key(payment.id()) {
+            return;
+        }
         let place = self.payments.len();
         self.bytes += if self.now <= self.quiet_at { payment.size() as u64 + 20 } else { 0 };
         self.places.insert(*payment.id(), place);

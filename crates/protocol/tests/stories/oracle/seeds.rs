@@ -74,6 +74,11 @@ cured! {
     one_outbound_peer_of_three_cannot_read_them_for_over_half_a_minute: 1000159,
     a_holder_on_a_thin_line_dies_while_a_burst_comes_from_another: 912751,
     a_holder_on_a_thin_line_dies_while_another_fills_the_same_slice: 913786,
+    a_holder_is_cut_off_with_one_payment_of_a_slice_that_keeps_gaining: 6012298,
+    a_slow_holder_falls_silent_after_others_have_met_its_count: 6013016,
+    a_holder_on_a_thin_line_is_paused_amid_its_backlog: 6013139,
+    a_holder_goes_down_while_the_nodes_own_line_is_thin: 6103839,
+    a_payment_that_two_clients_submit_is_judged_as_one: 812879,
 }
 
 /// Only its question saves the node. Its status says that it is not partial.
@@ -82,12 +87,8 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
     super::passes_in(&crate::network::Form::ASKED, 914342);
 }
 
-// `journal/bugs/open/W155-more-worlds-that-fail.md`
+// `journal/bugs/open/W187-ready-though-behind.md`
 known_to_fail! {
-    a_holder_is_cut_off_with_one_payment_of_a_slice_that_keeps_gaining: 6012298 breaks Shown,
-    a_slow_holder_falls_silent_after_others_have_met_its_count: 6013016 breaks Claimed,
-    a_holder_on_a_thin_line_is_paused_amid_its_backlog: 6013139 breaks Shown,
-    a_holder_goes_down_while_the_nodes_own_line_is_thin: 6103839 breaks Shown,
     a_peer_says_that_it_has_sent_what_it_could_not_read: 915752 breaks Ready,
     a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
 }

@@ -31,13 +31,6 @@ impl Witness {
         Some(Debt { samples, ..self.debt(self.record.counts(), end) }).filter(|debt| !debt.is_empty())
     }
 
-    /// What it has described of the stamps that are open, or to a node without room, [in brief](Description::in_brief).
-    pub(in crate::repair::readiness) fn unproven(&self, end: Slice, parts_max: usize) -> Vec<Unproven> {
-        let wanted =
-            |range| self.was_turned_away() || touches(&self.open.ranges, range) || self.record.has_range(range);
-        self.description.in_brief(end, parts_max, wanted)
-    }
-
     /// A backlog comes oldest first, and is described only a little ahead. So the rest may lie anywhere up to the `present`.
     pub(in crate::repair::readiness) fn undelivered(&self, present: Slice) -> Option<Unproven> {
         let shown = self.record.counts().into_iter().map(|(range, _)| range);
@@ -60,6 +53,7 @@ impl Witness {
             unproven,
             snapshot: None,
             lead: None,
+            lapses: None,
         }
     }
 }

@@ -24,6 +24,9 @@ impl Judge<'_> {
         let heard = self.nodes[node].heard.entry(link).or_insert((now, now));
         *heard = (if now - heard.1 > 2000 { now } else { heard.0 }, now);
         self.nodes[node].heard_at = now;
+        if self.trace.is_some() && std::env::var_os("MESSAGES").is_some() {
+            println!("{now:>7} node {node} reads from {peer} on {link:?}: {:.600}", format!("{message:?}"));
+        }
         match message {
             Message::Probe(probe) => {
                 let surplus = without(&self.nodes[node].held, &self.nodes[peer].held);

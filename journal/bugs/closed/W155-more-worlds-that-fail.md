@@ -1,13 +1,13 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** partly fixed. [Four known seeds](#still-open) give a wrong 404 or digest, and two a wrong `/readyz`.
-- **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](../closed/W125-worlds-that-still-fail.md).
+- **State:** fixed, in the end by [keeping every difference](#every-difference-is-kept). The two seeds that give a wrong `/readyz` are now part of [W187](../open/W187-ready-though-behind.md).
+- **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
 
   | Seeds | Cause | Now |
   |---|---|---|
-  | 306972, 309021, 700878, 1701376 | A peer differed, and its next answer waited behind its own backlog. No count showed more, or others met it | Those stamps are [unresolved](../closed/W40-backlog-among-shared-payments.md#a-range-whose-hash-differs) |
+  | 306972, 309021, 700878, 1701376 | A peer differed, and its next answer waited behind its own backlog. No count showed more, or others met it | Those stamps are [unresolved](W40-backlog-among-shared-payments.md#a-range-whose-hash-differs) |
   | 600302 | A peer that left during a catch-up owed nothing of what it had shown in the flood's slices | It owes those counts too |
   | 1500031 | A range that had become the flood's while its answer was on the way was not entered at all | It is entered as the flood's |
   | 303976, 1700611 | A catch-up ceased to be unfed at its peer's word, since it ends with a last look. One that has timed out has none | That stays unfed until it has compared. A peer that has been written off is not waited for |
@@ -28,7 +28,7 @@
 
 ## Four, in 11,500 fresh worlds
 
-Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](../../decisions/asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz` ([below](#still-open)). In 912751 and 913786 the holder dies before it has named what is denied.
+Four of 11,500 fresh worlds had a wrong answer. Since a node [asks its peers](../../decisions/asking-before-a-denial.md), 914342 passes, and 915752 breaks only the promise of `/readyz` ([below](#every-difference-is-kept)). In 912751 and 913786 the holder dies before it has named what is denied.
 
 912751 is cured: where a peer has more in the flood's slices during a catch-up, its fingerprints are now kept like any others. Asking it to name those slices did not help.
 Naming first what was admitted last did not cure 913786, since one slice has thousands that the holder never named, and others meet its count. [Keeping its fingerprint](#what-a-node-had-seen-and-dropped) did.
@@ -70,22 +70,23 @@ For 6002889, neither the link's age nor the holder's doubt would do. A link that
 
 812879, 6012011 and 6013195 are reported as a child before its parent. In each, the very same payment is submitted twice just before, and the judge counts it as two. By reading, two clients have drawn the same dice.
 
-## Still open
+## Every difference is kept
 
-Of 47,000 fresh worlds, on four revisions, five gave a wrong 404 or digest. One was 6002889. The other four were among the 19,000 that ran on the last, and all have a plot.
-They fail alike without the three fixes above. They have been shrunk, and not traced.
+Of 47,000 fresh worlds, on four revisions, five gave a wrong 404 or digest. One was 6002889. In each of the other four the node had been given a fingerprint that differed, and no rule kept it.
 
-| Seed | As shrunk | It gives |
+| Seed | What the node had been shown | Why it was dropped |
 |---|---|---|
-| 6012298 | Two nodes' clients trickle into one slice. The holder has a burst on a thin line, and is cut off | A digest without 1 |
-| 6013016 | A holder of large payments is back behind 20 kB/s, the node's own clients fill the same slice, and the holder falls silent | 404 for 24 |
-| 6013139 | A holder of large payments is back behind 5 kB/s, and is paused 30 s later | A digest without 1,044 |
-| 6103839 | A holder is back, the node's own uplink is 5 kB/s, and the holder goes down to be wiped | A digest without 10 |
+| 6012298 | 20 against its 19 in a slice that kept gaining, during a catch-up | Its own clients met the count, and the slice was too small to count as crowded |
+| 6013016 | Fewer than its own in such a slice, by a holder whose answers had waited 24 s | The 30 s for a slow peer ran from the first late answer, and not from the last fingerprint |
+| 6013139 | A backlog, of which only orphans came in 30 s | Orphans bore nothing out at a node with outbound peers |
+| 6103839 | A wide range with fewer than its own, while its splits waited behind its own thin line | Only a catch-up after an absence kept wide fingerprints |
 
-- **5002177, in full.** A node's only outbound peer is capped, and is itself being filled over 5 kB/s. The node has covered it, has been shown nothing that is overdue, and is ready once its catch-up has timed out. It denies nothing. That is [W187](W187-ready-though-behind.md).
-- **915752.** While reads fail, the oracle's nodes leave the bodies out of a pull, and still end it in Done. The peer then takes a slice for covered, since its own payments meet the count. It is ready, and on some commits gave a digest.
-  A real node [does not say Done there](../closed/W81-receipt-for-a-body-left-out.md). With that one rule of the driver patched into the oracle, the seed passed for 404s, digests and the status. The oracle has been left as harsh as it was.
-- **By reading only:** a holder whose count stays within 16 of the node's in a slice that keeps gaining can still die with payments that are then denied. So can any such holder if the node crashes before it has left, since that fingerprint is not saved.
-  Without the threshold, scattered late stamps would leave something unproven whenever a peer leaves ([T33](T33-unproven-for-a-lifetime.md)). That cost was not measured. 6012298 may be this form.
+Now there is one list for each peer (`readiness/differences.rs`). Every fingerprint enters it, in every state, and leaves on evidence. It counts once the peer is slow, silent or gone, which is just when a question
+may have to do without that peer. It replaced the description that only a catch-up kept, and the rule for crowded slices with its two thresholds. All four seeds pass.
 
-All six seeds have tests that are expected to fail.
+So does the form that had been found by reading only, a holder whose count stays close to the node's: `one_payment_that_hides_in_a_slice_that_keeps_gaining_is_not_denied`. The list is saved once the peer is slow or silent.
+The judge now counts a repeated payment once, and 812879, 6012011 and 6013195 pass.
+
+**Two histories.** One of several outbound peers shows a whole node a wide range that differs, or says that it is catching up and shows fewer in a slice. It delivers nothing, names nothing, and dies.
+In one history it was merely behind, which is how every newcomer looks. In the other a payment of its own hid there. The node reads the same in both. It refuses for 30 s, as long as the payment would need to come another way,
+and then answers. To refuse until expiry would let each listener that dies in its catch-up stop its diallers' digests for two hours.
