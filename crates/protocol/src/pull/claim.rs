@@ -35,6 +35,8 @@ pub(crate) const MEMBERS_PER_SYNDROME_MIN: usize = 4;
 /// The differences that each part of a stuffed slice's sketch is meant for. Chance deals some parts more.
 const DIFFERENCES_PER_PART: usize = Description::SYNDROMES_MAX / 2;
 const PARTS_EXTRA: usize = 4;
+/// Two nodes differ in one in so many of the transactions that are in flight.
+const IN_FLIGHT_PER_DIFFERENCE: usize = 4;
 /// The orphans beyond a peer's count that still count as held, since it may have gained some after it spoke.
 const ORPHANS_EXTRA: u64 = 256;
 /// What a pull of a stuffed slice may bring, whatever the window: all that one sketch can find, or one page.
@@ -287,7 +289,9 @@ impl Claim {
         let mut elements: Vec<_> = self.orphans_in(holdings, slice).into_iter().map(|key| salt.element(key)).collect();
         let held = holdings.pool.count(slice) as usize + elements.len();
         self.was_exact = elements.is_empty();
-        let capacity = if is_stuffed { self.stuffed_capacity(prospect) } else { self.capacity(prospect, held) };
+        let gap = self.gap(held, holdings.arrivals.in_flight(slice) as usize);
+        let capacity =
+            if is_stuffed { self.stuffed_capacity(prospect, gap) } else { self.capacity(prospect, gap, held) };
         self.was_sketched = capacity.is_some();
         if let Some(capacity) = capacity {
             let mut sketcher = Sketcher::new(&vec![0; capacity]);
@@ -331,7 +335,7 @@ impl Claim {
             (Outcome::Done, Some((page, _))) if u32::from(page.number) + 1 < 1 << page.bits => {
                 (page.number, self.was_refused) = (page.number + 1, false)
             }
-            (Outcome::Done, _) => return false,
+            (Outcome::Done | Outcome::Landed, _) => return false,
             (Outcome::Truncated, _) => self.is_proven |= self.was_speculative,
             (Outcome::Undecodable, _) if self.was_sketched => self.failed_sketches += 1,
             (Outcome::Undecodable, _) => return false,
@@ -364,12 +368,17 @@ impl Claim {
         self.walk?.place()
     }
 
-    /// How many syndromes to send, or `None` for a filter.
-    fn capacity(&self, prospect: Prospect, held: usize) -> Option<usize> {
-        let (gap, is_estimated) = match prospect {
-            Prospect::Surplus(gap) | Prospect::Speculative { surplus: gap } => (gap as usize, true),
-            _ => (held.abs_diff(self.theirs.whole.count as usize), false),
-        };
+    /// By about how many the two sets differ, if the node holds so many, of which so many are in flight.
+    fn gap(&self, held: usize, in_flight: usize) -> usize {
+        let theirs = self.theirs.whole.count as usize;
+        // If the slice is still gaining, the node's surplus has come since the peer spoke, and the peer has that too by now.
+        let by_counts = if self.theirs.is_in_flight { theirs.saturating_sub(held) } else { theirs.abs_diff(held) };
+        by_counts + in_flight / IN_FLIGHT_PER_DIFFERENCE
+    }
+
+    /// How many syndromes to send for such a gap, or `None` for a filter.
+    fn capacity(&self, prospect: Prospect, gap: usize, held: usize) -> Option<usize> {
+        let is_estimated = !matches!(prospect, Prospect::Unlike(_));
         let fitting = gap.saturating_add(gap / 8 + SYNDROMES_EXTRA);
         if is_estimated && self.failed_sketches == 0 && fitting <= Description::SYNDROMES_MAX.min(held * 2 / 3) {
             return Some(fitting);
@@ -380,15 +389,10 @@ impl Claim {
         (is_worth_it && parts <= Description::PARTS_MAX).then_some(capacity)
     }
 
-    fn stuffed_capacity(&self, prospect: Prospect) -> Option<usize> {
-        let gap = match prospect {
-            // Most of that has come since the peer spoke, and it has those too by now.
-            Prospect::Speculative { surplus } if self.theirs.is_in_flight => surplus as usize,
-            Prospect::Surplus(gap) | Prospect::Speculative { surplus: gap } if gap <= STUFFED_LIMIT as u64 => {
-                gap as usize
-            }
-            _ => return None,
-        };
+    fn stuffed_capacity(&self, prospect: Prospect, gap: usize) -> Option<usize> {
+        if !self.theirs.is_in_flight && matches!(prospect, Prospect::Unlike(_)) || gap > STUFFED_LIMIT {
+            return None;
+        }
         let parts = match self.failed_sketches {
             0 => (gap / DIFFERENCES_PER_PART + PARTS_EXTRA).min(Description::PARTS_MAX),
             1 => Description::PARTS_MAX,

@@ -241,16 +241,19 @@ impl Pulls {
         Ok(open.asked_at)
     }
 
-    /// If a peer's oldest open pull ends so: when it was sent, and the slices in which the peer has sent all that the node
-    /// had not admitted, each with what it had claimed there.
+    /// If a peer's oldest open pull ends so: a time, and the slices in which the peer has sent all that it held then and the
+    /// node had not admitted, each with what it had claimed there. What is in flight lands up to a tick late.
     pub fn done(
         &self,
         link: LinkId,
         outcomes: &[Outcome],
     ) -> Option<(Instant, impl Iterator<Item = (Slice, SliceFingerprint)>)> {
         let open = self.sources.get(&link)?.open.front()?;
-        let done = open.claims.iter().zip(outcomes).filter(|((_, claim), it)| claim.was_exact && **it == Outcome::Done);
-        Some((open.asked_at, done.map(|((slice, claim), _)| (*slice, claim.theirs))))
+        let is_done = |it: &Outcome| matches!(it, Outcome::Done | Outcome::Landed);
+        let done = open.claims.iter().zip(outcomes).filter(move |((_, claim), it)| claim.was_exact && is_done(it));
+        let as_of =
+            if outcomes.contains(&Outcome::Landed) { open.asked_at - FLIGHT_TIME * 9 / 8 } else { open.asked_at };
+        Some((as_of, done.map(|((slice, claim), _)| (*slice, claim.theirs))))
     }
 
     /// A peer's oldest open pull has ended. Returns whether it left a claim unmet that will not be pulled again.
@@ -283,7 +286,7 @@ impl Pulls {
                 source.claims.insert(slice, claim);
             } else {
                 source.searched.extend((claim.seeks_parent && outcome == Outcome::Done).then_some(slice));
-                is_unmet |= open.is_promising || outcome != Outcome::Done;
+                is_unmet |= open.is_promising || !matches!(outcome, Outcome::Done | Outcome::Landed);
             }
         }
         source.keeps_turn = queued(peer, now - open.asked_at).is_zero() && (open.has_delivered || has_more);

@@ -42,6 +42,8 @@ pub(crate) struct Answer {
     pub bytes: usize,
     /// It takes no more once it has so many.
     bytes_max: usize,
+    /// The peer understands [`Outcome::Landed`].
+    pub leaves_out_in_flight: bool,
 }
 
 impl Answer {
@@ -105,7 +107,8 @@ impl Responder {
             .get(&link)
             .filter(|_| !self.spreading.is_drained(now))
             .map_or(0, |served| 2 * served.count(now) as usize);
-        Answer { entries: Vec::new(), limit, bytes: 0, bytes_max: limit * BYTES_PER_TRANSACTION + earned }
+        let bytes_max = limit * BYTES_PER_TRANSACTION + earned;
+        Answer { entries: Vec::new(), limit, bytes: 0, bytes_max, leaves_out_in_flight: false }
     }
 
     /// It is on its way, over a path with this round trip.
@@ -129,20 +132,26 @@ impl Responder {
         if answer.is_full() {
             return Outcome::Truncated;
         }
-        let room = answer.limit - answer.entries.len();
+        // A sketch is for a few misses. In a busy slice it also finds hundreds that the flood is about to bring.
+        let is_mending = answer.leaves_out_in_flight && matches!(held.description, Description::Sketch(_));
+        let in_flight = if is_mending { holdings.arrivals.positions(held.slice) } else { Vec::new() };
+        let room = answer.limit - answer.entries.len() + in_flight.len();
         let lacking = match lacking(holdings, &pull.salt, held, room + 1) {
             Ok(lacking) => lacking,
             Err(Unreadable) => return Outcome::Refused,
         };
         context.count(Event::SketchReceived, usize::from(matches!(held.description, Description::Sketch(_))));
-        let Some(lacking) = lacking else {
+        let Some(mut lacking) = lacking else {
             context.count(Event::DecodeFailed, 1);
             return Outcome::Undecodable;
         };
+        let found = lacking.len();
+        lacking.retain(|entry| in_flight.binary_search(&entry.position).is_err());
+        let outcome = if lacking.len() == found { Outcome::Done } else { Outcome::Landed };
         let before = (answer.entries.len(), answer.bytes);
         let is_whole = answer.take(lacking);
         self.spreading.sent(context.now, link, held.slice, (answer.entries.len() - before.0, answer.bytes - before.1));
-        if is_whole { Outcome::Done } else { Outcome::Truncated }
+        if is_whole { outcome } else { Outcome::Truncated }
     }
 }
 

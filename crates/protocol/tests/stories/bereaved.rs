@@ -110,7 +110,7 @@ fn nor_should_one_that_dies_after_its_first_answer() {
 #[test]
 #[should_panic(expected = "nothing is missing")]
 fn nor_should_one_that_dies_as_the_catch_up_ends() {
-    assert_nothing_is_left_unproven(38, Features::ALL);
+    (38..44).chain(32..38).for_each(|moment| assert_nothing_is_left_unproven(moment, Features::ALL));
 }
 
 /// The same.

@@ -55,7 +55,7 @@ fn no_sketch_is_larger_than_a_message_may_have() {
     let mut claim = claim_of(0..1);
     for (failed, held, gap) in (0..4).flat_map(|it| (0..22 * 22).map(move |at| (it, 1 << (at / 22), 1 << (at % 22)))) {
         claim.failed_sketches = failed;
-        let capacity = claim.capacity(Prospect::Surplus(gap), held).unwrap_or(0);
+        let capacity = claim.capacity(Prospect::Surplus(gap), gap as usize, held).unwrap_or(0);
         assert!(capacity <= Description::PARTS_MAX * Description::SYNDROMES_MAX, "{capacity} for {gap} among {held}");
     }
 }
