@@ -7,7 +7,6 @@
 //! | `expiry`    | how close to expiry the node compares and pulls          |
 //! | `responder` | what a peer's pulls are answered with                    |
 //! | `spreading` | which peer is sent a slice that many want                |
-//! | `sketcher`  | nothing: it builds and decodes sketches                  |
 //! | `backlog`   | nothing: it knows how much is lacking                    |
 //! | `progress`  | nothing: it knows how far the pulls have come            |
 
@@ -17,5 +16,6 @@ pub(crate) mod expiry;
 pub(crate) mod progress;
 pub(crate) mod pulls;
 pub(crate) mod responder;
-pub(crate) mod sketcher;
 mod spreading;
+
+pub(crate) use crate::holdings::sketcher;

@@ -6,7 +6,6 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::barrier::{self, Standing};
 use super::comparison::Comparison;
 use super::naming::ID_SIZE;
-use super::readiness::Readiness;
 use super::sweep::Sweep;
 use super::zones::Depth;
 use super::{Parties, Repair, responder};
@@ -14,6 +13,7 @@ use crate::context::{Context, Violation};
 use crate::denial::Knowledge;
 use crate::holdings::{Holdings, STUFFED_FROM};
 use crate::links::Peer;
+use crate::readiness::Readiness;
 use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange, Ticket};
@@ -149,8 +149,8 @@ impl Repair {
             Check::Name(pull) => self.answer_name(now, link, holdings, &pull, room),
             Check::TakeSnapshot(start) => {
                 let is_sound = self.readiness.is_fit() && holdings.pool.in_doubt().is_none();
-                let snapshot =
-                    is_sound.then(|| self.snapshots.take(now, (holdings, &self.zones), &peer.salt, (start, room)));
+                let snapshot = is_sound
+                    .then(|| self.snapshots.take(now, (holdings, self.zones.now_ms), &peer.salt, (start, room)));
                 // Snapshots have a budget of their own.
                 holdings.take_work();
                 Check::Snapshot(snapshot.flatten())

@@ -4,8 +4,9 @@
 
 use tidewire_transaction::Slice;
 
-use super::readiness::Shown;
 use crate::holdings::{self, Holdings};
+pub(super) use crate::range::touches;
+use crate::readiness::Shown;
 use crate::wire::{Method, Parts, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Pool, Salt, SliceRange};
@@ -18,11 +19,6 @@ pub(super) struct Evidence {
     pub lacking: Shown,
     /// Those in which it has more, with its fingerprints.
     pub awaited: Vec<(Slice, SliceFingerprint)>,
-}
-
-/// Whether a range overlaps any of some that are in order.
-pub(super) fn touches(ranges: &[SliceRange], range: SliceRange) -> bool {
-    ranges.get(ranges.partition_point(|it| it.end <= range.start)).is_some_and(|it| it.start < range.end)
 }
 
 impl Evidence {

@@ -5,10 +5,28 @@ use std::time::Duration;
 
 use super::Readiness;
 use super::identity::{Identity, Moment};
+use crate::context::Context;
+use crate::links::Peer;
 use crate::wire::{Folder, Place, Pseudonym};
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, Message};
 
 impl Readiness {
+    /// Tells a new peer what it can know the node again by. The place goes first, since it can refute the rest.
+    pub fn introduce(&self, context: &mut Context, link: LinkId, peer: &Peer) {
+        if let Some(place) = context.config.place {
+            context.send(link, Message::Place(place.as_told_to(peer.link.dialled.as_ref())));
+        }
+        if let Some(address) = &peer.link.dialled {
+            context.send(link, Message::Pseudonym(self.secret.pseudonym_at(address)));
+        }
+        // Those that a listener has dialled may have dialled it as well.
+        if context.config.listens {
+            let uptime_s = (context.now - self.started_at).as_secs();
+            let folder = Folder { age_s: self.folder.age_s + uptime_s, ..self.folder };
+            context.send(link, Message::Folder(uptime_s, folder));
+        }
+    }
+
     /// A peer has said what it calls itself. It may be one that owes something.
     pub fn named(&mut self, now: Instant, link: LinkId, pseudonym: Pseudonym, ip: Option<IpAddr>) {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };

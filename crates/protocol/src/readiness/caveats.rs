@@ -66,7 +66,7 @@ struct Unsaid {
 }
 
 /// What is the same for all peers that are told at one moment. Working it out for each would take time by the square of the links.
-pub(in crate::repair) struct Grounds {
+pub(crate) struct Grounds {
     passed_on: Caveat,
     /// What each peer leaves unproven at the node itself, once that has been needed.
     linked: OnceCell<Vec<(NodeKey, SliceRange)>>,

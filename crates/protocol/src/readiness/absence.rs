@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::gains::Gains;
 use crate::Instant;
-use crate::repair::zones::{FLOOD_TIME, LEAD_TIME};
+use crate::range::{FLOOD_TIME, LEAD_TIME};
 
 /// As long as a heal may take.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,7 +55,7 @@ pub(super) struct Absence {
 
 /// A comparison of everything.
 #[derive(Clone, Copy, Default)]
-pub(in crate::repair) struct Look {
+pub(crate) struct Look {
     pub began_at: Instant,
     pub ended_at: Instant,
     /// The flood's own slices agreed too.

@@ -1,7 +1,7 @@
 use super::absence::{ANSWER_LIFE, GRACE, TIMEOUT};
 use super::*;
 use crate::holdings::Holdings;
-use crate::repair::zones::LEAD_TIME;
+use crate::range::LEAD_TIME;
 use crate::testing::*;
 use crate::{Config, MemoryPool, NodeKey, Room};
 
@@ -22,7 +22,14 @@ struct Node {
 impl Node {
     fn with(outbound: &[LinkId]) -> Self {
         let bench = Bench::new(3);
-        let mut readiness = Readiness::new(at(0), slice_before(0), Config::default().lifetime, Vec::new());
+        let mut readiness = Readiness::new(
+            at(0),
+            slice_before(0),
+            Config::default().lifetime,
+            Vec::new(),
+            Secret([0; 32]),
+            Folder { name: 1, age_s: 0 },
+        );
         for &link in outbound {
             readiness.link_up(at(0), link, bench.links.get(link).unwrap());
             readiness.doubted(at(0), link, 0);

@@ -2,7 +2,7 @@
 //!
 //! 1. **The [proof] lapses** at a start, a pause, damage or a wrong clock, while the pool is full, when no peer has answered
 //!    for a [`LEASE`], and when the node [knows that it is behind](gate).
-//! 2. **Every stamp is then *open* with every peer.** A range closes only on [evidence](super::cover) that the node has
+//! 2. **Every stamp is then *open* with every peer.** A range closes only on evidence that the node has
 //!    admitted all that the peer held there. No time closes it, short of its expiry.
 //! 3. **What a peer has shown is [owed](debts)** after it has gone, and after the node's own restart. Counts and samples do not
 //!    prove that all of it has come, so the node then still calls nothing absent whose stamp is [unproven], and
@@ -33,6 +33,7 @@ mod differences;
 mod gains;
 mod gate;
 mod identity;
+mod kept_snapshot;
 mod lag;
 mod missed;
 mod open;
@@ -55,17 +56,19 @@ mod vouching;
 mod witness;
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::{Lifetime, Slice};
 
-use super::zones::FLOOD_TIME;
 use crate::links::Peer;
-use crate::{Instant, LinkId, SliceRange};
+use crate::range::FLOOD_TIME;
+use crate::wire::Folder;
+use crate::{Instant, LinkId, Message, Now, SliceRange};
 use absence::Absence;
 use behind::Behind;
 use bypass::Departed;
 use caveats::Caveats;
-pub(super) use caveats::Grounds;
+
 use debts::Debts;
 pub use debts::{Debt, MalformedDebt};
 pub(crate) use identity::Secret;
@@ -73,15 +76,16 @@ use missed::Missed;
 pub use missed::{Diallers, MalformedDiallers};
 pub(crate) use outvoted::Lead;
 use outvoted::Outvoted;
-pub(super) use proof::Signs;
+pub(crate) use proof::Signs;
 use prover::Prover;
+pub(crate) use snapshot::Snapshots;
 use uncrossed::Uncrossed;
 use unpaid::Unpaid;
-pub(super) use unresolved::is_prompt;
-pub(super) use witness::Witness;
+pub(crate) use unresolved::is_prompt;
+pub(crate) use witness::Witness;
 
 /// From the sending of a question that was answered, so that an answer that has waited renews nothing.
-pub(super) const LEASE: Duration = FLOOD_TIME;
+pub(crate) const LEASE: Duration = FLOOD_TIME;
 /// A long path gets two round trips more, up to this long from when the answer left. So a cut is noticed within 3 s.
 const LEASE_MAX: Duration = Duration::from_millis(2700);
 /// A backlog is still coming if its transactions are no farther apart, as large ones on a thin line may be.
@@ -90,7 +94,7 @@ const FETCH_GAP_MAX: Duration = Duration::from_secs(20);
 const INBOUND_SYNC_PEERS_MAX: usize = 8;
 
 /// The ranges in which a peer has more than this node had, each with how many it has.
-pub(super) type Shown = Vec<(SliceRange, u64)>;
+pub(crate) type Shown = Vec<(SliceRange, u64)>;
 
 /// Why the node may have missed something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,8 +109,11 @@ pub(crate) enum Lapse {
     Absence,
 }
 
-pub(super) struct Readiness {
+pub(crate) struct Readiness {
     witnesses: BTreeMap<LinkId, Witness>,
+    secret: Secret,
+    /// With its age at the start.
+    folder: Folder,
     debts: Debts,
     /// When a peer last left one that keeps the node from being whole.
     last_debt_at: Instant,
@@ -166,8 +173,15 @@ pub(super) struct Readiness {
 }
 
 impl Readiness {
-    /// `debts` are those of the last run.
-    pub fn new(now: Instant, present: Slice, lifetime: Lifetime, mut debts: Vec<Debt>) -> Self {
+    /// `debts`, `secret` and `folder` are those of the last run.
+    pub fn new(
+        now: Instant,
+        present: Slice,
+        lifetime: Lifetime,
+        mut debts: Vec<Debt>,
+        secret: Secret,
+        folder: Folder,
+    ) -> Self {
         // The steady clock has begun anew.
         debts.iter_mut().for_each(|debt| debt.debtor.recall(now));
         let outvoted = Outvoted::recall(&mut debts);
@@ -175,6 +189,8 @@ impl Readiness {
         let lead_max = (2 * (lifetime.max_clock_error_ms / Slice::MS)).min(SliceRange::END_MAX.0);
         Self {
             witnesses: BTreeMap::new(),
+            secret,
+            folder,
             debts: Debts::new(debts.clone()),
             last_debt_at: now,
             recalled: debts,
@@ -281,9 +297,15 @@ impl Readiness {
         self.find_minority(now);
     }
 
-    /// The node listens, and has been down for so long.
-    pub fn expect_diallers(&mut self, now: Instant, downtime: Duration, diallers: Option<Diallers>) {
-        self.missed.expect_diallers(now, downtime, diallers);
+    /// The node listens. If it has run before, the peers that had dialled it will do so again.
+    pub fn expect_diallers(&mut self, now: Now, last_ran_ms: Option<u64>, diallers: Option<Diallers>) {
+        let folder_age = Duration::from_secs(self.folder.age_s);
+        if last_ran_ms.is_some() || diallers.is_some() || !folder_age.is_zero() {
+            // A folder may have nothing that tells how long its node has been down.
+            let longest = if folder_age.is_zero() { Duration::MAX } else { folder_age };
+            let downtime = last_ran_ms.map_or(longest, |then| Duration::from_millis(now.unix_ms.abs_diff(then)));
+            self.missed.expect_diallers(now.instant, downtime, diallers);
+        }
     }
 
     /// Those that its next run is to wait for.
@@ -326,6 +348,20 @@ impl Readiness {
     }
 
     // What peers say.
+
+    /// Takes what a peer at this address says of itself.
+    pub fn receive(&mut self, now: Instant, link: LinkId, message: Message, ip: Option<IpAddr>) {
+        match message {
+            Message::Folder(seconds, folder) => self.peer_folder(now, link, Duration::from_secs(seconds), folder),
+            Message::Place(place) => self.peer_place(now, link, place),
+            Message::Pseudonym(pseudonym) => self.named(now, link, pseudonym, ip),
+            Message::Unfed(unfed) => self.peer_unfed(now, link, unfed),
+            Message::Caveat(caveat) => self.peer_caveat(now, link, *caveat),
+            Message::Unread(stamps) => self.peer_unread(now, link, stamps),
+            Message::Sources(sources) => self.peer_sources(link, sources),
+            _ => {}
+        }
+    }
 
     /// A peer has answered a question that was sent then.
     pub fn answered(&mut self, link: LinkId, asked_at: Instant, round_trip: Duration) {
@@ -424,10 +460,6 @@ impl Readiness {
         let is_futile = |it: &Witness| (is_fetching || it.lag.has_just_delivered(now)) && it.record.lacks_count(now);
         due.retain(|link| !self.witnesses[link].is_yielding(now) && !is_futile(&self.witnesses[link]));
         due
-    }
-
-    pub fn uptime(&self, now: Instant) -> Duration {
-        now - self.started_at
     }
 
     // What others may know.

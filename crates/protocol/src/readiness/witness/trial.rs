@@ -5,8 +5,8 @@ use tidewire_transaction::Slice;
 
 use super::Witness;
 use crate::Instant;
-use crate::repair::readiness::lag;
-use crate::repair::readiness::record::OVERDUE;
+use crate::readiness::lag;
+use crate::readiness::record::OVERDUE;
 
 /// Of the first of a hidden backlog, the peer is on trial, and has described its pool.
 const TRIAL_BEGINS_WITHIN: Duration = Duration::from_secs(8);
@@ -25,7 +25,7 @@ impl Witness {
     /// A pull has brought a whole node something in this slice. If old stamps keep coming although no count or sample shows
     /// them, the peer's own are hidden among shared ones, so all stamps before `end` are opened. The late stamps that the flood
     /// misses look the same, but come promptly. So after the first time it takes one that `is_tardy`.
-    pub(in crate::repair::readiness) fn try_if_hiding(
+    pub(in crate::readiness) fn try_if_hiding(
         &mut self,
         now: Instant,
         (slice, present): (Slice, Slice),
@@ -45,12 +45,12 @@ impl Witness {
         }
     }
 
-    pub(in crate::repair::readiness) fn begin_trial(&mut self, now: Instant, end: Slice) {
+    pub(in crate::readiness) fn begin_trial(&mut self, now: Instant, end: Slice) {
         self.trial = Trial::UnderWay;
         self.reopen(now, end);
     }
 
-    pub(in crate::repair::readiness) fn is_on_trial(&self) -> bool {
+    pub(in crate::readiness) fn is_on_trial(&self) -> bool {
         self.trial == Trial::UnderWay
     }
 }

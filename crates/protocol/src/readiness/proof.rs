@@ -10,7 +10,7 @@ use super::unproven::hull;
 use super::witness::Witness;
 use super::{Lapse, Readiness};
 use crate::holdings::{Holdings, Latecomers};
-use crate::repair::zones::FLOOD_TIME;
+use crate::range::FLOOD_TIME;
 use crate::{Instant, LinkId, Pool, SliceRange};
 
 /// A node that takes longer to make up for a pause has been absent.
@@ -20,7 +20,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(5);
 const FADING_MAX: Duration = Duration::from_secs(2);
 
 /// What the rest of the repair sees.
-pub(in crate::repair) struct Signs<F> {
+pub(crate) struct Signs<F> {
     /// Where the flood's slices end.
     pub present: Slice,
     pub is_dialling: bool,

@@ -2,27 +2,28 @@
 
 use tidewire_transaction::Slice;
 
+use super::Readiness;
 use super::vouching::BEHIND;
-use crate::denial::{Knowledge, Role, Standing};
-use crate::repair::Repair;
+use crate::denial::{Role, Standing};
+
 use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
 
-impl Knowledge for Repair {
-    fn standing(&self, now: Instant, asker: LinkId) -> Standing {
-        let (readiness, witness) = (&self.readiness, &self.readiness.witnesses[&asker]);
-        let is_unheard = readiness.awaits_dials || readiness.is_owed(now, Some(witness.identity.key));
+impl Readiness {
+    pub fn standing(&self, now: Instant, asker: LinkId) -> Standing {
+        let witness = &self.witnesses[&asker];
+        let is_unheard = self.awaits_dials || self.is_owed(now, Some(witness.identity.key));
         let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
         Standing {
-            word: if readiness.is_whole() { Word::Sure } else { Word::Neutral },
+            word: if self.is_whole() { Word::Sure } else { Word::Neutral },
             is_behind: witness.told_unfed == BEHIND,
-            may_lack: readiness.unverified_before().is_some(),
-            unsure: if is_unheard && !readiness.is_whole() { Some(all) } else { witness.caveats.own_as_told() },
+            may_lack: self.unverified_before().is_some(),
+            unsure: if is_unheard && !self.is_whole() { Some(all) } else { witness.caveats.own_as_told() },
         }
     }
 
-    fn role(&self, now: Instant, link: LinkId) -> Role {
-        let it = &self.readiness.witnesses[&link];
+    pub fn role(&self, now: Instant, link: LinkId) -> Role {
+        let it = &self.witnesses[&link];
         let is_supplying = if it.is_outbound() { it.lag.bears_out(now) } else { it.lag.is_supplying(now) };
         // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
         let is_bypassed = it.is_bypassed() && it.caveats.own_as_heard().is_none();
@@ -38,13 +39,5 @@ impl Knowledge for Repair {
             },
             unsure: it.caveats.own_as_heard(),
         }
-    }
-
-    fn is_live(&self, slice: Slice) -> bool {
-        self.zones.live().contains(slice)
-    }
-
-    fn is_ferrying(&self, link: LinkId) -> bool {
-        self.ferry.is_busy_with(link)
     }
 }

@@ -1,12 +1,12 @@
-//! When a peer is asked for a [snapshot](crate::repair::snapshot), and when that is read once the peer has gone.
+//! When a peer is asked for a [snapshot](super::snapshot), and when that is read once the peer has gone.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Witness;
 use super::differences::Weight;
+use super::snapshot::covered;
 use crate::holdings::Holdings;
-use crate::repair::snapshot::covered;
 use crate::wire::Snapshot;
 use crate::{Instant, Pool, Salt, SliceRange};
 

@@ -12,8 +12,8 @@ use super::unproven::{Unproven, hull};
 use super::unresolved::Unresolved;
 use super::{LEASE, Shown};
 use crate::holdings::{self, Holdings};
-use crate::repair::cover::touches;
-use crate::repair::zones::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
+use crate::range::touches;
+use crate::range::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME};
 use crate::wire::{Fingerprint, SliceFingerprint};
 use crate::{Instant, Pool, STATUS_LIFE, Salt, SliceRange};
 
@@ -32,7 +32,7 @@ pub(super) struct View {
 }
 
 #[derive(Default)]
-pub(in crate::repair) struct Record {
+pub(crate) struct Record {
     /// Oldest first. The first has not come.
     entries: VecDeque<Entry>,
     /// The slices in which it differs, oldest first. They show a backlog where the node has as many of its own.

@@ -15,10 +15,10 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::sketcher::Sketcher;
-use super::zones::Zones;
 use crate::holdings::Holdings;
+use crate::holdings::sketcher::Sketcher;
 use crate::measure::{Rate, TokenBucket};
+use crate::range::live_at;
 use crate::wire::{Description, Method, Query, Section, Snapshot};
 use crate::{Instant, Pool, Salt, SliceRange};
 
@@ -41,7 +41,7 @@ const RATION_MAX: usize = 512_000;
 const RATION_PER_ADMISSION: usize = 16;
 
 /// What a node needs to give snapshots, and the limits on giving and asking.
-pub(super) struct Snapshots {
+pub(crate) struct Snapshots {
     /// By how many slices the flood's arrivals have been late, added up.
     lateness: Rate,
     /// The most in this period and in the one before, and when this one began.
@@ -84,14 +84,14 @@ impl Snapshots {
     pub fn take(
         &mut self,
         now: Instant,
-        (holdings, zones): (&mut Holdings<impl Pool>, &Zones),
+        (holdings, now_ms): (&mut Holdings<impl Pool>, u64),
         salt: &Salt,
         (start, room): (Slice, usize),
     ) -> Option<Snapshot> {
-        let (live, start) = (zones.live(), start.max(holdings.span().start));
+        let (live, start) = (live_at(now_ms), start.max(holdings.span().start));
         let reach = self.latest.0[0].max(self.latest.0[1]) * 5 / 4 + SPARE_SLICES;
         let sketched_from = Slice(live.start.0.saturating_sub(reach)).max(start);
-        let listed_from = Slice::containing(zones.now_ms.saturating_sub(ARRIVAL_MS)).max(sketched_from);
+        let listed_from = Slice::containing(now_ms.saturating_sub(ARRIVAL_MS)).max(sketched_from);
         let [settled, sketched, listed] = Snapshot::ranges([start, sketched_from, listed_from]);
         let members = (self.budget.balance(now) > 0.0).then(|| holdings.count(sketched))?;
         // One client whose stamps are 30 s late will add 30 s of its payments to the past.
@@ -210,8 +210,7 @@ mod tests {
 
     #[test]
     fn a_range_is_covered_unless_the_peer_had_one_of_its_own_there() {
-        let (salt, mut zones) = (Salt([1, 2]), Zones::default());
-        zones.tick(at(0), START_MS);
+        let salt = Salt([1, 2]);
         let present = Slice::containing(START_MS).0;
         let slices = [present - 1000, present - 100, present + 100].map(Slice);
         for hidden in [None, Some(0), Some(1), Some(2)] {
@@ -223,7 +222,7 @@ mod tests {
                 all[..20].iter().for_each(|it| _ = theirs.admit(it, START_MS));
                 all[first..first + end].iter().rev().for_each(|it| _ = ours.admit(it, START_MS));
             }
-            let snapshot = Snapshots::new(at(0)).take(at(0), (&mut theirs, &zones), &salt, (slices[0], usize::MAX));
+            let snapshot = Snapshots::new(at(0)).take(at(0), (&mut theirs, START_MS), &salt, (slices[0], usize::MAX));
             let covered = covered(&mut ours, &salt, &snapshot.unwrap());
             let lacking = slices.iter().position(|&slice| !covered.iter().any(|it| it.contains(slice)));
             assert_eq!((lacking, covered.len()), (hidden, if hidden == Some(1) { 2 } else { 1 }));

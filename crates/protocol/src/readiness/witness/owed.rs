@@ -4,14 +4,14 @@ use tidewire_transaction::Slice;
 
 use super::{SHOWN_MAX, Witness};
 use crate::SliceRange;
-use crate::repair::cover::touches;
-use crate::repair::readiness::sample::{SAMPLES_MAX, Sample};
-use crate::repair::readiness::unproven::{Unproven, hull};
-use crate::repair::readiness::{Debt, Shown};
+use crate::range::touches;
+use crate::readiness::sample::{SAMPLES_MAX, Sample};
+use crate::readiness::unproven::{Unproven, hull};
+use crate::readiness::{Debt, Shown};
 
 impl Witness {
     /// What it has shown of the stamps that are open, which end at `end`.
-    pub(in crate::repair::readiness) fn debt_in_open(&self, end: Slice, is_borne_out: bool) -> Option<Debt> {
+    pub(in crate::readiness) fn debt_in_open(&self, end: Slice, is_borne_out: bool) -> Option<Debt> {
         // Its record also has what it showed before these stamps were opened.
         let shown = self.record.counts_in_flood().chain(self.shown.iter().copied()).chain(self.record.counts());
         let mut shown: Shown = shown.filter(|&(range, _)| touches(&self.open.ranges, range)).take(SHOWN_MAX).collect();
@@ -26,13 +26,13 @@ impl Witness {
             .filter(|debt| !debt.is_empty())
     }
 
-    pub(in crate::repair::readiness) fn debt_overdue(&self, end: Slice) -> Option<Debt> {
+    pub(in crate::readiness) fn debt_overdue(&self, end: Slice) -> Option<Debt> {
         let samples = self.record.samples(self.salt).take(SAMPLES_MAX).collect();
         Some(Debt { samples, ..self.debt(self.record.counts(), end) }).filter(|debt| !debt.is_empty())
     }
 
     /// A backlog comes oldest first, and is described only a little ahead. So the rest may lie anywhere up to the `present`.
-    pub(in crate::repair::readiness) fn undelivered(&self, present: Slice) -> Option<Unproven> {
+    pub(in crate::readiness) fn undelivered(&self, present: Slice) -> Option<Unproven> {
         let shown = self.record.counts().into_iter().map(|(range, _)| range);
         let claimed = self.record.samples(self.salt).filter(|_| self.record.lacks_claim());
         let rest = hull(shown.chain(claimed.map(|it| SliceRange::of_slice(it.slice))))?;
@@ -41,7 +41,7 @@ impl Witness {
         Some(Unproven::all_of(SliceRange { start, end: rest.end.max(present) }))
     }
 
-    pub(in crate::repair::readiness) fn debt(&self, shown: Shown, end: Slice) -> Debt {
+    pub(in crate::readiness) fn debt(&self, shown: Shown, end: Slice) -> Debt {
         let (debtor, (samples, outline, unproven)) = (self.identity.clone(), Default::default());
         Debt {
             debtor,

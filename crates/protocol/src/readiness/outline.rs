@@ -11,7 +11,7 @@ use tidewire_transaction::Slice;
 use super::prover::{Attempts, Turn};
 use super::witness::SHOWN_MAX;
 use crate::holdings::Holdings;
-use crate::repair::cover::touches;
+use crate::range::touches;
 use crate::wire::{Fingerprint, Method, Parts, Query};
 use crate::{Pool, Salt, SliceRange};
 
@@ -27,7 +27,7 @@ pub(super) struct Outline {
 
 /// What a peer held in one range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::repair) struct Outlined {
+pub(crate) struct Outlined {
     range: SliceRange,
     count: u64,
     /// By [`Method::Tree`], unless it was asked in another way.

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use tidewire_transaction::Slice;
 
 use super::absence::TIMEOUT;
+use super::kept_snapshot::KeptSnapshot;
 use super::record::OVERDUE;
-use super::snapshot::KeptSnapshot;
 use super::unproven::{Unproven, hull};
 use crate::{Instant, SliceRange};
 

@@ -22,8 +22,8 @@ use super::sample::{SAMPLES_MAX, Sample};
 use super::unproven::Unproven;
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::repair::cover::touches;
-use crate::repair::zones::FLOOD_TIME;
+use crate::range::FLOOD_TIME;
+use crate::range::touches;
 use crate::wire::{Fingerprint, Method, Parts, Query, SliceFingerprint};
 use crate::{Instant, Pool, Salt, SliceRange};
 use trial::Trial;
@@ -43,7 +43,7 @@ const YIELD_MAX: Duration = Duration::from_secs(25);
 /// The widest ranges come first, so those that do not fit add only detail.
 pub(super) const SHOWN_MAX: usize = 512;
 
-pub(in crate::repair) struct Witness {
+pub(crate) struct Witness {
     pub(super) identity: Identity,
     is_outbound: bool,
     /// It was a peer when the proof last lapsed, so it is [missed](super::missed) if it leaves.

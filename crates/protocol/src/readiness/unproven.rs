@@ -16,7 +16,7 @@ use crate::wire::{Fingerprint, Method, Query};
 use crate::{Pool, Salt, SliceRange};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::repair) struct Unproven {
+pub(crate) struct Unproven {
     pub range: SliceRange,
     /// What the peer held there, unless that is not known, or part of it has expired.
     theirs: Option<(Method, Salt, Fingerprint)>,

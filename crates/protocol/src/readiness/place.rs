@@ -11,7 +11,7 @@ use crate::wire::Place;
 
 impl Place {
     /// What a node says on a link. Each address that it has `dialled` gets other hashes, so no two can match it up by them.
-    pub(in crate::repair) fn as_told_to(self, dialled: Option<&Address>) -> Self {
+    pub(crate) fn as_told_to(self, dialled: Option<&Address>) -> Self {
         let hash = |number: u64| {
             let hasher = Sha256::new().chain_update(number.to_le_bytes());
             let digest = hasher.chain_update(dialled.map_or_else(String::new, Address::to_string)).finalize();

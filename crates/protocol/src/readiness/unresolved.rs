@@ -25,7 +25,7 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(in crate::repair) struct Unresolved {
+pub(crate) struct Unresolved {
     /// Where hashes have differed, and since when, until a comparison has come down to slices.
     differing: Option<(SliceRange, Instant)>,
     /// The same of its oldest open pull, unless that has been proven needless, and when the last such was sent.
@@ -167,6 +167,6 @@ fn is_queued(waited: Duration, round_trip: Duration) -> bool {
 }
 
 /// Whether it has taken no longer than a few splits do.
-pub(in crate::repair) fn is_prompt(took: Duration, round_trip: Duration) -> bool {
+pub(crate) fn is_prompt(took: Duration, round_trip: Duration) -> bool {
     took < OVERDUE + 4 * round_trip.min(ROUND_TRIP_MAX)
 }

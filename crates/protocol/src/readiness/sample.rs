@@ -12,7 +12,7 @@ use crate::{Pool, Salt, SliceRange};
 pub(super) const SAMPLES_MAX: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::repair) struct Sample {
+pub(crate) struct Sample {
     pub slice: Slice,
     salt: Salt,
     hash: u16,

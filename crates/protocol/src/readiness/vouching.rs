@@ -15,9 +15,11 @@ use tidewire_transaction::Slice;
 
 use super::Readiness;
 use super::absence::{Absence, TIMEOUT};
+use super::caveats::Grounds;
 use super::debts::RETURN_TIME;
 use super::witness::{DOUBT_MAX, Witness};
-use crate::{Instant, LinkId, NodeKey};
+use crate::context::Context;
+use crate::{Instant, LinkId, Message, NodeKey};
 
 /// Of a node whose outbound peers are behind.
 const UNFED_MAX: u8 = 16;
@@ -60,6 +62,44 @@ impl Readiness {
         let mut others = self.witnesses.values().filter(|it| it.identity.key != witness.identity.key);
         if others.all(|other| other.doubt < witness.doubt || other.is_bypassed()) {
             self.debts.add_last_doubt(now, witness.doubt);
+        }
+    }
+
+    /// Tells each peer what has changed.
+    pub fn tell_all(&mut self, context: &mut Context) {
+        let grounds = self.grounds();
+        for link in Vec::from_iter(self.witnesses.keys().copied()) {
+            self.tell_doubt_with(context, link, &grounds);
+        }
+    }
+
+    /// Tells a peer of the node's doubt, and how it is fed, if those have changed. No echo may leave before this.
+    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
+        self.tell_doubt_with(context, link, &self.grounds());
+    }
+
+    fn tell_doubt_with(&mut self, context: &mut Context, link: LinkId, grounds: &Grounds) {
+        let doubt = self.doubt_for(context.now, link);
+        // What withholds more goes before what withholds less. A caveat limits what the doubt vouches for.
+        let mut unfed = self.unfed_news_for(context.now, link, doubt);
+        if let Some(unfed) = unfed.take_if(|unfed| *unfed > 0) {
+            context.send(link, Message::Unfed(unfed));
+        }
+        let caveat = self.caveat_news_for(context.now, link, doubt, grounds);
+        if let Some(stamps) = self.unread_news_for(link) {
+            context.send(link, Message::Unread(stamps));
+        }
+        if let Some(caveat) = caveat {
+            context.send(link, Message::Caveat(Box::new(caveat)));
+        }
+        if let Some(doubt) = self.news_for(link, doubt) {
+            context.send(link, Message::Doubt(doubt));
+        }
+        if let Some(unfed) = unfed {
+            context.send(link, Message::Unfed(unfed));
+        }
+        if let Some(sources) = self.sources_news_for(context.now, link) {
+            context.send(link, Message::Sources(sources));
         }
     }
 

@@ -14,12 +14,12 @@ use tidewire_transaction::Slice;
 use super::Shown;
 use super::absence::TIMEOUT;
 use super::identity::{Identity, Listener};
+use super::kept_snapshot::KeptSnapshot;
 use super::outline::Outlined;
 use super::outvoted::Lead;
 use super::place::PLACE_WORD;
 use super::prover::Turn;
 use super::sample::{SAMPLES_MAX, Sample};
-use super::snapshot::KeptSnapshot;
 use super::unproven::{self, Unproven, hull};
 use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
 use crate::holdings::Holdings;
@@ -472,7 +472,7 @@ impl FromStr for Debt {
 mod tests {
     use super::*;
     use crate::Salt;
-    use crate::repair::readiness::prover::Prover;
+    use crate::readiness::prover::Prover;
     use crate::testing::*;
     use crate::wire::{Fingerprint, Method, Query};
 
