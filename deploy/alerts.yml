@@ -115,9 +115,9 @@ groups:
           summary: "{{ $labels.instance }} hears under half of what your other nodes do"
           runbook: docs/runbook.md#too-few-peers
 
-      # Not the 99th percentile, which a few clients with slow clocks would decide.
+      # Not the 99th percentile, which one short catch-up would decide for five minutes.
       - alert: TidewireSlowDelivery
-        expr: histogram_quantile(0.9, rate(tidewire_arrival_age_seconds_bucket[5m])) > 10 and tidewire_ready == 1
+        expr: histogram_quantile(0.9, rate(tidewire_delivery_seconds_bucket[5m])) > 10 and tidewire_ready == 1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -45,17 +45,17 @@ tests:
   - name: old arrivals are an alert, unless the node is catching up
     interval: 1m
     input_series:
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="slow", le="10"}', values: 0+80x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="slow", le="30"}', values: 0+100x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="slow", le="+Inf"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="slow", le="10"}', values: 0+80x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="slow", le="30"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="slow", le="+Inf"}', values: 0+100x20}
       - {series: 'tidewire_ready{instance="slow"}', values: 1x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="fast", le="10"}', values: 0+98x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="fast", le="30"}', values: 0+100x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="fast", le="+Inf"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="fast", le="10"}', values: 0+98x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="fast", le="30"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="fast", le="+Inf"}', values: 0+100x20}
       - {series: 'tidewire_ready{instance="fast"}', values: 1x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="catching up", le="10"}', values: 0+0x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="catching up", le="30"}', values: 0+100x20}
-      - {series: 'tidewire_arrival_age_seconds_bucket{instance="catching up", le="+Inf"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="catching up", le="10"}', values: 0+0x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="catching up", le="30"}', values: 0+100x20}
+      - {series: 'tidewire_delivery_seconds_bucket{instance="catching up", le="+Inf"}', values: 0+100x20}
       - {series: 'tidewire_ready{instance="catching up"}', values: 0x20}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertname="TidewireSlowDelivery", alertstate="firing"})

@@ -7,6 +7,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
+use std::sync::Arc;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::Instant;
 
@@ -16,6 +17,11 @@ use crate::Error;
 const LINE_BYTES_MAX: usize = 2 * Transaction::SIZE_MAX;
 /// A line without a body.
 const LINE_BYTES_USUAL: usize = 150;
+/// A node ends a run at about 1 MiB.
+const RUN_BYTES_MAX: usize = 4 << 20;
+/// The kinds of frame.
+const MARK: u8 = 0;
+const ADMISSION: u8 = 1;
 
 /// Which admissions to list. The default is all that the node holds, without bodies, and no more.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,11 +41,29 @@ pub struct AdmissionsQuery {
     pub sample: Option<u32>,
     /// Keep only the transactions to which the network's rule gives this key, such as a payee's account.
     pub key: Option<Vec<u8>>,
+    /// Keep only those that have one of these keys, which may take 4 MiB in all.
+    pub keys: Option<Arc<[Vec<u8>]>>,
+    /// Keep only one worker's share.
+    pub shard: Option<Shard>,
+    /// Use the binary form, which is several times as fast. It has one portable cursor for each run of admissions, so to
+    /// resume after any but the last of a run repeats that run.
+    pub binary: bool,
     /// Have the node say [how far it has come](Admissions::cursor) at the start, and whenever it is quiet for 10 s
     /// or its [condition](Admissions::condition) changes.
     pub heartbeats: bool,
     /// Be given long cursors that are good at any node.
     pub portable: bool,
+}
+
+/// One of several parts of a feed, which together have each transaction once. A parent may be in another than its child.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shard {
+    /// From 0.
+    pub index: u32,
+    /// How many there are.
+    pub count: u32,
+    /// Put all transactions with one key into one shard. Otherwise it goes by their IDs.
+    pub by_key: bool,
 }
 
 /// Where a stream starts.
@@ -64,6 +88,14 @@ impl AdmissionsQuery {
         path.extend(self.key.as_ref().map(|key| format!("&key={}", HEXLOWER.encode(key))));
         path.extend(self.heartbeats.then_some("&heartbeats=true"));
         path.extend(self.portable.then_some("&portable=true"));
+        if let Some(keys) = &self.keys {
+            // The node refuses 0, and any other size than its network's.
+            let size = keys.first().map(Vec::len).filter(|&size| keys.iter().all(|key| key.len() == size));
+            path += &format!("&key_size={}", size.unwrap_or(0));
+        }
+        path.extend(self.binary.then_some("&format=binary"));
+        path.extend(self.shard.map(|shard| format!("&shard={}/{}", shard.index, shard.count)));
+        path.extend(self.shard.is_some_and(|shard| shard.by_key).then_some("&shard_by=key"));
         match self.from {
             Start::Beginning => {}
             Start::Now => path += "&from=now",
@@ -128,8 +160,12 @@ pub enum Condition {
 #[derive(Debug)]
 pub struct Admissions {
     body: Incoming,
-    /// The start of a line whose end has not come yet.
+    is_binary: bool,
+    /// The start of a line or a frame whose end has not come yet.
     unread: BytesMut,
+    /// The frames since the last mark, and their bytes.
+    run: Vec<Admission>,
+    run_size: usize,
     cursor: Option<CompactString>,
     condition: Condition,
     is_overdue: bool,
@@ -137,10 +173,13 @@ pub struct Admissions {
 }
 
 impl Admissions {
-    pub(crate) fn new(body: Incoming) -> Self {
+    pub(crate) fn new(body: Incoming, is_binary: bool) -> Self {
         Self {
             body,
+            is_binary,
             unread: BytesMut::new(),
+            run: Vec::new(),
+            run_size: 0,
             cursor: None,
             condition: Condition::Whole,
             is_overdue: false,
@@ -153,9 +192,9 @@ impl Admissions {
         self.heard_at
     }
 
-    /// Whether a part of a line has come. A new stream would have to begin that again.
+    /// Whether a part of a line or of a run has come. A new stream would have to begin that again.
     pub fn is_amid_a_line(&self) -> bool {
-        !self.unread.is_empty()
+        !self.unread.is_empty() || !self.run.is_empty()
     }
 
     /// What the last heartbeat said of the very node that gives this stream. One comes whenever that changes.
@@ -181,36 +220,81 @@ impl Admissions {
             let Ok(data) = frame.map_err(|error| Error::Connection(error.into()))?.into_data() else { continue };
             self.heard_at = Instant::now();
             self.unread.extend_from_slice(&data);
-            if let Some(end) = self.unread.iter().rposition(|&byte| byte == b'\n') {
-                // Checked as a whole, the text need not be checked again string by string.
-                let lines = str::from_utf8(&self.unread[..end]).map_err(|error| Error::Malformed(error.to_string()))?;
-                let mut admissions = Vec::with_capacity(end / LINE_BYTES_USUAL + 1);
-                let mut heartbeat = None;
-                for line in serde_json::Deserializer::from_str(lines).into_iter() {
-                    heartbeat = match line? {
-                        Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body, .. } => {
-                            admissions.push(Admission { cursor, id, admitted_at_ms, body });
-                            None
-                        }
-                        Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue } => {
-                            let at_best = if partial { Condition::Partial } else { Condition::Whole };
-                            self.condition = if behind { Condition::Behind } else { at_best };
-                            self.is_overdue |= overdue;
-                            Some(cursor)
-                        }
-                        _ => return Err(Error::Malformed("a line lacks its ID or its time".into())),
-                    };
-                }
-                let last = heartbeat.or_else(|| Some(admissions.last()?.cursor.clone()));
-                self.cursor = last.or(self.cursor.take());
-                self.unread.advance(end + 1);
+            if let Some(admissions) = if self.is_binary { self.take_runs()? } else { self.take_lines()? } {
                 return Ok(Some(admissions));
             }
             if self.unread.len() > LINE_BYTES_MAX {
                 return Err(Error::Malformed(format!("a line of over {LINE_BYTES_MAX} bytes")));
             }
         }
-        if self.unread.is_empty() { Ok(None) } else { Err(Error::Malformed("the last line is cut short".into())) }
+        if self.is_amid_a_line() { Err(Error::Malformed("the last line is cut short".into())) } else { Ok(None) }
+    }
+
+    /// `None` unless a line has ended.
+    fn take_lines(&mut self) -> Result<Option<Vec<Admission>>, Error> {
+        let Some(end) = self.unread.iter().rposition(|&byte| byte == b'\n') else { return Ok(None) };
+        let lines = self.unread.split_to(end + 1);
+        // Checked as a whole, the text need not be checked again string by string.
+        let lines = str::from_utf8(&lines).map_err(|error| Error::Malformed(error.to_string()))?;
+        let (mut admissions, mut heartbeat) = (Vec::with_capacity(end / LINE_BYTES_USUAL + 1), None);
+        for line in serde_json::Deserializer::from_str(lines).into_iter() {
+            heartbeat = match line? {
+                Line { cursor, id: Some(id), admitted_at_ms: Some(admitted_at_ms), body, .. } => {
+                    admissions.push(Admission { cursor, id, admitted_at_ms, body });
+                    None
+                }
+                line => Some(self.note_heartbeat(line)?),
+            };
+        }
+        let last = heartbeat.or_else(|| Some(admissions.last()?.cursor.clone()));
+        self.cursor = last.or(self.cursor.take());
+        Ok(Some(admissions))
+    }
+
+    /// `None` unless a mark has come.
+    fn take_runs(&mut self) -> Result<Option<Vec<Admission>>, Error> {
+        let mut admissions = None::<Vec<_>>;
+        while let Some(size) = self.unread.first_chunk().map(|size| u32::from_be_bytes(*size) as usize)
+            && size <= self.unread.len() - size_of::<u32>()
+        {
+            self.unread.advance(size_of::<u32>());
+            let mut frame = self.unread.split_to(size).freeze();
+            match frame.try_get_u8() {
+                Ok(ADMISSION) => {
+                    let admission = self.admission_in(frame);
+                    self.run.push(
+                        admission.ok_or_else(|| Error::Malformed("a frame is too short, or lacks a mark".into()))?,
+                    );
+                }
+                Ok(MARK) => {
+                    let cursor = self.note_heartbeat(serde_json::from_slice(&frame)?)?;
+                    self.run.last_mut().into_iter().for_each(|last| last.cursor = cursor.clone());
+                    (self.cursor, self.run_size) = (Some(cursor), 0);
+                    admissions.get_or_insert_default().append(&mut self.run);
+                }
+                _ => {}
+            }
+        }
+        Ok(admissions)
+    }
+
+    fn admission_in(&mut self, mut frame: Bytes) -> Option<Admission> {
+        self.run_size = Some(self.run_size + frame.len()).filter(|&size| size <= RUN_BYTES_MAX)?;
+        let id = TransactionId::from_bytes(frame.first_chunk()?);
+        frame.advance(TransactionId::SIZE);
+        let admitted_at_ms = frame.try_get_u64().ok()?;
+        Some(Admission { cursor: self.cursor.clone()?, id, admitted_at_ms, body: (!frame.is_empty()).then_some(frame) })
+    }
+
+    /// Returns its cursor.
+    fn note_heartbeat(&mut self, line: Line) -> Result<CompactString, Error> {
+        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue } = line else {
+            return Err(Error::Malformed("a line lacks its ID or its time".into()));
+        };
+        let at_best = if partial { Condition::Partial } else { Condition::Whole };
+        self.condition = if behind { Condition::Behind } else { at_best };
+        self.is_overdue |= overdue;
+        Ok(cursor)
     }
 }
 

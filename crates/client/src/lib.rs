@@ -27,18 +27,22 @@ mod client;
 mod clock;
 mod endpoint;
 mod import;
+mod lookups;
 mod network;
 mod replies;
+mod trace;
 
 pub use admin::Ban;
-pub use admissions::{Admission, Admissions, AdmissionsQuery, Condition, Start};
+pub use admissions::{Admission, Admissions, AdmissionsQuery, Condition, Shard, Start};
 pub use client::{BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client, SubmitOptions};
 pub use clock::{ClockCheck, ClockVerdict, Moment};
+pub use lookups::{LOOKUP_LENGTH_MAX, Lookup, LookupState};
 pub use network::{
     Arrival, FollowOptions, Follower, Network, Position, Receipt, Setback, Submission, SubmitError, Unavailable,
 };
 pub use replies::{Answer, Digest, Error, Peers, Readiness, Status};
 pub use tidewire_transaction::{Transaction, TransactionId};
+pub use trace::{Hop, Trace};
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -114,7 +114,7 @@ function delivery({ ages, transactions, duration_ms }) {
   const label = { role: "img", "aria-label": "How many transactions arrived at each age" };
   return [
     h("svg.histogram", label, h("line", { x2: "100%", y1: floor, y2: floor }), ages.map(column)),
-    h("p.note", `The age on arrival of the ${plural(transactions, "transaction")} of the last ${time(duration_ms)}. It counts from the client's stamp, so a wrong clock or a catch-up shows here too.`),
+    h("p.note", `The age on arrival of the ${plural(transactions, "transaction")} of the last ${time(duration_ms)}. It counts from the client's stamp, unless that is far older than those that came with it. A catch-up shows here too.`),
   ];
 }
 

@@ -1,4 +1,4 @@
-//! How old transactions are when they are admitted, which is as near as one node can come to the time of delivery.
+//! How old transactions are when they are admitted, by their stamps.
 //!
 //! Every ID begins with its stamp and the pool is told the time anyway, so this reads no clock and keeps nothing for a
 //! transaction. The relay's thread owns the counts, so they need no atomics either.
@@ -23,8 +23,16 @@ impl Ages {
     /// A stamp that is ahead of the clock counts as an age of 0.
     pub fn observe(&mut self, created_ms: u64, now_ms: u64) {
         let age_ms = now_ms.saturating_sub(created_ms);
-        self.counts[BOUNDS_MS.partition_point(|&bound| bound < age_ms)] += 1;
-        self.sum_ms = self.sum_ms.wrapping_add(age_ms);
+        self.add(Self::bucket_of(age_ms), 1, age_ms);
+    }
+
+    pub fn bucket_of(age_ms: u64) -> usize {
+        BOUNDS_MS.partition_point(|&bound| bound < age_ms)
+    }
+
+    pub fn add(&mut self, bucket: usize, count: u64, sum_ms: u64) {
+        self.counts[bucket] += count;
+        self.sum_ms = self.sum_ms.wrapping_add(sum_ms);
     }
 
     pub fn sum(&self) -> Duration {
@@ -37,8 +45,10 @@ impl Ages {
     }
 
     pub fn since(&self, then: &Self) -> Vec<AgeBucket> {
-        let bucket =
-            |at| AgeBucket { up_to_ms: BOUNDS_MS.get(at).copied(), transactions: self.counts[at] - then.counts[at] };
+        let bucket = |at: usize| AgeBucket {
+            up_to_ms: BOUNDS_MS.get(at).copied(),
+            transactions: self.counts[at].saturating_sub(then.counts[at]),
+        };
         (0..self.counts.len()).map(bucket).collect()
     }
 }

@@ -152,7 +152,7 @@ pub struct Recent {
     pub duration_ms: u64,
     /// The transactions admitted, from clients and from peers.
     pub transactions: u64,
-    /// How old those were, by their stamps and this node's clock. The youngest come first.
+    /// How long those took to come, by their stamps unless those look wrong. The quickest come first.
     #[serde(default)]
     pub ages: Vec<AgeBucket>,
     /// All that came from peers.

@@ -10,7 +10,7 @@ use tidewire_client::Client;
 pub struct Flags {
     #[command(flatten)]
     source: crate::settings::Source,
-    /// The node's API, as HOST:PORT or as a URL, which may be https://. For submit, get and watch, name several to fail over between them
+    /// The node's API, as HOST:PORT or as a URL, which may be https://. For submit, get, lookup and watch, name several to fail over between them
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7401")]
     api: Vec<String>,
     /// A file that holds the API's bearer token, if the node asks for one

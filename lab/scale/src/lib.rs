@@ -11,14 +11,17 @@ mod full_pool;
 mod history;
 mod intake;
 mod joining;
+mod key_set;
 mod ledger;
 mod load;
+mod lookups;
 mod node;
 mod short_ttl;
 mod time_bomb;
 mod times;
 mod traffic;
 mod waiters;
+mod workers;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
@@ -49,6 +52,12 @@ enum Measurement {
     Failover(failover::Options),
     /// How soon thousands of payees hear of their payments from one node, and what they cost its relay.
     Waiters(waiters::Options),
+    /// How many IDs a node looks up in a second, and what is left for another client.
+    Lookups(lookups::Options),
+    /// What workers that share a feed book, through the death of one and of their node.
+    Workers(workers::Options),
+    /// One stream that follows 100,000 keys, through its node's death.
+    KeySet,
 }
 
 /// Measures the `tidewire` that was built beside this program.
@@ -63,6 +72,9 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
             Measurement::Failover(options) => failover::measure(folder.path(), options).await,
+            Measurement::Lookups(options) => lookups::measure(folder.path(), options).await,
+            Measurement::Workers(options) => workers::measure(folder.path(), options).await,
+            Measurement::KeySet => key_set::measure(folder.path()).await,
             Measurement::Waiters(options) => waiters::measure(folder.path(), options).await,
         }
     };

@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::streams::{Candidate, check_alive, ended, first_that, open_since};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Start};
+use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -61,6 +61,13 @@ pub struct FollowOptions {
     pub sample: Option<u32>,
     /// Keep only the transactions to which the network's rule gives this key, such as a payee's account.
     pub key: Option<Vec<u8>>,
+    /// Keep only those that have one of these keys, which may take 4 MiB in all.
+    pub keys: Option<Arc<[Vec<u8>]>>,
+    /// Keep only one worker's share.
+    pub shard: Option<Shard>,
+    /// Use the binary form, which is several times as fast. It has one portable cursor for each run of admissions, so to
+    /// resume after any but the last of a run repeats that run.
+    pub binary: bool,
 }
 
 /// A transaction that a node has admitted.
@@ -83,7 +90,7 @@ pub struct Position {
     node: CompactString,
 }
 
-/// Delivers every transaction at least once, and parents before their children.
+/// Delivers every transaction at least once, and parents before their children, of those that its options keep.
 ///
 /// When it changes nodes, it is given again the ranges of stamps in which the two differ: usually the newest and the oldest
 /// few seconds, from before its start too. It drops repeats of the 500,000 latest-stamped that it has delivered itself,
@@ -127,11 +134,24 @@ struct Reader {
 impl Network {
     /// Follows what the nodes admit. Nothing is asked of them until [`Follower::next`].
     pub fn follow(&self, options: FollowOptions) -> Follower {
-        let FollowOptions { after, from, stop_at_end, partial, bodies, sample, key } = options;
+        let FollowOptions { after, from, stop_at_end, partial, bodies, sample, key, keys, shard, binary } = options;
         let gave_it = |after: &Position| self.shared.nodes.iter().position(|node| node.client.address() == after.node);
         let node = after.as_ref().and_then(gave_it).unwrap_or(0);
         let (follow, heartbeats, portable) = (!stop_at_end, true, true);
-        let query = AdmissionsQuery { after: None, from, follow, partial, bodies, sample, key, heartbeats, portable };
+        let query = AdmissionsQuery {
+            after: None,
+            from,
+            follow,
+            partial,
+            bodies,
+            sample,
+            key,
+            keys,
+            shard,
+            binary,
+            heartbeats,
+            portable,
+        };
         let (network, position, delivered) = (self.clone(), Arc::new(Mutex::new(after)), Delivered::default());
         let (now, may_have_missed) = (Instant::now(), Arc::<AtomicBool>::default());
         let reader = Reader {

@@ -98,6 +98,13 @@ impl Metrics {
             &ages.counts,
             ages.sum(),
         );
+        let (times, help) = (&snapshot.deliveries, "How long transactions took to come, with wrong stamps corrected");
+        self.buckets("delivery_seconds", help, &bounds, &times.counts, times.sum());
+        self.counter(
+            "misdated_transactions",
+            "Flooded with a far older stamp than those around them",
+            snapshot.misdated,
+        );
     }
 
     fn add_relay(&mut self, api: &Api, snapshot: &Snapshot) {

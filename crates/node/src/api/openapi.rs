@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, submit, token};
+use super::{Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, submit, token, trace};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -47,6 +47,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(metrics::scrape))
         .routes(routes!(page::show))
         .routes(routes!(admin::pin, admin::unpin))
+        .routes(routes!(trace::show))
         .routes(routes!(admin::drop_link))
         .routes(routes!(admin::bans, admin::ban, admin::unban))
         .split_for_parts();

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::answer::Problem;
@@ -33,6 +33,13 @@ pub(super) struct Shard {
 pub(super) enum ShardBy {
     Id,
     Key,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct KeySetOptions {
+    /// How many bytes each key has. Give it, and keys of another size than the network's are refused and not misread.
+    key_size: Option<usize>,
 }
 
 /// The keys that one feed follows.
@@ -64,10 +71,13 @@ impl TryFrom<String> for Shard {
 }
 
 impl KeySet {
-    pub async fn receive(api: &Api, client: &Client, body: Body) -> Result<Self, Problem> {
+    pub async fn receive(api: &Api, client: &Client, options: KeySetOptions, body: Body) -> Result<Self, Problem> {
         let (bytes, _loan) = receive(client, body, "set of keys", KEY_SET_SIZE_MAX).await?;
         let key_size = api.require_keys()?.size();
-        if bytes.is_empty() || !bytes.len().is_multiple_of(key_size) {
+        if bytes.is_empty()
+            || !bytes.len().is_multiple_of(key_size)
+            || options.key_size.is_some_and(|it| it != key_size)
+        {
             return Err(Problem::invalid(format_args!("the body must be keys of {key_size} bytes each, end to end")));
         }
         let room = api.turns.key_sets.0.clone().try_acquire_many_owned(bytes.len() as u32);

@@ -1,11 +1,12 @@
 //! The node at one moment, for those who ask how it is.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_protocol::{Counters, Event, PeerStatus, Status, Traffic};
 
 use super::vitals::Totals;
 use super::{Driver, LACKS_ANCESTORS};
+use crate::ages::Ages;
 use crate::status::{self, CatchUp, Recent};
 
 pub(crate) struct Snapshot {
@@ -13,6 +14,9 @@ pub(crate) struct Snapshot {
     pub status: Status,
     pub counters: Counters,
     pub totals: Totals,
+    /// Unlike those in the totals, these are final.
+    pub deliveries: Ages,
+    pub misdated: u64,
     pub recent: Recent,
     pub links: Vec<status::Link>,
     pub is_caught_up: bool,
@@ -29,6 +33,8 @@ impl Driver {
             uptime: self.clocks.start.elapsed(),
             counters: self.relay.counters().clone(),
             totals,
+            deliveries: self.relay.pool().deliveries.settled,
+            misdated: self.relay.pool().deliveries.misdated,
             recent: self.vitals.recent(totals),
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
             is_caught_up: status.caught_up || self.vitals.stands_alone(),
@@ -40,6 +46,7 @@ impl Driver {
     }
 
     pub(super) fn check_vitals(&mut self) {
+        self.relay.pool_mut().deliveries.tick(Instant::now());
         if self.vitals.is_due() {
             self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());
         }
@@ -53,6 +60,7 @@ impl Driver {
             expired_by_clock: counters.events(Event::ExpiredByClock),
             repaired: counters.events(Event::Repaired),
             ages: self.relay.pool().ages,
+            deliveries: self.relay.pool().deliveries.so_far().0,
             received: std::array::from_fn(|at| Traffic::ALL.get(at).map_or(transport, |&kind| counters.received(kind))),
             sent_bytes: meter.sent.load(Relaxed),
         }

@@ -44,6 +44,26 @@ fn a_transaction_is_counted_once_at_its_age_on_arrival() {
 }
 
 #[test]
+fn a_client_with_a_slow_clock_does_not_count_as_a_slow_delivery() {
+    let listener = TestNode::start(|_| {});
+    let dialler = listener.start_dialler(None);
+    let late = |name| {
+        let up_to = |bound| dialler.metric(&format!("tidewire_{name}_seconds_bucket{{le=\"{bound}\"}}"));
+        up_to("120") - up_to("30")
+    };
+    eventually("it has subscribed", || status(&dialler).peers.upstream == 1 && status(&dialler).caught_up);
+    let slow = || Transaction::new(SystemClock.unix_ms() - 60_000, &[], payment(100).payload()).unwrap();
+    crate::feeds::accept_all(
+        &listener,
+        &Vec::from_iter((1..=500).map(|at| if at % 50 == 25 { slow() } else { payment(100) })),
+    );
+    eventually("all are counted", || dialler.metric("tidewire_delivery_seconds_count") == 500);
+    assert_eq!(late("arrival_age"), 10);
+    assert!(late("delivery") <= dialler.metric("tidewire_repaired_transactions_total"));
+    assert!(late("delivery") + dialler.metric("tidewire_misdated_transactions_total") >= 10);
+}
+
+#[test]
 fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
     let listener = TestNode::start(|_| {});
     let dialler = listener.start_dialler(None);

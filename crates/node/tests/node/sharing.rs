@@ -106,6 +106,7 @@ fn a_shard_or_a_set_that_cannot_be_is_invalid() {
     for query in ["shard=4/4", "shard=0/0", "shard=1", "shard=-1/2", "shard=0/2&shard_by=key"] {
         assert_eq!(keyless.request("GET", &format!("/v1/admissions/page?{query}"), b"").0, 400, "{query}");
     }
+    assert_eq!(node.request("POST", "/v1/admissions?key_size=2", b"four").0, 400);
     for (node, keys) in [(&keyless, &b"four"[..]), (&node, b"seven.."), (&node, b"")] {
         assert_eq!(node.request("POST", "/v1/admissions", keys).0, 400);
     }

@@ -32,14 +32,8 @@ pub fn run(flags: Flags) -> ExitCode {
 
 fn get(flags: Flags) -> Result<Outcome> {
     let (network, runtime) = flags.network.open()?;
-    let parse = |(line, number): (Result<Vec<u8>>, u64)| {
-        line.and_then(|line| Ok(String::from_utf8_lossy(&line).trim().to_lowercase().parse()?))
-            .context(format!("line {number}"))
-    };
-    let is_not_blank = |(line, _): &(Result<Vec<u8>>, u64)| !line.as_ref().is_ok_and(|it| it.trim_ascii().is_empty());
-    let piped = flags.ids.is_empty().then(|| lines(io::stdin()).zip(1..).filter(is_not_blank).map(parse));
     let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
-    for id in flags.ids.into_iter().map(Ok).chain(piped.into_iter().flatten()) {
+    for id in given_or_piped(flags.ids) {
         let Ok(id) = id.inspect_err(|error| outcome = Outcome::report(error)) else { continue };
         match runtime.block_on(network.wait_for(&id, flags.wait))? {
             Some(transaction) => flags.output.write(&mut output, &transaction, || json!({}))?,
@@ -48,4 +42,14 @@ fn get(flags: Flags) -> Result<Outcome> {
         output.flush()?;
     }
     Ok(outcome)
+}
+
+pub(super) fn given_or_piped(given: Vec<TransactionId>) -> impl Iterator<Item = Result<TransactionId>> {
+    let parse = |(line, number): (Result<Vec<u8>>, u64)| {
+        line.and_then(|line| Ok(String::from_utf8_lossy(&line).trim().to_lowercase().parse()?))
+            .context(format!("line {number}"))
+    };
+    let is_not_blank = |(line, _): &(Result<Vec<u8>>, u64)| !line.as_ref().is_ok_and(|it| it.trim_ascii().is_empty());
+    let piped = given.is_empty().then(|| lines(io::stdin()).zip(1..).filter(is_not_blank).map(parse));
+    given.into_iter().map(Ok).chain(piped.into_iter().flatten())
 }

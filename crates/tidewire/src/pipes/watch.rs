@@ -6,14 +6,16 @@ use data_encoding::HEXLOWER_PERMISSIVE;
 use serde_json::json;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use tidewire_client::{Arrival, FollowOptions, Follower, Position, Start};
+use tidewire_client::{Arrival, FollowOptions, Follower, Position, Shard, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 
 use super::format::OutputFlags;
-use super::{NetworkFlags, Outcome};
+use super::{NetworkFlags, Outcome, lines};
 
 #[derive(Args)]
 #[command(after_help = super::EXIT_STATUSES)]
@@ -27,6 +29,15 @@ pub struct Flags {
     /// Show only the transactions to which the network's rule gives this key, such as a payee's account
     #[arg(long, value_name = "HEX", value_parser = |hex: &str| HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map(Box::<[u8]>::from))]
     key: Option<Box<[u8]>>,
+    /// The same for many keys: a file that has one a line, in hex
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    keys: Option<PathBuf>,
+    /// Show only the share of worker I among N, counted from 0, like 0/4
+    #[arg(long, value_name = "I/N", value_parser = parse_shard)]
+    shard: Option<Shard>,
+    /// Give all transactions with one key to one shard
+    #[arg(long, requires = "shard")]
+    by_key: bool,
     /// Stop at the end of what the node holds, once it has caught up
     #[arg(long)]
     no_follow: bool,
@@ -46,17 +57,49 @@ pub fn run(flags: Flags) -> ExitCode {
     Outcome::of_reading(watch(flags)).into()
 }
 
-fn watch(Flags { after, from, key, no_follow, partial, sample, output, network }: Flags) -> Result<Outcome> {
+fn watch(flags: Flags) -> Result<Outcome> {
+    let Flags { after, from, key, keys, shard, by_key, no_follow, partial, sample, output, network } = flags;
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
     let (from, key) = (from.unwrap_or_default(), key.map(Vec::from));
-    let follower = network.follow(FollowOptions { after, from, stop_at_end: no_follow, partial, bodies, sample, key });
+    let keys = keys.map(|path| read_keys(&path).context(format!("cannot use {}", path.display()))).transpose()?;
+    let shard = shard.map(|shard| Shard { by_key, ..shard });
+    // A node that knows either knows the binary form too. But that has no position for each line.
+    let binary = !output.json && (keys.is_some() || shard.is_some());
+    let follower = network.follow(FollowOptions {
+        after,
+        from,
+        stop_at_end: no_follow,
+        partial,
+        bodies,
+        sample,
+        key,
+        keys,
+        shard,
+        binary,
+    });
     runtime.block_on(async {
         tokio::select! {
             printed = print(follower, &output) => printed.map(|()| Outcome::Done),
             () = output_closed() => Ok(Outcome::Done),
         }
     })
+}
+
+fn read_keys(path: &Path) -> Result<Arc<[Vec<u8>]>> {
+    let mut keys = Vec::new();
+    for (line, number) in lines(std::fs::File::open(path)?).zip(1..) {
+        let key = HEXLOWER_PERMISSIVE.decode(line?.trim_ascii()).with_context(|| format!("line {number}"))?;
+        keys.extend((!key.is_empty()).then_some(key));
+    }
+    Ok(keys.into())
+}
+
+fn parse_shard(text: &str) -> Result<Shard> {
+    let (index, count) = text.split_once('/').context("it must be like 0/4")?;
+    let shard = Shard { index: index.parse()?, count: count.parse()?, by_key: false };
+    ensure!(shard.index < shard.count, "the first number must be below the second");
+    Ok(shard)
 }
 
 fn parse_start(text: &str) -> Result<Start> {

@@ -85,7 +85,8 @@ fn traffic(&Recent { duration_ms, transactions, received_bytes, sent_bytes, .. }
     format!("{rate} transactions/s, {received} in, {sent} out, over the last {}", time(duration_ms))
 }
 
-fn delivery(Recent { ages, transactions, .. }: &Recent) -> Option<String> {
+fn delivery(Recent { ages, .. }: &Recent) -> Option<String> {
+    let transactions: u64 = ages.iter().map(|bucket| bucket.transactions).sum();
     let within = |percent: u64| {
         let mut counted = 0;
         let bucket = ages.iter().find(|bucket| {
@@ -96,7 +97,7 @@ fn delivery(Recent { ages, transactions, .. }: &Recent) -> Option<String> {
         Some(bound.map_or("much later".into(), |bound| format!("within {bound:?}")))
     };
     let (median, nearly_all) = (within(50)?, within(99)?);
-    (*transactions > 0).then(|| format!("half {median}, 99% {nearly_all}, by their stamps"))
+    (transactions > 0).then(|| format!("half {median}, 99% {nearly_all}, by their stamps"))
 }
 
 fn overhead(&Recent { duration_ms, transactions, overhead_bytes, .. }: &Recent) -> String {

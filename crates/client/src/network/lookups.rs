@@ -1,0 +1,49 @@
+//! Looking transactions up, at one node after another until each is settled.
+
+use tidewire_transaction::TransactionId;
+
+use super::Network;
+use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
+use crate::{LOOKUP_LENGTH_MAX, Lookup, LookupState};
+
+impl Network {
+    /// What became of any number of transactions, in their order. With `peers`, also how many of a node's peers hold each.
+    ///
+    /// The first node that can tell has the last word. One is [unknown](LookupState::Unknown) only if none could in time.
+    /// It fails if no node answers at all.
+    pub async fn look_up(&self, ids: &[TransactionId], peers: bool) -> Result<Vec<Lookup>, Unavailable> {
+        let unknown = |&id| Lookup { id, state: LookupState::Unknown, peers_asked: None, peers_holding: None };
+        let mut results = Vec::from_iter(ids.iter().map(unknown));
+        for part in results.chunks_mut(LOOKUP_LENGTH_MAX) {
+            self.settle_lookups(part.iter_mut().collect(), peers).await?;
+        }
+        Ok(results)
+    }
+
+    async fn settle_lookups(&self, mut open: Vec<&mut Lookup>, peers: bool) -> Result<(), Unavailable> {
+        let (mut tries, mut has_answer) = (Tries::new(self.patience), false);
+        loop {
+            for (number, node) in self.round() {
+                let ids = Vec::from_iter(open.iter().map(|lookup| lookup.id));
+                // The node may wait for its turn and for a frozen peer, once to count and once to deny.
+                match within(3 * ANSWER_TIMEOUT, node.client.look_up(&ids, peers)).await {
+                    Ok(found) => open.iter_mut().zip(found).for_each(|(lookup, found)| **lookup = found),
+                    Err(setback) => {
+                        tries.note(node, setback);
+                        continue;
+                    }
+                }
+                open.retain(|lookup| lookup.state == LookupState::Unknown);
+                if open.is_empty() {
+                    self.prefer(number);
+                    return Ok(());
+                }
+                has_answer = true;
+                tries.note(node, Setback::NotReady(format!("it cannot tell what became of {}", open.len())));
+            }
+            if let Err(unavailable) = tries.rest().await {
+                return if has_answer { Ok(()) } else { Err(unavailable) };
+            }
+        }
+    }
+}
