@@ -100,3 +100,4 @@ On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the l
 
 - **A backlog that was accepted before the node noticed** ([T2](T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile. `so_should_they_on_a_very_thin_line` is expected to fail.
 - **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.
+- **What is accepted beside a backlog** could wait behind all of it, at a peer that had not yet pulled and so was no follower (seed 110: 63 s). Up to eight outbound peers are now told of each batch meanwhile. Of the search's seeds 0 to 299, 15 are late where 20 were, and no other count changed.

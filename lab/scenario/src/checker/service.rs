@@ -31,7 +31,8 @@ impl Checker {
         let has_failed_disk = |(_, it): (_, &Episode)| it.kind == FaultKind::FailedSync && it.stops(node, sent_at, now);
         let mut is_excused = was_stopped && self.plan.episodes_ending_after(sent_at).any(has_failed_disk);
         let is_spared = |it: &Episode| it.kind == FaultKind::Surge && scenario.load.one_gateway && node != 0;
-        for (index, overload) in self.overloads().filter(|(_, it)| it.from <= now && it.strikes(node) && !is_spared(it)) {
+        for (index, overload) in self.overloads().filter(|(_, it)| it.from <= now && it.strikes(node) && !is_spared(it))
+        {
             is_excused |= sent_at < overload.until + scenario.limits.resume;
             if (overload.until..self.calm_until(index)).contains(&sent_at) && !was_stopped {
                 service.aftermaths.entry((index, (sent_at - overload.until).as_secs())).or_default().count(answer);
