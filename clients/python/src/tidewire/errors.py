@@ -1,0 +1,31 @@
+"""What can go wrong, sorted by what the caller may conclude."""
+
+
+class TidewireError(Exception):
+    """Any error of this package."""
+
+
+class Rejected(TidewireError):
+    """The nodes find fault with the request or the token. A rejected payment will not spread."""
+
+
+class Unavailable(TidewireError):
+    """No node has served in time. No payment was sent."""
+
+
+class Unconfirmed(TidewireError):
+    """The payment may spread or may not. It is safe to submit the same transaction again."""
+
+
+class NodeError(TidewireError):
+    """One node has refused one request, or has not answered it."""
+
+    def __init__(self, detail: str, status: int | None = None, retry_after: float = 0) -> None:
+        super().__init__(detail)
+        self.status = status
+        self.retry_after = retry_after
+
+    @property
+    def is_final(self) -> bool:
+        """A node says 503 whenever it has to catch up, and a proxy may say 404 while it has no node."""
+        return self.status in (400, 401, 403, 405)

@@ -1,0 +1,157 @@
+"""Following what nodes admit, from node to node. A cursor is good at every node, so a move skips nothing."""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import logging
+import time
+from collections import OrderedDict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+from .errors import NodeError, Rejected, Unavailable
+from .node import TIMEOUT, Json, Node, as_nodes
+from .transaction import Transaction
+
+log = logging.getLogger("tidewire")
+
+# About 100 MB, and over a minute of the peak. A move repeats seconds.
+REMEMBERED_MAX = 500_000
+GLANCE_TIMEOUT = 1.5
+
+
+@dataclass(frozen=True)
+class Page:
+    """Book its transactions and save its cursor together, or not at all."""
+
+    transactions: list[Transaction]
+    cursor: str
+    may_have_missed: bool
+    """Payments may have expired before the follower read them."""
+
+
+class Follower:
+    """Iterates over pages of transactions, parents first. It drops repeats of the last 500,000 that it has given.
+
+    - `after` is a saved cursor. Without one it begins at `start`: `"now"`, milliseconds since 1970, or else the pool's start.
+    - `shard=(i, n)` keeps the share of worker `i` of `n`, which `shard_by` divides by ID or by key.
+    - `keys` keeps the transactions to which the network's rule gives one of those keys.
+    - With `follow=False` it ends at the end of a node that has caught up.
+
+    It raises `Rejected` if every node finds fault with the request, and `Unavailable` if none has served for `patience` seconds.
+    """
+
+    def __init__(
+        self,
+        nodes: Sequence[Node | str],
+        *,
+        after: str | None = None,
+        start: Literal["now"] | int | None = None,
+        shard: tuple[int, int] | None = None,
+        shard_by: Literal["id", "key"] | None = None,
+        keys: Iterable[bytes] | None = None,
+        follow: bool = True,
+        patience: float = 30,
+    ) -> None:
+        self._nodes = as_nodes(nodes)
+        self._cursor, self._start, self._follow, self._patience = after, start, follow, patience
+        self._filter = {"shard": "{}/{}".format(*shard) if shard else None, "shard_by": shard_by}
+        self._keys = None if keys is None else b"".join(keys)
+        self._given: OrderedDict[str, None] = OrderedDict()
+        self._made_at = self._whole_at = self._glance_at = self._warn_at = time.monotonic()
+
+    def __iter__(self) -> Iterator[Page]:
+        failing_since: float | None = None
+        tried: set[Node] = set()
+        is_at_end, misses, refusals = False, 0, 0
+        while True:
+            tried.add(self._nodes[0])
+            try:
+                # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
+                page = self._read(wait=is_at_end and self._follow)
+            except NodeError as error:
+                refusals = refusals + 1 if error.is_final else 0
+                if refusals == len(self._nodes):
+                    raise Rejected(str(error)) from None
+                self._warn(trouble := str(error))
+                self._nodes.append(self._nodes.pop(0))
+                is_at_end, is_served, misses = False, False, misses + 1
+            else:
+                yield self._take(page)
+                refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
+                is_at_end = not page["more"] and not page["partial"]
+                if is_at_end and not self._follow:
+                    return
+                is_fruitless = page["partial"] and not page["admissions"]
+                # A node that lacks something is still better than none, unless the end is wanted.
+                is_served = self._follow or (page["more"] and not is_fruitless)
+                misses = misses + 1 if is_fruitless else 0
+                self._prefer_a_better_node(page)
+            failing_since, tried = (None, set()) if is_served else (failing_since or time.monotonic(), tried)
+            # A silent node takes a while, so the patience may be over before the next has been asked.
+            if failing_since and time.monotonic() - failing_since >= self._patience and self._nodes[0] in tried:
+                raise Unavailable(f"no node that has caught up has served in time: {trouble}")
+            # The first rests are short, since a load balancer may have a better node for the next request.
+            time.sleep(min(1, 0.02 * misses**2))
+
+    def _read(self, wait: bool) -> Json:
+        if self._cursor:
+            return self._page({"after": self._cursor, "wait": "5s" if wait else None})
+        if self._start != "now":
+            return self._page({"from": self._start})
+        while True:
+            # "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
+            ago = (asked_at := time.monotonic()) - self._made_at
+            margin = min(ago, TIMEOUT) if ago >= 0.5 else 0
+            page = self._page({"from": f"now-{int(1000 * (ago + margin))}"})
+            if time.monotonic() - asked_at <= max(margin, 0.5):
+                return page
+
+    def _page(self, place: Json) -> Json:
+        return self._nodes[0].request(
+            "/v1/admissions/page", "next", {"bodies": True, **self._filter, **place}, self._keys
+        )
+
+    def _take(self, page: Json) -> Page:
+        if page.get("overdue"):
+            log.warning("WARNING: the follower has been behind what was expiring, so payments may have expired unread")
+        new = {it["id"]: it["body"] for it in page["admissions"] if it["id"] not in self._given}
+        self._given.update(dict.fromkeys(new))
+        while len(self._given) > REMEMBERED_MAX:
+            self._given.popitem(last=False)
+        self._cursor = page["next"]
+        return Page(
+            [Transaction(base64.b64decode(body)) for body in new.values()], page["next"], bool(page.get("overdue"))
+        )
+
+    def _prefer_a_better_node(self, page: Json) -> None:
+        """One that lacks something may still give a part of the traffic, so a full page does not show that all is well."""
+        began = time.monotonic()
+        if not page["partial"]:
+            self._whole_at = began
+        elif began - self._whole_at >= 30:
+            self._warn(f"WARNING: {self._nodes[0].url} has not caught up. What it lacks may expire unread")
+        if not page["partial"] or began < self._glance_at:
+            return
+        for place, node in enumerate(self._nodes[1:], 1):
+            with contextlib.suppress(NodeError):
+                if lack(node.request("/v1/admissions/page", "next", {"from": "now"}, timeout=GLANCE_TIMEOUT)) < lack(
+                    page
+                ):
+                    self._warn(f"{self._nodes[0].url} has not caught up, so {node.url} is followed")
+                    self._nodes.insert(0, self._nodes.pop(place))
+                    break
+        # A node that has frozen is slow to ask, and that must not take all the time.
+        self._glance_at = began + 2 + 3 * (time.monotonic() - began)
+
+    def _warn(self, words: str) -> None:
+        if time.monotonic() >= self._warn_at:
+            self._warn_at = time.monotonic() + 5
+            log.warning(words)
+
+
+def lack(page: Json) -> int:
+    """0 if the node has caught up, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
+    return int(page["partial"]) + int(page["behind"])

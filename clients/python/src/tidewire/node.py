@@ -1,0 +1,111 @@
+"""One node's API: one request for each call, and no retries."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import urllib.error
+import urllib.parse
+import urllib.request
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+from .errors import NodeError
+from .transaction import Transaction
+
+BATCH_MAX = 1000
+TIMEOUT = 15.0
+SLOWEST_BYTES_PER_SECOND = 16_000
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Lookup:
+    """What became of a payment. `unknown` means: ask again later, or elsewhere."""
+
+    id: str
+    state: Literal["held", "absent", "expired", "unknown"]
+    peers_asked: int | None
+    peers_holding: int | None
+
+
+class Node:
+    """`address` is `HOST:PORT`, or the URL of a proxy in front of the node."""
+
+    def __init__(self, address: str, token: str | None = None) -> None:
+        self.url = (address if "://" in address else f"http://{address}").rstrip("/")
+        self._token = token
+
+    def status(self, timeout: float = TIMEOUT) -> Json:
+        return self.request("/v1/status", "time_ms", timeout=timeout)
+
+    def look_up(self, ids: Sequence[str], *, peers: bool = False) -> list[Lookup]:
+        """With `peers`, the node also counts how many of its peers hold each."""
+        results = []
+        for at in range(0, len(ids), BATCH_MAX):
+            body = {"ids": ids[at : at + BATCH_MAX]}
+            results += self.request("/v1/lookups", "results", {"peers": peers}, body)["results"]
+        return [Lookup(it["id"], it["state"], it.get("peers_asked"), it.get("peers_holding")) for it in results]
+
+    def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False) -> list[Json]:
+        """The node's answer to each, with its `code`. It waits for no parent."""
+        body = b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
+        query = {"wait_for_parents": False, "until": "relayed" if until_relayed else None}
+        timeout = TIMEOUT + len(body) / SLOWEST_BYTES_PER_SECOND
+        results: list[Json] = self.request("/v1/batches", "results", query, body, timeout)["results"]
+        return results
+
+    def request(
+        self,
+        path: str,
+        expected: str,
+        query: Mapping[str, object] | None = None,
+        body: bytes | Json | None = None,
+        timeout: float = TIMEOUT,
+    ) -> Json:
+        """An answer without the member `expected` is not a node's, but that of a proxy or a wrong address."""
+        pairs = {
+            name: json.dumps(it) if isinstance(it, bool) else it for name, it in (query or {}).items() if it is not None
+        }
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        request = urllib.request.Request(f"{self.url}{path}?{urllib.parse.urlencode(pairs)}".rstrip("?"), data)
+        request.add_header("Content-Type", "application/json" if isinstance(body, dict) else "application/octet-stream")
+        if self._token:
+            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        try:
+            with urllib.request.urlopen(request, timeout=timeout) as response:
+                answer = json.load(response)
+        except urllib.error.HTTPError as error:
+            raise self._refusal(error) from None
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            raise NodeError(f"{self.url}: {error}") from error
+        if not isinstance(answer, dict) or expected not in answer:
+            raise NodeError(f"{self.url}: the answer is not a Tidewire node's")
+        return answer
+
+    def _refusal(self, error: urllib.error.HTTPError) -> NodeError:
+        with error:
+            try:
+                detail = json.load(error)["detail"]
+            except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError):
+                detail = error.reason
+        seconds = error.headers.get("Retry-After", "")
+        return NodeError(f"{self.url}: {error.code} {detail}", error.code, int(seconds) if seconds.isdecimal() else 0)
+
+
+def as_nodes(nodes: Sequence[Node | str]) -> list[Node]:
+    if isinstance(nodes, str) or not nodes:
+        raise ValueError('give a list of one or more nodes, such as ["127.0.0.1:7401"]')
+    return [Node(node) if isinstance(node, str) else node for node in nodes]
+
+
+def nodes_from_environment() -> list[Node]:
+    """The nodes in `TIDEWIRE_API`, with the token in `TIDEWIRE_API_TOKEN_FILE`, as for the `tidewire` command."""
+    token_file = os.environ.get("TIDEWIRE_API_TOKEN_FILE")
+    token = Path(token_file).read_text("utf-8-sig").strip() if token_file else None
+    addresses = os.environ.get("TIDEWIRE_API", "").replace(",", " ").split() or ["127.0.0.1:7401"]
+    return [Node(address, token) for address in addresses]

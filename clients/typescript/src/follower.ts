@@ -1,0 +1,177 @@
+/** Following what nodes admit, from node to node. A cursor is good at every node, so a move skips nothing. */
+
+import { sleep } from "./clock.js";
+import { NodeError, Rejected, Unavailable } from "./errors.js";
+import { type Node, type Query, TIMEOUT_MS } from "./node.js";
+import { Recent } from "./recent.js";
+import { Rotation } from "./rotation.js";
+import { type Bytes, concat, Transaction } from "./transaction.js";
+
+const PATH = "/v1/admissions/page";
+/** Half of it is over a minute of the peak. A move repeats seconds. */
+const REMEMBERED_MAX = 1_000_000;
+const GLANCE_TIMEOUT_MS = 1500;
+
+export interface FollowerOptions {
+  /** A saved cursor. */
+  after?: string | undefined;
+  /** Where to begin without one: now, at so many milliseconds since 1970, or else at the pool's start. */
+  start?: "now" | number;
+  /** Keeps the share of worker `i` of `n`. */
+  shard?: readonly [i: number, n: number];
+  shardBy?: "id" | "key";
+  /** Keeps the transactions to which the network's rule gives one of these keys. */
+  keys?: readonly Uint8Array[];
+  /** If false, it ends at the end of a node that has caught up. */
+  follow?: boolean;
+  /** For how long no node may serve. 30 s by default. */
+  patienceMs?: number;
+  signal?: AbortSignal;
+  /** Hears of failures and moves. `console.warn` by default. */
+  onWarning?: (words: string) => void;
+}
+
+/** Book its transactions and save its cursor together, or not at all. */
+export interface Page {
+  transactions: Transaction[];
+  cursor: string;
+  /** Payments may have expired before the follower read them. */
+  mayHaveMissed: boolean;
+}
+
+interface Answer {
+  admissions: { id: string; body: string }[];
+  next: string;
+  more: boolean;
+  partial: boolean;
+  behind: boolean;
+  overdue?: boolean;
+}
+
+/**
+ * Iterates over pages of transactions, parents first. It drops repeats of the last 500,000 that it has given.
+ *
+ * It throws `Rejected` if every node finds fault with the request, and `Unavailable` once its patience has ended.
+ */
+export class Follower {
+  readonly #nodes: Rotation;
+  readonly #options: FollowerOptions;
+  readonly #keys: Bytes | undefined;
+  readonly #given = new Recent<true>(REMEMBERED_MAX);
+  readonly #madeAt = performance.now();
+  #cursor: string | undefined;
+  #wholeAt = performance.now();
+  #glanceAt = 0;
+  #warnAt = 0;
+
+  constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
+    this.#nodes = new Rotation(nodes);
+    this.#options = options;
+    this.#cursor = options.after;
+    this.#keys = options.keys && concat(options.keys);
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Page> {
+    const { follow = true, patienceMs = 30_000, signal } = this.#options;
+    const tried = new Set<Node>();
+    let failingSince: number | undefined;
+    let [isAtEnd, misses, refusals] = [false, 0, 0];
+    while (true) {
+      tried.add(this.#nodes.current);
+      // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
+      const page: Answer | NodeError = await this.#read(isAtEnd && follow).catch(NodeError.of);
+      signal?.throwIfAborted();
+      failingSince ??= performance.now();
+      if (page instanceof NodeError) {
+        [isAtEnd, misses, refusals] = [false, misses + 1, page.isFinal ? refusals + 1 : 0];
+        if (refusals === this.#nodes.all.length) throw new Rejected(page.message);
+        this.#warn(page.message);
+        this.#nodes.advance();
+      } else {
+        yield this.#take(page);
+        const isFruitless = page.partial && page.admissions.length === 0;
+        [isAtEnd, misses, refusals] = [!page.more && !page.partial, isFruitless ? misses + 1 : 0, 0];
+        if (isAtEnd && !follow) return;
+        // A node that lacks something is still better than none, unless the end is wanted.
+        if (follow || (page.more && !isFruitless)) {
+          failingSince = undefined;
+          tried.clear();
+        }
+        await this.#preferABetterNode(page);
+      }
+      // A silent node takes a while, so the patience may be over before the next has been asked.
+      if (failingSince && performance.now() - failingSince >= patienceMs && tried.has(this.#nodes.current)) {
+        const trouble = page instanceof NodeError ? page.message : `${this.#nodes.current.url} has not caught up`;
+        throw new Unavailable(`no node that has caught up has served in time: ${trouble}`);
+      }
+      // The first rests are short, since a load balancer may have a better node for the next request.
+      if (misses > 0) await sleep(Math.min(1000, 20 * misses ** 2));
+    }
+  }
+
+  async #read(waits: boolean): Promise<Answer> {
+    if (this.#cursor) return this.#page({ after: this.#cursor, wait: waits ? "5s" : undefined });
+    if (this.#options.start !== "now") return this.#page({ from: this.#options.start });
+    while (true) {
+      // "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
+      const askedAt = performance.now();
+      const agoMs = askedAt - this.#madeAt;
+      const marginMs = agoMs >= 500 ? Math.min(agoMs, TIMEOUT_MS) : 0;
+      const page = await this.#page({ from: `now-${Math.ceil(agoMs + marginMs)}` });
+      if (performance.now() - askedAt <= Math.max(marginMs, 500)) return page;
+    }
+  }
+
+  #page(place: Query): Promise<Answer> {
+    const { shard, shardBy, signal } = this.#options;
+    const query = { bodies: true, shard: shard?.join("/"), shard_by: shardBy, ...place };
+    return this.#nodes.current.request(PATH, "next", { query, body: this.#keys, signal });
+  }
+
+  #take({ admissions, next, overdue = false }: Answer): Page {
+    if (overdue) {
+      this.#warnAt = 0;
+      this.#warn("the follower has been behind what was expiring, so payments may have expired unread");
+    }
+    const fresh = new Map(admissions.filter(({ id }) => !this.#given.get(id)).map(({ id, body }) => [id, body]));
+    for (const id of fresh.keys()) this.#given.set(id, true);
+    this.#cursor = next;
+    const transactions = Array.from(fresh, ([id, body]) => new Transaction(fromBase64(body), id));
+    return { transactions, cursor: next, mayHaveMissed: overdue };
+  }
+
+  /** One that lacks something may still give a part of the traffic, so a full page does not show that all is well. */
+  async #preferABetterNode(page: Answer): Promise<void> {
+    const [began, followed] = [performance.now(), this.#nodes.current.url];
+    if (!page.partial) this.#wholeAt = began;
+    if (began - this.#wholeAt >= 30_000) this.#warn(`${followed} has not caught up. What it lacks may expire unread`);
+    if (!page.partial || began < this.#glanceAt) return;
+    for (const node of this.#nodes.others) {
+      const request = { query: { from: "now" }, timeoutMs: GLANCE_TIMEOUT_MS };
+      if (lack(await node.request<Answer>(PATH, "next", request).catch(() => page)) < lack(page)) {
+        this.#warn(`${followed} has not caught up, so ${node.url} is followed`);
+        this.#nodes.advance(node);
+        break;
+      }
+    }
+    // A node that has frozen is slow to ask, and that must not take all the time.
+    this.#glanceAt = began + 2000 + 3 * (performance.now() - began);
+  }
+
+  #warn(words: string): void {
+    if (performance.now() >= this.#warnAt) {
+      this.#warnAt = performance.now() + 5000;
+      (this.#options.onWarning ?? console.warn)(`tidewire: ${words}`);
+    }
+  }
+}
+
+/** 0 if the node has caught up, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up. */
+function lack(page: Answer): number {
+  return Number(page.partial) + Number(page.behind);
+}
+
+function fromBase64(text: string): Bytes {
+  const binary = atob(text);
+  return new Uint8Array(binary.length).map((_, at) => binary.charCodeAt(at));
+}

@@ -1,0 +1,109 @@
+import { NodeError } from "./errors.js";
+import { type Bytes, concat, type Transaction } from "./transaction.js";
+
+export const BATCH_MAX = 1000;
+export const TIMEOUT_MS = 15_000;
+const SLOWEST_BYTES_PER_MS = 16;
+
+/** The members of `/v1/status` that clients need. */
+export interface Status {
+  time_ms: number;
+  clock_ahead_ms: number | null;
+  max_clock_error_ms: number;
+  transactions: number;
+  caught_up: boolean;
+  busy: string | null;
+}
+
+/** What became of a payment. `unknown` means: ask again later, or elsewhere. */
+export interface Lookup {
+  id: string;
+  state: "held" | "absent" | "expired" | "unknown";
+  peers_asked?: number;
+  peers_holding?: number;
+}
+
+/** A node's answer to one submission. */
+export interface Verdict {
+  code: string;
+  detail?: string;
+  relayed?: boolean;
+  missing?: string[];
+}
+
+export type Query = Record<string, string | number | boolean | undefined>;
+
+interface Request {
+  query?: Query;
+  /** Text is sent as JSON. */
+  body?: Bytes | string | undefined;
+  timeoutMs?: number;
+  signal?: AbortSignal | undefined;
+}
+
+/** One node's API: one request for each call, and no retries. */
+export class Node {
+  readonly url: string;
+  readonly #token: string | undefined;
+
+  /** `address` is `HOST:PORT`, or the URL of a proxy in front of the node. */
+  constructor(address: string, token?: string) {
+    this.url = new URL(address.includes("://") ? address : `http://${address}`).href.replace(/\/+$/, "");
+    this.#token = token;
+  }
+
+  status(timeoutMs = TIMEOUT_MS): Promise<Status> {
+    return this.request("/v1/status", "time_ms", { timeoutMs });
+  }
+
+  /** With `peers`, the node also counts how many of its peers hold each. */
+  async lookUp(ids: readonly string[], { peers = false } = {}): Promise<Lookup[]> {
+    const results: Lookup[] = [];
+    for (let at = 0; at < ids.length; at += BATCH_MAX) {
+      const request = { query: { peers }, body: JSON.stringify({ ids: ids.slice(at, at + BATCH_MAX) }) };
+      results.push(...(await this.request<{ results: Lookup[] }>("/v1/lookups", "results", request)).results);
+    }
+    return results;
+  }
+
+  /** It waits for no parent. */
+  async submit(batch: readonly Transaction[], { untilRelayed = false } = {}): Promise<Verdict[]> {
+    const body = concat(
+      batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]),
+    );
+    const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
+    const timeoutMs = TIMEOUT_MS + Math.ceil(body.length / SLOWEST_BYTES_PER_MS);
+    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body, timeoutMs })).results;
+  }
+
+  /** An answer without the member `expected` is not a node's, but that of a proxy or a wrong address. */
+  async request<Answer>(path: string, expected: keyof Answer, request: Request): Promise<Answer> {
+    const { query = {}, body, timeoutMs = TIMEOUT_MS, signal } = request;
+    const url = new URL(this.url + path);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    const headers = new Headers(this.#token ? { Authorization: `Bearer ${this.#token}` } : {});
+    if (body) headers.set("Content-Type", typeof body === "string" ? "application/json" : "application/octet-stream");
+    const timeout = new AbortController();
+    const timer = setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);
+    try {
+      const either = signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal;
+      const response = await fetch(url, { method: body ? "POST" : "GET", headers, body: body ?? null, signal: either });
+      if (!response.ok) throw await this.#refusal(response);
+      const answer = await response.json();
+      if (answer?.[expected] === undefined) throw new Error("the answer is not a Tidewire node's");
+      return answer;
+    } catch (error) {
+      throw error instanceof NodeError ? error : new NodeError(`${this.url}: ${(error as Error)?.cause ?? error}`);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  async #refusal(response: Response): Promise<NodeError> {
+    const detail = (await response.json().catch(() => null))?.detail ?? response.statusText;
+    const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
+    return new NodeError(`${this.url}: ${response.status} ${detail}`, response.status, retryAfterMs);
+  }
+}
