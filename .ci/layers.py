@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Checks that each module of the protocol imports only from lower layers, and prints its lines without tests."""
+
+import collections
+import re
+import sys
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parent.parent / "crates/protocol/src"
+# Lowest first. Modules that are not named are plain types and the wire format, which lie beneath all of these.
+LAYERS = [
+    {"clock"},
+    {"context", "work"},
+    {"links", "holdings", "uploads", "pace"},
+    {"intake", "flood", "pull", "reconcile", "readiness", "denial", "admission", "questions"},
+    {"repair"},
+    {"relay"},
+]
+TESTS_ONLY = {"lib", "testing", "specification"}
+
+
+def layer(module: str) -> int:
+    return next((number for number, modules in enumerate(LAYERS, 1) if module in modules), 0)
+
+
+def first_names(tree: str) -> list[str]:
+    """Of each path in what follows a `::`, up to the end of its `use`."""
+    if not tree.startswith("{"):
+        return re.findall(r"^\w+", tree)
+    flat, replaced = tree[1:], 1
+    while replaced:
+        flat, replaced = re.subn(r"\{[^{}]*\}", "", flat)
+    return re.findall(r"(?:^|,)\s*(\w+)", flat)
+
+
+def main() -> str | None:
+    exports = re.findall(r"(?m)^pub(?:\(crate\))? use (\w+)::([^;]+);", (SOURCE / "lib.rs").read_text())
+    homes = {name: module for module, tree in exports for name in first_names(tree)}
+    lines: collections.Counter[str] = collections.Counter()
+    breaches = set()
+    for path in SOURCE.rglob("*.rs"):
+        module, *rest = path.relative_to(SOURCE).with_suffix("").parts
+        if module in TESTS_ONLY or "tests" in rest:
+            continue
+        code = re.split(r"#\[cfg\(test\)\]\nmod \w+ \{", path.read_text())[0]
+        lines[module] += code.count("\n")
+        trees = re.findall(r"\bcrate::(\{[^;]+|\w+)", re.sub(r"//.*", "", code))
+        for imported in {homes.get(name, name) for tree in trees for name in first_names(tree)} - {module}:
+            if layer(imported) >= max(layer(module), 1):
+                breaches.add(f"{path.relative_to(SOURCE)} imports from {imported}")
+    print(*(f"{count:6} {module}" for module, count in lines.most_common(14)), f"{lines.total():6} in all", sep="\n")
+    return "\n".join(sorted(breaches)) or None
+
+
+sys.exit(main())
