@@ -115,10 +115,12 @@ export class Submitter {
     this.#isSending = false;
   }
 
+  /** A child rests while its parent does. If it were tried meanwhile, each link of a chain would add a rest. */
   *#due(): Generator<Transaction> {
-    const now = performance.now();
+    const [now, resting] = [performance.now(), new Set<Pending>()];
     for (const pending of this.#pending.values()) {
-      if (pending.dueAt <= now) yield pending.transaction;
+      if (pending.dueAt <= now && !pending.parents.some((it) => resting.has(it))) yield pending.transaction;
+      else resting.add(pending);
     }
   }
 

@@ -137,11 +137,20 @@ class Submitter:
         with self._changed:
             while self._pending or not self._is_closed:
                 now = time.monotonic()
-                due = (it.submission.transaction for it in self._pending.values() if it.due_at <= now)
-                if batch := next(batches(due), None):
+                if batch := next(batches(self._due(now)), None):
                     return [self._pending[transaction.id] for transaction in batch]
-                self._changed.wait(min((it.due_at - now for it in self._pending.values()), default=None))
+                rests = [it.due_at - now for it in self._pending.values() if it.due_at > now]
+                self._changed.wait(min(rests, default=None))
             return []
+
+    def _due(self, now: float) -> Iterator[Transaction]:
+        """A child rests while its parent does. If it were tried meanwhile, each link of a chain would add a rest."""
+        resting: set[Submission] = set()
+        for pending in self._pending.values():
+            if pending.due_at <= now and resting.isdisjoint(pending.parents):
+                yield pending.submission.transaction
+            else:
+                resting.add(pending.submission)
 
     def _send(self, node: Node, batch: list[_Pending]) -> bool:
         """Returns whether to stay with this node."""
