@@ -75,9 +75,6 @@ impl Context {
 
     pub fn output(&mut self, output: Output) {
         match (&mut self.upload_cap, &output) {
-            (Some(cap), Output::Send { message: bodies @ Message::Bodies { .. }, .. }) => {
-                cap.all.spend(bodies.encoded_size() as f64)
-            }
             (Some(cap), Output::Send { message: check @ Message::Check(_), .. }) => {
                 cap.checks.spend(check.encoded_size() as f64);
                 cap.spend_on_message(self.now, check.encoded_size() as f64);
@@ -93,6 +90,11 @@ impl Context {
 
     pub fn send(&mut self, link: LinkId, message: Message) {
         self.output(Output::Send { link, message });
+    }
+
+    /// Counts so many bytes that the node carries for others against the cap.
+    pub fn spend_on_bodies(&mut self, size: usize) {
+        self.upload_cap.iter_mut().for_each(|cap| cap.all.spend(size as f64));
     }
 
     /// Takes back what has yet to be handed to the driver for a link that has ended.

@@ -20,10 +20,14 @@ impl Omissions {
     /// The message that carries what could be read of a body batch. Nobody misses one that `has_expired`.
     pub fn carry(
         &mut self,
-        BodyBatch { entries, mut reason }: BodyBatch,
+        body_batch: BodyBatch,
         mut transactions: Vec<Transaction>,
         has_expired: impl Fn(&Entry) -> bool,
     ) -> Message {
+        // The end of a pull proves nothing on a circuit.
+        let BodyBatch { entries, mut reason, cell: None } = body_batch else {
+            return body_batch.into_message(transactions);
+        };
         let mut read = transactions.iter().peekable();
         let mut unread = entries.iter().filter(|entry| read.next_if(|body| *body.id() == entry.id).is_none());
         let is_short = transactions.len() < entries.len() && !unread.all(has_expired);
@@ -40,7 +44,7 @@ impl Omissions {
                 self.in_push |= is_short;
                 receipt.take_if(|_| std::mem::take(&mut self.in_push));
             }
-            Reason::Pulled | Reason::Ferried => self.in_pull |= is_short,
+            Reason::Pulled => self.in_pull |= is_short,
             Reason::Fetched { .. } => {}
         }
         Message::Bodies { reason, transactions }
@@ -65,7 +69,7 @@ mod tests {
     fn send(omissions: &mut Omissions, reason: Reason, readable: usize, is_expired: bool) -> (Reason, usize) {
         let bodies = [0, 1].map(|number| transaction(slice_before(1), number));
         let entries = bodies.iter().map(|body| Entry { id: *body.id(), position: 0, size: 0 }).collect();
-        match omissions.carry(BodyBatch { entries, reason }, bodies[..readable].to_vec(), |_| is_expired) {
+        match omissions.carry(BodyBatch { entries, reason, cell: None }, bodies[..readable].to_vec(), |_| is_expired) {
             Message::Bodies { reason, transactions } => (reason, transactions.len()),
             other => panic!("{other:?}"),
         }

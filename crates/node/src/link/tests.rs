@@ -1,8 +1,8 @@
 //! Links over real sockets, with the test in the place of the driver.
 
 use super::*;
-use tidewire_protocol::wire::{Description, Held, LOAD_SIZE_MAX, Page, Pull, Reason};
-use tidewire_protocol::{Message, Salt};
+use tidewire_protocol::wire::{Cell, Description, Held, Page, Pull, Reason, Step};
+use tidewire_protocol::{BodyBatch, Message, Salt};
 use tidewire_store::{Directory, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tokio::io::AsyncWriteExt;
@@ -156,24 +156,14 @@ async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_m
     assert!(deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))).is_some_and(|link| link.0 != 0));
 }
 
+/// H76.
 #[tokio::test]
-async fn a_ferried_load_may_wait_beside_a_links_megabyte_but_two_may_not() {
+async fn no_more_than_a_megabyte_waits_for_a_peer_though_it_is_carried_for_another() {
     let (_peer, outbox) = Bench::new().link(0, false).await;
     let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap(); 2];
-    let ferried = || Outgoing::from(Message::Bodies { reason: Reason::Ferried, transactions: transactions.clone() });
-    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(ferried()).is_ok()).count();
-    assert!((LOAD_SIZE_MAX + 120_000..2 * LOAD_SIZE_MAX).contains(&waiting), "{waiting} bytes may wait");
-    assert!(outbox.push(Outgoing::Encoded(vec![0; 512 << 10])).is_ok());
-}
-
-/// A known issue: `journal/bugs/open/H76-ferried-load-beyond-the-limit.md`.
-#[tokio::test]
-#[should_panic(expected = "bytes may wait")]
-async fn no_more_than_a_megabyte_should_wait_for_a_peer_though_it_is_ferried() {
-    let (_peer, outbox) = Bench::new().link(0, false).await;
-    let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap(); 2];
-    let ferried = || Outgoing::from(Message::Bodies { reason: Reason::Ferried, transactions: transactions.clone() });
-    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(ferried()).is_ok()).count();
+    let cell = Cell { label: 1, step: Step::Carry(Message::Bodies { reason: Reason::Pulled, transactions }) };
+    let carried = BodyBatch { entries: Vec::new(), reason: Reason::Pulled, cell: Some(Box::new(cell)) };
+    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(carried.clone().into()).is_ok()).count();
     assert!(waiting <= (1 << 20) + 120_000, "{waiting} bytes may wait");
 }
 

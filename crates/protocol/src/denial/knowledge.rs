@@ -13,9 +13,6 @@ pub(crate) trait Knowledge {
 
     /// Whether the flood may still be bringing transactions of this slice.
     fn is_live(&self, slice: Slice) -> bool;
-
-    /// Whether the next survey that this peer answers may be the ferry's.
-    fn is_ferrying(&self, link: LinkId) -> bool;
 }
 
 #[derive(Debug, Clone, Copy)]

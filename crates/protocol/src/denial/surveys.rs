@@ -33,12 +33,10 @@ fn surveyed_slice(id: &HalfId) -> Slice {
 }
 
 impl Denial {
-    /// Whether the next survey that a peer answers is one of these.
-    pub fn awaits_survey(&self, link: LinkId) -> bool {
-        self.peers.owes_survey(link)
-    }
-
     pub fn surveyed(&mut self, node: &mut Node<impl Pool>, link: LinkId, parts: &[Parts]) -> Result<(), Violation> {
+        if !self.peers.owes_survey(link) {
+            return Err(Violation("an answer to no question"));
+        }
         let (Some((number, slices)), Some(peer)) = (self.peers.surveyed(link), node.links.get(link)) else {
             return Ok(());
         };

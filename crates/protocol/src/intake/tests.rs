@@ -21,7 +21,7 @@ impl Node {
 
     fn receive(&mut self, link: LinkId, body: &Transaction) {
         let Bench { context, holdings, .. } = &mut self.bench;
-        let source = Source { link, is_pulled: true, is_ferried: false, is_flooded: false, seen_index: None };
+        let source = Source { link, is_pulled: true, is_fetched: false, is_flooded: false, seen_index: None };
         self.intake.receive(&mut Gate { context, clock: &mut self.clock, holdings }, body, source).unwrap();
     }
 

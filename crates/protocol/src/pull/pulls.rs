@@ -420,12 +420,7 @@ impl Pulls {
         claim.is_ok_and(|claim| !claim.is_newest && tardiness.note(now, peer, claim.made_at, *asked_at))
     }
 
-    /// Whether a peer has yet to end some pull.
-    pub fn is_open_with(&self, link: LinkId) -> bool {
-        self.sources.get(&link).is_some_and(|source| !source.open.is_empty())
-    }
-
-    /// If so, the stamps of all that it has claimed, which wait for its oldest, and when that was sent.
+    /// If a peer has yet to end some pull, the stamps of all that it has claimed, which wait for its oldest, and when that was sent.
     /// A slice that it is being [chased](chase) for counts while it has yet to be asked for.
     pub fn oldest_open(&self, link: LinkId) -> Option<(SliceRange, Instant)> {
         let Source { open, claims, chase, .. } = self.sources.get(&link)?;

@@ -12,7 +12,7 @@ use super::debts::RETURN_TIME;
 use super::identity::Identity;
 use super::witness::Witness;
 use crate::wire::{SOURCES_MAX, Source};
-use crate::{Instant, Key, LinkId, NodeKey, Salt};
+use crate::{Instant, LinkId, Salt};
 
 #[derive(Default)]
 pub(super) struct Bypass {
@@ -58,7 +58,7 @@ impl Readiness {
             // A peer that has shown more than has come from it is no way round.
             let is_live = |link, peer: &Witness| !silent.contains(link) && !peer.record.is_overdue(now);
             let link_to = |&name: &Source| {
-                let mut twins = self.witnesses.iter().filter(|(_, it)| source(it.identity.key, salt) == name);
+                let mut twins = self.witnesses.iter().filter(|(_, it)| Source::of(it.identity.key, salt) == name);
                 twins.find(|(link, it)| is_live(link, it)).map(|(&link, _)| link)
             };
             named.iter().map(link_to).collect::<Option<_>>()
@@ -94,11 +94,6 @@ impl Readiness {
         keys.retain(|&key| key != receiver.identity.key);
         keys.sort_unstable();
         keys.dedup();
-        (keys.len() <= SOURCES_MAX).then(|| keys.into_iter().map(|key| source(key, &receiver.salt)).collect())
+        (keys.len() <= SOURCES_MAX).then(|| keys.into_iter().map(|key| Source::of(key, &receiver.salt)).collect())
     }
-}
-
-fn source(key: NodeKey, salt: &Salt) -> Source {
-    let word = |from: usize| u64::from_le_bytes(std::array::from_fn(|at| key.0[from + at]));
-    Source(salt.hash(Key([word(0), word(8)])))
 }

@@ -1,40 +1,58 @@
-//! The stamps of which something may be waiting beyond a full peer.
+//! Whether something may be waiting beyond a full peer, which leaves all stamps [unproven](super::unproven).
 //!
-//! A full peer's [ferry](crate::repair::ferry) brings only what has no other way to the node. It goes oldest first, and at its
-//! own pace. So once it has brought something, the stamps from there on are [unproven](super::unproven) for a while.
-//! Anyone may dial in and bring a valid transaction now and then, so that is only for a peer that the node trusts.
+//! A circuit goes at its carrier's pace, and its far end is no witness. So that holds for a while once one has brought something.
+//! It also holds beside a full peer that is of the last release or leads to one, since neither circuits nor questions get through.
+//!
+//! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a backlog.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Readiness;
+use crate::measure::Rate;
 use crate::{Instant, LinkId, SliceRange};
 
-/// Longer than the pause between two crossings of the longest row.
+/// Longer than the pause between two deliveries along the longest row.
 const AWAITED_FOR: Duration = Duration::from_secs(20);
+/// As for any stranger, 100 a second are a backlog.
+const BACKLOG_FROM: f64 = 500.0;
+const BACKLOG_MEMORY: Duration = Duration::from_secs(5);
 
-/// From which stamp on, and until when. Both ascend.
-#[derive(Default)]
-pub(super) struct Uncrossed(VecDeque<(Slice, Instant)>);
+pub(super) struct Uncrossed {
+    until: Option<Instant>,
+    crossed: Rate,
+}
+
+impl Default for Uncrossed {
+    fn default() -> Self {
+        Self { until: None, crossed: Rate::new(BACKLOG_MEMORY) }
+    }
+}
 
 impl Uncrossed {
     pub fn tick(&mut self, now: Instant) {
-        while self.0.pop_front_if(|(_, until)| now >= *until).is_some() {}
+        self.until.take_if(|until| now >= *until);
     }
 }
 
 impl Readiness {
-    /// Something that is stamped `from` then on may lie beyond a full peer.
-    pub fn may_be_beyond(&mut self, now: Instant, link: LinkId, from: Slice) {
+    /// Something has been admitted that came through this full peer.
+    pub fn crossed(&mut self, now: Instant, link: LinkId) {
+        self.uncrossed.crossed.add(now, 1);
+        match self.uncrossed.crossed.count(now) > BACKLOG_FROM {
+            true => self.uncrossed.until = Some(now + AWAITED_FOR),
+            false => self.may_be_beyond(now, link),
+        }
+    }
+
+    /// Something may lie beyond this full peer.
+    pub fn may_be_beyond(&mut self, now: Instant, link: LinkId) {
         if self.is_trusted(link) && !self.witnesses[&link].is_bypassed() {
-            let Uncrossed(awaited) = &mut self.uncrossed;
-            while awaited.pop_back_if(|(later, _)| *later >= from).is_some() {}
-            awaited.push_back((from, now + AWAITED_FOR));
+            self.uncrossed.until = Some(now + AWAITED_FOR);
         }
     }
 
     pub(super) fn uncrossed(&self) -> Option<SliceRange> {
-        self.uncrossed.0.front().map(|&(start, _)| SliceRange { start, end: self.latest_stamp().max(start.next()) })
+        self.uncrossed.until.map(|_| SliceRange { start: Slice(0), end: self.latest_stamp() })
     }
 }

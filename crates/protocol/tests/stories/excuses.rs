@@ -3,7 +3,7 @@
 use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
 use tidewire_transaction::{Lifetime, Transaction};
 
-use crate::ferry::without_ferries;
+use crate::circuits::without_circuits;
 use crate::interceptors::{never_announce, withhold_bodies};
 use crate::network::{Answer, Network, Question, machine_of};
 use crate::overload::payment;
@@ -48,10 +48,10 @@ fn nor_what_it_has_shown_during_a_catch_up_once_it_has_gone() {
     run_without_404(&mut network, CAROL, &hers, 60);
 }
 
-/// Only a full node that ferries nothing links Alice with a row of others.
+/// Only a full node that carries nothing links Alice with a row of others.
 fn run_behind_a_full_node(count: usize, configure: impl Fn(usize, &mut Config)) {
     let mut network = Network::line_with(2 + count, |node, config| {
-        without_ferries(node, config);
+        without_circuits(node, config);
         configure(node, config);
     });
     if count > 16 {

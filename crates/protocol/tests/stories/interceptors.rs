@@ -46,7 +46,7 @@ pub fn withhold_bodies(_to: usize, message: Message) -> Option<Message> {
 
 /// Whether a message brings bodies, or must stay behind those that do.
 pub fn is_delivery(message: &Message) -> bool {
-    matches!(message, Message::Bodies { .. } | Message::PullEnd(_))
+    matches!(message.payload(), Message::Bodies { .. } | Message::PullEnd(_))
 }
 
 impl Network {

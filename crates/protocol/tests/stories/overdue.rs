@@ -40,7 +40,7 @@ fn and_what_it_had_no_room_for() {
 }
 
 /// N45. They are full from Bob on, but for the last.
-fn beyond_slow_ferries(nodes: usize) -> Vec<(bool, bool)> {
+fn beyond_slow_carriers(nodes: usize) -> Vec<(bool, bool)> {
     outcome(nodes, |network| {
         (BOB..nodes - 1).for_each(|node| network.pool(node).room = Room::Full);
         network.limit_uplink(BOB, 20_000);
@@ -48,12 +48,12 @@ fn beyond_slow_ferries(nodes: usize) -> Vec<(bool, bool)> {
 }
 
 #[test]
-fn and_what_a_ferry_was_too_slow_to_bring() {
-    assert_eq!(beyond_slow_ferries(3)[1], (false, true));
-    assert_eq!(beyond_slow_ferries(4)[2], (false, true));
+fn and_what_a_carrier_was_too_slow_to_bring() {
+    assert_eq!(beyond_slow_carriers(3)[1], (false, true));
+    assert_eq!(beyond_slow_carriers(4)[2], (false, true));
 }
 
 #[test]
-fn but_nothing_if_a_ferry_brings_all_in_time() {
+fn but_nothing_if_a_carrier_brings_all_in_time() {
     assert_eq!(outcome(3, |network| network.pool(BOB).room = Room::Full)[1], (true, false));
 }

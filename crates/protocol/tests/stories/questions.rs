@@ -170,7 +170,7 @@ fn a_full_peer_forwards_the_question_however_many_more_are_in_the_way() {
     let mut seeds = Vec::from_iter((0..12usize).map(|node| &previous[node.saturating_sub(1)..node]));
     // The last dials a node that knows nothing of all that, and is sure.
     seeds.extend([&[][..], &[11, 12]]);
-    let mut network = Network::new(&seeds, |_, config| config.features = Features::ALL.without(Features::FERRY));
+    let mut network = Network::new(&seeds, |_, config| config.features = Features::ALL.without(Features::CIRCUITS));
     (1..12).for_each(|node| network.pool(node).room = Room::Full);
     network.run_for(seconds(10));
     let hers = network.load(&[0], 1, seconds(1));
@@ -178,10 +178,10 @@ fn a_full_peer_forwards_the_question_however_many_more_are_in_the_way() {
     assert_eq!(miss(&mut network, 13).0, Answer::Denied);
 }
 
-/// Only a full node that ferries nothing links Alice with the last node, which also dials one that is sure.
+/// Only a full node that carries nothing links Alice with the last node, which also dials one that is sure.
 fn beyond_a_full_peer(configure: impl Fn(&mut Config)) -> (Network, Vec<Transaction>) {
     let mut network = Network::new(&[&[], &[ALICE], &[], &[BOB, CAROL]], |node, config| {
-        config.features = Features::ALL.without(Features::FERRY);
+        config.features = Features::ALL.without(Features::CIRCUITS);
         if node == BOB {
             configure(config);
         }
@@ -200,20 +200,34 @@ fn what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest() {
     assert_ne!(network.await_answer(3, Question::Digest(0..u64::MAX)), Answer::Denied, "it is left out");
 }
 
-/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`.
 #[test]
-#[should_panic(expected = "it is denied")]
-fn nor_should_it_be_denied_if_that_peer_is_of_the_last_release() {
+fn nor_is_it_denied_if_that_peer_is_of_the_last_release() {
     let (mut network, hers) = beyond_a_full_peer(|config| config.features = config.features.without(Features::ASK));
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
 }
 
-/// Beyond a full node that ferries nothing, each node dials the two before it.
+#[test]
+fn nor_if_its_holder_is_of_the_last_release_and_that_ends_with_the_upgrade() {
+    let mut network = Network::new(&[&[], &[0], &[1], &[], &[2, 3]], |_, _| {});
+    network.restart_with(ALICE, |it| it.features = Features::ALL.without(Features::ASK).without(Features::CIRCUITS));
+    network.run_for(seconds(20));
+    [1, 2].into_iter().for_each(|node| network.pool(node).room = Room::Full);
+    network.run_for(seconds(10));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    assert_eq!(get(&mut network, 4, &hers[0]).0, Answer::NotReady);
+    network.restart_with(ALICE, |it| it.features = Features::ALL);
+    network.run_for(seconds(40));
+    assert!(network.holds_all(4, &hers));
+    assert_eq!(miss(&mut network, 4).0, Answer::Denied);
+}
+
+/// Beyond a full node that carries nothing, each node dials the two before it.
 fn get_at_the_end_of_a_ladder(count: usize) -> Answer {
     let all = Vec::from_iter(0..count);
     let seeds = (0..count).map(|node| &all[if node > 2 { node - 2 } else { node.saturating_sub(1) }..node]);
     let mut network =
-        Network::new(&Vec::from_iter(seeds), |_, it| it.features = Features::ALL.without(Features::FERRY));
+        Network::new(&Vec::from_iter(seeds), |_, it| it.features = Features::ALL.without(Features::CIRCUITS));
     network.pool(BOB).room = Room::Full;
     network.run_for(seconds(20));
     let hers = network.load(&[ALICE], 1, seconds(1));

@@ -2,8 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::wire::Reason;
-use tidewire_protocol::{Message, Room};
+use tidewire_protocol::Room;
 
 use crate::bypass::around_a_full_node;
 use crate::network::Network;
@@ -45,15 +44,15 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
     assert!(denies_all(&network, BOB) && denies_all(&network, ERIN));
 }
 
+/// Mallory has dialled Bob, and has Erin behind her.
 #[test]
-fn a_stranger_that_plays_a_ferry_leaves_no_stamp_unproven() {
-    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
+fn a_stranger_that_plays_a_carrier_leaves_no_stamp_unproven() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB], &[MALLORY]], |_, _| {});
     network.run_for(seconds(10));
-    network.make_puppet(MALLORY);
+    network.pool(MALLORY).room = Room::Full;
     let made_up = network.stamped(network.now_ms() - 20_000, &[]);
-    network.forge(MALLORY, BOB, Message::Invite(vec![made_up.id().slice()]));
-    network.forge(MALLORY, BOB, Message::Bodies { reason: Reason::Ferried, transactions: vec![made_up.clone()] });
-    network.run_for(seconds(1));
+    network.accept(ERIN, &made_up);
+    network.run_for(seconds(6));
     assert!(network.holds(BOB, &made_up) && denies_all(&network, BOB));
 }
 

@@ -7,7 +7,7 @@ const SHARE_MAX: usize = SIZE_MAX / 2;
 fn fill(orphans: &mut Orphans, link: u64, size: usize) {
     let (parent, source) = (
         TransactionId { created_ms: 640, hash: [0; 32] },
-        Source { link: LinkId(link), is_pulled: true, is_ferried: false, is_flooded: false, seen_index: None },
+        Source { link: LinkId(link), is_pulled: true, is_fetched: false, is_flooded: false, seen_index: None },
     );
     for _ in 0..size / CHILD_SIZE {
         let created_ms = 640 + (orphans.children.iter().count() + orphans.dropped) as u64;

@@ -161,7 +161,7 @@ fn a_count_of_forgotten_orphans_does_not_pass_for_their_parent_until_that_has_be
     let source = crate::holdings::Source {
         link: ALICE,
         is_pulled: false,
-        is_ferried: false,
+        is_fetched: false,
         is_flooded: true,
         seen_index: None,
     };

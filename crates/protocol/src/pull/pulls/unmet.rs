@@ -1,8 +1,7 @@
 //! Noticing that what a linked peer has shown expires before it has come. Followers are warned of that.
 //!
 //! It makes no difference why: the line is thin, the node is full, or the peer does not send it. A stranger's claim counts
-//! only if that has brought something, since anyone can claim. A ferry makes no claims, but it brings the oldest first. So
-//! if it brings what is about to expire, more is likely to be left behind.
+//! only if that has brought something, since anyone can claim.
 
 use tidewire_transaction::Slice;
 
@@ -13,8 +12,6 @@ use crate::{Instant, Pool};
 
 /// More than pass between two ticks.
 const LAST_SLICES: u64 = 4;
-/// More than pass between two loads of a slow ferry.
-const LAST_FERRIED_SLICES: u64 = 10_000 / Slice::MS;
 
 #[derive(Default)]
 pub(crate) struct Unmet {
@@ -45,13 +42,6 @@ impl Unmet {
         if let Some(slice) = unmet.map(|(&slice, _)| slice).max()
             && (peer.is_outbound() || peer.supplied_at() > Instant::default())
         {
-            self.note(slice);
-        }
-    }
-
-    /// A ferry has brought something new in this slice.
-    pub fn ferried(&mut self, slice: Slice) {
-        if slice.0 < self.alive_from.0 + LAST_FERRIED_SLICES {
             self.note(slice);
         }
     }

@@ -10,7 +10,7 @@ fn followed(awaited_bucket: Option<u64>) -> Vec<u64> {
     let start = Slice(slice_before(1000).0 / BUCKET * BUCKET);
     if let Some(bucket) = awaited_bucket {
         let parent = *transaction(Slice(start.0 + bucket * BUCKET), 0).id();
-        let source = Source { link: ALICE, is_pulled: true, is_ferried: false, is_flooded: false, seen_index: None };
+        let source = Source { link: ALICE, is_pulled: true, is_fetched: false, is_flooded: false, seen_index: None };
         holdings.orphans.add(&Transaction::new(START_MS, &[parent], &[]).unwrap(), parent, source, context.now);
     }
     let query = Query { range: SliceRange { start, end: Slice(start.0 + 5 * BUCKET) }, method: Method::Count };

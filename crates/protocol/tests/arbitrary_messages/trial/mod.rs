@@ -7,6 +7,7 @@
 //! The fuzzer drives the same trial, from `fuzz/targets/protocol.rs`.
 
 mod checks;
+mod circuits;
 mod fields;
 mod peers;
 mod questions;
@@ -55,6 +56,8 @@ pub struct Peer {
     announcements_heard: u16,
     credit: u64,
     pushed: u64,
+    /// Of the last circuit that either end has opened.
+    label: u64,
 }
 
 /// How often, in a thousand times, things go wrong.

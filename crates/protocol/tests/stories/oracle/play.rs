@@ -5,7 +5,6 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
-use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Config, Instant, MemoryPool, Message, Room, Verdict};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
@@ -158,9 +157,7 @@ fn afflict(
     (network.pool(node).room, network.pool(node).can_summarise) = (room, can_read);
     // Bodies that cannot be read are left out.
     network.intercept(node, move |_, message| match message {
-        Message::Bodies { reason, .. } if !can_read && reason != Reason::Ferried => {
-            Some(Message::Bodies { reason, transactions: Vec::new() })
-        }
+        Message::Bodies { reason, .. } if !can_read => Some(Message::Bodies { reason, transactions: Vec::new() }),
         other => Some(other),
     });
 }

@@ -1,7 +1,7 @@
 //! A full node carries between its peers what it cannot keep.
 
-use tidewire_protocol::wire::{Features, Reason};
-use tidewire_protocol::{CloseReason, Config, Message, Room, Traffic};
+use tidewire_protocol::wire::{Cell, Features, Reason, Setup, Source, Step};
+use tidewire_protocol::{CloseReason, Config, Message, Room, Salt, Traffic};
 use tidewire_transaction::Transaction;
 
 use crate::bypass::around_a_full_node;
@@ -15,8 +15,25 @@ const DAVE: usize = 3;
 const LAYOUTS: [&[&[usize]]; 2] = [&[&[], &[ALICE, CAROL], &[], &[ALICE]], &[&[BOB], &[CAROL], &[], &[ALICE]]];
 
 /// For stories of what a full node does not let past.
-pub fn without_ferries(_node: usize, config: &mut Config) {
-    config.features = config.features.without(Features::FERRY);
+pub fn without_circuits(_node: usize, config: &mut Config) {
+    config.features = config.features.without(Features::CIRCUITS);
+}
+
+/// The step of a circuit that a message is, if any.
+pub fn step(message: &Message) -> Option<&Step> {
+    if let Message::Circuit(cell) = message { Some(&cell.step) } else { None }
+}
+
+/// What a dialler sends to open its circuit of this number, for a node that it has made up.
+pub fn open(number: u64) -> Message {
+    let (features, salt) = (Features::ALL, Salt([number, 2]));
+    let setup = Setup { hops: u8::MAX, features, salt, name: Source(7), path: number + 1, round_trip_ms: 0 };
+    Cell { label: 1_000_001 + 2 * number, step: Step::Open(setup) }.into()
+}
+
+/// A message along that.
+pub fn along(number: u64, message: Message) -> Message {
+    Cell { label: 1_000_001 + 2 * number, step: Step::Carry(message) }.into()
 }
 
 #[track_caller]
@@ -72,15 +89,8 @@ fn so_do_chains_on_either_side() {
 }
 
 #[test]
-fn so_do_large_ones_in_loads_that_a_link_can_queue() {
+fn so_do_large_ones() {
     let mut network = around_a_full_node(LAYOUTS[1], |_, _| {});
-    let mut size = 0;
-    network.intercept(ALICE, move |_, it| {
-        size =
-            if matches!(it, Message::Invite(_)) { 0 } else { size + it.encoded_size() * usize::from(it.is_backlog()) };
-        assert!(size < 400_000);
-        Some(it)
-    });
     let accepted: Vec<_> =
         (0..50).map(|fill| Transaction::new(network.now_ms(), &[], &[fill; 60_000]).unwrap()).collect();
     accepted.iter().for_each(|it| network.accept(DAVE, it));
@@ -104,9 +114,9 @@ fn nothing_is_denied_while_a_backlog_crosses() {
 }
 
 #[test]
-fn a_peer_that_sends_no_load_or_answers_no_survey_holds_up_no_other_for_long() {
-    let ignore_surveys = |_, it| (!matches!(it, Message::Surveyed(_))).then_some(it);
-    for interceptor in [withhold_bodies, ignore_surveys] {
+fn a_peer_that_sends_no_bodies_or_answers_no_probe_holds_up_no_other_for_long() {
+    let ignore_probes = |_, it: Message| (!matches!(it.payload(), Message::Echo(_) | Message::Parts(_))).then_some(it);
+    for interceptor in [withhold_bodies, ignore_probes] {
         let mut network = around_a_full_node(&[&[BOB], &[CAROL], &[], &[ALICE], &[ALICE]], |_, _| {});
         network.intercept(4, interceptor);
         network.load(&[4], 10, seconds(1));
@@ -119,7 +129,7 @@ fn a_peer_that_sends_no_load_or_answers_no_survey_holds_up_no_other_for_long() {
 fn peers_that_have_another_way_are_brought_nothing_and_go_on_denying() {
     let mut network = around_a_full_node(&[&[], &[ALICE, CAROL], &[ALICE, DAVE], &[ALICE, BOB]], |_, _| {});
     let before = network.received(ALICE, Traffic::Duplicates);
-    let loads = network.overhear(ALICE, |_, it| matches!(it, Message::Invite(_)));
+    let loads = network.overhear(ALICE, |_, it| matches!(step(it), Some(Step::Carry(_))));
     for _ in 0..200 {
         network.load(&[BOB, CAROL, DAVE], 500, milliseconds(100));
         assert!([BOB, CAROL, DAVE].iter().all(|&node| network.is_whole(node)));
@@ -129,19 +139,19 @@ fn peers_that_have_another_way_are_brought_nothing_and_go_on_denying() {
 }
 
 #[test]
-fn nodes_that_are_all_full_spend_next_to_nothing_on_surveys() {
+fn nodes_that_are_all_full_spend_next_to_nothing_on_circuits() {
     let mut network = Network::mesh(4, |_, _| {});
     for node in 0..4 {
         network.load(&[DAVE], 100, seconds(20));
         network.pool(node).room = Room::Full;
     }
-    let answers = network.overhear(BOB, |_, it| matches!(it, Message::Surveyed(_)));
+    let answers = network.overhear(BOB, |_, it| step(it).is_some());
     network.run_for(seconds(20));
     assert!(answers.borrow().iter().map(|(_, it)| it.encoded_size()).sum::<usize>() < 20 * 100);
 }
 
 #[test]
-fn the_ferry_keeps_to_the_cap_on_uploads() {
+fn a_carrier_keeps_to_the_cap_on_uploads() {
     let mut network =
         around_a_full_node(LAYOUTS[1], |node, it| it.max_upload = [20_000, 0, 0, 0][node].try_into().ok());
     let his = network.load(&[DAVE], 1000, seconds(10));
@@ -152,7 +162,7 @@ fn the_ferry_keeps_to_the_cap_on_uploads() {
 }
 
 #[test]
-fn a_node_that_gets_room_in_the_middle_of_a_crossing_catches_up_and_loses_no_link() {
+fn a_node_that_gets_room_while_it_carries_catches_up_and_loses_no_link() {
     for tenths in 0..12 {
         let mut network = around_a_full_node(LAYOUTS[0], |_, _| {});
         let accepted = network.load(&[BOB, DAVE], 200, seconds(8) + milliseconds(100 * tenths));
@@ -163,20 +173,42 @@ fn a_node_that_gets_room_in_the_middle_of_a_crossing_catches_up_and_loses_no_lin
     }
 }
 
+/// H76. Bob reads no bodies, and Carol sends him 60 kB at a time, along three circuits.
 #[test]
-fn a_stranger_cannot_stop_denials_by_inviting_and_loses_its_link_by_bringing_what_was_not_ordered() {
-    let mut network = Network::new(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
-    network.make_puppet(MALLORY);
-    let made_up = network.stamped(network.now_ms() - 20_000, &[]);
-    let bring = |count, network: &mut Network| {
-        network.forge(MALLORY, BOB, Message::Invite(vec![made_up.id().slice()]));
-        let transactions = vec![made_up.clone(); count];
-        network.forge(MALLORY, BOB, Message::Bodies { reason: Reason::Ferried, transactions });
+fn a_carrier_takes_no_more_than_a_megabyte_for_a_peer_that_does_not_read() {
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
+    network.make_puppet(CAROL);
+    network.deafen(BOB);
+    let closings = network.overhear(ALICE, |to, it| to == CAROL && matches!(step(it), Some(Step::Close { .. })));
+    let transactions = vec![Transaction::new(network.now_ms(), &[], &[0; 60_000]).unwrap()];
+    let bodies = Message::Bodies { reason: Reason::Pulled, transactions };
+    (0..3).for_each(|number| network.forge(CAROL, ALICE, open(number)));
+    network.run_for(seconds(1));
+    closings.take();
+    for sent in 0..18 {
+        assert!(closings.borrow().is_empty(), "after only {sent}");
+        network.forge(CAROL, ALICE, along(sent % 3, bodies.clone()));
         network.run_for(milliseconds(100));
-        assert!(network.is_whole(BOB));
-    };
-    (0..100).for_each(|_| bring(100, &mut network));
-    assert_eq!(network.close_reasons(BOB), []);
-    bring(1025, &mut network);
-    assert_eq!(network.close_reasons(BOB), [CloseReason::Violation("transactions that were not ordered")]);
+    }
+    assert_eq!(closings.borrow().len(), 1);
+    assert_eq!(network.close_reasons(ALICE), []);
+}
+
+/// Bob wants one link, and has it to Alice. Nothing passes her, and he learns of Carol only afterwards.
+#[test]
+fn a_full_peer_takes_no_outbound_slot_and_gains_no_new_draw_by_having_room_again() {
+    for lacking in [Features(0), Features(Features::ASK.0 | Features::CIRCUITS.0)] {
+        let mut network = Network::new(&[&[], &[ALICE], &[], &[]], |node, config| {
+            config.outbound = 1;
+            config.features = config.features.without(if node == ALICE { lacking } else { Features(0) });
+        });
+        [CAROL, DAVE].into_iter().for_each(|listener| network.introduce(BOB, listener));
+        let peers = [Room::Plenty, Room::Full, Room::Plenty, Room::Full].map(|room| {
+            network.pool(ALICE).room = room;
+            network.run_for(seconds(20));
+            network.peers(BOB, |_| true)
+        });
+        assert_eq!(peers.each_ref().map(|it| it.len()), [1, 2, 2, 2]);
+        assert_eq!(network.dials(BOB), 2);
+    }
 }

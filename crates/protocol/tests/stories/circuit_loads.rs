@@ -1,4 +1,4 @@
-//! What takes a full node more than one crossing to carry.
+//! Heavy loads and long lines through full nodes.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -65,10 +65,9 @@ fn and_with_the_peak() {
     assert!(keeps_up_with(7000), "it falls behind");
 }
 
-/// A known issue: `journal/bugs/open/N45-ferry-falls-behind.md`.
+/// N45.
 #[test]
-#[should_panic(expected = "it falls behind")]
-fn so_should_two_in_a_row() {
+fn so_do_two_in_a_row() {
     let mut network = around_a_full_node(&[&[], &[ALICE], &[4], &[BOB], &[ALICE]], |_, it| it.discovers = false);
     network.pool(4).room = Room::Full;
     network.starve(ALICE, milliseconds(100));
@@ -207,10 +206,9 @@ fn a_long_chain_under_one_stamp_crosses_though_its_holder_is_full_too() {
     time_to_hold(&mut network, &[CAROL], stamp, 40_000).unwrap();
 }
 
-/// A known issue: `journal/bugs/open/T81-distant-peers-take-turns.md`.
+/// T81.
 #[test]
-#[should_panic(expected = "they have not crossed")]
-fn large_payments_should_reach_all_of_five_distant_peers_in_time_too() {
+fn large_payments_reach_all_of_five_distant_peers_in_time_too() {
     let mut network = around_a_full_node(&[&[&[][..]][..], &[&[ALICE][..]; 5]].concat(), |_, it| it.discovers = false);
     network.starve(ALICE, milliseconds(300));
     network.run_for(seconds(15));

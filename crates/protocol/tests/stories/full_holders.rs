@@ -8,7 +8,7 @@ use tidewire_transaction::Transaction;
 use crate::bypass::around_a_full_node;
 use crate::network::Network;
 use crate::one_stamp::{family, time_to_hold};
-use crate::passages::row_of;
+use crate::rows::row_of;
 use crate::*;
 
 /// A node of a row has room while it is cut off, and is full again when that ends.
@@ -95,9 +95,9 @@ fn also_in_the_only_second_of_many_in_which_it_has_any() {
     assert!(network.holds_all(CAROL, &his));
 }
 
-/// Whenever Carol is invited, the present has moved on to some more of Bob's, which she leaves to the flood.
+/// Whenever Carol compares, the present has moved on to some more of Bob's, which she leaves to the flood.
 #[test]
-fn stamps_that_are_ahead_do_not_keep_its_crossings_from_the_past() {
+fn stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past() {
     let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
     network.set_clock_error(CAROL, 8000);
     let mut lead_ms = 0;

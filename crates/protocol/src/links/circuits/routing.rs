@@ -1,0 +1,306 @@
+//! When circuits are opened, and where they lead.
+//!
+//! 1. **Only a node with room opens them,** at one pace however many of its peers are full. So they cost nothing where all are.
+//! 2. **A carrier extends each link's circuits to all its other peers in turn.** Nothing tells it which of those are honest or
+//!    have no other way, so every two of them meet: within half a second for each peer that it has, if it is their only full one.
+//! 3. **Every other circuit stops short,** one carrier further each time, since a full node may be the only holder of something.
+//! 4. **A node refuses one** that comes from a peer of its own, by a path that it has a circuit on, or round a loop.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use sha2::{Digest, Sha256};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::trunk::{Hop, Leg, Role};
+use super::{Arrival, Circuits, End, KEPT, tell};
+use crate::context::{Context, Violation};
+use crate::links::{Link, Links, Peer};
+use crate::measure::TokenBucket;
+use crate::wire::{Features, Setup, Source, Step};
+use crate::{Instant, LinkId, Message, NodeKey, Salt};
+
+/// A node that has no room for just a moment will soon pass everything on as usual.
+const FULL_AFTER: Duration = Duration::from_secs(1);
+/// One that has just got room may soon have used it up.
+const FULL_FOR: Duration = Duration::from_secs(10);
+/// Between two openings through outbound peers, and again through inbound ones, so that strangers cannot make the former rare.
+const OPEN_INTERVAL: Duration = Duration::from_millis(500);
+/// What a link may ask for in a second, and save up for four. That is twice what its honest peers together would.
+const OPENS_PER_SECOND: f64 = 8.0;
+/// The most carriers on one circuit.
+const HOPS_MAX: u8 = 32;
+/// A carrier can state any round trip, which would stretch all that waits for the far end.
+const ROUND_TRIP_MAX_MS: u16 = 10_000;
+/// The circuits on one link, and those that end at the node, each of which costs as much as an inbound peer. The oldest makes way.
+const LEGS_MAX: usize = 128;
+const ENDS_MAX: usize = 64;
+/// How many openings are known again if they come round.
+const SEEN_MAX: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Routing {
+    routes: BTreeMap<LinkId, Route>,
+    /// Since when the pool has been full, and until when the node tells its peers that it is.
+    full_since: Option<Instant>,
+    carries_until: Option<Instant>,
+    /// When it last opened circuits, and through which inbound and outbound peer.
+    opened_at: Instant,
+    opened_through: [Option<LinkId>; 2],
+    /// The salts of the last openings that it has extended.
+    seen: VecDeque<Salt>,
+    /// Numbers labels and circuits.
+    serial: u64,
+}
+
+/// What is kept for one link.
+struct Route {
+    /// Keys the hash of a path, so that no other peer can have its circuits pass for this one's.
+    secret: [u8; 16],
+    opens: TokenBucket,
+    /// The links that its circuits have yet to be extended to in this round.
+    turns: Vec<LinkId>,
+    /// The node has yet to open any through it.
+    is_new: bool,
+    /// Of the node's own circuits through it: whether the last was to stop short, after how many carriers the last such did,
+    /// and the most that any has had in this round.
+    was_short: bool,
+    stopped_after: u8,
+    longest: u8,
+}
+
+impl Routing {
+    pub fn link_down(&mut self, link: LinkId) {
+        self.routes.remove(&link);
+    }
+
+    /// A circuit of the node's own has got so many carriers far.
+    pub fn reached(&mut self, link: LinkId, hops: u8) {
+        self.routes.entry(link).and_modify(|route| route.longest = route.longest.max(hops.min(HOPS_MAX)));
+    }
+
+    fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
+        self.routes.entry(link).or_insert_with(|| {
+            let opens = TokenBucket::full(4.0 * OPENS_PER_SECOND, OPENS_PER_SECOND, context.now);
+            let (turns, was_short, stopped_after, longest) = Default::default();
+            Route { secret: context.random.random(), opens, turns, is_new: true, was_short, stopped_after, longest }
+        })
+    }
+}
+
+impl Route {
+    /// How many carriers the node's next circuit may have.
+    fn next_hops(&mut self) -> u8 {
+        self.was_short = !self.was_short;
+        if self.was_short && self.stopped_after + 1 < self.longest {
+            self.stopped_after += 1;
+            return self.stopped_after;
+        }
+        if self.was_short && self.stopped_after > 0 {
+            (self.stopped_after, self.longest) = (0, 0);
+        }
+        HOPS_MAX
+    }
+
+    /// Adds this link to what has come over it.
+    fn extend(&self, setup: Setup, peer: &Peer) -> Setup {
+        let hash = Sha256::new().chain_update(self.secret).chain_update(setup.path.to_le_bytes()).finalize();
+        let round_trip_ms = u128::from(setup.round_trip_ms) + peer.round_trip().least().as_millis();
+        Setup {
+            features: setup.features.common(peer.features),
+            path: u64::from_le_bytes(std::array::from_fn(|at| hash[at])),
+            round_trip_ms: round_trip_ms.min(ROUND_TRIP_MAX_MS.into()) as u16,
+            ..setup
+        }
+    }
+}
+
+impl Circuits {
+    fn add_leg(&mut self, context: &mut Context, (link, label): Hop, role: Role) {
+        let legs = &mut self.trunks.entry(link).or_default().legs;
+        let oldest = legs.iter().min_by_key(|(_, leg)| leg.opened_at).map(|(&label, _)| label);
+        legs.insert(label, Leg::new(role, context.now));
+        if let Some(oldest) = oldest.filter(|_| legs.len() > LEGS_MAX) {
+            self.close(context, (link, oldest));
+        }
+    }
+
+    fn open(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer), role: Role, setup: Setup) -> Hop {
+        self.routing.serial += 1;
+        let hop = (link, 2 * self.routing.serial + u64::from(peer.link.greets_first));
+        self.add_leg(context, hop, role);
+        tell(context, hop, Step::Open(setup));
+        hop
+    }
+
+    fn on_path(&self, path: u64) -> Option<(&LinkId, &End)> {
+        self.ends.iter().find(|(_, end)| end.path == path)
+    }
+
+    /// Makes the node an end. If it then has too many, the link with the most loses its oldest.
+    fn add_end(&mut self, context: &mut Context, end: End) -> Arrival {
+        self.routing.serial += 1;
+        let circuit = LinkId::of_circuit(self.routing.serial);
+        self.add_leg(context, end.hop, Role::End(circuit));
+        self.ends.insert(circuit, end);
+        let beside = |end: &End| self.ends.values().filter(|other| other.hop.0 == end.hop.0).count();
+        let all = self.ends.iter().filter(|_| self.ends.len() > ENDS_MAX);
+        let surplus = all.max_by_key(|&(&circuit, end)| (beside(end), Reverse(circuit))).map(|(&circuit, _)| circuit);
+        self.ended.extend(surplus);
+        Arrival::Opened(circuit)
+    }
+}
+
+impl Links {
+    /// Whether the node tells its peers that it is full.
+    pub(in crate::links) fn is_carrier(&self) -> bool {
+        self.circuits.routing.carries_until.is_some()
+    }
+
+    pub fn tick_circuits(&mut self, context: &mut Context, is_full: bool) {
+        let (now, routing) = (context.now, &mut self.circuits.routing);
+        routing.full_since = routing.full_since.or(Some(now)).filter(|_| is_full);
+        let renewed = routing.full_since.filter(|&since| now - since >= FULL_AFTER).map(|_| now + FULL_FOR);
+        routing.carries_until = renewed.or(routing.carries_until).filter(|&until| now < until);
+        let is_carrier = self.is_carrier();
+        self.tell_fullness(context);
+        let is_over = |(_, leg): &(Hop, &Leg)| match leg.role {
+            Role::Opening(_) => (now - leg.opened_at).as_millis() > 2 * u128::from(ROUND_TRIP_MAX_MS),
+            Role::Carrier { .. } => !is_carrier,
+            Role::End(_) => false,
+        };
+        for hop in Vec::from_iter(self.circuits.legs().filter(is_over).map(|(hop, _)| hop)) {
+            self.circuits.close(context, hop);
+        }
+        self.circuits.prune(context, |link| self.peers.get(&link).is_some_and(|peer| peer.is_full()));
+        // Under a cap, cells go before the node's own uploads as often as after them.
+        if is_carrier && context.random.random() {
+            self.send_cells(context);
+        }
+        if !is_full && now - self.circuits.routing.opened_at >= OPEN_INTERVAL {
+            [false, true].into_iter().for_each(|is_outbound| self.open_next(context, is_outbound));
+        }
+    }
+
+    /// The number falls with each full node in a row, or a ring of them could keep it alive.
+    fn tell_fullness(&mut self, context: &mut Context) {
+        let is_able = |peer: &Peer| peer.features.has(Features::CIRCUITS);
+        let by_word_of =
+            |peer: &Peer| if is_able(peer) { peer.fullness.clamp(2, HOPS_MAX + 1) - 1 } else { HOPS_MAX + 1 };
+        let fullness = self.peers.values().filter(|_| self.is_carrier()).map(by_word_of).max().unwrap_or(0);
+        for (&link, peer) in self.peers.iter_mut().filter(|(_, peer)| is_able(peer)) {
+            if std::mem::replace(&mut peer.told_fullness, fullness) != fullness {
+                context.send(link, Message::Full(fullness));
+            }
+        }
+    }
+
+    fn open_next(&mut self, context: &mut Context, is_outbound: bool) {
+        let last = &mut self.circuits.routing.opened_through[usize::from(is_outbound)];
+        let is_fit = |it: &Peer| it.is_full() && it.is_outbound() == is_outbound && it.features.has(Features::CIRCUITS);
+        let full = self.peers.iter().filter(|(_, peer)| is_fit(peer));
+        let Some((&link, peer)) = full.min_by_key(|&(&link, _)| (Some(link) <= *last, link)) else { return };
+        *last = Some(link);
+        self.circuits.routing.opened_at = context.now;
+        // As many as will be kept are opened at once through a new carrier, since a backlog may be waiting.
+        let is_new = std::mem::take(&mut self.circuits.routing.route(context, link).is_new);
+        for _ in 0..if is_new { KEPT } else { 1 } {
+            let hops = self.circuits.routing.route(context, link).next_hops();
+            let setup = Setup { hops, ..own_setup(context, self.key) };
+            self.circuits.open(context, (link, peer), Role::Opening(setup.salt), setup);
+        }
+    }
+
+    pub(super) fn asked_to_open(
+        &mut self,
+        context: &mut Context,
+        hop @ (link, label): Hop,
+        setup: Setup,
+    ) -> Result<Option<Arrival>, Violation> {
+        let Some(peer) = self.peers.get(&link).filter(|it| it.features.has(Features::CIRCUITS)) else {
+            return Ok(None);
+        };
+        if label % 2 == u64::from(peer.link.greets_first) || self.circuits.leg(hop).is_some() {
+            return Err(Violation("a circuit with a label that is not free"));
+        }
+        let route = self.circuits.routing.route(context, link);
+        let (setup, is_within_rate) = (route.extend(setup, peer), route.opens.balance(context.now) >= 1.0);
+        route.opens.spend(is_within_rate.into());
+        let is_opener = |key| Source::of(key, &setup.salt) == setup.name;
+        let is_neighbour = is_opener(self.key) || self.iter().any(|(_, it)| is_opener(it.link.key));
+        let is_welcome = is_within_rate && !self.circuits.routing.seen.contains(&setup.salt);
+        let may_extend =
+            is_welcome && self.is_carrier() && setup.hops > 0 && (!is_neighbour || is_opener(peer.link.key));
+        if may_extend && self.extend(context, hop, Setup { hops: setup.hops - 1, ..setup }).is_some() {
+            return Ok(None);
+        }
+        if !is_welcome || is_neighbour || self.circuits.on_path(setup.path).is_some() {
+            tell(context, hop, Step::Close { hops: 0 });
+            return Ok(None);
+        }
+        let own = own_setup(context, self.key);
+        tell(context, hop, Step::Opened(own));
+        let end = End { probed_at: Some(context.now), ..self.new_end(context, hop, own.salt, setup) };
+        Ok(Some(self.circuits.add_end(context, end)))
+    }
+
+    /// Opens a circuit on to the next peer in turn, if there is any. Two listeners may have a link each way.
+    fn extend(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<()> {
+        let (key, turns) = (self.peers.get(&hop.0)?.link.key, &mut self.circuits.routing.route(context, hop.0).turns);
+        turns.retain(|link| self.peers.contains_key(link));
+        if turns.is_empty() {
+            let others = self.peers.iter().filter(|(_, it)| it.link.key != key && it.features.has(Features::CIRCUITS));
+            turns.extend(others.map(|(&link, _)| link));
+            // In a fixed order, those that stop short could always get the same turns.
+            turns.shuffle(&mut context.random);
+        }
+        let (next, role) = (turns.pop()?, Role::Carrier { onward: hop, is_opening: true });
+        let onward = self.circuits.open(context, (next, self.peers.get(&next)?), role, setup);
+        self.circuits.add_leg(context, hop, Role::Carrier { onward, is_opening: false });
+        self.circuits.routing.seen.truncate(SEEN_MAX - 1);
+        self.circuits.routing.seen.push_front(setup.salt);
+        Some(())
+    }
+
+    pub(super) fn opened(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<Arrival> {
+        let role = self.circuits.leg(hop)?.role;
+        let setup = self.circuits.routing.route(context, hop.0).extend(setup, self.peers.get(&hop.0)?);
+        match role {
+            Role::Carrier { onward, is_opening: true } => {
+                self.circuits.leg(hop)?.role = Role::Carrier { onward, is_opening: false };
+                tell(context, onward, Step::Opened(Setup { hops: setup.hops.saturating_add(1), ..setup }));
+                None
+            }
+            Role::Opening(salt) => {
+                self.circuits.routing.reached(hop.0, setup.hops);
+                let end = self.new_end(context, hop, salt, setup);
+                // Both ends may have opened one at once. Each keeps that with the lesser salt.
+                match self.circuits.on_path(end.path) {
+                    Some((_, twin)) if twin.peer.salt.0 <= end.peer.salt.0 => {
+                        self.circuits.close(context, hop);
+                        return None;
+                    }
+                    Some((&twin, _)) => self.circuits.ended.push(twin),
+                    None => {}
+                }
+                Some(self.circuits.add_end(context, end))
+            }
+            Role::Carrier { .. } | Role::End(_) => None,
+        }
+    }
+
+    fn new_end(&self, context: &mut Context, hop: Hop, own_salt: Salt, theirs: Setup) -> End {
+        // Nothing proves who is there, so it must not pass for anyone else.
+        let (key, round_trip) = (NodeKey(context.random.random()), Duration::from_millis(theirs.round_trip_ms.into()));
+        let link = Link::inbound(context.now, key, round_trip, own_salt);
+        let features = theirs.features.without(Features::ASK).without(Features::CHECK);
+        let peer = Peer::new(context, link, false, self.naming, (features, theirs.salt));
+        End { hop, path: theirs.path, peer, used_at: None, probed_at: None }
+    }
+}
+
+fn own_setup(context: &mut Context, key: NodeKey) -> Setup {
+    let (features, salt) = (context.config.features, context.new_salt());
+    Setup { hops: 0, features, salt, name: Source::of(key, &salt), path: 0, round_trip_ms: 0 }
+}
