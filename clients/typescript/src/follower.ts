@@ -65,6 +65,8 @@ export class Follower {
   #warnAt = 0;
 
   constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
+    if (new Set(options.keys?.map((key) => key.length)).size > 1)
+      throw new RangeError("the keys are not all of one size");
     this.#nodes = new Rotation(nodes);
     this.#options = options;
     this.#cursor = options.after;
@@ -123,8 +125,8 @@ export class Follower {
   }
 
   #page(place: Query): Promise<Answer> {
-    const { shard, shardBy, signal } = this.#options;
-    const query = { bodies: true, shard: shard?.join("/"), shard_by: shardBy, ...place };
+    const { shard, shardBy, keys, signal } = this.#options;
+    const query = { bodies: true, shard: shard?.join("/"), shard_by: shardBy, key_size: keys?.[0]?.length, ...place };
     return this.#nodes.current.request(PATH, "next", { query, body: this.#keys, signal });
   }
 

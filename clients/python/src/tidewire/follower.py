@@ -7,7 +7,7 @@ import contextlib
 import logging
 import time
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -51,13 +51,16 @@ class Follower:
         start: Literal["now"] | int | None = None,
         shard: tuple[int, int] | None = None,
         shard_by: Literal["id", "key"] | None = None,
-        keys: Iterable[bytes] | None = None,
+        keys: Collection[bytes] | None = None,
         follow: bool = True,
         patience: float = 30,
     ) -> None:
         self._nodes = as_nodes(nodes)
         self._cursor, self._start, self._follow, self._patience = after, start, follow, patience
-        self._filter = {"shard": "{}/{}".format(*shard) if shard else None, "shard_by": shard_by}
+        key_size, *other_sizes = {len(key) for key in keys or ()} or [None]
+        if other_sizes:
+            raise ValueError("the keys are not all of one size")
+        self._filter = {"shard": "{}/{}".format(*shard) if shard else None, "shard_by": shard_by, "key_size": key_size}
         self._keys = None if keys is None else b"".join(keys)
         self._given: OrderedDict[str, None] = OrderedDict()
         self._made_at = self._whole_at = self._glance_at = self._warn_at = time.monotonic()
