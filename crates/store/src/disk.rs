@@ -43,6 +43,10 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills the whole buffer, or fails.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Fills the whole buffer if the system has those bytes in memory, and says whether it did. Never waits for a device.
+    fn read_cached(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
     /// Writes all the bytes, or fails having written any number of them.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts it to this length.
@@ -145,6 +149,18 @@ impl File for fs::File {
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
+        const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+        let is_in_memory = || rustix::fs::fstatfs(self).is_ok_and(|found| found.f_type == TMPFS_MAGIC);
+        let size = match preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Err(Errno::OPNOTSUPP) if is_in_memory() => pread(self, &mut *buffer, offset),
+            size => size,
+        };
+        size == Ok(buffer.len())
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

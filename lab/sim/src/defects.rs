@@ -63,6 +63,10 @@ impl Protocol for Defective {
     type Message = Message;
     type Settings = Option<Defect>;
 
+    fn is_backlog(message: &Message) -> bool {
+        message.is_backlog()
+    }
+
     fn start(&defect: &Option<Defect>, boot: Boot) -> Self {
         Self { relay: Tidewire::start(&(), boot), defect, confirmations: vec![], late: None, answered: BTreeSet::new() }
     }

@@ -17,6 +17,10 @@ impl Protocol for Either {
     type Message = Message;
     type Settings = ();
 
+    fn is_backlog(message: &Message) -> bool {
+        message.is_backlog()
+    }
+
     fn start((): &(), mut boot: Boot) -> Self {
         let Some(role) = boot.role.take() else { return Self { relay: Tidewire::start(&(), boot), attacker: None } };
         boot.config = role.puppet_config(boot.config);

@@ -34,6 +34,10 @@ pub(crate) trait Protocol: Send {
     fn is_sure(&self) -> bool {
         self.is_ready()
     }
+    /// Whether a message brings part of a catch-up.
+    fn is_backlog(_: &Self::Message) -> bool {
+        false
+    }
     /// What it keeps of its address book.
     fn remembered(&self) -> Vec<Remembered> {
         Vec::new()
@@ -114,6 +118,10 @@ pub(crate) type Tidewire = Relay<LeanPool>;
 impl Protocol for Tidewire {
     type Message = Message;
     type Settings = ();
+
+    fn is_backlog(message: &Message) -> bool {
+        message.is_backlog()
+    }
 
     fn start((): &(), Boot { config, key, seed, pool, now, .. }: Boot) -> Self {
         Relay::new(config, key, seed, pool, now)

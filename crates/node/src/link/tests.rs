@@ -37,7 +37,7 @@ impl Bench {
             checker: None,
             inbox,
             turns: relay_turns(),
-            backlog_permits: Arc::new(Semaphore::new(BACKLOG_BODY_BATCHES_MAX)),
+            leisure: Leisure::default(),
             pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
         };
         Self { network, news, _store: (store, folder) }

@@ -9,12 +9,12 @@ mod shaper;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod window;
 
 use foldhash::HashMap;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_protocol::{Address, Connection, DIAL_TIMEOUT, Input, Instant, LinkId, RECEIVING_INTERVAL};
 use tidewire_scenario::{Conditions, Traffic, Way};
@@ -24,6 +24,7 @@ use crate::processor::Work;
 use crate::world::{World, key_of};
 use shaper::{Shaper, Turn};
 use socket::{Segment, Socket, Stage};
+use unread::{Inbox, Unread};
 use window::{Acknowledgement, PACKET, RETRY_MIN};
 
 /// The bytes of each step of opening a link: two of TCP's, whose headers are not counted, and three of Noise's.
@@ -50,7 +51,7 @@ pub(crate) struct Stack<'w, M> {
     /// The links written to since the last flush, and the bytes.
     unflushed: Vec<LinkId>,
     unflushed_bytes: usize,
-    unread: VecDeque<Unread<M>>,
+    unread: Inbox<M>,
     /// What has left, and when it will arrive.
     pub departed: Vec<(Instant, Packet<M>)>,
     pub traffic: Traffic,
@@ -86,12 +87,6 @@ enum Timer<M> {
     Nobody(Address, u32),
     /// Give the link up if it is still at this stage.
     Timeout(LinkId, Stage),
-}
-
-enum Unread<M> {
-    Segment(LinkId, Segment<M>),
-    Input(Box<Input>),
-    Served(LinkId),
 }
 
 /// What a process reads.
@@ -132,6 +127,11 @@ impl<M> Stack<'_, M> {
         }
     }
 
+    /// What has just been written is a batch of history.
+    pub fn mark_as_history(&mut self, link: LinkId) {
+        self.sockets.get_mut(&link).into_iter().for_each(Socket::mark_as_history);
+    }
+
     /// Returns what the writing has cost.
     pub fn flush(&mut self) -> Work {
         let work = Work::Written { frames: self.unflushed.len(), bytes: std::mem::take(&mut self.unflushed_bytes) };
@@ -154,16 +154,16 @@ impl<M> Stack<'_, M> {
         let mut links: Vec<_> = self.sockets.keys().copied().collect();
         links.sort_unstable();
         links.into_iter().for_each(|link| self.close(link));
-        self.unread.clear();
+        self.unread = Inbox::new();
         self.life += 1;
         self.is_listening = false;
     }
 
     pub fn read(&mut self) -> Option<News<M>> {
         loop {
-            let news = match self.unread.pop_front()? {
+            let news = match self.unread.pop()? {
                 Unread::Input(input) => Some(News::Input(*input)),
-                Unread::Served(link) => Some(News::Input(Input::Served(link))),
+                Unread::Served(link, _) => Some(News::Input(Input::Served(link))),
                 Unread::Segment(link, segment) => self.read_segment(link, segment),
             };
             if news.is_some() {
@@ -242,7 +242,7 @@ impl<'w, M> Stack<'w, M> {
             downlink: bandwidth.map(Shaper::new),
             unflushed: Vec::new(),
             unflushed_bytes: 0,
-            unread: VecDeque::new(),
+            unread: Inbox::new(),
             departed: Vec::new(),
             traffic: Traffic::default(),
             overhead: 0,
@@ -283,7 +283,7 @@ impl<'w, M> Stack<'w, M> {
                 Timer::Arrival(packet) => self.arrive_in_order(packet),
                 Timer::LateArrival(packet) => self.arrive(packet),
                 Timer::Nobody(_, life) if life != self.life => {}
-                Timer::Nobody(address, _) => self.unread.push_back(Unread::Input(Input::DialFailed(address).into())),
+                Timer::Nobody(address, _) => self.unread.push(Unread::Input(Input::DialFailed(address).into())),
                 Timer::Retry(link) => self.retry(link),
                 Timer::Timeout(link, stage) => self.time_out(link, stage),
             }
@@ -315,7 +315,7 @@ impl<'w, M> Stack<'w, M> {
     fn time_out(&mut self, link: LinkId, stage: Stage) {
         if let Some(socket) = self.sockets.get(&link).filter(|socket| socket.stage == stage) {
             let failure = socket.dialled.clone().map(|address| Unread::Input(Input::DialFailed(address).into()));
-            self.unread.extend(failure);
+            failure.into_iter().for_each(|failure| self.unread.push(failure));
             self.close(link);
         }
     }
@@ -348,8 +348,8 @@ impl<'w, M> Stack<'w, M> {
                 self.departed.push((now + self.world.latency(from, to), packet));
             }
         }
-        while socket.take_served() {
-            self.unread.push_back(Unread::Served(link));
+        while let Some(is_history) = socket.take_served() {
+            self.unread.push(Unread::Served(link, is_history));
         }
     }
 
@@ -434,7 +434,7 @@ impl<'w, M> Stack<'w, M> {
         if let Some(news) = self.sockets.get_mut(&link).and_then(|socket| socket.incoming.arrive(segment.size)) {
             self.acknowledge(link, from, news, segment.released_at);
         }
-        self.unread.push_back(Unread::Segment(link, segment));
+        self.unread.push(Unread::Segment(link, segment));
     }
 }
 

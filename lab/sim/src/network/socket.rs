@@ -46,8 +46,8 @@ pub(super) struct Socket<M> {
     is_mid_frame: bool,
     /// An acknowledgement that takes longer than this shows a queue.
     round_trip_max: Duration,
-    /// Where in the stream each unreported body batch ends.
-    body_batches: VecDeque<u64>,
+    /// Where in the stream each unreported body batch ends, and whether it is history.
+    body_batches: VecDeque<(u64, bool)>,
     // How far the outgoing stream has come through each of its stages.
     written: u64,
     released: u64,
@@ -66,12 +66,13 @@ pub(super) struct Segment<M> {
     pub released_at: Instant,
     /// How much later it arrives for having been lost and sent again.
     pub resent_ms: u32,
+    pub is_history: bool,
 }
 
 impl<M> Segment<M> {
     /// One that is all overhead.
     pub fn new(content: Content<M>, size: usize) -> Self {
-        Self { content, size, overhead: size, released_at: Instant::default(), resent_ms: 0 }
+        Self { content, size, overhead: size, released_at: Instant::default(), resent_ms: 0, is_history: false }
     }
 }
 
@@ -118,7 +119,12 @@ impl<M> Socket<M> {
                 self.push(Segment { overhead, ..Segment::new(Content::Frame(vec![message]), size + overhead) });
             }
         }
-        self.body_batches.extend(is_body_batch.then_some(self.written));
+        self.body_batches.extend(is_body_batch.then_some((self.written, false)));
+    }
+
+    pub fn mark_as_history(&mut self) {
+        self.waiting.back_mut().into_iter().for_each(|segment| segment.is_history = true);
+        self.body_batches.back_mut().into_iter().for_each(|(_, is_history)| *is_history = true);
     }
 
     pub fn push(&mut self, segment: Segment<M>) {
@@ -170,9 +176,9 @@ impl<M> Socket<M> {
         self.acknowledged = Acknowledgement { arrived: arrived + bytes, limit: limit.max(news.limit) };
     }
 
-    /// Whether one more body batch has been handed to the kernel.
-    pub fn take_served(&mut self) -> bool {
-        self.body_batches.pop_front_if(|&mut end| end <= self.sent + UNSENT_MAX).is_some()
+    /// If one more body batch has been handed to the kernel, whether it was history.
+    pub fn take_served(&mut self) -> Option<bool> {
+        self.body_batches.pop_front_if(|&mut (end, _)| end <= self.sent + UNSENT_MAX).map(|(_, is_history)| is_history)
     }
 
     /// Whether a deaf attacker has stopped reading.
