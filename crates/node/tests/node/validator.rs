@@ -1,9 +1,12 @@
 //! Nodes with a validity rule. The example in `crates/payments` has the tests on whole processes.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 use std::thread;
-use tidewire_node::{Config, Node, Refusal, StartError, SystemClock, Validator, WallClock};
+use tidewire_node::{Config, Interceptor, Node, Refusal, StartError, SystemClock, Validator, WallClock};
+use tidewire_protocol::wire::{Cell, Reason, Step};
+use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, eventually, payment};
@@ -162,4 +165,32 @@ fn what_is_held_is_not_checked_again_even_after_a_restart() {
     node.accept(&held);
     node.restart(|_| {}).accept(&held);
     assert_eq!(rule.begun.load(SeqCst), 1);
+}
+
+/// Answers each probe with a cell that carries what the rule refuses.
+#[derive(Default)]
+struct Smuggler(VecDeque<Output>);
+
+impl Interceptor for Smuggler {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        if let Input::Received { link, message: Message::Probe(_) } = input {
+            let step = Step::Carry(Message::Bodies { reason: Reason::Pulled, transactions: vec![wrap("bad")] });
+            self.0.push_back(Output::Send { link, message: Cell { label: 2, step }.into() });
+        }
+        self.0.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.0.pop_front()
+    }
+}
+
+#[test]
+fn what_comes_along_a_circuit_meets_the_rule_too() {
+    let smuggler = TestNode::start_behind(Some(Box::<Smuggler>::default()), |config| {
+        config.validator = Some(Arc::<Rule>::default());
+    });
+    let rule = Arc::<Rule>::default();
+    let _node = start(&rule, Some(&smuggler));
+    eventually("it reaches the rule", || rule.begun.load(SeqCst) > 0);
 }

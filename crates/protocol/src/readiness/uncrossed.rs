@@ -1,9 +1,9 @@
 //! Whether something may be waiting beyond a full peer, which leaves all stamps [unproven](super::unproven).
 //!
-//! A circuit goes at its carrier's pace, and its far end is no witness. So that holds for a while once one has brought something.
+//! A circuit goes at its carrier's pace, and its far end is no witness. So that holds for a while once one has begun on a backlog.
 //! It also holds beside a full peer that is of the last release or leads to one, since neither circuits nor questions get through.
 //!
-//! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a backlog.
+//! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large one.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -17,6 +17,8 @@ const AWAITED_FOR: Duration = Duration::from_secs(20);
 /// As for any stranger, 100 a second are a backlog.
 const BACKLOG_FROM: f64 = 500.0;
 const BACKLOG_MEMORY: Duration = Duration::from_secs(5);
+/// Fewer cross in a few round trips, and may be no more than a batch that the flood has missed.
+const SURPLUS_FROM: f64 = 32.0;
 
 pub(super) struct Uncrossed {
     until: Option<Instant>,
@@ -36,12 +38,14 @@ impl Uncrossed {
 }
 
 impl Readiness {
-    /// Something has been admitted that came through this full peer.
-    pub fn crossed(&mut self, now: Instant, link: LinkId) {
+    /// Something has been admitted that came through this full peer. Its far end has so many more, or it `is_tardy` if it has
+    /// been long in coming.
+    pub fn crossed(&mut self, now: Instant, link: LinkId, surplus: f64, is_tardy: bool) {
         self.uncrossed.crossed.add(now, 1);
-        match self.uncrossed.crossed.count(now) > BACKLOG_FROM {
-            true => self.uncrossed.until = Some(now + AWAITED_FOR),
-            false => self.may_be_beyond(now, link),
+        if self.uncrossed.crossed.count(now) > BACKLOG_FROM {
+            self.uncrossed.until = Some(now + AWAITED_FOR);
+        } else if surplus >= SURPLUS_FROM || is_tardy {
+            self.may_be_beyond(now, link);
         }
     }
 

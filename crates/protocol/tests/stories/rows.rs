@@ -148,7 +148,19 @@ fn nor_do_many_that_take_turns() {
 /// T43.
 #[test]
 fn nor_do_many_that_have_room_and_pass_nothing_on() {
-    let strangers = MALLORY..MALLORY + 40;
+    cross_among(40);
+}
+
+/// A known issue: `journal/bugs/open/T43-strangers-dilute-the-crossings.md`.
+#[test]
+#[ignore = "it takes over a minute"]
+#[should_panic(expected = "they have not crossed")]
+fn nor_should_they_if_they_take_all_other_inbound_slots() {
+    cross_among(118);
+}
+
+fn cross_among(count: usize) {
+    let strangers = MALLORY..MALLORY + count;
     let seeds = Vec::from_iter((0..strangers.end).map(|node| if node == ALICE { &[][..] } else { &[ALICE] }));
     let mut network = around_a_full_node(&seeds, |_, config| config.discovers = false);
     strangers.for_each(|node| {

@@ -5,6 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::Room;
 
 use crate::bypass::around_a_full_node;
+use crate::interceptors::never_announce;
 use crate::network::Network;
 use crate::*;
 
@@ -57,13 +58,20 @@ fn a_stranger_that_plays_a_carrier_leaves_no_stamp_unproven() {
 }
 
 /// Each dials four others, so none is linked with all the peers of a full one.
-#[test]
-fn nor_do_full_nodes_whose_peers_have_other_ways_though_stamps_are_late() {
+/// The flood misses so many batches in a hundred. Returns how often a node with room would not deny everything.
+fn doubters_beside_full_nodes(missed: u32) -> usize {
     let seeds = Vec::from_iter((0..14).map(|node| [1, 2, 3, 5].map(|step| (node + step) % 14)));
     let mut network = Network::new(&Vec::from_iter(seeds.iter().map(|it| &it[..])), |_, it| it.discovers = false);
     let (sound, mut random) = (Vec::from_iter(3..14), ChaCha8Rng::seed_from_u64(3));
     network.run_for(seconds(25));
     (0..3).for_each(|node| network.pool(node).room = Room::Full);
+    for &node in &sound {
+        let mut random = ChaCha8Rng::seed_from_u64(node as u64);
+        network.intercept(
+            node,
+            move |to, it| if random.random_ratio(missed, 100) { never_announce(to, it) } else { Some(it) },
+        );
+    }
     let mut doubters = 0;
     for _ in 0..300 {
         network.load_with(&sound, 1000, milliseconds(100), |it| {
@@ -71,5 +79,15 @@ fn nor_do_full_nodes_whose_peers_have_other_ways_though_stamps_are_late() {
         });
         doubters += sound.iter().filter(|&&node| !denies_all(&network, node)).count();
     }
-    assert_eq!(doubters, 0);
+    doubters
+}
+
+#[test]
+fn nor_do_full_nodes_whose_peers_have_other_ways_though_stamps_are_late() {
+    assert_eq!(doubters_beside_full_nodes(0), 0);
+}
+
+#[test]
+fn nor_though_circuits_bring_some_of_what_the_flood_misses() {
+    assert_eq!(doubters_beside_full_nodes(2), 0);
 }
