@@ -41,6 +41,8 @@ const IDLE_MAX: Duration = Duration::from_secs(120);
 /// Each circuit that is in use is probed so often, and so are all others together. No two probes are closer than the second.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_GAP: Duration = Duration::from_millis(60);
+/// A stranger is granted as much as one of so many outbound peers.
+const STRANGERS_SHARERS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Circuits {
@@ -166,6 +168,16 @@ impl Links {
     /// The link that a circuit leaves by. Any other link is its own.
     pub fn first_link(&self, link: LinkId) -> LinkId {
         self.circuits.ends.get(&link).map_or(link, |end| end.hop.0)
+    }
+
+    /// Among how many a peer shares what is granted unearned. Outbound peers share one such allowance, and the circuits through
+    /// them another, so one that is the only way is not held to a stranger's part.
+    pub fn sharers(&self, link: LinkId) -> usize {
+        match self.get(self.first_link(link)).is_some_and(Peer::is_outbound) {
+            true if link.is_circuit() => self.circuits.ends.len(),
+            true => self.outbound_count(),
+            false => STRANGERS_SHARERS,
+        }
     }
 
     pub fn receive_cell(
