@@ -46,7 +46,8 @@ Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](decisions/windows.md) | How many requests may be open with one peer |
 | [saying-busy](decisions/saying-busy.md), [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md), [arrears](decisions/arrears.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
-| [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair |
+| [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair. Superseded |
+| [circuits](decisions/circuits.md) | Linking round a full node, or through it |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [suppliers](decisions/suppliers.md) | How much of a backlog a comparison lists, and with which peer |

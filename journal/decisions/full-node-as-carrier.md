@@ -1,6 +1,6 @@
 # A full node as a mere carrier
 
-**Status:** current.
+**Status:** superseded by [circuits](circuits.md), which finished this trial and replaced the ferry.
 
 The ferry compares and orders on its own, and has had to learn again most of what the repair knows. So we tried a full node that only carries the ordinary repair's messages.
 The trial is not in the product.
@@ -13,7 +13,7 @@ Each end kept a peer for the tunnel, which the repair could look up but which wa
 | | The ferry | The trial |
 |---|---|---|
 | The stories of chains, large slices, the peak and long lines | Pass | Pass, with none of the ferry's walks or loads |
-| [T81](../bugs/open/T81-distant-peers-take-turns.md), its seed 100983, and what is left of [T34](../bugs/open/T34-ferry-unsettles-sound-peers.md) | Fail | Pass |
+| [T81](../bugs/closed/T81-distant-peers-take-turns.md), its seed 100983, and what is left of [T34](../bugs/closed/T34-ferry-unsettles-sound-peers.md) | Fail | Pass |
 | Small worlds whose best linked node is full | Up to one in 100 is late | None of 400 |
 
 It is the better way through one full node, since all pairs are served at once, and each has several pulls on their way.

@@ -53,6 +53,6 @@ Each node is asked all along for what it must not deny, and each release stops o
 | 4 | `9cf78edf`, with the fixes of delivery | No promise broken |
 | 5 | `6e014b79`, with digests that compare first | No promise broken. No OK was lost, and none of 6,710 lookups was denied wrongly |
 
-A full node carried 100 payments each way in all four mixed arrangements (`full_node_carries_between_releases`).
+A full node carried 100 payments each way in all four mixed arrangements (`full_node_carries_between_releases`, until [circuits](circuits.md) replaced the ferry).
 Three nodes of 0.1.0 with 9,000 payments were stopped together and started as this release, once. They became ready, with equal digests of all 9,000.
 A real node of 0.1.0 was refused in both directions. Its own log says only that it has no peer.

@@ -1,6 +1,6 @@
 # N52: over long lines a ferry's loads shrank to one payment
 
-- **State.** Fixed. It came with the fix of [N45](../open/N45-ferry-falls-behind.md), and was in no release.
+- **State.** Fixed. It came with the fix of [N45](N45-ferry-falls-behind.md), and was in no release.
 - **Found by** an attack on that fix.
 - **How it showed.** Over two lines with a round trip of 550 ms, under one payment a second crossed a full node.
 - **Cause.** A load that took over a second was halved, however long the lines were. Each crossing used to begin at 64 again, but now kept what the last had left.

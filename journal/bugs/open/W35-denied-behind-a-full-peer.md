@@ -1,7 +1,7 @@
 # W35: a node denied what could not get past a full peer
 
-- **State:** partly fixed. It was one of [W1](../closed/W1-denials-while-behind.md)'s holes.
-- **What you may still see:** Beyond a full peer of `c1710f9c`, a payment may be denied until it has crossed. [None crosses](#still-open) over 17 full nodes in a row.
+- **State:** partly fixed. It was one of [W1](../closed/W1-denials-while-behind.md)'s holes. The ferry that this page describes has since been replaced by [circuits](../../decisions/circuits.md).
+- **What you may still see:** During an upgrade, a payment [may be denied](#still-open) beyond a full peer. None crosses over 32 full nodes in a row.
 - **How it showed:** A full node was all that linked a payment's holder with the rest. A node that it dialled, or that also had a whole outbound peer, denied the payment for as long as it stayed full.
   A node whose only outbound peer it was, and that had an inbound one, denied from when it left until just after it was back.
 - **Cause:** Nothing passes a full node, and its doubt is only a word. A word counts only if all outbound peers give it, and it was forgotten with the link.
@@ -16,7 +16,7 @@
   - Passing on only words, such as counts or IDs, was given up on paper. An inbound peer that names what it turned away says nothing that a stranger cannot, so either strangers stop denials for free or the honest are ignored.
     Referring the peers to each other fails where neither listens, or discovery is off.
   - Ordering only the slices in which the giver has more. Chains on both sides then crossed by a few slices at a time, since their parents lay in the others.
-- **Attacked:** With liars as strangers and as givers, which found [H30](../closed/H30-liars-use-the-ferry.md), and with wrong clocks at peak load, which found [T34](T34-ferry-unsettles-sound-peers.md).
+- **Attacked:** With liars as strangers and as givers, which found [H30](../closed/H30-liars-use-the-ferry.md), and with wrong clocks at peak load, which found [T34](../closed/T34-ferry-unsettles-sound-peers.md).
   All eight nodes of a mesh full at once, and a heal of chains beside two full nodes, went as without the ferry. A node with too thin an uplink accepted up to 5% fewer. Among late stamps, each full node's surveys cost about 130 kB/s.
   Where 150 nodes had only a full hub to dial, over a quarter of their copies of 4,000 payments had not come after a minute. None was denied.
   Five real nodes ran around a full pool or disk at up to 800 tx/s, some with a node of 0.1.0 or without the feature. All had crossed 5 s after the load, unless the ferry or the giver lacked it.
@@ -66,10 +66,11 @@
 
 ## Still open
 
-`nor_should_it_be_denied_if_that_peer_is_of_the_last_release` and `so_should_they_a_row_of_eighteen` are expected to fail.
+Between releases only a direct link carries, and [a node doubts](../../decisions/circuits.md#between-releases) beside a full outbound peer that cannot carry for it. What is left is as if beyond a partition:
 
-- **The full node is of `c1710f9c`,** which forwards no question. Until something crosses, it sends the same bytes whether or not a payment lies beyond it. To deny nothing beside it would let one small pool stop all its peers' 404s for as long as an upgrade takes.
-- **More than 17 full nodes in a row.** That is a chosen limit, and to lift it only moves it. With 256 allowed, rows of 18, 22 and 28 were crossed in 28 to 45 s, and rows of 36 and 52 not in three minutes.
-  A question must be answered within 5 s, or a silent peer could hold a crossing for longer, and some row is too long for any such time. The limit was left, since it also bounds how many nodes one stranger's Extend ties up.
-- The time until a first crossing. A far end is drawn at random, so among thousands of full nodes the few with room may never meet.
-  A node with a thin uplink takes part only in its turns, and liars among a full node's peers can delay a crossing, or take all its passages.
+- **The full node has only dialled in**, and it, the holder or the node that is asked is of `c1710f9c`. Any stranger could say the same. `questions::nor_should_it_be_if_that_peer_has_only_dialled_in` is expected to fail.
+- **It is of `c1710f9c`, and has over 33 peers.** It then says nothing that shows it to be full.
+- **More than 32 full nodes in a row.** That is a chosen limit, which bounds how many nodes one stranger's circuit ties up.
+- A far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.
+
+The first two now last until the node has room, is upgraded or is linked round. With the ferry they lasted until the payment had crossed.

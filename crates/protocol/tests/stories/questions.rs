@@ -206,6 +206,21 @@ fn nor_is_it_denied_if_that_peer_is_of_the_last_release() {
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
 }
 
+/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn nor_should_it_be_if_that_peer_has_only_dialled_in() {
+    let older = Features::ALL.without(Features::ASK).without(Features::CIRCUITS);
+    let mut network = Network::new(&[&[], &[ALICE, 3], &[], &[CAROL]], |node, config| {
+        config.features = if node == BOB { older } else { Features::ALL };
+    });
+    network.pool(BOB).room = Room::Full;
+    network.run_for(seconds(10));
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(10));
+    assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
+}
+
 #[test]
 fn nor_if_its_holder_is_of_the_last_release_and_that_ends_with_the_upgrade() {
     let mut network = Network::new(&[&[], &[0], &[1], &[], &[2, 3]], |_, _| {});

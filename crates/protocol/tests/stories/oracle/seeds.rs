@@ -27,6 +27,8 @@ macro_rules! known_to_fail {
 }
 
 cured! {
+    a_dialler_dies_while_the_disk_is_full: 2669,
+    a_burst_crosses_a_distant_full_node_before_it_expires: 7102617,
     a_capped_node_of_a_ring_dies: 1262,
     the_tail_of_a_backlog_is_not_denied_three_links_on: 3554,
     deliveries_of_what_was_shown_later_put_off_the_timeout: 856,
@@ -96,6 +98,5 @@ known_to_fail! {
 // `journal/bugs/open/T33-unproven-for-a-lifetime.md`
 known_to_fail! {
     a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
-    a_dialler_dies_while_the_disk_is_full: 2669 breaks UnsureAfterLoss,
     a_seed_dies_while_reads_fail: 1914 breaks UnsureAfterLoss,
 }

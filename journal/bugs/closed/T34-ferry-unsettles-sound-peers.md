@@ -1,6 +1,6 @@
 # T34: a ferry had sound peers stop denying, and its takers' readiness flap
 
-- **State:** partly fixed. It came with [W35](W35-denied-behind-a-full-peer.md)'s fix, and was in no release.
+- **State:** fixed by [circuits](../../decisions/circuits.md), whose far ends are no suppliers. `circuit_attacks::so_does_one_that_began_empty_and_is_brought_late_stamps` failed before. The rest of this page is of the ferry.
 - **How it showed,** in stories:
   1. Nine nodes of a young network, two of them full, at 7,000 tx/s with a quarter of the stamps up to 100 s wrong. The other seven lacked nothing, yet would have given `not_ready` for 404 in 14% of all looks. Without feature 32 they never did.
      With nodes' clocks 20 s wrong it was 28%.
