@@ -20,7 +20,7 @@ impl Key {
 }
 
 /// What makes one node's names, or one pull's, unlike all others.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Salt(pub [u64; 2]);
 
 impl Salt {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Readiness;
 use super::absence::TIMEOUT;
 use super::witness::Witness;
-use crate::{Instant, LinkId};
+use crate::Instant;
 
 /// So a peer that lies again and again takes the node out of service for a twentieth of the time.
 const REGAINED_AT_ONE_IN: u32 = 19;
@@ -47,13 +47,12 @@ impl Readiness {
         self.behind.stragglers_until = Some(now + TIMEOUT);
     }
 
-    /// No whole message has come from the `silent` for a lease.
-    pub(super) fn review_if_behind(&mut self, now: Instant, silent: &[LinkId]) {
+    pub(super) fn review_if_behind(&mut self, now: Instant) {
         if self.paused_at.is_none() && self.behind.stragglers_until.take_if(|until| now >= *until).is_some() {
             self.witnesses.values_mut().for_each(Witness::forget_pause);
         }
-        let is_straggler = |(link, it): (&LinkId, &Witness)| !it.is_covered_since_pause() && !silent.contains(link);
-        let has_straggler = self.paused_at.is_none() && self.witnesses.iter().any(is_straggler);
+        let is_straggler = |it: &Witness| !it.is_covered_since_pause() && !it.is_silent;
+        let has_straggler = self.paused_at.is_none() && self.witnesses.values().any(is_straggler);
         let is_source = |it: &&Witness| it.is_binding && it.record.is_lacking(now) && it.lag.is_delivering(now);
         let sources = || self.trusted().filter(|it| !it.is_stranger).filter(is_source);
         let (is_coming, is_coming_fast) = (sources().next().is_some(), sources().any(|it| it.lag.is_supplying(now)));

@@ -52,14 +52,13 @@ impl Readiness {
         (std::mem::replace(told, sources.clone()) != sources).then_some(sources)
     }
 
-    /// `silent` are the links that may have died.
-    pub(super) fn find_bypasses(&mut self, now: Instant, silent: &[LinkId]) {
+    pub(super) fn find_bypasses(&mut self, now: Instant) {
         let links_to = |named: &[Source], salt: &Salt| {
             // A peer that has shown more than has come from it is no way round.
-            let is_live = |link, peer: &Witness| !silent.contains(link) && !peer.record.is_overdue(now);
+            let is_live = |peer: &Witness| !peer.is_silent && !peer.record.is_overdue(now);
             let link_to = |&name: &Source| {
                 let mut twins = self.witnesses.iter().filter(|(_, it)| Source::of(it.identity.key, salt) == name);
-                twins.find(|(link, it)| is_live(link, it)).map(|(&link, _)| link)
+                twins.find(|(_, it)| is_live(it)).map(|(&link, _)| link)
             };
             named.iter().map(link_to).collect::<Option<_>>()
         };

@@ -11,13 +11,11 @@
 //!    outbound peer is not sure. If nodes are unsure only because of each other, that distance grows until the word is dropped.
 //!    By the nearest reason, one node's caveat would keep all that dial it and each other unsure until it expires.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use tidewire_transaction::Slice;
 
-use super::absence::{Absence, TIMEOUT};
+use super::absence::Absence;
 use super::debts::RETURN_TIME;
-use super::identity::Identity;
 use super::unproven::hull;
 use super::witness::Witness;
 use super::{Debt, Readiness};
@@ -49,27 +47,17 @@ pub(super) struct Caveats {
     pub unread: Option<SliceRange>,
     /// From where on it has left something out, since it is stopping.
     pub unadmitted_from: Option<Slice>,
-    unsaid: Option<Unsaid>,
     /// Those of peers that may only be restarting, oldest first, each with until when it counts.
     left: VecDeque<(Instant, Caveat)>,
     /// Earlier stamps have expired, whatever a peer says of them.
     alive_from: Slice,
 }
 
-/// What peers may have held that refused to say, or were slow to, and have left.
-struct Unsaid {
-    range: SliceRange,
-    /// If it was just one that was slow, which ends this by coming back and answering.
-    peer: Option<Identity>,
-    /// Until then it may only be restarting.
-    until: Instant,
-}
-
 /// What is the same for all peers that are told at one moment. Working it out for each would take time by the square of the links.
 pub(crate) struct Grounds {
     passed_on: Caveat,
-    /// What each peer leaves unproven at the node itself, once that has been needed.
-    linked: OnceCell<Vec<(NodeKey, SliceRange)>>,
+    /// What each peer leaves unproven at the node itself.
+    linked: Vec<(NodeKey, SliceRange)>,
 }
 
 /// What is told of stamps that keep changing is rounded outwards, to so many slices.
@@ -86,11 +74,6 @@ impl Witness {
         let is_unproven_in = |stamps| debt.unproven().is_some_and(|it| it.within(stamps).width() > 0);
         self.unread().is_some_and(|it| debt.is_certain_in(it))
             || self.caveats.unread_heard.flatten().is_some_and(is_unproven_in)
-    }
-
-    /// Whether a comparison of all stamps has ended on this link, and all has come that it showed.
-    fn has_answered_for_all(&self) -> bool {
-        self.record.is_settled_anew() && self.record.unresolved.is_empty()
     }
 }
 
@@ -120,10 +103,10 @@ impl Readiness {
         if self.witnesses.get(&link).is_some_and(|it| it.caveats.unread_heard.is_none()) {
             self.cover_if_readable(now, link, caveat.0[0]);
         }
-        let is_needed = !self.has_sure_peer();
+        let is_needed = !self.has_sure_peer() && self.is_trusted(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         let is_taken_back = caveat.0[0].is_none() && witness.caveats.heard.0[0].is_some();
-        witness.caveats.lesser = (is_taken_back && is_needed && witness.is_outbound()).then_some((caveat, now));
+        witness.caveats.lesser = (is_taken_back && is_needed).then_some((caveat, now));
         if witness.caveats.lesser.is_some() {
             witness.record.begin_anew(now);
             caveat.0[0] = witness.caveats.heard.0[0];
@@ -163,8 +146,7 @@ impl Readiness {
         let is_waiting = || doubt > 1 || self.is_owed(now, Some(key));
         let unverified =
             (has_room && is_lasting && is_waiting()).then_some(SliceRange { start: Slice(0), end: self.end });
-        let linked = || grounds.linked.get_or_init(|| self.unproven_by_each(true).collect());
-        let linked = (doubt <= 1 || unverified.is_some()).then(linked).into_iter().flatten();
+        let linked = (doubt <= 1 || unverified.is_some()).then_some(&grounds.linked).into_iter().flatten();
         let linked = linked.filter(|(of, _)| *of != key).map(|&(_, range)| range);
         let unadmitted = self.caveats.unadmitted_from.map(|start| SliceRange { start, end: self.latest_stamp() });
         let changing = hull(linked.chain(unverified).chain(self.uncrossed()).chain(unadmitted)).map(|it| SliceRange {
@@ -172,7 +154,7 @@ impl Readiness {
             end: Slice(it.end.0.next_multiple_of(ROUNDED_TO)).min(SliceRange::END_MAX),
         });
         let Caveat(mut ranges) = if is_outbound { Caveat::default() } else { grounds.passed_on };
-        ranges[0] = hull(self.caveats.own.into_iter().chain(self.caveats.unread).chain(self.unsaid()).chain(changing));
+        ranges[0] = hull(self.caveats.own.into_iter().chain(self.caveats.unread).chain(changing));
         let told = &mut self.witnesses.get_mut(&link)?.caveats.told;
         (std::mem::replace(told, Caveat(ranges)) != *told).then_some(*told)
     }
@@ -180,11 +162,7 @@ impl Readiness {
     /// The stamps that are unproven by the word of peers.
     pub(super) fn unproven_by_word(&self) -> Option<SliceRange> {
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        hull(self.words_that_count().0.into_iter().flatten().map(|range| range.within(stamps)).chain(self.unsaid()))
-    }
-
-    fn unsaid(&self) -> Option<SliceRange> {
-        self.caveats.unsaid.as_ref().map(|it| it.range)
+        hull(self.words_that_count().0.into_iter().flatten().map(|range| range.within(stamps)))
     }
 
     /// Must come before a lapse can end.
@@ -197,9 +175,6 @@ impl Readiness {
         let is_needed = !self.has_sure_peer();
         self.witnesses.values_mut().for_each(|witness| witness.caveats.tick(is_needed, catching_up_to));
         self.caveats.alive_from = alive_from;
-        let is_back =
-            |peer: &Identity| self.witnesses.values().any(|it| it.identity.is(peer) && it.has_answered_for_all());
-        self.caveats.unsaid.take_if(|it| now >= it.until || it.peer.as_ref().is_some_and(is_back));
         self.caveats.left.retain(|&(until, _)| now < until);
     }
 
@@ -211,26 +186,6 @@ impl Readiness {
     /// A peer is about to leave, and may only be restarting, so its caveat counts a little longer.
     pub(super) fn keep_caveat(&mut self, now: Instant, link: LinkId) {
         let Some(witness) = self.witnesses.get(&link) else { return };
-        // A catch-up waits for such a peer itself.
-        let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        let is_mute = witness.is_binding && witness.record.is_mute();
-        // One that is back from an absence may hold what nobody else does. On a new link it has had no time to be late.
-        let is_new = !witness.record.unresolved.has_compared || witness.doubt > 0 && !witness.is_known;
-        let was_brief = witness.has_hung_up && is_new;
-        let under_way = witness.record.under_way().filter(|_| was_brief && witness.is_outbound());
-        let unresolved = hull(witness.record.unresolved.unproven(false).into_iter().chain(under_way));
-        let unsaid = if is_mute { Some(stamps) } else { unresolved };
-        if let Some(range) = unsaid.filter(|_| !witness.is_stranger && self.absence.is_none()) {
-            let (mut range, mut peer) = (range.within(stamps), Some(witness.identity.clone()).filter(|_| !is_mute));
-            let lasts = if is_mute || self.is_trusted(link) { TIMEOUT } else { witness.lag.supply_lasts(now) };
-            let mut until = now + lasts;
-            if let Some(earlier) = &self.caveats.unsaid {
-                until = until.max(earlier.until);
-                range = hull([range, earlier.range]).unwrap_or(range);
-                peer = peer.filter(|_| earlier.peer.as_ref().is_some_and(|it| witness.identity.is(it)));
-            }
-            self.caveats.unsaid = Some(Unsaid { range, peer, until });
-        }
         let caveat = heeded(witness, self.is_trusted(link) && self.is_unanimous());
         if !caveat.is_empty() && !self.has_sure_peer() {
             self.caveats.left.push_back((now + RETURN_TIME, caveat));
@@ -247,7 +202,8 @@ impl Readiness {
             let from = if at == farthest + 1 { 0 } else { at - 1 };
             *range = hull(words[from..at].iter().flatten().copied());
         }
-        Grounds { passed_on, linked: OnceCell::new() }
+        let linked = self.witnesses.values().filter_map(|it| Some((it.identity.key, it.unproven_for_peers?)));
+        Grounds { passed_on, linked: linked.collect() }
     }
 
     fn words_that_count(&self) -> Caveat {

@@ -1,8 +1,8 @@
 //! What peers had shown when they left.
 //!
-//! A debt ends when the node holds as many, each [sample](super::sample) and all of the [outline](super::outline), or they
-//! have expired. It also ends when the same peer is back and has been covered: what it no longer has, it had not synced or
-//! has lost, and nobody can deliver that. In the first case, some stamps may still be [unproven](super::unproven).
+//! Its counts keep the node from being whole until it holds as many. Its fingerprints leave their stamps
+//! [unproven](super::unproven). Both end by expiry, or when the same peer is back and has been covered: what it no longer has, it
+//! had not synced or has lost, and nobody can deliver that.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -11,17 +11,16 @@ use std::str::FromStr;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::Shown;
+use super::Counts;
 use super::absence::TIMEOUT;
 use super::identity::{Identity, Listener};
 use super::kept_snapshot::KeptSnapshot;
-use super::outline::Outlined;
 use super::outvoted::Lead;
 use super::place::PLACE_WORD;
 use super::prover::Turn;
-use super::sample::{SAMPLES_MAX, Sample};
+use super::record::ENTRIES_MAX;
 use super::unproven::{self, Unproven, hull};
-use super::witness::{DOUBT_MAX, SHOWN_MAX, Witness};
+use super::witness::{DOUBT_MAX, Witness};
 use crate::holdings::Holdings;
 use crate::wire::Pseudonym;
 use crate::{Address, Instant, NodeKey, Pool, SliceRange};
@@ -40,9 +39,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
 /// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`,
-/// the slice at which
-/// the stamps that it may hold end, for each range of slices `start:end:count`, for each sample `slice/salt/salt/hash`, and for each
-/// range of the outline `start=end=count`, with `=salt=salt=hash` if it has one. Each range that is unproven is `start?end`,
+/// the slice at which the stamps that it may hold end, and for each count `start:end:count`. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
 /// `ahead:lead:lapse:gain` in place of `claimed`, and one that lapses has `until:slice`. Last come the numbers of the debtor's places.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -51,9 +48,7 @@ pub struct Debt {
     /// Some of it had begun to come.
     pub(super) is_borne_out: bool,
     pub(super) end: Slice,
-    pub(super) shown: Shown,
-    pub(super) samples: Vec<Sample>,
-    pub(super) outline: Vec<Outlined>,
+    pub(super) shown: Counts,
     pub(super) unproven: Vec<Unproven>,
     /// It is not part of the text.
     pub(super) snapshot: Option<KeptSnapshot>,
@@ -101,36 +96,24 @@ impl Debt {
         Self { debtor: self.debtor.clone(), lead: self.lead, ..Self::of_unknown(NOBODY, stamps) }
     }
 
+    /// One with nothing in it yet, of a peer that may hold stamps up to `end`.
+    pub(super) fn of(witness: &Witness, end: Slice) -> Self {
+        Self { debtor: witness.identity.clone(), end, unproven: Vec::new(), ..Self::forgotten() }
+    }
+
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
-        let (debtor, (shown, samples, outline)) = (Identity::new(key, None, None), Default::default());
-        let unproven = vec![Unproven::all_of(range)];
-        Self {
-            debtor,
-            is_borne_out: false,
-            end: range.end,
-            shown,
-            samples,
-            outline,
-            unproven,
-            snapshot: None,
-            lead: None,
-            lapses: None,
-        }
+        let (debtor, unproven) = (Identity::new(key, None, None), vec![Unproven::all_of(range)]);
+        let (is_borne_out, shown, snapshot, lead, lapses) = Default::default();
+        Self { debtor, is_borne_out, end: range.end, shown, unproven, snapshot, lead, lapses }
     }
 
     /// Whether nothing is left that keeps the node from being whole.
     pub(super) fn is_empty(&self) -> bool {
-        !self.is_certain() && self.outline.is_empty()
-    }
-
-    /// Whether the node surely lacks something. A peer that was merely behind leaves an outline too.
-    fn is_certain(&self) -> bool {
-        !self.shown.is_empty() || !self.samples.is_empty()
+        self.shown.is_empty()
     }
 
     pub(super) fn is_certain_in(&self, stamps: SliceRange) -> bool {
         self.shown.iter().any(|(range, _)| range.within(stamps).width() > 0)
-            || self.samples.iter().any(|it| stamps.contains(it.slice))
     }
 
     /// Whether only its debtor can prove anything of it.
@@ -144,14 +127,11 @@ impl Debt {
 
     /// Anyone may dial in and claim.
     fn is_believed(&self, is_vouched: bool) -> bool {
-        self.debtor.dialled.is_some() || self.debtor.key == NOBODY || !is_vouched
+        self.debtor.dialled.is_some() || self.debtor.key == NOBODY || self.lapses.is_some() || !is_vouched
     }
 
-    fn prove(&mut self, is_proven: impl FnMut(&mut Unproven) -> bool) {
-        let proven = self.unproven.extract_if(.., is_proven);
-        for (range, count) in proven.filter_map(|it| Some((it.range, it.count()?))) {
-            self.outline.retain(|part| !part.is_count(range, count));
-        }
+    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
+        self.unproven.retain_mut(|it| !is_proven(it));
     }
 
     pub(super) fn unproven(&self) -> Option<SliceRange> {
@@ -185,10 +165,9 @@ impl Debts {
 
     /// Keeps what is unproven of it. If there are too many, the oldest keeps only its debtor, who can still settle it.
     fn add_met(&mut self, debt: Debt) {
-        let (shown, samples, outline) = Default::default();
         match debt.unproven() {
             Some(range) if debt.is_brief() => self.add_brief(debt, range),
-            Some(_) => self.met.push(Debt { shown, samples, outline, ..debt }),
+            Some(_) => self.met.push(Debt { shown: Vec::new(), ..debt }),
             None => {}
         }
         let detailed = || self.met.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
@@ -219,12 +198,22 @@ impl Debts {
         self.met.push(Debt { debtor: debt.debtor, lead, lapses, ..Debt::of_unknown(NOBODY, range) });
     }
 
-    /// No peer can settle what that leaves, so those of inbound peers go first.
+    /// No peer can settle what that leaves, so those that lapse go first, and then those of inbound peers.
     fn join_oldest(&mut self) {
-        let are_strangers = self.met.iter().filter(|debt| !debt.is_believed(true)).count() >= 2;
-        let oldest = self.met.extract_if(.., |debt| debt.is_believed(true) != are_strangers).take(2);
-        if let Some(both) = hull(oldest.filter_map(|debt| debt.unproven())) {
-            self.met.insert(0, Debt::of_unknown(if are_strangers { STRANGERS } else { NOBODY }, both));
+        let rank = |debt: &Debt| (debt.lapses.is_none(), debt.is_believed(true));
+        let Some(least) = self
+            .met
+            .iter()
+            .map(rank)
+            .filter(|&it| self.met.iter().filter(|debt| rank(debt) == it).nth(1).is_some())
+            .min()
+        else {
+            return;
+        };
+        let oldest = Vec::from_iter(self.met.extract_if(.., |debt| rank(debt) == least).take(2));
+        if let Some(both) = hull(oldest.iter().filter_map(Debt::unproven)) {
+            let lapses = oldest.iter().filter_map(|debt| debt.lapses).max();
+            self.met.insert(0, Debt { lapses, ..Debt::of_unknown(if least.1 { NOBODY } else { STRANGERS }, both) });
         }
     }
 
@@ -261,7 +250,7 @@ impl Debts {
         &mut self,
         (holdings, turn): (&mut Holdings<impl Pool>, &mut Turn),
         covered: impl Iterator<Item = &'a Witness>,
-        (is_filled, is_vouched): (bool, bool),
+        is_vouched: bool,
     ) {
         for witness in covered {
             let debtors =
@@ -281,10 +270,6 @@ impl Debts {
                 range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
             };
             while debt.shown.pop_if(&mut is_met).is_some() {}
-            while debt.shown.is_empty() && debt.samples.pop_if(|sample| sample.is_met(holdings)).is_some() {}
-            let mut is_met =
-                |it: &mut Outlined| it.is_met(holdings, is_filled, is_vouched) || it.is_outgrown(holdings, turn);
-            while debt.outline.pop_if(&mut is_met).is_some() {}
             debt.is_empty() || debt.end <= alive_from
         });
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
@@ -317,13 +302,6 @@ impl Debts {
 
     fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
         self.met.iter_mut().chain(&mut self.list).for_each(|debt| debt.prove(&mut is_proven));
-    }
-
-    /// Waits no longer for inbound peers that may only have been behind. A whole peer's word would have ended that, but
-    /// where all start together, none becomes whole while one waits. What they described stays unproven.
-    pub fn forgive_outlines(&mut self) {
-        let forgiven = self.list.extract_if(.., |debt| debt.debtor.dialled.is_none() && !debt.is_certain());
-        Vec::from_iter(forgiven).into_iter().for_each(|debt| self.add_met(debt));
     }
 
     /// The stamps that are unproven though their debts have been met, and those between. Forgotten ones go up to `end`.
@@ -381,7 +359,7 @@ impl Debts {
     }
 
     pub fn is_any_borne_out(&self) -> bool {
-        self.list.iter().any(|debt| debt.is_borne_out && debt.is_certain())
+        self.list.iter().any(|debt| debt.is_borne_out)
     }
 
     pub fn is_debtor(&self, witness: &Witness) -> bool {
@@ -408,8 +386,6 @@ impl fmt::Display for Debt {
         let kind = self.lead.map_or(kind, |lead| lead.to_string());
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
         self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
-        self.samples.iter().try_for_each(|sample| write!(out, " {sample}"))?;
-        self.outline.iter().try_for_each(|part| write!(out, " {part}"))?;
         out.write_str(&unproven::words(&self.unproven))?;
         out.write_str(&self.debtor.places_as_text())
     }
@@ -439,15 +415,18 @@ impl FromStr for Debt {
             };
             let (kind, end) = (words.next()?, slice(words.next()?)?);
             let (is_borne_out, lead) = (kind == "delivered", Lead::parse(kind));
-            let (samples, ranges): (Vec<_>, Vec<_>) = words.by_ref().partition(|word| word.contains('/'));
-            let (places, samples): (Vec<_>, Vec<_>) =
-                samples.into_iter().partition(|word| word.starts_with(PLACE_WORD));
-            let (outline, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('='));
-            let (unproven, ranges): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|word| word.contains('?'));
-            let unproven = unproven.into_iter().map(Unproven::parse).collect::<Option<_>>()?;
-            let outline = outline.into_iter().take(SHOWN_MAX).map(Outlined::parse).collect::<Option<_>>()?;
-            let shown = ranges.into_iter().take(SHOWN_MAX).map(range).collect::<Option<_>>()?;
-            let samples = samples.into_iter().take(SAMPLES_MAX).map(Sample::parse).collect::<Option<_>>()?;
+            let (mut places, mut shown, mut unproven, mut older) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            for word in words.by_ref() {
+                match word.chars().find(|it| !it.is_ascii_digit())? {
+                    '/' if word.starts_with(PLACE_WORD) => places.push(word),
+                    ':' => shown.push(range(word)?),
+                    '?' => unproven.push(Unproven::parse(word)?),
+                    _ => older.push(stamps_of_older(word)?),
+                }
+            }
+            shown.truncate(ENTRIES_MAX);
+            older.retain(|&range| unproven.iter().all(|it| it.range.within(range).width() == 0));
+            unproven.extend(hull(older).map(Unproven::all_of));
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.listener = listener;
             debtor.recall_places(&places);
@@ -456,8 +435,6 @@ impl FromStr for Debt {
                 is_borne_out,
                 end,
                 shown,
-                samples,
-                outline,
                 unproven,
                 snapshot: None,
                 lead,
@@ -466,6 +443,18 @@ impl FromStr for Debt {
         };
         read().ok_or(MalformedDebt)
     }
+}
+
+/// The last release also kept samples, as `slice/salt/salt/hash`, and wide ranges, as `start=end=count` with or without a hash.
+fn stamps_of_older(word: &str) -> Option<SliceRange> {
+    let numbers: Vec<u64> = word.split(['/', '=']).map(|number| number.parse().ok()).collect::<Option<_>>()?;
+    let (start, end) = match numbers[..] {
+        [slice, _, _, _] if word.contains('/') => (slice, slice.checked_add(1)?),
+        [start, end, _] | [start, end, _, _, _, _] if word.contains('=') => (start, end),
+        _ => return None,
+    };
+    Some(SliceRange { start: Slice(start), end: Slice(end) })
+        .filter(|it| it.width() > 0 && it.end <= SliceRange::END_MAX)
 }
 
 #[cfg(test)]
@@ -520,7 +509,7 @@ mod tests {
         for _ in 0..2 {
             let mut turn = prover.turn(at(0), true);
             turn.budget = 10_000;
-            debts.settle((&mut holdings, &mut turn), std::iter::empty(), (true, true));
+            debts.settle((&mut holdings, &mut turn), std::iter::empty(), true);
         }
         assert_eq!(debts.unproven(last.end), Some(first));
     }

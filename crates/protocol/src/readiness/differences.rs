@@ -49,21 +49,19 @@ pub(super) enum Weight {
 }
 
 impl Differences {
-    /// A pool only grows, so a fingerprint takes the place of all earlier ones in its range.
-    pub fn note(&mut self, now: Instant, theirs: Unproven, is_pointed: bool) {
+    /// A pool only grows, so a fingerprint takes the place of all earlier ones in its range. But unless it is
+    /// part of an echo, it is left out where a wider one stands for it, since a heal describes thousands.
+    pub fn note(&mut self, now: Instant, theirs: Unproven, is_echo: bool, is_pointed: bool) {
+        let is_wider = |it: &Part| it.left.end >= theirs.range.end && it.left != theirs.range;
+        if !is_echo && self.at(theirs.range.start).is_some_and(is_wider) {
+            return;
+        }
         let mut part = Part { left: theirs.range, theirs, since: now, shown_at: now, is_pointed };
         for earlier in self.take(theirs.range) {
             (part.since, part.is_pointed) = (part.since.min(earlier.since), part.is_pointed || earlier.is_pointed);
         }
         self.parts.insert(part.left.start, part);
         self.bound();
-    }
-
-    /// The same for a slice, unless a wider range stands for that. A heal describes thousands.
-    pub fn note_slice(&mut self, now: Instant, theirs: Unproven, is_pointed: bool) {
-        if self.at(theirs.range.start).is_none_or(|it| it.left == theirs.range) {
-            self.note(now, theirs, is_pointed);
-        }
     }
 
     /// The node has been seen to hold all that the peer did in a range, at that time or later.
@@ -98,13 +96,13 @@ impl Differences {
         self.parts.retain(|_, it| !is_proven(&mut it.theirs));
     }
 
-    /// The fingerprints that have at least this weight.
-    pub fn unproven(&self, least: Weight) -> impl Iterator<Item = Unproven> {
-        let (parts, mut last) = (self.parts.values().filter(move |it| it.weight(self.firm_until) >= least), None);
-        parts.map(|it| it.theirs).filter(move |it| last.replace(it.range) != Some(it.range))
+    /// The fingerprints of which something is left.
+    pub fn unproven(&self) -> impl Iterator<Item = (Weight, Unproven)> {
+        let (parts, mut last) = (self.parts.values().map(|it| (it.weight(self.firm_until), it.theirs)), None);
+        parts.filter(move |&(weight, it)| last.replace((weight, it.range)) != Some((weight, it.range)))
     }
 
-    /// The stamps that are left of those.
+    /// What is left of those that have at least this weight.
     pub fn stamps(&self, least: Weight) -> Option<SliceRange> {
         let mut left = self.parts.values().filter(|it| it.weight(self.firm_until) >= least).map(|it| it.left);
         hull(left.next().into_iter().chain(left.next_back()))

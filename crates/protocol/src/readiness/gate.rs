@@ -19,6 +19,7 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
+use super::delay::Delay;
 use super::witness::Witness;
 use super::{Readiness, lag};
 use crate::holdings::Holdings;
@@ -43,28 +44,19 @@ impl Witness {
     /// It has brought a late stamp by the flood. That is part of a backlog if its own clients' payments are queueing.
     pub(super) fn flooded_late(&mut self, now: Instant) {
         self.lag.flooded_late(now);
-        if self.record.unresolved.do_submissions_queue {
+        if self.delay.do_submissions_queue {
             self.lag.supplied(now);
         }
     }
 
-    /// Decides what counts of its [unresolved](super::unresolved) stamps, which end at `end`. Unless the node `is_fit`, it
-    /// denies nothing anyway.
-    fn heed_unresolved(&mut self, now: Instant, is_trusted: bool, is_fit: bool, end: Slice) {
-        // One that is not trusted is not probed again. So only what it brings can show that its line is full.
-        if !is_trusted {
-            self.record.unresolved.forget_differences();
+    /// Notes if its answers wait behind what the node lacks. A refusal tells that only of one that has been late. One that is not
+    /// trusted is not probed again, so only what it brings can show that its line is full.
+    fn note_if_backed_up(&mut self, now: Instant, is_trusted: bool, is_fit: bool) {
+        let Delay { is_slow, owes_bodies, .. } = self.delay;
+        let is_backed_up = is_slow && owes_bodies || self.lag.has_been_late(now) && (is_slow || self.record.is_mute());
+        if is_trusted && is_backed_up || is_fit && !self.is_outbound() && self.lag.has_just_supplied(now) {
+            self.delay.note(now).is_everywhere = true;
         }
-        let is_supplying = is_fit && !self.is_outbound() && self.lag.is_supplying(now);
-        if is_trusted && self.record.is_backed_up(self.lag.has_been_late(now))
-            || is_supplying && self.lag.has_just_supplied(now)
-        {
-            self.record.unresolved.note_overdue(now, SliceRange { start: Slice(0), end });
-        }
-        let is_delivering = self.lag.bears_out(now) || self.lag.is_flooding(now) || is_supplying;
-        let is_believed = self.is_outbound() || is_supplying || is_trusted && (is_delivering || !self.is_minority);
-        let is_refuted = self.lag.is_distrusted(now) || self.is_outvoted;
-        self.record.unresolved.heed(now, is_believed && !is_refuted, is_delivering, &self.lag);
     }
 }
 
@@ -114,8 +106,7 @@ impl Readiness {
             witness.is_heeded = witness.is_outbound() && witness.lag.is_heeded(now, witness.record.is_lacking(now));
             // What it holds by a later time counts once that time does.
             witness.is_heeded = witness.is_heeded && !witness.is_outvoted;
-            witness.is_long_heeded = witness.is_heeded && witness.lag.has_long_been_lacking(now);
-            witness.heed_unresolved(now, is_trusted, self.is_fit, end);
+            witness.note_if_backed_up(now, is_trusted, self.is_fit);
             // An absence has opened everything already.
             if witness.is_binding && witness.is_covered() && self.absence.is_none() {
                 if is_new || is_overdue {

@@ -26,7 +26,7 @@ use tidewire_transaction::Slice;
 use crate::wire::{Folder, Place, Pseudonym};
 use crate::{Address, Instant, NodeKey, SliceRange};
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Identity {
     /// A node may have a new one at each start.
     pub key: NodeKey,
@@ -138,8 +138,7 @@ impl fmt::Display for Listener {
 
 impl Identity {
     pub fn new(key: NodeKey, dialled: Option<Address>, pseudonym: Option<Pseudonym>) -> Self {
-        let (run, listener, place_dialled, place_dialling) = Default::default();
-        Self { key, dialled, pseudonym, is_cloned: false, run, listener, place_dialled, place_dialling }
+        Self { key, dialled, pseudonym, ..Self::default() }
     }
 
     pub fn is(&self, other: &Self) -> bool {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::Witness;
+use super::Readiness;
 use super::differences::Weight;
 use super::snapshot::covered;
 use crate::holdings::Holdings;
 use crate::wire::Snapshot;
-use crate::{Instant, Pool, Salt, SliceRange};
+use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
 /// Between the readings. What the node lacks may be in flight, or may come from a peer that links later.
 const PAUSES: [Duration; 4] =
@@ -36,26 +36,28 @@ impl KeptSnapshot {
     }
 }
 
-impl Witness {
+impl Readiness {
     /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
     ///
     /// Only stamps beyond the `present` show that clients' clocks are wrong. Late ones also come of congestion, which
     /// snapshots would add to. And a peer that is not whole has a pool that changes everywhere.
-    pub fn ask_for_snapshot(&mut self, oldest_late: Slice, present: Slice) -> Option<Slice> {
-        let has_future = self.differences.stamps(Weight::Any).is_some_and(|it| it.end > present);
-        let (is_wanted, first_open) = (self.is_outbound() && self.doubt == 0, self.open.ranges.first()?.start);
-        (is_wanted && !self.owes_snapshot && has_future).then(|| {
-            self.owes_snapshot = true;
-            self.differences.start_of(oldest_late.max(first_open))
+    pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice, present: Slice) -> Option<Slice> {
+        let witness = self.witnesses.get_mut(&link)?;
+        let has_future = witness.differences.stamps(Weight::Any).is_some_and(|it| it.end > present);
+        let (is_wanted, first_open) = (witness.is_outbound() && witness.doubt == 0, witness.open.ranges.first()?.start);
+        (is_wanted && !witness.owes_snapshot && has_future).then(|| {
+            witness.owes_snapshot = true;
+            witness.differences.start_of(oldest_late.max(first_open))
         })
     }
 
     /// Takes the answer. Returns whether there was such a question.
-    pub fn take_snapshot(&mut self, snapshot: Option<Snapshot>) -> bool {
-        let was_asked = std::mem::take(&mut self.owes_snapshot);
+    pub fn take_snapshot(&mut self, link: LinkId, snapshot: Option<Snapshot>) -> bool {
+        let Some(witness) = self.witnesses.get_mut(&link) else { return false };
+        let was_asked = std::mem::take(&mut witness.owes_snapshot);
         if let Some(snapshot) = snapshot.filter(|_| was_asked) {
-            let kept = KeptSnapshot { snapshot, salt: self.salt, readings: 0, due_at: Instant::default() };
-            self.differences.keep_snapshot(kept);
+            let kept = KeptSnapshot { snapshot, salt: witness.salt, readings: 0, due_at: Instant::default() };
+            witness.differences.keep_snapshot(kept);
         }
         was_asked
     }

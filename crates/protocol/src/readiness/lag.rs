@@ -158,6 +158,11 @@ impl Lag {
         time + LIFE < self.delivering_until.max(self.flooding_until)
     }
 
+    /// Whether old stamps of its own are coming, in whichever way.
+    pub fn is_sending(&self, now: Instant) -> bool {
+        self.bears_out(now) || self.is_flooding(now)
+    }
+
     pub fn is_pouring(&self, now: Instant) -> bool {
         self.delivered.count(now) > POURING_FROM
     }

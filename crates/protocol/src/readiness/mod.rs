@@ -29,7 +29,9 @@ mod behind;
 mod bypass;
 mod caveats;
 mod debts;
+mod delay;
 mod differences;
+mod events;
 mod gains;
 mod gate;
 mod identity;
@@ -37,7 +39,6 @@ mod kept_snapshot;
 mod lag;
 mod missed;
 mod open;
-mod outline;
 mod outvoted;
 mod owing;
 mod place;
@@ -45,13 +46,12 @@ mod proof;
 mod prover;
 mod recognition;
 mod record;
-mod sample;
 mod snapshot;
 mod standing;
+mod trial;
 mod uncrossed;
 mod unpaid;
 mod unproven;
-mod unresolved;
 mod vouching;
 mod witness;
 
@@ -69,8 +69,10 @@ use behind::Behind;
 use bypass::Departed;
 use caveats::Caveats;
 
+pub(crate) use absence::Look;
 use debts::Debts;
 pub use debts::{Debt, MalformedDebt};
+pub(crate) use events::{Shown, Waits};
 pub(crate) use identity::Secret;
 use missed::Missed;
 pub use missed::{Diallers, MalformedDiallers};
@@ -81,8 +83,7 @@ use prover::Prover;
 pub(crate) use snapshot::Snapshots;
 use uncrossed::Uncrossed;
 use unpaid::Unpaid;
-pub(crate) use unresolved::is_prompt;
-pub(crate) use witness::Witness;
+use witness::Witness;
 
 /// From the sending of a question that was answered, so that an answer that has waited renews nothing.
 pub(crate) const LEASE: Duration = FLOOD_TIME;
@@ -94,7 +95,7 @@ const FETCH_GAP_MAX: Duration = Duration::from_secs(20);
 const INBOUND_SYNC_PEERS_MAX: usize = 8;
 
 /// The ranges in which a peer has more than this node had, each with how many it has.
-pub(crate) type Shown = Vec<(SliceRange, u64)>;
+type Counts = Vec<(SliceRange, u64)>;
 
 /// Why the node may have missed something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -119,8 +120,8 @@ pub(crate) struct Readiness {
     last_debt_at: Instant,
     /// Those of the last run as they were, for as long as the clock by which they expire may be ahead.
     recalled: Vec<Debt>,
-    /// Where linked peers differ that are silent or slow.
-    unanswered: Option<SliceRange>,
+    /// When the pool is next given them to keep.
+    debts_due_at: Instant,
     unpaid: Unpaid,
     prover: Prover,
     caveats: Caveats,
@@ -194,7 +195,7 @@ impl Readiness {
             debts: Debts::new(debts.clone()),
             last_debt_at: now,
             recalled: debts,
-            unanswered: None,
+            debts_due_at: now,
             unpaid: Unpaid::default(),
             prover: Prover::default(),
             caveats: Caveats::default(),
@@ -266,7 +267,7 @@ impl Readiness {
         self.recalled = Vec::new();
     }
 
-    pub fn link_up(&mut self, now: Instant, link: LinkId, peer: &Peer) {
+    pub fn link_up(&mut self, now: Instant, link: LinkId, peer: &Peer, is_pinned: bool) {
         if self.witnesses.is_empty() {
             // A greeting is an answer too.
             self.lease_until = now + LEASE;
@@ -275,7 +276,7 @@ impl Readiness {
         if self.absence.is_none() && peer.is_outbound() && !self.has_outbound() {
             self.lapse(now, self.present, Lapse::Pause);
         }
-        let mut witness = Witness::new(peer);
+        let mut witness = Witness::new(peer, is_pinned);
         witness.identity.link(self.moment(now));
         for twin in self.witnesses.values_mut().filter(|it| it.identity.key == peer.link.key) {
             witness.identity.share_address(&mut twin.identity);
@@ -324,7 +325,8 @@ impl Readiness {
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
         self.keep_caveat(now, link);
         self.find_minority(now);
-        let Some(witness) = self.witnesses.remove(&link) else { return };
+        let Some(mut witness) = self.witnesses.remove(&link) else { return };
+        witness.is_silent = true;
         self.departed.add(now, &witness.identity);
         self.keep_unfed(now, &witness);
         self.witnesses.values_mut().for_each(|other| drop(other.bypass.links.take_if(|links| links.contains(&link))));
@@ -332,8 +334,10 @@ impl Readiness {
             self.debts.add_unheard(now, &witness);
             self.last_debt_at = now;
         }
-        for debt in self.debts_left_by(now, &witness) {
-            self.end = if debt.end == SliceRange::END_MAX { self.end } else { debt.end };
+        for mut debt in self.debts_of(now, &witness) {
+            debt.snapshot =
+                witness.differences.snapshot.clone().filter(|_| debt.unproven.iter().any(|it| it.is_in_snapshot));
+            self.end = if debt.end == SliceRange::END_MAX || debt.is_empty() { self.end } else { debt.end };
             self.last_debt_at = if debt.is_empty() { self.last_debt_at } else { now };
             self.debts.add(debt);
             // It may be back already, with a new key, since a dead link takes a while to end.
@@ -363,18 +367,12 @@ impl Readiness {
         }
     }
 
-    /// A peer has answered a question that was sent then.
-    pub fn answered(&mut self, link: LinkId, asked_at: Instant, round_trip: Duration) {
-        if self.is_trusted(link) {
-            self.lease_until =
-                self.lease_until.max(asked_at + (LEASE + 2 * round_trip).min(LEASE_MAX + round_trip / 2));
-        }
-    }
-
     /// A peer has more in these ranges. Any that lies beyond the stamps which the node waits for moves their end.
-    pub fn look_ahead(&mut self, now: Instant, link: LinkId, ranges: impl Iterator<Item = SliceRange>) {
+    fn look_ahead(&mut self, now: Instant, link: LinkId, ranges: &[SliceRange]) {
         let latest = self.latest_stamp();
-        let Some(end) = ranges.filter(|range| range.start >= latest).map(|range| range.end).max() else { return };
+        let Some(end) = ranges.iter().filter(|range| range.start >= latest).map(|range| range.end).max() else {
+            return;
+        };
         if self.witnesses.get(&link).is_some_and(|it| self.is_believed(it)) {
             self.horizon = end;
             // What is further ahead was not there when the absence ended, and a liar could go on for ever.
@@ -384,11 +382,6 @@ impl Readiness {
                 self.witnesses.entry(link).and_modify(|witness| witness.reopen(now, end));
             }
         }
-    }
-
-    /// What is known of one peer.
-    pub fn witness(&mut self, link: LinkId) -> Option<&mut Witness> {
-        self.witnesses.get_mut(&link)
     }
 
     /// That came from the peer's own pool, so it bears out what the peer has shown. It `is_tardy` if it has
@@ -484,12 +477,13 @@ impl Readiness {
 
     /// Even if it is whole, the stamps of which a peer may have held more.
     pub fn unproven(&self) -> Option<SliceRange> {
-        // It denies nothing then, and in a heal each tick would go through all that every peer has described.
         if !self.is_fit && self.absence.is_some() {
             return Some(SliceRange { start: Slice(0), end: self.latest_stamp() });
         }
-        let all = [self.unproven_by_linked(), self.debts.unproven(self.end), self.unproven_by_word()];
-        unproven::hull(all.into_iter().flatten().chain(self.uncrossed()))
+        let all = [self.debts.unproven(self.end), self.unproven_by_word()]
+            .into_iter()
+            .chain(self.witnesses.values().map(|it| it.unproven));
+        unproven::hull(all.flatten().chain(self.uncrossed()))
     }
 
     /// Whether the node is waiting for this peer.

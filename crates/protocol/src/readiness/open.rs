@@ -61,12 +61,17 @@ impl Open {
     /// What is open in either, in order.
     pub fn union(&self, other: &Self) -> Vec<SliceRange> {
         let mut all = [&self.ranges[..], &other.ranges].concat();
-        all.sort_unstable();
-        all.dedup_by(|next, range| {
-            let is_joined = next.start <= range.end;
-            range.end = if is_joined { range.end.max(next.end) } else { range.end };
-            is_joined
-        });
+        join(&mut all);
         all
     }
+}
+
+/// Puts ranges in order, and joins those that meet.
+pub(super) fn join(ranges: &mut Vec<SliceRange>) {
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, range| {
+        let is_joined = next.start <= range.end;
+        range.end = if is_joined { range.end.max(next.end) } else { range.end };
+        is_joined
+    });
 }

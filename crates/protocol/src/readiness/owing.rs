@@ -1,29 +1,48 @@
-//! What a peer that is still linked would leave as a [debt](super::debts), and what it leaves [unproven](super::unproven) already.
+//! What a peer leaves [unproven](super::unproven) while it is linked, and what it would leave as a [debt](super::debts).
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::absence::TIMEOUT;
 use super::differences::Weight;
-use super::unproven::{self, Unproven};
+use super::record::OVERDUE;
+use super::unproven::{Unproven, hull};
 use super::witness::Witness;
 use super::{Debt, Readiness};
-use crate::{Address, Instant, LinkId, NodeKey, SliceRange};
+use crate::{Address, Instant, LinkId, Pool, SliceRange};
+
+/// How often the pool is given the debts to keep while there are any.
+const RECORD_INTERVAL: Duration = Duration::from_millis(500);
+/// A debt keeps so many counts. They only say when the node is whole again, and the fingerprints say what it may deny.
+const COUNTS_MAX: usize = 64;
 
 impl Readiness {
     /// What would be owed if all peers left now.
-    pub fn debts(&self, now: Instant) -> Vec<Debt> {
+    pub(super) fn debts(&self, now: Instant) -> Vec<Debt> {
         let mut debts = self.debts.clone();
         debts.restore(&self.recalled);
-        for witness in self.witnesses.values() {
-            let mut owed = self.debts_of(witness, usize::MAX);
-            if witness.is_unresponsive {
-                self.add_differences(now, witness, &mut owed);
-            }
-            owed.into_iter().for_each(|debt| debts.add(debt));
-        }
+        self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
         debts.iter_mut().for_each(|debt| debt.snapshot = None);
         debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
+    }
+
+    /// Has the pool keep that, unless it has just done so.
+    pub(super) fn record_debts(&mut self, now: Instant, pool: &mut impl Pool) {
+        if now >= self.debts_due_at {
+            let debts = self.debts(now);
+            self.debts_due_at = if debts.is_empty() { now } else { now + RECORD_INTERVAL };
+            pool.record_debts(debts);
+        }
+    }
+
+    /// It does so at once for a peer of which it keeps nothing yet. So no crash loses a debt but one that comes before the disk
+    /// has had its time.
+    pub(super) fn record_new_debt(&mut self, now: Instant, pool: &mut impl Pool, link: LinkId) {
+        if self.witnesses.get(&link).is_some_and(|it| !it.is_recorded && self.debts_of(now, it).next().is_some()) {
+            self.witnesses.entry(link).and_modify(|witness| witness.is_recorded = true);
+            self.debts_due_at = now;
+            self.record_debts(now, pool);
+        }
     }
 
     /// The debtors that are worth a visit. While a backlog is coming, other peers may still settle their debts.
@@ -43,140 +62,134 @@ impl Readiness {
     }
 
     /// Whether a peer owes nothing, and would not if it left now.
-    pub fn is_settled(&self, link: LinkId) -> bool {
-        let is_settled = |it: &Witness| it.is_covered() && !self.debts.is_debtor(it) && !self.would_owe(it);
+    pub fn is_settled(&self, now: Instant, link: LinkId) -> bool {
+        let is_settled = |it: &Witness| {
+            it.is_covered()
+                && !self.debts.is_debtor(it)
+                && self.debts_of(now, it).next().is_none()
+                && it.differences.stamps(Weight::Any).is_none()
+        };
         self.witnesses.get(&link).is_some_and(is_settled)
-    }
-
-    /// Whether a peer would owe something if it left now. It is true only once for each link and absence.
-    pub fn is_new_debtor(&mut self, link: LinkId) -> bool {
-        let is_new = self.witnesses.get(&link).is_some_and(|it| !it.is_recorded && self.would_owe(it));
-        self.witnesses.entry(link).and_modify(|witness| witness.is_recorded |= is_new);
-        is_new
     }
 
     /// A peer that is stopping has seen that the node holds all that it does. That covers it.
     pub fn handed_over(&mut self, now: Instant, link: LinkId) {
-        let all = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        witness.close(now, vec![all]);
+        witness.close(now, now, vec![SliceRange::ALL]);
         witness.has_handed_over = true;
     }
 
-    /// The stamps that linked peers leave unproven. A link that has died is no different before it has been closed.
-    pub(super) fn unproven_by_linked(&self) -> Option<SliceRange> {
-        let may_hide = self.witnesses.values().any(|it| it.may_hide);
-        let hidden = may_hide.then_some(SliceRange { start: Slice(0), end: self.present });
-        unproven::hull(self.unproven_by_each(false).map(|(_, range)| range).chain(hidden).chain(self.unanswered))
-    }
-
-    /// The same for each of them. If that `is_for_peers`, only what has lasted counts, or is on trial: among late stamps,
-    /// the rest is mostly a false alarm.
-    pub(super) fn unproven_by_each(&self, is_for_peers: bool) -> impl Iterator<Item = (NodeKey, SliceRange)> {
+    /// The stamps that a linked peer leaves unproven. If that `is_for_peers`, only what has lasted counts, or is on trial: among late
+    /// stamps, the rest is mostly a false alarm, and each word of one would go to all peers.
+    pub(super) fn unproven_by(&self, now: Instant, it: &Witness, is_for_peers: bool) -> Option<SliceRange> {
+        let is_heeded = it.is_heeded && (!is_for_peers || it.lag.has_long_been_lacking(now));
+        let has_more =
+            (it.was_turned_away() || it.is_flooding || is_heeded || it.trial.is_under_way()) && self.is_believed(it);
+        let spell = it.delay.spell.filter(|it| !is_for_peers || it.until - it.since >= OVERDUE);
+        let is_unheard = !is_for_peers && (it.is_silent || it.record.is_mute());
+        let is_hiding = !is_for_peers && it.hiding_until.is_some();
+        if !has_more && spell.is_none() && !is_unheard && !is_hiding {
+            return None;
+        }
+        let spell = spell.filter(|_| self.heeds_spell(now, it));
+        let least = match self.least_weight(now, it) {
+            _ if has_more => Weight::Any,
+            weight if spell.is_some() || is_unheard => weight?,
+            weight => weight?.max(Weight::Firm),
+        };
         let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        self.witnesses.values().filter_map(move |it| {
-            let is_heeded = if is_for_peers { it.is_long_heeded } else { it.is_heeded };
-            let may_have_more = it.was_turned_away() || it.is_flooding || is_heeded || it.is_on_trial();
-            let parts = match may_have_more && self.is_believed(it) {
-                true if it.is_flooding && it.record.is_mute() => vec![Unproven::all_of(stamps)],
-                true => self.unproven_of(it, stamps.end, 0).0,
-                false => Vec::new(),
-            };
-            let ranges = parts.iter().map(|part| part.range).chain(it.record.unresolved.unproven(is_for_peers));
-            Some((it.identity.key, unproven::hull(ranges.map(|range| range.within(stamps)))?))
-        })
+        let is_everywhere =
+            spell.is_some_and(|it| it.is_everywhere) || has_more && it.is_flooding && it.record.is_mute();
+        let all = [
+            it.differences.stamps(least),
+            spell.and(it.delay.submissions),
+            self.undescribed(it),
+            is_everywhere.then_some(stamps),
+            is_hiding.then_some(SliceRange { end: self.present, ..stamps }),
+        ];
+        hull(all.into_iter().flatten().map(|range| range.within(stamps)))
     }
 
-    /// What a peer would owe if it left now: what it has shown of the stamps that an absence has opened, or else its record.
-    pub(super) fn debts_of(&self, witness: &Witness, parts_max: usize) -> Vec<Debt> {
-        let in_open = self.absence.as_ref().and_then(|_| witness.debt_in_open(self.end, self.fetched_at.is_some()));
-        // What it was turned away with may lie in stamps that had been covered before.
-        let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
+    /// What a peer would owe if it left now: for good, and for as long as a heal may take.
+    pub(super) fn debts_of(&self, now: Instant, it: &Witness) -> impl Iterator<Item = Debt> + use<> {
+        let is_open = self.absence.is_some() && !it.is_covered();
+        let is_awaited = is_open || it.was_turned_away() && self.is_believed(it);
+        let is_ahead = (it.record.has_counts() || it.record.is_lacking(now)) && !self.is_excused(it);
+        let owes_all = is_awaited || is_ahead || it.trial.is_under_way() || self.has_backlog(it);
+        // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
+        let is_unheard = it.is_silent || it.record.is_mute() || it.delay.spell.is_some();
+        let least = is_unheard.then(|| self.least_weight(now, it)).flatten();
+        if !owes_all && least.is_none() && !it.was_out_of_sight {
+            return Vec::new().into_iter();
+        }
+
         // A long catch-up has not opened the latest stamps.
-        let is_all_open = in_open.is_some() && !witness.record.has_any_beyond(self.end);
-        let has_more = !is_all_open && !self.is_excused(witness) || was_turned_away;
-        let overdue = has_more.then(|| witness.debt_overdue(self.latest_stamp()));
-        let mut debts: Vec<_> = in_open.into_iter().chain(overdue.flatten()).collect();
-        let (mut unproven, end) = self.unproven_of(witness, SliceRange::END_MAX, parts_max);
-        // A catch-up has the peer's fingerprints to go by, unless it has got no further than counts.
-        let is_undescribed = self.absence.is_none() || unproven.is_empty();
-        let unresolved = witness.record.unresolved.owed(self.present).filter(|_| is_undescribed);
-        unproven.extend(unresolved.map(Unproven::all_of));
-        match debts.iter_mut().find(|debt| debt.end == end) {
-            Some(debt) => debt.unproven = unproven,
-            None if unproven.is_empty() => {}
-            None => debts.push(Debt { unproven, ..witness.debt(Vec::new(), end) }),
+        let is_all_open = is_open && it.record.stamps().is_none_or(|stamps| stamps.end <= self.end);
+        let stamps = SliceRange { start: Slice(0), end: if is_all_open { self.end } else { self.latest_stamp() } };
+        let mut lasting = Debt::of(it, stamps.end);
+        let lasts =
+            if it.is_trusted(self.has_outbound()) || it.record.is_mute() { TIMEOUT } else { it.lag.supply_lasts(now) };
+        let mut lapsing =
+            Debt { lapses: Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS)), ..lasting.clone() };
+        lasting.is_borne_out = it.is_borne_out || is_open && (self.fetched_at.is_some() || it.has_delivered);
+        if is_awaited || is_ahead || it.has_hung_up && least == Some(Weight::Any) {
+            lasting.shown = it.record.counts(COUNTS_MAX);
         }
-        debts.extend(witness.was_out_of_sight.then(|| Debt::of_anything(witness)));
-        debts
-    }
+        lasting.shown.extend((is_open && it.has_delivered && it.is_unheard()).then_some((stamps, u64::MAX)));
 
-    /// The same for one that does leave. If it has hung up, and has [the benefit of the doubt](super::lag) or has begun to deliver,
-    /// it owes even what is not yet overdue. Most of that is about to come, so it is not worth keeping against a crash.
-    pub(super) fn debts_left_by(&self, now: Instant, witness: &Witness) -> Vec<Debt> {
-        let mut debts = self.debts_of(witness, usize::MAX);
-        let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
-        let is_borne_out = witness.is_trusted(self.has_outbound()) && witness.lag.is_delivering(now);
-        if debts.iter().all(Debt::is_empty)
-            && witness.has_hung_up
-            && (is_heeded || is_borne_out)
-            && witness.record.has_counts()
+        for (weight, theirs) in
+            it.differences.unproven().filter(|&(weight, _)| owes_all || least.is_some_and(|it| weight >= it))
         {
-            debts.push(witness.debt(witness.record.counts(), self.latest_stamp()));
+            if owes_all || weight > Weight::Any { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
         }
-        self.add_differences(now, witness, &mut debts);
-        let described = debts.iter_mut().filter(|debt| debt.unproven.iter().any(|it| it.is_in_snapshot));
-        described.for_each(|debt| debt.snapshot.clone_from(&witness.differences.snapshot));
-        debts
-    }
-
-    /// The least weight at which a peer's [differences](super::differences) count, if any do.
-    pub(super) fn weight_that_counts(&self, now: Instant, witness: &Witness) -> Option<Weight> {
-        let is_heeded = witness.is_outbound() && !witness.lag.is_distrusted(now) && !witness.is_outvoted;
-        let counts = witness.is_outbound() || !self.has_outbound() || self.absence.is_some();
-        (counts && !witness.has_handed_over).then_some(if is_heeded { Weight::Any } else { Weight::Firm })
-    }
-
-    /// Adds those of them that are not among its debts yet.
-    fn add_differences(&self, now: Instant, witness: &Witness, debts: &mut Vec<Debt>) {
-        let Some(least) = self.weight_that_counts(now, witness) else { return };
-        let lapses = Slice(self.present.0 + TIMEOUT.as_millis() as u64 / Slice::MS);
-        let mut known = BTreeSet::from_iter(debts.iter().flat_map(|it| &it.unproven).map(|it| (it.range, it.count())));
-        for (weight, lapses) in [(least.max(Weight::Pointed), None), (least, Some(lapses))] {
-            let unproven =
-                Vec::from_iter(witness.differences.unproven(weight).filter(|it| known.insert((it.range, it.count()))));
-            if !unproven.is_empty() {
-                debts.push(Debt { unproven, lapses, ..witness.debt(Vec::new(), self.latest_stamp()) });
+        // A catch-up has the peer's fingerprints to go by, unless it has got no further than counts.
+        if !is_open || lasting.unproven.is_empty() {
+            let spell = it.delay.spell.filter(|_| self.heeds_spell(now, it));
+            // It announces a burst only a little ahead, so the rest may reach the present.
+            let burst = spell.and(it.delay.submissions).map(|it| SliceRange { end: it.end.max(self.present), ..it });
+            lasting.unproven.extend(hull(burst.into_iter().chain(self.undescribed(it))).map(Unproven::all_of));
+            match spell.filter(|it| it.is_everywhere) {
+                Some(spell) if it.delay.is_slow && it.lag.has_sent_old_since(spell.since) => {
+                    lasting.unproven.push(Unproven::all_of(stamps))
+                }
+                None if !(it.is_binding && it.record.is_mute()) || it.is_stranger => {}
+                _ => lapsing.unproven = vec![Unproven::all_of(stamps)],
             }
         }
+        let mut debts = vec![lasting, lapsing];
+        debts.retain(|debt| !debt.shown.is_empty() || !debt.unproven.is_empty());
+        debts.extend(it.was_out_of_sight.then(|| Debt::of_anything(it)));
+        debts.into_iter()
     }
 
-    fn would_owe(&self, witness: &Witness) -> bool {
-        !self.debts_of(witness, 0).is_empty()
+    /// The least weight at which a peer's [differences](super::differences) count once it is slow, silent or gone, if any do.
+    fn least_weight(&self, now: Instant, it: &Witness) -> Option<Weight> {
+        let is_trusted = it.is_trusted(self.has_outbound());
+        let is_credible = it.lag.is_sending(now) || !it.is_minority && !it.is_stranger;
+        let is_believed = it.is_outbound() || is_trusted && is_credible || self.is_fit && it.lag.is_supplying(now);
+        let is_heeded = is_believed && !it.lag.is_distrusted(now) && !it.is_outvoted;
+        let counts = (is_heeded || is_trusted || self.absence.is_some()) && !it.has_handed_over;
+        counts.then_some(if is_heeded { Weight::Any } else { Weight::Firm })
     }
 
-    /// What would be unproven then, of the parts that begin `before` a slice, and where the stamps end that count.
-    ///
-    /// A `parts_max` of 0 copies none, for those who need only the two ends. What is kept must have all, or nothing proves it.
-    fn unproven_of(&self, witness: &Witness, before: Slice, parts_max: usize) -> (Vec<Unproven>, Slice) {
-        let is_open = self.absence.is_some() && !witness.is_covered();
-        let was_turned_away = witness.was_turned_away() && self.is_believed(witness);
-        let has_more = witness.is_binding || witness.is_flooding || witness.is_heeded;
-        let is_binding = !is_open && has_more && self.is_believed(witness);
-        // A node without room pulls nothing, and so is given fingerprints of everything.
-        let is_all_described =
-            was_turned_away && witness.is_described && !witness.is_flooding && !witness.record.is_mute();
-        let undelivered = (is_binding && !is_all_described).then(|| witness.undelivered(self.present)).flatten();
-        let is_recorded = !is_open && undelivered.is_none() && witness.record.has_counts() && !self.is_excused(witness);
-        let recorded = is_recorded.then(|| witness.record.slices(witness.salt)).into_iter().flatten();
-        let is_described = is_open || was_turned_away || witness.is_on_trial() || is_binding || is_recorded;
-        let parts = witness.differences.unproven(Weight::Any).filter(|it| it.range.start < before);
-        let mut unproven = match parts_max {
-            _ if !is_described => Vec::new(),
-            0 => Vec::from_iter(witness.differences.stamps(Weight::Any).map(Unproven::all_of)),
-            _ => parts.collect(),
-        };
-        unproven.splice(..0, undelivered.into_iter().chain(recorded));
-        (unproven, if is_open { self.end } else { self.latest_stamp() })
+    /// Being slow shows nothing. So unless the peer is sending old stamps, it counts only for as long as a heal may take.
+    fn heeds_spell(&self, now: Instant, it: &Witness) -> bool {
+        let is_sending = it.lag.is_sending(now) || it.lag.is_supplying(now);
+        it.delay.spell.is_some_and(|spell| is_sending || now - spell.since < TIMEOUT)
+            && self.least_weight(now, it) == Some(Weight::Any)
+    }
+
+    fn has_backlog(&self, it: &Witness) -> bool {
+        (it.is_binding || it.is_flooding || it.is_heeded) && self.is_believed(it)
+    }
+
+    /// Where the rest of a backlog may lie of which no echo has given hashes. It comes oldest first, and is described only a
+    /// little ahead. Where no pull has brought any of it, more may be hidden among the node's own.
+    fn undescribed(&self, it: &Witness) -> Option<SliceRange> {
+        let is_described = it.described_at.is_some_and(|at| !it.record.is_settled_until(at))
+            && !it.is_flooding
+            && !it.record.is_mute();
+        let rest = (self.has_backlog(it) && !is_described).then(|| it.record.stamps())??;
+        Some(SliceRange { start: if it.is_binding { rest.start } else { Slice(0) }, end: rest.end.max(self.present) })
     }
 }

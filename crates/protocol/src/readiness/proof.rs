@@ -6,7 +6,6 @@ use tidewire_transaction::Slice;
 use super::absence::{Absence, TIMEOUT};
 use super::prover::Prover;
 use super::record::View;
-use super::unproven::hull;
 use super::witness::Witness;
 use super::{Lapse, Readiness};
 use crate::holdings::{Holdings, Latecomers};
@@ -26,8 +25,6 @@ pub(crate) struct Signs<F> {
     pub is_dialling: bool,
     /// The outbound peers have shown a large backlog.
     pub is_far_behind: bool,
-    /// The peers from which no whole message has come for a lease.
-    pub silent: Vec<LinkId>,
     /// The peer, of any kind, that is delivering a large backlog.
     pub supplier: Option<LinkId>,
     /// Whether a peer had claimed something from before the node's return by some time, which has yet to come.
@@ -48,9 +45,9 @@ impl Readiness {
         self.note_blindness(holdings.span().end);
         self.horizon = self.horizon.min(holdings.span().end);
         self.bind(now, holdings, signs.supplier);
-        self.find_bypasses(now, &signs.silent);
+        self.find_bypasses(now);
         self.uncrossed.tick(now);
-        self.review_differences(now, holdings, &signs.silent);
+
         self.review_unfed(now);
         let is_vouched = self.is_vouched();
         let is_filled = !self.witnesses.is_empty() && self.sync_peers().all(|(_, witness)| witness.is_covered());
@@ -60,15 +57,12 @@ impl Readiness {
             let alive = SliceRange { start: holdings.span().start, end: self.present };
             self.unpaid.look(now, self.debts.believed(is_vouched), alive);
             let turn = &mut self.prover.turn(now, is_filled || is_vouched);
-            self.debts.settle((holdings, turn), covered, (is_filled, is_vouched));
+            self.debts.settle((holdings, turn), covered, is_vouched);
             if is_vouched && now - self.returned_at >= TIMEOUT {
                 self.debts.forget_strangers();
             }
         }
         self.debts.forget_lapsed(self.present);
-        if self.absence.as_ref().is_some_and(Absence::has_timed_out) {
-            self.debts.forgive_outlines();
-        }
         self.wait_for_dials(now, signs.is_dialling, is_vouched);
 
         self.tick_caveats(now, holdings.span().start);
@@ -82,34 +76,42 @@ impl Readiness {
             self.lapse(now, self.present, lapse);
             self.absence.iter_mut().for_each(|absence| absence.is_own_fault |= is_own_fault);
         }
-        if self.is_whole() && !self.debts.has_any_met() && self.unanswered.is_none() {
+        if self.is_whole() && !self.debts.has_any_met() && self.witnesses.values().all(|it| it.unproven.is_none()) {
             self.prover = Prover::default();
         }
         self.was_full |= self.has_lagged && holdings.is_full();
         let may_stop_waiting = !signs.is_far_behind && (is_vouched || !self.debts.is_any_borne_out());
-        let awaits_newcomer = || now - self.returned_at < TIMEOUT && self.trusted().any(Witness::is_on_trial);
+        let awaits_newcomer = || now - self.returned_at < TIMEOUT && self.trusted().any(|it| it.trial.is_under_way());
         self.fading_until = self.fading_until.filter(|&until| self.unfed > 0 && now < until || awaits_newcomer());
         self.is_fit = self.paused_at.is_none()
             && self.fading_until.is_none()
             && self.absence.as_ref().is_none_or(|it| it.has_timed_out() && may_stop_waiting);
-        self.review_if_behind(now, &signs.silent);
+        self.review_if_behind(now);
+        self.review_differences(now, holdings);
+        self.record_debts(now, &mut holdings.pool);
     }
 
-    /// Finds the stamps in which peers differ that a client's question may have to do without.
-    fn review_differences(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, silent: &[LinkId]) {
+    /// Finds what each linked peer leaves unproven.
+    fn review_differences(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
         let (has_outbound, has_one_source) = (self.has_outbound(), self.trusted().count() == 1);
-        let turn = &mut self.prover.turn(now, !self.debts.has_any_met());
-        for (link, witness) in &mut self.witnesses {
-            if self.absence.is_some() && !self.is_fit || has_one_source && witness.is_trusted(has_outbound) {
+        let (is_catching_up, turn) =
+            (self.absence.is_some() && !self.is_fit, &mut self.prover.turn(now, !self.debts.has_any_met()));
+        for witness in self.witnesses.values_mut() {
+            let is_trusted = witness.is_trusted(has_outbound);
+            if is_catching_up || has_one_source && is_trusted {
                 witness.differences.make_firm(now);
             }
-            witness.is_unresponsive = silent.contains(link) || witness.record.is_slow();
-            if witness.is_unresponsive && self.is_fit && witness.is_trusted(has_outbound) {
+            if self.is_fit
+                && is_trusted
+                && (witness.is_silent || witness.record.is_mute() || witness.delay.spell.is_some())
+            {
                 witness.differences.prove(|it| it.is_met(holdings, &mut turn.budget) || it.is_outgrown(holdings, turn));
             }
         }
-        let unresponsive = self.witnesses.values().filter(|it| it.is_unresponsive);
-        self.unanswered = hull(unresponsive.filter_map(|it| it.differences.stamps(self.weight_that_counts(now, it)?)));
+        let found = Vec::from_iter(
+            self.witnesses.values().map(|it| (self.unproven_by(now, it, false), self.unproven_by(now, it, true))),
+        );
+        self.witnesses.values_mut().zip(found).for_each(|(it, found)| (it.unproven, it.unproven_for_peers) = found);
     }
 
     /// Stamps from `span_end` on are neither taken nor asked about. By a clock that is far behind, those of the present are such.
@@ -178,6 +180,7 @@ impl Readiness {
             self.history = holdings.count(SliceRange { start: Slice(0), end: self.absent_until });
             (self.absence, self.fetched_at) = Default::default();
             self.debts.end_absence(self.end);
+            self.witnesses.values_mut().filter(|_| !self.is_fit).for_each(|it| it.differences.make_firm(now));
             self.witnesses.values_mut().for_each(Witness::forget_cover);
             let debtors = self.witnesses.values_mut().filter(|witness| self.debts.is_debtor(witness));
             debtors.for_each(|witness| witness.reopen(now, self.end));

@@ -31,7 +31,7 @@ impl Node {
             Folder { name: 1, age_s: 0 },
         );
         for &link in outbound {
-            readiness.link_up(at(0), link, bench.links.get(link).unwrap());
+            readiness.link_up(at(0), link, bench.links.get(link).unwrap(), false);
             readiness.doubted(at(0), link, 0);
         }
         Self { readiness, holdings: Holdings::new(MemoryPool::default()), is_far_behind: false }
@@ -46,11 +46,11 @@ impl Node {
     }
 
     fn cover(&mut self, asked_at: Instant, link: LinkId) {
-        self.readiness.witness(link).unwrap().close(asked_at, vec![EVERYTHING]);
+        self.readiness.covered(link, asked_at, asked_at, vec![EVERYTHING]);
     }
 
     fn look(&mut self, began_at: Instant, ended_at: Instant, links: &[LinkId], is_exact: bool) {
-        links.iter().for_each(|&link| self.readiness.witness(link).unwrap().compared(began_at, ended_at, is_exact));
+        links.iter().for_each(|&link| self.readiness.compared(link, Look { began_at, ended_at, is_exact }, true));
     }
 
     fn gain(&mut self, now: Instant, link: LinkId) {
@@ -60,11 +60,10 @@ impl Node {
 
     /// Whether it is, if only these peers have claims that are unmet.
     fn is_ready(&mut self, now: Instant, claimants: &[LinkId]) -> bool {
-        self.readiness.answered(ALICE, now, Duration::ZERO);
+        self.readiness.answered(now, ALICE, now, Duration::ZERO);
         let (present, is_far_behind, has_claims) =
             (slice_before(0), self.is_far_behind, |it, _| claimants.contains(&it));
-        let signs =
-            Signs { present, is_dialling: false, is_far_behind, silent: Vec::new(), supplier: None, has_claims };
+        let signs = Signs { present, is_dialling: false, is_far_behind, supplier: None, has_claims };
         self.readiness.tick(now, &mut self.holdings, &signs);
         self.readiness.is_fit()
     }
@@ -84,7 +83,7 @@ fn every_sync_peer_must_have_been_compared_with_and_have_delivered() {
 #[test]
 fn no_look_makes_up_for_a_range_that_is_open() {
     let mut node = Node::with(&[ALICE]);
-    node.readiness.witness(ALICE).unwrap().close(at(0), SliceRange::of_slice(slice_before(5)).complement().into());
+    node.readiness.covered(ALICE, at(0), at(0), SliceRange::of_slice(slice_before(5)).complement().into());
     for now in [settled(), settled() + TIMEOUT] {
         node.look(now, now, &[ALICE], true);
         assert_eq!(node.is_ready(now, &[]), now > settled());
@@ -96,7 +95,7 @@ fn no_look_makes_up_for_a_range_that_is_open() {
 fn a_sync_peer_that_fell_short_is_done_only_once_it_has_been_compared_with_again() {
     let mut node = Node::covering(&[ALICE]);
     node.look(settled(), settled(), &[ALICE], false);
-    node.readiness.witness(ALICE).unwrap().fell_short(settled());
+    node.readiness.fell_short(settled(), ALICE, false);
     assert!(!node.is_ready(settled(), &[]));
     node.look(settled() + FLOOD_TIME, settled() + FLOOD_TIME, &[ALICE], false);
     assert!(node.is_ready(settled() + FLOOD_TIME, &[]));
@@ -166,7 +165,7 @@ fn after_a_pause_an_answer_from_before_it_proves_nothing() {
         node.readiness.lapse(at(60_000), slice_before(0), lapse);
         node.cover(at(60_000), ALICE);
         node.look(at(59_999), at(60_000), &[ALICE], true);
-        node.readiness.answered(ALICE, at(59_999), Duration::ZERO);
+        node.readiness.answered(at(60_000), ALICE, at(59_999), Duration::ZERO);
         assert!(!node.is_ready(at(60_001), &[]));
         assert!(!node.readiness.has_lease(at(60_001) + LEASE_MAX));
     }
@@ -204,12 +203,18 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
     for rest in [
         "192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615",
         "- claimed 900 1:2:3",
-        "- claimed 900 1:2:3 4/5/6/7",
+        "- until:700 900 16?32",
         "- claimed 900 16?32 32?48?3?0?5?6?7 48?49?3?1?5?6?7",
-        "~000102030405060708090a0b0c0d0e0f claimed 900 16=32=3 32=48=1=5=6=7",
+        "~000102030405060708090a0b0c0d0e0f claimed 900 16:32:3",
     ] {
         let line = format!("{key} {rest}");
         assert_eq!(line.parse::<Debt>().unwrap().to_string(), line);
+    }
+    for (older, now) in
+        [("1:2:3 4/5/6/7", "1:2:3 4?5"), ("16=32=3 32=48=1=5=6=7", "16?48"), ("4/5/6/7 0=9=3 0?16", "0?16")]
+    {
+        let debt: Debt = format!("{key} - claimed 900 {older}").parse().unwrap();
+        assert_eq!(debt.to_string(), format!("{key} - claimed 900 {now}"));
     }
     for rest in [
         "",
@@ -232,14 +237,14 @@ fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_n
     let (mut bench, mut node) = (Bench::new(3), Node::with(&[ALICE]));
     let (key, dialled) = (bench.peer(ALICE).link.key, bench.peer(ALICE).link.dialled.clone());
     (bench.peer(BOB).link.key, bench.peer(BOB).link.dialled) = (key, None);
-    node.readiness.link_up(at(0), BOB, bench.peer(BOB));
+    node.readiness.link_up(at(0), BOB, bench.peer(BOB), false);
     node.gain(at(0), BOB);
-    node.readiness.witness(BOB).unwrap().would_not_say();
+    node.readiness.refused(BOB);
     [ALICE, BOB].into_iter().for_each(|link| node.readiness.link_down(at(0), link));
     assert_eq!(node.readiness.debts(at(5)).len(), 1);
 
     bench.peer(CAROL).link.dialled = dialled;
-    node.readiness.link_up(at(1), CAROL, bench.peer(CAROL));
+    node.readiness.link_up(at(1), CAROL, bench.peer(CAROL), false);
     assert!(!node.is_ready(at(1), &[]) && node.readiness.debts(at(5)).len() == 1);
     node.cover(at(2), CAROL);
     node.is_ready(at(2), &[]);
@@ -252,11 +257,11 @@ fn a_dialler_settles_a_debt_under_a_new_key_unless_it_was_linked_while_the_debto
         let (mut bench, mut node) = (Bench::new(3), Node::with(&[]));
         for (link, now) in [(BOB, at(0)), (CAROL, at(2))] {
             bench.peer(link).link.dialled = None;
-            node.readiness.link_up(now, link, bench.peer(link));
+            node.readiness.link_up(now, link, bench.peer(link), false);
             node.readiness.named(now, link, crate::wire::Pseudonym([7; 16]), None);
         }
         node.gain(at(3), BOB);
-        node.readiness.witness(BOB).unwrap().would_not_say();
+        node.readiness.refused(BOB);
         node.readiness.was_alive(at(3), BOB, answered_at);
         node.readiness.link_down(at(4), BOB);
         node.cover(at(5), CAROL);

@@ -225,7 +225,7 @@ impl Readiness {
     pub(super) fn review_unfed(&mut self, now: Instant) {
         let by_word = self.unfed(now);
         let is_fed = |it: &&Witness| !it.is_behind() && it.unfed <= 1;
-        let may_lack = |it: &Witness| !it.record.is_settled_anew() && !it.record.is_written_off();
+        let may_lack = |it: &Witness| !it.record.is_settled_anew() && !it.record.is_written_off;
         let lacks_tail = self.trusted().any(|it| is_fed(&it)) && self.trusted().filter(is_fed).all(may_lack);
         let will_look = self.absence.as_ref().is_some_and(|it| !it.has_timed_out());
         if by_word > 0 || will_look || self.fading_until.is_some() || !lacks_tail {

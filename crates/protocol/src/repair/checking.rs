@@ -66,28 +66,6 @@ impl Repair {
         }
     }
 
-    /// Only the echo in a catch-up speaks of the flood's own slices. Other traffic soon meets their counts, so where the peer
-    /// has more, readiness keeps its fingerprints too.
-    pub(super) fn note_live_claims(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        holdings: &mut Holdings<impl Pool>,
-        comparison: &Comparison,
-        answers: &[Parts],
-    ) {
-        let live = comparison.live.filter(|_| comparison.is_probing);
-        let Some((query, Parts::Slices(slices))) = live.and_then(|at| comparison.queries.get(at).zip(answers.get(at)))
-        else {
-            return;
-        };
-        let claims = query.range.slices().zip(slices.iter().copied());
-        let more = Vec::from_iter(claims.filter(|(slice, theirs)| theirs.whole.count > holdings.pool.count(*slice)));
-        if let Some(witness) = self.readiness.witness(link).filter(|it| it.may_hold_more()) {
-            more.into_iter().for_each(|(slice, theirs)| witness.claimed(now, slice, theirs, theirs.whole.count));
-        }
-    }
-
     pub(super) fn tick_checks(&mut self, parties: &mut Parties<impl Pool>) {
         self.advance_barrier(parties);
         let links = Vec::from_iter(parties.links.iter().map(|(link, _)| link));
@@ -123,8 +101,7 @@ impl Repair {
         let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
         let may_ask =
             comparison.depth == Depth::Hashes && peer.features.has(Features::CHECK) && self.snapshots.may_ask();
-        let witness = self.readiness.witness(link).filter(|_| may_ask);
-        if let Some(start) = witness.and_then(|it| it.ask_for_snapshot(oldest_late, live.end)) {
+        if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late, live.end) {
             // The echo that is on its way may have a wider part there.
             let parts = comparison.queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
             let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);
@@ -157,7 +134,7 @@ impl Repair {
             }
             Check::Snapshot(snapshot) => {
                 snapshot.iter().for_each(|it| self.snapshots.received(it));
-                let was_asked = self.readiness.witness(link).is_some_and(|it| it.take_snapshot(snapshot));
+                let was_asked = self.readiness.take_snapshot(link, snapshot);
                 return was_asked.then_some(()).ok_or(Violation("an answer to no question"));
             }
             Check::Described(described) => return self.described(parties, link, described),

@@ -6,7 +6,6 @@ use tidewire_transaction::Slice;
 
 use crate::holdings::{self, Holdings};
 pub(super) use crate::range::touches;
-use crate::readiness::Shown;
 use crate::wire::{Method, Parts, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Pool, Salt, SliceRange};
@@ -16,7 +15,7 @@ use crate::{Pool, Salt, SliceRange};
 pub(super) struct Evidence {
     pub covered: Vec<SliceRange>,
     /// The slices in which the peer has something that the node lacks, though it has no more.
-    pub lacking: Shown,
+    pub lacking: Vec<(SliceRange, u64)>,
     /// Those in which it has more, with its fingerprints.
     pub awaited: Vec<(Slice, SliceFingerprint)>,
 }

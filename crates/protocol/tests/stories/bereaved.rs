@@ -106,14 +106,12 @@ fn nor_should_one_that_dies_after_its_first_answer() {
     assert!(is_sure_after_restart(500), "it refuses though nothing is missing");
 }
 
-/// The same. Her debt is a range without a fingerprint.
 #[test]
-#[should_panic(expected = "nothing is missing")]
-fn nor_should_one_that_dies_as_the_catch_up_ends() {
+fn nor_does_one_that_dies_as_the_catch_up_ends() {
     (38..44).chain(32..38).for_each(|moment| assert_nothing_is_left_unproven(moment, Features::ALL));
 }
 
-/// The same.
+/// T33.
 #[test]
 #[should_panic(expected = "nothing is missing")]
 fn nor_should_one_of_an_earlier_release() {

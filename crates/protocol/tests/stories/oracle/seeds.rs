@@ -81,6 +81,7 @@ cured! {
     a_holder_on_a_thin_line_is_paused_amid_its_backlog: 6013139,
     a_holder_goes_down_while_the_nodes_own_line_is_thin: 6103839,
     a_payment_that_two_clients_submit_is_judged_as_one: 812879,
+    a_dialler_dies_while_the_disk_is_full: 2669,
 }
 
 /// Only its question saves the node. Its status says that it is not partial.
