@@ -44,13 +44,20 @@ struct Want {
     holder: Option<(LinkId, Instant)>,
     /// The peer that has said that it holds it, and whether that is inbound.
     shown_by: Option<(LinkId, bool)>,
+    /// That peer has never been of use.
+    is_strangers: bool,
     until: Instant,
 }
 
 impl Want {
     /// What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
     fn give_up(self, node: &mut Node<impl Pool>, id: TransactionId) {
-        self.shown_by.into_iter().for_each(|peer| _ = node.holdings.named.insert(node.context.now, peer, id));
+        if let Some(peer) = self.shown_by {
+            node.holdings.named.insert(node.context.now, peer, id);
+            node.holdings
+                .named
+                .note_strangers(node.context.now, |link| (link == peer.0 && self.is_strangers).then_some(true));
+        }
         self.tickets.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
     }
 }
@@ -73,9 +80,15 @@ impl Fetcher {
             return conclude(node.context, ticket, Finding::Exists);
         }
         let shown_by = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())));
+        let is_strangers = shown_by.is_some_and(|(link, _)| node.knowledge.role(now, link).is_stranger);
         let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
-        let mut want =
-            Want { tickets: Vec::new(), holder: holder.map(|link| (link, from)), shown_by, until: now + WAIT };
+        let mut want = Want {
+            tickets: Vec::new(),
+            holder: holder.map(|link| (link, from)),
+            shown_by,
+            is_strangers,
+            until: now + WAIT,
+        };
         if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
             want.tickets.push(ticket);
             return want.give_up(node, id);
@@ -89,7 +102,13 @@ impl Fetcher {
     pub fn want_named(&mut self, now: Instant, link: LinkId, id: TransactionId) {
         if self.wanted.len() < WANTED_MAX {
             let holder = Some((link, now + FLOOD_WAIT));
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, shown_by: None, until: now + WAIT });
+            self.wanted.entry(id).or_insert(Want {
+                tickets: Vec::new(),
+                holder,
+                shown_by: None,
+                is_strangers: false,
+                until: now + WAIT,
+            });
         }
     }
 
@@ -167,6 +186,7 @@ impl Fetcher {
                 tickets: Vec::new(),
                 holder: Some((link, now)),
                 shown_by: None,
+                is_strangers: false,
                 until,
             });
         }

@@ -37,6 +37,8 @@ pub(crate) struct Role {
     pub is_heeded: bool,
     /// It may hold, or lead to, what the node lacks. So even a node that keeps up forwards questions to it.
     pub gives_cause: bool,
+    /// The stamps in which it is known to. No ID there is denied without its own "no".
+    pub owes: Option<SliceRange>,
     /// What it has last said of itself, which stands for the word of a peer that can only be surveyed.
     pub word: Word,
     pub unsure: Option<SliceRange>,

@@ -16,6 +16,9 @@ use crate::{Instant, LinkId};
 const WINDOW: f64 = 64_000.0;
 /// A peer may have dropped a question. Surveys are never forgotten, since their answers are known only by their order.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// A reply that takes longer has waited on a full line. That peer then rests for so many times the excess.
+const PROMPT_WITHIN: Duration = Duration::from_secs(1);
+const YIELD_FACTOR: u32 = 10;
 const ALLOWANCE: Duration = Duration::from_secs(30);
 const ALLOWANCE_RENEWED_AFTER: Duration = Duration::from_secs(600);
 
@@ -28,6 +31,7 @@ pub(super) struct Peers {
 struct Account {
     /// Oldest first, which is the order of the first replies.
     owed: VecDeque<Owed>,
+    rests_until: Instant,
     allowance: Allowance,
     /// Its share of what the node forwards.
     forwarding: TokenBucket,
@@ -61,7 +65,15 @@ impl Allowance {
 
 impl Peers {
     pub fn link_up(&mut self, link: LinkId, forwarding: TokenBucket) {
-        self.accounts.insert(link, Account { owed: VecDeque::new(), allowance: Allowance::default(), forwarding });
+        self.accounts.insert(
+            link,
+            Account {
+                owed: VecDeque::new(),
+                rests_until: Instant::default(),
+                allowance: Allowance::default(),
+                forwarding,
+            },
+        );
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -93,11 +105,19 @@ impl Peers {
         }
     }
 
-    pub fn replied(&mut self, link: LinkId, wave: u64) {
-        let Some(Account { owed, .. }) = self.accounts.get_mut(&link) else { return };
+    pub fn replied(&mut self, now: Instant, link: LinkId, wave: u64) {
+        let Some(Account { owed, rests_until, .. }) = self.accounts.get_mut(&link) else { return };
         if let Some(at) = owed.iter().position(|it| it.wave == wave && it.slices.is_empty()) {
+            let rest = YIELD_FACTOR * (now - owed[at].since).saturating_sub(PROMPT_WITHIN);
+            *rests_until = (now + rest.min(ALLOWANCE)).max(*rests_until);
             owed.drain(..=at);
         }
+    }
+
+    /// Whether more questions would only crowd out what it has to deliver.
+    pub fn is_congested(&self, now: Instant, link: LinkId) -> bool {
+        self.accounts.get(&link).is_some_and(|it| now < it.rests_until)
+            || self.owed_since(link).is_some_and(|at| now - at > PROMPT_WITHIN)
     }
 
     pub fn owes_survey(&self, link: LinkId) -> bool {

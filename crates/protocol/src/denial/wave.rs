@@ -8,6 +8,7 @@
 //!    that has [used up its allowance](super::peers), if another has replied. An outbound one keeps that while it delivers.
 //! 4. An outbound peer that is sure overrules those that are unsure, or one node's doubt would be everybody's. Without one, it
 //!    takes a "no" from somebody, and no doubt from a peer that is [heeded](Role::is_heeded).
+//! 5. A peer that is known to have, or to lead to, more than the node is neither excused nor overruled in those stamps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,10 +16,10 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::census::Census;
 use super::peers::Peers;
-use super::{Role, WAIT, touches};
+use super::{Node, Role, WAIT, touches};
 use crate::links::Links;
-use crate::wire::{Proof, Remark, Topic, Word};
-use crate::{Instant, LinkId, Ticket};
+use crate::wire::{Features, Proof, Remark, Topic, Word};
+use crate::{Instant, LinkId, Pool, Ticket};
 
 const STRANGERS_WAIT: Duration = Duration::from_secs(1);
 const SILENT_AFTER: Duration = Duration::from_secs(2);
@@ -171,7 +172,27 @@ impl Wave {
         }
     }
 
-    fn is_vouched(&self) -> bool {
+    /// The IDs to which some peer has not said no, though it [owes](Role::owes) their stamps. No other peer makes up for that.
+    pub fn owed(&self, node: &Node<impl Pool>) -> BTreeSet<u16> {
+        let key_of = |link| node.links.get(link).map(|peer| peer.link.key);
+        let asker = if let Origin::Peer { asker, .. } = self.origin { key_of(asker) } else { None };
+        let mut owed = BTreeSet::new();
+        for (link, peer) in node.links.iter().filter(|(_, peer)| Some(peer.link.key) != asker && !self.is_vouched()) {
+            let Some(stamps) = node.knowledge.role(node.context.now, link).owes else { continue };
+            let legs = self
+                .legs
+                .iter()
+                .filter(|(other, _)| key_of(**other) == Some(peer.link.key) && peer.features.has(Features::ASK));
+            let legs = Vec::from_iter(legs.map(|(_, leg)| leg));
+            let has_said_no = |index| legs.iter().any(|leg| leg.word_on(index).is_some_and(|word| word < Word::Unsure));
+            let ids =
+                (0..).zip(self.topic.ids()).filter(|&(index, id)| stamps.contains(id.slice) && !has_said_no(index));
+            owed.extend(ids.map(|(index, _)| index));
+        }
+        owed
+    }
+
+    pub fn is_vouched(&self) -> bool {
         matches!(self.origin, Origin::Peer { is_vouched: true, .. })
     }
 }

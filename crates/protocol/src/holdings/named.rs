@@ -4,7 +4,8 @@
 //! peer, and it outlasts a restart. It stops the 404 for its own ID, and digests and whole listings of its stamp.
 //!
 //! A peer can invent IDs. So each link has a quota, inbound links share a part of the table that outbound ones do not need,
-//! and what an inbound peer has named stops the digests of other nodes only while it stays.
+//! and what an inbound peer has named stops the digests of other nodes only while it stays. If that peer has never brought
+//! anything, it stops the node's own only for [`STRANGERS_TIME`] more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -19,6 +20,8 @@ const SHARES: [usize; 2] = [16_384, 4096];
 const QUOTAS: [usize; 2] = [4096, 512];
 /// The repair brings sooner what a sound peer holds.
 const OVERDUE_AFTER: Duration = Duration::from_secs(4);
+/// As long as a heal may take.
+const STRANGERS_TIME: Duration = Duration::from_secs(30);
 /// A name stays in the file for so long after its transaction has come, since a crash could take that before it is synced.
 const SYNC_TIME: Duration = Duration::from_secs(5);
 /// The pause after the pool has been given the names to keep, and what each name adds to it.
@@ -32,11 +35,12 @@ const LOOKUPS: usize = 32;
 pub struct NamedId {
     id: TransactionId,
     is_inbound: bool,
+    is_strangers: bool,
 }
 
 /// A line that is not a [`NamedId`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("not an ID followed by `inbound` or `outbound`")]
+#[error("not an ID followed by `inbound`, `outbound` or `stranger`")]
 pub struct MalformedNamedId;
 
 #[derive(Default)]
@@ -51,6 +55,7 @@ pub(crate) struct Named {
     overdue_count: usize,
     looked_up: Option<TransactionId>,
     review_at: Instant,
+    strangers_due_at: Instant,
     has_changed: bool,
 }
 
@@ -60,15 +65,35 @@ struct Origin {
     link: Option<LinkId>,
     is_inbound: bool,
     overdue_at: Instant,
+    /// If a stranger has named it, until when it stops digests.
+    lapses_at: Option<Instant>,
+}
+
+impl Origin {
+    fn counts(&self, now: Instant) -> bool {
+        self.lapses_at.is_none_or(|at| now < at)
+    }
+
+    fn name(&self, id: TransactionId) -> NamedId {
+        NamedId { id, is_inbound: self.is_inbound, is_strangers: self.lapses_at.is_some() }
+    }
 }
 
 impl Named {
     /// Those that the pool has kept from the last run, and still lacks.
     pub fn recall(pool: &mut impl Pool) -> Self {
         let mut named = Self { has_changed: true, ..Self::default() };
-        for NamedId { id, is_inbound } in pool.recorded_names() {
+        for NamedId { id, is_inbound, is_strangers } in pool.recorded_names() {
             if pool.contains(&id) != Ok(true) {
-                named.add(id, Origin { link: None, is_inbound, overdue_at: Instant::default() });
+                named.add(
+                    id,
+                    Origin {
+                        link: None,
+                        is_inbound,
+                        overdue_at: Instant::default(),
+                        lapses_at: is_strangers.then(Instant::default),
+                    },
+                );
             }
         }
         named
@@ -83,7 +108,11 @@ impl Named {
     /// A peer holds a transaction that the node lacks. Returns whether there was room for its name.
     pub fn insert(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId) -> bool {
         if self.room(link, is_inbound) > 0 {
-            self.add(id, Origin { link: Some(link), is_inbound, overdue_at: now + OVERDUE_AFTER });
+            // Another peer's word may count for more.
+            if self.lacking.get(&id).is_some_and(|it| it.lapses_at.is_some() && it.link != Some(link)) {
+                self.remove(&id);
+            }
+            self.add(id, Origin { link: Some(link), is_inbound, overdue_at: now + OVERDUE_AFTER, lapses_at: None });
         }
         self.lacking.contains_key(&id)
     }
@@ -100,9 +129,9 @@ impl Named {
 
     /// The node has admitted a transaction.
     pub fn arrived(&mut self, now: Instant, id: &TransactionId) {
-        if let Some(Origin { is_inbound, .. }) = self.remove(id) {
+        if let Some(origin) = self.remove(id) {
             self.arrived.drain(..self.arrived.len().saturating_sub(SHARES[0]));
-            self.arrived.push_back((now, NamedId { id: *id, is_inbound }));
+            self.arrived.push_back((now, origin.name(*id)));
         }
     }
 
@@ -122,9 +151,27 @@ impl Named {
         self.lacking.range(SliceRange { end: range.end.max(range.start), ..range }.ids()).map(|(id, _)| id)
     }
 
+    /// Those of them that stop a digest.
+    pub fn awaited(&self, now: Instant, range: SliceRange) -> impl Iterator<Item = &TransactionId> {
+        self.within(range).filter(move |id| self.lacking[id].counts(now))
+    }
+
     /// Whether one of those should have come by now.
     pub fn has_overdue(&self, now: Instant, range: SliceRange) -> bool {
-        self.within(range).any(|id| now >= self.lacking[id].overdue_at)
+        self.awaited(now, range).any(|id| now >= self.lacking[id].overdue_at)
+    }
+
+    /// Notes which linked peers are strangers. Of one that has left, nothing is said.
+    pub fn note_strangers(&mut self, now: Instant, is_stranger: impl Fn(LinkId) -> Option<bool>) {
+        if self.has_changed || now >= self.strangers_due_at {
+            self.strangers_due_at = now + OVERDUE_AFTER / 4;
+            for origin in self.lacking.values_mut() {
+                if let Some(is_so) = origin.link.and_then(&is_stranger) {
+                    self.has_changed |= is_so != origin.lapses_at.is_some();
+                    origin.lapses_at = is_so.then_some(now + STRANGERS_TIME);
+                }
+            }
+        }
     }
 
     /// Those that peers are to hear of before they give a digest, the longest awaited first. An inbound link's are among them
@@ -165,9 +212,9 @@ impl Named {
 
         let mut all = Vec::from_iter(self.lacking.iter().map(|(&id, it)| (it.overdue_at, it.is_inbound, id)));
         all.sort_unstable();
-        let name = |&(_, is_inbound, id): &(Instant, bool, TransactionId)| NamedId { id, is_inbound };
+        let name = |&(.., id): &(Instant, bool, TransactionId)| self.lacking[&id].name(id);
         self.by_age = all.iter().map(|it| it.2).collect();
-        self.overdue_count = all.iter().filter(|it| it.0 <= now && alive.contains(it.2.slice())).count();
+        self.overdue_count = self.awaited(now, alive).filter(|id| now >= self.lacking[id].overdue_at).count();
         if std::mem::take(&mut self.has_changed) {
             pool.record_names(all.iter().map(name).chain(self.arrived.iter().map(|it| it.1)).collect());
         }
@@ -177,7 +224,18 @@ impl Named {
 
 impl fmt::Display for NamedId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{} {}", self.id, if self.is_inbound { "inbound" } else { "outbound" })
+        write!(
+            formatter,
+            "{} {}",
+            self.id,
+            if self.is_strangers {
+                "stranger"
+            } else if self.is_inbound {
+                "inbound"
+            } else {
+                "outbound"
+            }
+        )
     }
 }
 
@@ -186,7 +244,9 @@ impl FromStr for NamedId {
 
     fn from_str(line: &str) -> Result<Self, MalformedNamedId> {
         match line.split_once(' ').map(|(id, side)| (id.parse(), side)) {
-            Some((Ok(id), side @ ("inbound" | "outbound"))) => Ok(Self { id, is_inbound: side == "inbound" }),
+            Some((Ok(id), side @ ("inbound" | "outbound" | "stranger"))) => {
+                Ok(Self { id, is_inbound: side != "outbound", is_strangers: side == "stranger" })
+            }
             _ => Err(MalformedNamedId),
         }
     }

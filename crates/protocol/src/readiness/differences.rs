@@ -7,7 +7,7 @@
 //! silent or gone. A part that is *firm* stays so. The rest counts for as long as a heal may take, since a peer that is merely
 //! behind differs everywhere too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewire_transaction::Slice;
 
 use super::absence::TIMEOUT;
@@ -98,8 +98,11 @@ impl Differences {
 
     /// The fingerprints of which something is left.
     pub fn unproven(&self) -> impl Iterator<Item = (Weight, Unproven)> {
-        let (parts, mut last) = (self.parts.values().map(|it| (it.weight(self.firm_until), it.theirs)), None);
-        parts.filter(move |&(weight, it)| last.replace((weight, it.range)) != Some((weight, it.range)))
+        let (parts, mut seen) = (self.parts.values().map(|it| (it.weight(self.firm_until), it)), BTreeSet::new());
+        let each_once = parts.filter(move |&(weight, it)| {
+            it.left == it.theirs.range || seen.insert((weight, it.theirs.range, it.shown_at))
+        });
+        each_once.map(|(weight, it)| (weight, it.theirs))
     }
 
     /// What is left of those that have at least this weight.

@@ -68,8 +68,7 @@ impl Readiness {
         let agreeing = self.trusted().filter(|it| it.doubt == 0 && !it.record.is_overdue(now));
         let oldest = agreeing.map(|it| it.linked_at).min().filter(|_| !self.has_lapsed());
         for witness in self.witnesses.values_mut() {
-            let is_known = witness.is_outbound() || witness.is_pinned || witness.is_expected || witness.is_known;
-            witness.is_stranger = !is_known && oldest.is_some_and(|at| at < witness.linked_at);
+            witness.is_stranger = !witness.is_familiar() && oldest.is_some_and(|at| at < witness.linked_at);
             let alike = overdue + usize::from(!witness.record.is_overdue(now));
             witness.is_minority = !witness.is_trusted(has_outbound) || 2 * alike < all;
         }

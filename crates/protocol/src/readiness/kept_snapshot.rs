@@ -5,6 +5,7 @@ use tidewire_transaction::Slice;
 
 use super::Readiness;
 use super::differences::Weight;
+
 use super::snapshot::covered;
 use crate::holdings::Holdings;
 use crate::wire::Snapshot;
@@ -39,16 +40,13 @@ impl KeptSnapshot {
 impl Readiness {
     /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
     ///
-    /// Only stamps beyond the `present` show that clients' clocks are wrong. Late ones also come of congestion, which
-    /// snapshots would add to. And a peer that is not whole has a pool that changes everywhere.
-    pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice, present: Slice) -> Option<Slice> {
-        let witness = self.witnesses.get_mut(&link)?;
-        let has_future = witness.differences.stamps(Weight::Any).is_some_and(|it| it.end > present);
-        let (is_wanted, first_open) = (witness.is_outbound() && witness.doubt == 0, witness.open.ranges.first()?.start);
-        (is_wanted && !witness.owes_snapshot && has_future).then(|| {
-            witness.owes_snapshot = true;
-            witness.differences.start_of(oldest_late.max(first_open))
-        })
+    /// A peer that is catching up has a pool that changes everywhere.
+    pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice) -> Option<Slice> {
+        let witness =
+            self.witnesses.get_mut(&link).filter(|it| it.is_outbound() && !it.is_doubting() && !it.owes_snapshot)?;
+        let may_differ = witness.described_at.is_none() || witness.differences.stamps(Weight::Any).is_some();
+        witness.owes_snapshot = may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
+        witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
 
     /// Takes the answer. Returns whether there was such a question.

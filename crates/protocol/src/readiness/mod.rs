@@ -152,6 +152,8 @@ pub(crate) struct Readiness {
     unfed: u8,
     /// What that was by the word of an outbound peer that has just left, and until when that counts.
     last_unfed: (u8, Instant),
+    /// It is unfed, and a question may not get to the reason.
+    is_unfed_beyond_reach: bool,
     /// It was still unfed when its absence ended, and is not fit for use until that has faded, or until then.
     /// Nor until it has covered the outbound peers that link meanwhile.
     fading_until: Option<Instant>,
@@ -216,6 +218,7 @@ impl Readiness {
             is_being_filled: false,
             unfed: 0,
             last_unfed: (0, now),
+            is_unfed_beyond_reach: false,
             fading_until: None,
             lead_max,
             reach: (lifetime.ttl_ms / Slice::MS).min(SliceRange::END_MAX.0),
@@ -480,16 +483,23 @@ impl Readiness {
         if !self.is_fit && self.absence.is_some() {
             return Some(SliceRange { start: Slice(0), end: self.latest_stamp() });
         }
-        let all = [self.debts.unproven(self.end), self.unproven_by_word()]
-            .into_iter()
-            .chain(self.witnesses.values().map(|it| it.unproven));
-        unproven::hull(all.flatten().chain(self.uncrossed()))
+        unproven::hull(self.witnesses.values().filter_map(|it| it.unproven).chain(self.unproven_beyond_reach()))
+    }
+
+    /// The same, where the peer cannot be asked.
+    fn unproven_beyond_reach(&self) -> Option<SliceRange> {
+        unproven::hull([self.debts.unproven(self.end), self.unproven_by_word(), self.uncrossed()].into_iter().flatten())
     }
 
     /// Whether the node is waiting for this peer.
     pub fn awaits(&self, link: LinkId) -> bool {
         let Some(witness) = self.witnesses.get(&link).filter(|_| !self.is_whole()) else { return false };
         witness.is_binding || self.absence.is_some() && witness.holds_up(self.is_vouched()) > 0
+    }
+
+    /// Whether a peer has dialled a node that has better ones to go by, and has never brought it anything. `None` once it has left.
+    pub fn is_unknown(&self, link: LinkId) -> Option<bool> {
+        self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound())
     }
 
     /// Whether a peer says that it is catching up.

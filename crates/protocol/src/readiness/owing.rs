@@ -127,12 +127,12 @@ impl Readiness {
         let is_all_open = is_open && it.record.stamps().is_none_or(|stamps| stamps.end <= self.end);
         let stamps = SliceRange { start: Slice(0), end: if is_all_open { self.end } else { self.latest_stamp() } };
         let mut lasting = Debt::of(it, stamps.end);
-        let lasts =
-            if it.is_trusted(self.has_outbound()) || it.record.is_mute() { TIMEOUT } else { it.lag.supply_lasts(now) };
+        let is_trusted = it.is_trusted(self.has_outbound());
+        let lasts = if is_trusted || it.record.is_mute() { TIMEOUT } else { it.lag.supply_lasts(now) };
         let mut lapsing =
             Debt { lapses: Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS)), ..lasting.clone() };
         lasting.is_borne_out = it.is_borne_out || is_open && (self.fetched_at.is_some() || it.has_delivered);
-        if is_awaited || is_ahead || it.has_hung_up && least == Some(Weight::Any) {
+        if is_awaited || is_ahead || it.has_hung_up && is_trusted && least == Some(Weight::Any) {
             lasting.shown = it.record.counts(COUNTS_MAX);
         }
         lasting.shown.extend((is_open && it.has_delivered && it.is_unheard()).then_some((stamps, u64::MAX)));
@@ -149,7 +149,7 @@ impl Readiness {
             let burst = spell.and(it.delay.submissions).map(|it| SliceRange { end: it.end.max(self.present), ..it });
             lasting.unproven.extend(hull(burst.into_iter().chain(self.undescribed(it))).map(Unproven::all_of));
             match spell.filter(|it| it.is_everywhere) {
-                Some(spell) if it.delay.is_slow && it.lag.has_sent_old_since(spell.since) => {
+                Some(spell) if is_trusted && it.delay.is_slow && it.lag.has_sent_old_since(spell.since) => {
                     lasting.unproven.push(Unproven::all_of(stamps))
                 }
                 None if !(it.is_binding && it.record.is_mute()) || it.is_stranger => {}

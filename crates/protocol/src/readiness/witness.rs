@@ -298,6 +298,10 @@ impl Witness {
         self.is_outbound || !has_any_outbound
     }
 
+    pub fn is_familiar(&self) -> bool {
+        self.is_outbound || self.is_pinned || self.is_expected || self.is_known
+    }
+
     pub fn is_bypassed(&self) -> bool {
         self.bypass.links.is_some()
     }

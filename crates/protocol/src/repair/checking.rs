@@ -67,6 +67,7 @@ impl Repair {
     }
 
     pub(super) fn tick_checks(&mut self, parties: &mut Parties<impl Pool>) {
+        parties.holdings.named.note_strangers(parties.context.now, |link| self.readiness.is_unknown(link));
         self.advance_barrier(parties);
         let links = Vec::from_iter(parties.links.iter().map(|(link, _)| link));
         // Those that come first could use up the ration, so that is another one each time.
@@ -90,7 +91,7 @@ impl Repair {
         holdings.take_work();
     }
 
-    /// A probe has just left, so that the snapshot will be right behind its echo. Or that echo has come, and is the first to show wrong clocks.
+    /// A probe has just left, so that the snapshot will be right behind its echo.
     pub(super) fn ask_for_snapshot(
         &mut self,
         context: &mut Context,
@@ -101,7 +102,7 @@ impl Repair {
         let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
         let may_ask =
             comparison.depth == Depth::Hashes && peer.features.has(Features::CHECK) && self.snapshots.may_ask();
-        if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late, live.end) {
+        if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late) {
             // The echo that is on its way may have a wider part there.
             let parts = comparison.queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
             let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);

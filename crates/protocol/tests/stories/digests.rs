@@ -180,11 +180,17 @@ fn what_a_stranger_has_named_stops_no_other_nodes_digests() {
 
 /// T115.
 #[test]
-#[should_panic(expected = "a stranger's word")]
-fn nor_should_it_stop_that_nodes_own_until_it_expires() {
-    let (mut network, _) = named_by_one_that_has_lost_it(ALICE);
-    network.run_for(seconds(60));
-    assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied, "a stranger's word still stops it");
+fn nor_does_it_stop_that_nodes_own_for_long_though_it_is_never_denied() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(ALICE);
+    for _ in 0..2 {
+        network.run_for(seconds(20));
+        assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied, "a stranger's word still stops it");
+        assert_eq!(network.await_answer(CAROL, Question::Id(*hers[0].id())), Answer::NotReady);
+        let lines =
+            network.pool(CAROL).recorded_names().into_iter().map(|it| it.to_string().parse().unwrap()).collect();
+        network.pool(CAROL).record_names(lines);
+        network.restart(CAROL);
+    }
 }
 
 #[test]
@@ -276,4 +282,27 @@ fn one_payment_that_hides_in_a_slice_that_keeps_gaining_is_not_denied() {
         fill(&mut network, seconds(2));
         run_without_404(&mut network, DAVE, &hers, 90);
     }
+}
+
+/// A known issue: `journal/bugs/open/W155-more-worlds-that-fail.md`. Alice has given one answer, of wide ranges in which she has fewer.
+#[test]
+#[should_panic(expected = "it denies")]
+fn nor_should_one_be_whose_holder_has_only_seemed_to_be_behind() {
+    let mut network = Network::new(&[&[], &[CAROL], &[BOB], &[BOB], &[BOB, CAROL]], |_, _| {});
+    let hers = network.load(&[ALICE], 1, seconds(1));
+    for _ in 0..20 {
+        let his = network.stamped(hers[0].id().created_ms, &[]);
+        network.accept(BOB, &his);
+    }
+    network.run_for(seconds(20));
+    network.intercept(ALICE, |to, it| {
+        withhold(to, it)
+            .filter(|it| !matches!(it, Message::Check(_) | Message::Parts(_) | Message::Offer(_) | Message::Pull(_)))
+    });
+    network.introduce(DAVE, ALICE);
+    network.run_for(milliseconds(500));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(40));
+    run_without_404(&mut network, DAVE, &hers, 10);
 }

@@ -120,10 +120,9 @@ fn its_lie_should_not_outlast_it_by_minutes() {
     assert!(network.is_whole(ALICE), "she gives no 404");
 }
 
-/// A known issue: `journal/bugs/open/T68-one-liar-of-two.md`.
+/// T68.
 #[test]
-#[should_panic(expected = "he gives no 404")]
-fn nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {
+fn nor_does_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {
     let mut network = Network::new(&[&[], &[ALICE, CAROL, 3], &[], &[]], |_, _| {});
     network.load(&[CAROL], 10, seconds(2));
     network.restart(BOB);
@@ -133,7 +132,7 @@ fn nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as
     network.lie(ALICE, 1);
     network.run_for(seconds(120));
     assert!(network.holds(BOB, &old) && network.is_ready(BOB), "she keeps him out of service");
-    assert!(network.is_whole(BOB), "he gives no 404");
+    assert!(network.gives_404(BOB), "he gives no 404");
 }
 
 #[test]

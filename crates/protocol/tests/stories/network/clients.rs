@@ -98,10 +98,11 @@ impl Question {
         if matches!(self, Self::Id(_)) { Form::NotFound } else { Form::Digest }
     }
 
-    fn stamps(&self) -> Range<u64> {
+    /// The API's own check, which it makes before and after all else.
+    fn is_open(&self, status: &Status) -> bool {
         match self {
-            Self::Id(id) => id.created_ms..id.created_ms + 1,
-            Self::Digest(stamps) => stamps.clone(),
+            Self::Id(id) => status.caught_up && !status.undeniable_ms.contains(&id.created_ms),
+            Self::Digest(stamps) => is_whole(status, stamps.clone()),
         }
     }
 }
@@ -123,7 +124,7 @@ impl Network {
 
     /// Asks, and goes on. See [`answer`](Self::answer).
     pub fn ask(&mut self, node: usize, question: Question) -> Ticket {
-        let is_open = is_open(&self.status(node), question.stamps());
+        let is_open = question.is_open(&self.status(node));
         self.request(Request { node, question, asked_at: self.now, sought: Vec::new(), forbidden_at: None }, is_open)
     }
 
@@ -192,16 +193,21 @@ impl Network {
     ) -> bool {
         self.give_up_overdue();
         let status = self.status(node);
-        let is_exposed = |id: &TransactionId| is_open(&status, Question::Id(*id).stamps()) && self.lacks(node, id);
+        let is_exposed = |id: &TransactionId| Question::Id(*id).is_open(&status) && self.lacks(node, id);
         let mut ids = Vec::from_iter(ids.into_iter().filter(is_exposed));
         ids.sort_unstable_by_key(|id| (id.slice(), *id));
         for form in self.clients.forms.clone() {
             if form == Form::Status {
-                let denied = ids.iter().filter(|_| is_open(&status, 0..u64::MAX) && status.missing == 0);
+                let denied = ids.iter().filter(|_| is_whole(&status, 0..u64::MAX) && status.missing == 0);
                 denied.for_each(|&id| self.note_denial(Denial { node, id, form, asked_at: self.now }, forbidden_at));
                 continue;
             }
-            let new = Vec::from_iter(ids.iter().copied().filter(|&id| self.clients.sought.insert((node, form, id))));
+            let new = Vec::from_iter(
+                ids.iter()
+                    .copied()
+                    .filter(|id| form == Form::NotFound || is_whole(&status, id.created_ms..id.created_ms + 1))
+                    .filter(|&id| self.clients.sought.insert((node, form, id))),
+            );
             for sought in new.chunk_by(|one, next| form == Form::Digest && one.slice() == next.slice()) {
                 let question = match form {
                     Form::NotFound => Question::Id(sought[0]),
@@ -242,7 +248,7 @@ impl Network {
         let answer = match &question {
             Question::Id(id) if self.nodes[node].relay.pool().is_disputed(id) => Answer::NotReady,
             Question::Id(id) if !self.lacks(node, id) => Answer::Found,
-            _ if is_nothing_more && is_open(&self.status(node), question.stamps()) => Answer::Denied,
+            _ if is_nothing_more && question.is_open(&self.status(node)) => Answer::Denied,
             _ => Answer::NotReady,
         };
         if sought.is_empty() {
@@ -291,8 +297,7 @@ pub fn is_ready(status: &Status) -> bool {
     status.caught_up && !status.is_behind
 }
 
-/// The API's own check, which it makes before and after all else.
-fn is_open(status: &Status, stamps: Range<u64>) -> bool {
+fn is_whole(status: &Status, stamps: Range<u64>) -> bool {
     status.caught_up
         && stamps.start >= status.unverified_before_ms.unwrap_or(0)
         && stamps.start.max(status.unproven_ms.start) >= stamps.end.min(status.unproven_ms.end)
