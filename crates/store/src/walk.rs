@@ -92,7 +92,7 @@ impl Walk {
         let mut scanner = segment.scan(offset..if growing { in_memory_from.origin() } else { u32::MAX });
         let bookmark = |offset| Some((Arc::downgrade(&segment), offset));
         while scanner.offset() < offset + STEP_BYTES as u32 {
-            let found = scanner.next();
+            let found = scanner.next_shared();
             scanner.check().inspect_err(|error| shared.report_failed_read(&segment, error))?;
             match scanner.take_skipped() {
                 1.. if on_boundary => {

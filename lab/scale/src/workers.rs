@@ -51,7 +51,8 @@ pub async fn measure(folder: &Path, Options { rate, workers: count }: Options) -
         sleep(STAGE).await;
         let (rate, behind) =
             ((booked() - before) as f64 / STAGE.as_secs_f64(), load.accepted().saturating_sub(booked()));
-        println!("{name}: {rate:.0} booked a second, and then {behind} behind");
+        let lacking = (load.accepted() as u64).saturating_sub(spare.held().await.unwrap_or(0));
+        println!("{name}: {rate:.0} booked a second, and then {behind} behind; the spare node lacks {lacking}");
     };
     stage("at first").await;
     workers[0].abort();
