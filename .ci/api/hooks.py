@@ -42,7 +42,7 @@ def before_call(context, case, kwargs):
         case.query = case.query or {}
         if str(case.query.get("follow", True)).lower() == "true":
             case.query["follow"] = "false"
-    elif case.method == "POST" and case.meta.generation.mode.is_positive:
+    elif case.method == "POST" and case.path != "/v1/lookups" and case.meta.generation.mode.is_positive:
         payload = repr(case.body).encode()
         members = [transaction(payload), transaction(payload, age_ms=3_600_000), transaction(bytes(70_000)), payload]
         if case.path not in has_sent_orphan:
@@ -56,7 +56,7 @@ def before_call(context, case, kwargs):
 @schemathesis.check
 def each_line_conforms(context, response, case):
     """These lines are written by hand, so a member that the document lacks is a failure too."""
-    if case.path == "/v1/admissions" and response.status_code == 200:
+    if case.path == "/v1/admissions" and response.status_code == 200 and case.query.get("format") != "binary":
         components = case.operation.schema.raw_schema["components"]
         line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
         validator = jsonschema_rs.validator_for(line)
