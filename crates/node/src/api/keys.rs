@@ -93,6 +93,8 @@ impl Keys {
             self.record(start, end, &found);
         }
         found.retain(|admission| self.rule.key(&admission.transaction).as_deref() == Some(&key.0));
+        // Thousands of payees must not each keep the buffer that a payment was read into.
+        found.iter_mut().for_each(|admission| admission.transaction = admission.transaction.detached());
         (found, progress)
     }
 

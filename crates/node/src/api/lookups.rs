@@ -25,8 +25,8 @@ const IDS_MAX: usize = 1000;
 const BODY_SIZE_MAX: usize = 128 * IDS_MAX;
 /// What one asker may have under way, in about 10 MB. It is more than the peers can be asked about in time.
 const IDS_PER_ASKER_MAX: usize = 64 * IDS_MAX;
-/// Half of the threads that read the pool.
-const READS_PER_ASKER_MAX: usize = 2;
+/// As many as there are threads to read the pool, so that others wait for only one of them to end.
+const READS_PER_ASKER_MAX: usize = 4;
 
 /// The askers that have lookups under way.
 #[derive(Default)]

@@ -1,58 +1,77 @@
-//! Reading a feed's next step from the disk while the last one is being sent.
+//! Reading a feed's next steps from the disk while the last is being sent. With only one, the reading thread would spend
+//! half of its time being put to sleep and woken.
 
-use futures_util::FutureExt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewire_store::{Admission, Admissions, Cursor, Progress};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::Api;
+use crate::blocking::BlockingPool;
 
-/// Each takes about 1 MB.
-const STEPS_MAX: usize = 8;
-/// A client that does not come for its step by then gains nothing by it.
-const KEPT_FOR: Duration = Duration::from_millis(100);
+/// A step takes under 1 MB.
+const STEPS_MAX: usize = 6;
+const FEEDS_MAX: usize = 4;
+/// Other searches get the thread after so many.
+const STEPS_PER_TURN: usize = 16;
+/// A client that does not come for its steps by then gains nothing by them, and they are dropped.
+const KEPT_FOR: Duration = Duration::from_millis(200);
 
-/// What was read, and the log behind that.
-type Step = (Vec<Admission>, Admissions);
+pub(super) struct ReadAhead(Weak<Mutex<mpsc::Receiver<Step>>>);
 
-pub(super) struct ReadAhead {
+/// There is more to read behind it.
+pub(super) struct Step {
     from: Cursor,
-    claim: oneshot::Sender<oneshot::Sender<Step>>,
+    pub found: Vec<Admission>,
+    pub log: Admissions,
 }
 
-/// The steps that all feeds may have read ahead.
+/// The feeds that may read ahead.
 pub(super) struct ReadAheadRoom(Arc<Semaphore>);
 
 impl ReadAhead {
-    pub fn begin(api: &Api, mut log: Admissions) -> Option<Self> {
+    pub fn begin(api: &Api, log: Admissions) -> Option<Self> {
         let (room, searches) = (api.turns.read_ahead.0.clone().try_acquire_owned().ok()?, api.searches.clone());
-        let (from, (claim, claimed)) = (log.cursor(), oneshot::channel::<oneshot::Sender<Step>>());
-        let mut task = Box::pin(async move {
-            let (_room, mut found) = (room, Vec::new());
-            // The end of the log may have moved by the time that it is taken.
-            let read = move || (log.read(&mut found) == Progress::More).then_some((found, log));
-            let step = searches.run(read).await.ok()??;
-            timeout(KEPT_FOR, claimed).await.ok()?.ok()?.send(step).ok()
+        let (sender, steps) = mpsc::channel(STEPS_MAX);
+        let steps = Arc::new(Mutex::new(steps));
+        let ahead = Self(Arc::downgrade(&steps));
+        tokio::spawn(async move {
+            keep_filling(log, sender, searches).await;
+            drop((steps, room));
         });
-        // A spawned task would begin only when this thread rests.
-        if (&mut task).now_or_never().is_none() {
-            tokio::spawn(task);
-        }
-        Some(Self { from, claim })
+        Some(ahead)
     }
 
-    /// Unless the feed has moved meanwhile, or has waited too long. There is more to read behind it.
-    pub async fn take(self, from: Cursor) -> Option<Step> {
-        let (sender, step) = oneshot::channel();
-        (self.from == from).then(|| self.claim.send(sender))?.ok()?;
-        step.await.ok()
+    /// Unless the feed has moved meanwhile, has waited too long, or is near the end of the log.
+    pub async fn take(&self, from: Cursor) -> Option<Step> {
+        self.0.upgrade()?.lock().await.recv().await.filter(|step| step.from == from)
     }
+}
+
+async fn keep_filling(mut log: Admissions, sender: mpsc::Sender<Step>, searches: BlockingPool) {
+    while timeout(KEPT_FOR, sender.reserve_many(STEPS_MAX / 2)).await.is_ok() {
+        let sender = sender.clone();
+        let Ok(Some(advanced)) = searches.run(move || fill(log, &sender)).await else { break };
+        log = advanced;
+    }
+    let _all_taken = timeout(KEPT_FOR, sender.reserve_many(STEPS_MAX)).await;
+}
+
+/// `None` at the end of the log, which the feed must find for itself, since that moves.
+fn fill(mut log: Admissions, sender: &mpsc::Sender<Step>) -> Option<Admissions> {
+    for place in (0..STEPS_PER_TURN).map_while(|_| sender.try_reserve().ok()) {
+        let (from, mut found) = (log.cursor(), Vec::new());
+        if log.read(&mut found) != Progress::More || log.cursor() == from {
+            return None;
+        }
+        place.send(Step { from, found, log: log.clone() });
+    }
+    Some(log)
 }
 
 impl Default for ReadAheadRoom {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(STEPS_MAX)))
+        Self(Arc::new(Semaphore::new(FEEDS_MAX)))
     }
 }
