@@ -1,7 +1,8 @@
 //! Finding transactions by their IDs. A `GET` and a lookup both end here, so `absent` takes exactly what a 404 does.
 
 use tidewire_protocol::{Finding, Subject};
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_store::{ReadError, Reader};
+use tidewire_transaction::TransactionId;
 use tokio::sync::Semaphore;
 
 use super::answer::{Code, Problem};
@@ -15,9 +16,11 @@ pub(super) struct Finder<'a, T> {
     pub asker: Asker,
     /// It holds one of these while it reads the pool.
     pub permits: Option<&'a Semaphore>,
-    /// What is wanted of a transaction that is held.
-    pub keep: fn(Transaction) -> T,
+    /// Gives what is wanted of each that the pool holds.
+    pub fetch: fn(&Reader, &[TransactionId]) -> Fetched<T>,
 }
+
+type Fetched<T> = Vec<Result<Option<T>, ReadError>>;
 
 /// Why a transaction is not served.
 #[derive(Clone)]
@@ -86,9 +89,8 @@ impl<T: Send + 'static> Finder<'_, T> {
                 outcome => disputes.push(outcome.map_err(Miss::from)),
             }
         }
-        let (pool, wanted, keep) = (api.pool.clone(), ids.to_vec(), self.keep);
-        let read = move || Vec::from_iter(wanted.iter().map(|id| pool.get(id).map(|found| found.map(keep))));
-        let found = api.off_thread(read).await?;
+        let (pool, wanted, fetch) = (api.pool.clone(), ids.to_vec(), self.fetch);
+        let found = api.off_thread(move || fetch(&pool, &wanted)).await?;
         let outcomes = ids.iter().zip(disputes).zip(found).map(|((&id, dispute), found)| {
             dispute?;
             let held = found.map_err(Problem::busy)?.ok_or_else(|| Miss::of(api, id, caught_up))?;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use tidewire_protocol::{Finding, Subject};
+use tidewire_store::Reader;
 use tidewire_transaction::TransactionId;
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
@@ -25,8 +26,8 @@ const IDS_MAX: usize = 1000;
 const BODY_SIZE_MAX: usize = 128 * IDS_MAX;
 /// What one asker may have under way, in about 10 MB. It is more than the peers can be asked about in time.
 const IDS_PER_ASKER_MAX: usize = 64 * IDS_MAX;
-/// As many as there are threads to read the pool, so that others wait for only one of them to end.
-const READS_PER_ASKER_MAX: usize = 4;
+/// All but one of the threads that read the pool.
+const READS_PER_ASKER_MAX: usize = 3;
 
 /// The askers that have lookups under way.
 #[derive(Default)]
@@ -112,7 +113,8 @@ pub(super) async fn look_up(
     // They are counted first, so that the states are the last to be settled.
     let counted = ids.iter().filter(|_| options.peers == Some(true));
     let mut counts = api.ask_peers(asker, counted.copied().map(Subject::Holders).collect()).await.into_iter();
-    let outcomes = Finder { api: &api, asker, permits: Some(&share.reads), keep: drop }.find(&ids).await;
+    let fetch = |pool: &Reader, ids: &[_]| pool.serves(ids).into_iter().map(|it| Ok(it?.then_some(()))).collect();
+    let outcomes = Finder { api: &api, asker, permits: Some(&share.reads), fetch }.find(&ids).await;
     let results = ids.into_iter().zip(outcomes).map(|(id, outcome)| Lookup::new(id, &outcome, counts.next()));
     let answer = to_json(&Lookups { results: results.collect() });
     client.make_room(Purpose::Reading);

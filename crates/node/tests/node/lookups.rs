@@ -55,7 +55,18 @@ fn a_node_that_has_not_caught_up_or_cannot_read_calls_nothing_absent() {
 }
 
 #[test]
-fn nor_does_one_whose_only_peer_does_not_reply() {
+fn one_that_the_disk_has_damaged_is_not_held() {
+    let (node, [sound, damaged]) = (TestNode::start(|_| {}), [100; 2].map(payment));
+    [&damaged, &sound].into_iter().for_each(|transaction| node.accept(transaction));
+    let (node, ids) = (node.restart(|_| {}), [*sound.id(), *damaged.id()]);
+    assert_eq!(states(&node, &ids), ["held"; 2]);
+    crate::disk::damage(&node, &damaged);
+    let states = states(&node, &ids);
+    assert!(states[0] == "held" && states[1] != "held", "{states:?}");
+}
+
+#[test]
+fn a_node_whose_only_peer_does_not_reply_calls_nothing_absent() {
     let tap = Tap::default();
     let peer = TestNode::start_tapped(&tap, |_| {});
     let (node, id) = (peer.start_dialler(None), *payment(100).id());
