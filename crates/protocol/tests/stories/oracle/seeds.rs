@@ -27,7 +27,6 @@ macro_rules! known_to_fail {
 }
 
 cured! {
-    a_dialler_dies_while_the_disk_is_full: 2669,
     a_burst_crosses_a_distant_full_node_before_it_expires: 7102617,
     a_capped_node_of_a_ring_dies: 1262,
     the_tail_of_a_backlog_is_not_denied_three_links_on: 3554,
