@@ -97,3 +97,11 @@ fn a_thin_uplink_is_found_though_its_links_take_turns() {
         assert!(report.answers.busy > 1000, "{report}");
     });
 }
+
+#[test]
+fn a_small_surge_keeps_its_limits_through_an_outage() {
+    let text = include_str!("../../../scenarios/surge-outage.toml");
+    let report =
+        passes_as_written(&text.replace("rate = 20000", "rate = 1000").replace("rate = 100000", "rate = 5000"));
+    assert!(report.answers.none > 2000, "{report}");
+}
