@@ -1,10 +1,11 @@
-//! An encrypted stream, cut anywhere and with anything spliced in, yields what was sent or a part of it, and nothing else.
+//! An encrypted stream on two lanes, cut anywhere and with anything spliced in, yields what was sent or a part of it, and nothing else.
 //!
 //! No fuzzer will guess a tag. So the input is a script for a sender who has the keys and for the network between.
 
 #![no_main]
 
 #[path = "../../crates/node/src/link/frame.rs"]
+#[allow(dead_code, reason = "some of it is for the sockets")]
 mod frame;
 
 use bytes::BytesMut;
@@ -25,20 +26,22 @@ enum Step<'a> {
 /// Enough for one write to take three frames.
 const SEND_SIZE_MAX: usize = 2 * frame::PAYLOAD_MAX + 1;
 
-libfuzzer_sys::fuzz_target!(|script: [Option<Step>; 16]| {
+libfuzzer_sys::fuzz_target!(|script: [Option<(bool, Step)>; 16]| {
     let (sender, receiver) = shake_hands().expect("the handshake is sound");
-    let split = |state| frame::split(frame::Keys { state, frames_per_key: NonZeroU64::new(2) });
+    let split = |state| frame::split(frame::Keys { state, frames_per_key: NonZeroU64::new(2), secret: Some([0; 16]) });
     let (mut sealer, mut opener) = (split(sender).0, split(receiver).1);
-    let (mut sent, mut wire, mut plain, mut is_spliced) = (Vec::new(), Vec::new(), BytesMut::new(), false);
-    for step in script.into_iter().flatten() {
+    let (mut sent, mut plain, mut is_spliced) = (Vec::new(), BytesMut::new(), false);
+    let mut lanes: [(Vec<u8>, u64, frame::Unopened); 2] = Default::default();
+    for (lane, step) in script.into_iter().flatten() {
+        let (wire, next_frame, unopened) = &mut lanes[usize::from(lane)];
         match step {
             Step::Send(bytes, times) => {
                 let bytes = bytes.repeat(usize::from(times).min(SEND_SIZE_MAX / bytes.len().max(1)));
-                wire.extend(sealer.seal(&bytes, &mut Vec::new()).expect("anything can be sealed"));
+                wire.extend(sealer.seal(&bytes, next_frame, &mut Vec::new()).expect("anything can be sealed"));
                 sent.extend(bytes);
             }
             Step::Read(size) => {
-                if opener.open(wire.drain(..wire.len().min(size.into())).as_slice(), &mut plain).is_err() {
+                if opener.open(unopened, wire.drain(..wire.len().min(size.into())).as_slice(), &mut plain).is_err() {
                     return assert!(is_spliced, "an untouched stream was refused");
                 }
                 assert!(sent.starts_with(&plain));
@@ -50,7 +53,10 @@ libfuzzer_sys::fuzz_target!(|script: [Option<Step>; 16]| {
             }
         }
     }
-    let is_opened = opener.open(&wire, &mut plain).is_ok();
+    let is_opened = (0..2 * 16).all(|turn| {
+        let (wire, _, unopened) = &mut lanes[turn % 2];
+        opener.open(unopened, &std::mem::take(wire), &mut plain).is_ok()
+    });
     assert!(if is_spliced { !is_opened || sent.starts_with(&plain) } else { is_opened && plain == sent });
 });
 

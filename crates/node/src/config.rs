@@ -43,6 +43,8 @@ pub struct Config {
     pub proxy: Option<SocketAddr>,
     /// The near end of its dials, if it has no proxy and the system is not to choose.
     pub dial_from: Option<Source>,
+    /// Whether a link that loses packets may ask the kernel for BBR.
+    pub bbr: bool,
     /// The protocol's settings. Their `listens` and `advertised` are overruled by those above.
     pub relay: RelayConfig,
     /// The network's own rule for what is valid. Without one, any payload is.
@@ -71,6 +73,7 @@ impl Config {
             key_file: None,
             proxy: None,
             dial_from: None,
+            bbr: true,
             relay: RelayConfig::default(),
             validator: None,
             validator_threads: None,

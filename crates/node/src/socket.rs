@@ -12,8 +12,9 @@ use tracing::warn;
 const BACKLOG: i32 = i32::MAX;
 /// The kernel takes no more while this much has yet to be sent. Whatever we write next, such as an announcement after
 /// a body batch of history, waits behind that and not behind megabytes.
-#[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// A fast link may leave more, or its socket would run dry while the relay's thread naps or works.
+const UNSENT_SECONDS: f64 = 0.025;
 
 /// Opens a port, even if connections of the node's last run still linger on it.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -45,8 +46,27 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 /// We batch what we write, so the kernel should neither hold it back nor hoard it.
 pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
-    // Some sandboxes lack the option, and it only improves latency.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+    limit_unsent(stream, UNSENT_BYTES_MAX);
     stream.set_nodelay(true)
+}
+
+/// What may wait unsent in a socket that carries so many bytes a second.
+pub(crate) fn unsent_max(rate: f64) -> u32 {
+    ((rate * UNSENT_SECONDS) as u32).clamp(UNSENT_BYTES_MAX, 16 * UNSENT_BYTES_MAX).next_power_of_two()
+}
+
+/// Some sandboxes lack the option, and it only improves latency.
+pub(crate) fn limit_unsent(stream: &TcpStream, bytes: u32) {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(bytes);
+    #[cfg(not(target_os = "linux"))]
+    let _ = (stream, bytes);
+}
+
+/// Returns whether the host has BBR, and lets this process use it.
+pub(crate) fn ask_for_bbr(stream: &TcpStream) -> bool {
+    #[cfg(target_os = "linux")]
+    return socket2::SockRef::from(stream).set_tcp_congestion(b"bbr").is_ok();
+    #[cfg(not(target_os = "linux"))]
+    return (stream, false).1;
 }

@@ -116,6 +116,9 @@ struct LinkFlags {
     /// Dial from this IP address, and from these ports if it is written like 0.0.0.0:7500-7599 [default: the system's choice]
     #[arg(long, value_name = "IP[:PORTS]", conflicts_with = "proxy")]
     dial_from: Option<tidewire_node::Source>,
+    /// Keep to the system's congestion control, even on links that lose packets
+    #[arg(long)]
+    no_bbr: bool,
 }
 
 #[derive(Args)]
@@ -315,6 +318,7 @@ impl Flags {
             key_file: links.key_file,
             proxy: links.proxy,
             dial_from: links.dial_from,
+            bbr: !links.no_bbr,
             relay,
             validator: None,
             validator_threads: tuning.validator_threads,

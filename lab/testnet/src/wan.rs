@@ -186,8 +186,8 @@ impl Wan {
         let link = Link { wan: self, stage: Mutex::new(if is_counted { Stage::Dialled } else { Stage::Over }) };
         let (there, back) = (Pipe::new(self, from, to), Pipe::new(self, to, from));
         tokio::join!(
-            there.run(dialler.0, listener.1, || {}, || link.advance(Stage::Over)),
-            back.run(listener.0, dialler.1, || link.advance(Stage::Answered), || link.advance(Stage::Over)),
+            there.run(dialler.0, listener.1, |bytes| link.note_opening(bytes), || link.advance(Stage::Over)),
+            back.run(listener.0, dialler.1, |_| link.advance(Stage::Answered), || link.advance(Stage::Over)),
         );
     }
 
@@ -216,6 +216,13 @@ enum Stage {
 }
 
 impl Link<'_> {
+    /// A connection that begins with a ticket is one more lane of another link.
+    fn note_opening(&self, bytes: &[u8]) {
+        if bytes.starts_with(&[255, 255]) && *self.stage.lock() == Stage::Dialled {
+            self.advance(Stage::Over);
+        }
+    }
+
     fn advance(&self, next: Stage) {
         let mut stage = self.stage.lock();
         match (*stage, next) {

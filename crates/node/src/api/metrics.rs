@@ -80,6 +80,11 @@ impl Metrics {
         let received = snapshot.totals.received_by_kind();
         self.counters("peer_received_bytes", "Bytes from peers. All but transactions is overhead", "kind", received);
         self.counter("peer_sent_bytes", "Bytes to peers, as TCP got them", api.meter.sent.load(Relaxed));
+        self.gauge(
+            "extra_connections",
+            "TCP connections that links have beyond their first",
+            api.meter.further_lanes.load(Relaxed),
+        );
         let Submissions { answers, durations } = &api.submissions;
         let answers = Code::OF_SUBMISSIONS.iter().zip(answers).map(|(&code, n)| (code.into(), n.load(Relaxed)));
         self.counters("submissions", "Answers to submissions. A batch refused whole counts once", "code", answers);

@@ -7,13 +7,13 @@
 use governor::clock::MonotonicClock;
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tracing::debug;
 
-use super::handshake::Role;
+use super::handshake::TIMEOUT;
 use super::handshake_limit::HandshakeLimit;
-use super::{Network, News};
+use super::{Channel, LinkError, Network, News};
 use crate::socket;
 
 /// Handshakes under way at once: twice a listener's usual peers, at about 4 kB each.
@@ -41,8 +41,9 @@ impl Network {
             }
             let network = self.clone();
             let handshake = tokio::spawn(async move {
-                match network.shake_hands(stream, Role::Listener).await {
-                    Ok(channel) => network.report(News::Connected { channel, dialled: None }).await,
+                match network.hear_out(stream).await {
+                    Ok(Some(channel)) => network.report(News::Connected { channel, dialled: None }).await,
+                    Ok(None) => {}
                     Err(error) => debug!(%source, %error, "a handshake failed"),
                 }
             });
@@ -50,6 +51,15 @@ impl Network {
             // Established links get their turn between any two newcomers.
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Returns nothing if the newcomer is a lane of some link.
+    async fn hear_out(&self, stream: TcpStream) -> Result<Option<Box<Channel>>, LinkError> {
+        let hearing = async {
+            let Some(stream) = self.sort_out(stream).await? else { return Ok(None) };
+            self.shake_hands(stream, None).await.map(Some)
+        };
+        tokio::time::timeout(TIMEOUT, hearing).await?
     }
 }
 

@@ -7,7 +7,6 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tracing::debug;
 
-use super::handshake::Role;
 use super::{LinkError, Network, News};
 use crate::socket;
 
@@ -17,7 +16,9 @@ impl Network {
         let attempt = async {
             let stream = self.connect(&address).await?;
             socket::tune(&stream)?;
-            self.shake_hands(stream, Role::Dialler).await
+            // A name may lead to another listener next time.
+            let redial = if self.proxy.is_some() { address.clone() } else { stream.peer_addr()?.into() };
+            self.shake_hands(stream, Some(redial)).await
         };
         match attempt.await {
             Ok(channel) => self.report(News::Connected { channel, dialled: Some(address) }).await,
@@ -28,7 +29,7 @@ impl Network {
         }
     }
 
-    async fn connect(&self, address: &Address) -> Result<TcpStream, LinkError> {
+    pub(super) async fn connect(&self, address: &Address) -> Result<TcpStream, LinkError> {
         if let Some(proxy) = &self.proxy {
             return proxy.connect(address).await;
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tidewire_protocol::NodeKey;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::frame::{Keys, LENGTH_SIZE};
+use super::frame::{Keys, LENGTH_SIZE, Secret};
 use super::{LinkError, Meter};
 use crate::identity::Identity;
 
@@ -15,12 +15,14 @@ const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"tidewire transport 1";
 /// The bit of a payload's first byte by which an end offers to change keys. They change only if both have offered.
 const REKEY: u8 = 1;
+/// The bit that offers [lanes](super::lanes). If the listener has offered them, the dialler's secret follows its own offer.
+const LANES: u8 = 2;
 /// So a key seals at most 1 GiB.
 const FRAMES_PER_KEY: NonZeroU64 = NonZeroU64::new(1 << 14).unwrap();
-/// Ours are 32, 97 and 65 bytes long. The rest is room for longer payloads.
+/// Ours are 32, 97 and 81 bytes long. The rest is room for longer payloads.
 const MESSAGE_SIZE_MAX: usize = 256;
 /// Enough for a round trip and a half to anywhere, with a packet or two lost.
-const TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which end of the connection this is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +50,7 @@ pub(super) async fn perform(
         Role::Dialler => builder.build_initiator()?,
         Role::Listener => builder.build_responder()?,
     };
-    tokio::time::timeout(TIMEOUT, take_turns(stream, noise, &[REKEY], meter)).await?
+    tokio::time::timeout(TIMEOUT, take_turns(stream, noise, &[REKEY | LANES], meter)).await?
 }
 
 fn builder(secret: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
@@ -64,12 +66,14 @@ async fn take_turns(
     let mut buffer = [0; LENGTH_SIZE + MESSAGE_SIZE_MAX];
     // At either end, the last message read is the answer to one of ours.
     let (mut written_at, mut round_trip) = (Instant::now(), Duration::ZERO);
-    let mut their_offer = 0;
+    let (mut agreed, mut secret): (_, Option<Secret>) = (0, None);
     while !noise.is_handshake_finished() {
         if noise.is_my_turn() {
             // The first message is not encrypted, so it offers nothing.
-            let payload = if noise.is_initiator() && noise.get_remote_static().is_none() { &[] } else { offer };
-            let size = noise.write_message(payload, &mut buffer[LENGTH_SIZE..])?;
+            let offer = if noise.is_initiator() && noise.get_remote_static().is_none() { &[] } else { offer };
+            secret = (agreed & LANES != 0).then(rand::random);
+            let payload = Vec::from_iter(offer.iter().chain(secret.iter().flatten()).copied());
+            let size = noise.write_message(&payload, &mut buffer[LENGTH_SIZE..])?;
             buffer[..LENGTH_SIZE].copy_from_slice(&(size as u16).to_be_bytes());
             written_at = Instant::now();
             stream.write_all(&buffer[..LENGTH_SIZE + size]).await?;
@@ -84,12 +88,15 @@ async fn take_turns(
             meter.count_transport_received(LENGTH_SIZE + size);
             let mut payload = [0; MESSAGE_SIZE_MAX];
             let size = noise.read_message(&buffer[..size], &mut payload)?;
-            their_offer = payload[..size].first().copied().unwrap_or(0);
+            if let ([ours, ..], [theirs, rest @ ..], Some(_)) = (offer, &payload[..size], noise.get_remote_static()) {
+                agreed = ours & theirs;
+                secret = rest.first_chunk().filter(|_| agreed & LANES != 0).copied();
+            }
         }
     }
     let peer = noise.get_remote_static().and_then(|key| key.try_into().ok()).ok_or(LinkError::Stranger)?;
-    let frames_per_key = offer.first().filter(|&ours| ours & their_offer & REKEY != 0).and(Some(FRAMES_PER_KEY));
-    let keys = Keys { state: noise.into_stateless_transport_mode()?, frames_per_key };
+    let frames_per_key = (agreed & REKEY != 0).then_some(FRAMES_PER_KEY);
+    let keys = Keys { state: noise.into_stateless_transport_mode()?, frames_per_key, secret };
     Ok(Session { peer: NodeKey(peer), round_trip, keys })
 }
 
@@ -128,6 +135,19 @@ pub(super) mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn both_ends_have_a_secret_for_lanes_only_if_both_offer_them() {
+        for (diallers, listeners) in [([3], [3]), ([3], [1]), ([1], [3])] {
+            let ((mut near, mut far), meter) = (tokio::io::duplex(1024), Meter::default());
+            let (dialler, listener) = tokio::join!(
+                take_turns(&mut near, builder(&[1; 32]).unwrap().build_initiator().unwrap(), &diallers, &meter),
+                take_turns(&mut far, builder(&[2; 32]).unwrap().build_responder().unwrap(), &listeners, &meter),
+            );
+            let [ours, theirs] = [dialler, listener].map(|end| end.unwrap().keys.secret);
+            assert!(ours == theirs && ours.is_some() == (diallers == listeners));
+        }
+    }
+
     #[test]
     fn the_frames_are_those_of_the_specification() {
         let expect = |name: String, frame: &[u8]| {
@@ -144,10 +164,10 @@ pub(super) mod tests {
             expect(format!("Handshake {number}"), &[&(size as u16).to_be_bytes(), &buffer[..size]].concat());
         }
         for (name, end) in ["dialler", "listener"].into_iter().zip(ends) {
-            let keys = Keys { state: end.into_stateless_transport_mode().unwrap(), frames_per_key: None };
+            let keys = Keys { state: end.into_stateless_transport_mode().unwrap(), frames_per_key: None, secret: None };
             let (mut sealer, _) = crate::link::frame::split(keys);
             for place in ["first", "second"] {
-                expect(format!("The {name}'s {place} frame"), sealer.seal(&[1, 4], &mut Vec::new()).unwrap());
+                expect(format!("The {name}'s {place} frame"), &sealer.sealed(&[1, 4]));
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Links over real sockets, with the test in the place of the driver.
 
+mod wide;
+
 use super::*;
 use tidewire_protocol::wire::{Cell, Description, Held, Page, Pull, Reason, Step};
 use tidewire_protocol::{BodyBatch, Message, Salt};
@@ -39,6 +41,8 @@ impl Bench {
             turns: relay_turns(),
             leisure: Leisure::default(),
             pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
+            junction: Junction::new(1024, true),
+            workers: Workers::new(),
         };
         Self { network, news, _store: (store, folder) }
     }
@@ -47,7 +51,8 @@ impl Bench {
         let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
         let (stream, (theirs, session)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
-        let (outbox, _) = self.network.open(LinkId(number), Channel { session, ip: None, stream }, is_outbound);
+        let (outbox, _) =
+            self.network.open(LinkId(number), Channel { session, ip: None, stream, redial: None }, is_outbound);
         (Peer { socket, sealer: frame::split(theirs.keys).0 }, outbox)
     }
 
@@ -72,7 +77,7 @@ impl Bench {
 
 impl Peer {
     async fn send(&mut self, stream: &[u8]) -> io::Result<()> {
-        self.socket.write_all(self.sealer.seal(stream, &mut Vec::new()).unwrap()).await
+        self.socket.write_all(&self.sealer.sealed(stream)).await
     }
 }
 

@@ -93,7 +93,7 @@ impl<'a> Pipe<'a> {
         &self,
         source: impl AsyncRead + Unpin,
         sink: impl AsyncWrite + Unpin,
-        on_read: impl Fn(),
+        on_read: impl Fn(&[u8]),
         on_end: impl Fn(),
     ) {
         // The window bounds it.
@@ -113,7 +113,7 @@ impl<'a> Pipe<'a> {
         &self,
         mut source: impl AsyncRead + Unpin,
         chunks: mpsc::UnboundedSender<Chunk>,
-        on_read: impl Fn(),
+        on_read: impl Fn(&[u8]),
     ) {
         let (host, mut window, mut buffer) = (&self.wan.hosts[self.from], self.window.subscribe(), BytesMut::new());
         loop {
@@ -125,11 +125,13 @@ impl<'a> Pipe<'a> {
             let size = source.read_buf(&mut (&mut buffer).limit(self.chunk_size)).await.unwrap_or(0);
             host.sent.fetch_add(size as u64, Relaxed);
             self.window.send_modify(|window| window.used += size);
+            if size > 0 {
+                on_read(&buffer);
+            }
             _ = chunks.send((buffer.split().freeze(), host.uplink.pass(size).await + self.delay));
             if size == 0 {
                 return;
             }
-            on_read();
         }
     }
 

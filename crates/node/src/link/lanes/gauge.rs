@@ -1,0 +1,82 @@
+//! What the kernel says of one connection. Only Linux is asked.
+
+use std::time::Duration;
+use tokio::net::TcpStream;
+
+/// What fits in Linux's default send buffer of 4 MiB, with some to spare. Once that is full, a third must drain first.
+const BUFFERED_MAX: usize = 3 << 20;
+/// Delayed acknowledgements lengthen the usual round trip by up to so much.
+const ACK_DELAY: Duration = Duration::from_millis(20);
+
+/// Sizes are in bytes.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Gauge {
+    /// What it sends in a round trip at most.
+    pub window: usize,
+    pub in_flight: usize,
+    pub unsent: usize,
+    pub round_trip: Duration,
+    /// Congestion control has left slow start, and allows less than the receiver does.
+    pub is_held_back: bool,
+    pub has_retransmitted: bool,
+    /// Packets wait somewhere on the path, so the line itself is full.
+    pub is_queueing: bool,
+}
+
+impl Gauge {
+    /// A connection of which nothing is known takes all that its socket does.
+    pub const UNKNOWN: Self = Self {
+        window: BUFFERED_MAX,
+        in_flight: 0,
+        unsent: 0,
+        round_trip: Duration::from_secs(1),
+        is_held_back: false,
+        has_retransmitted: false,
+        is_queueing: false,
+    };
+
+    /// How much more would leave within this time.
+    pub fn room(&self, wait: Duration) -> usize {
+        let at_once = if self.unsent == 0 { self.window.saturating_sub(self.in_flight) } else { 0 };
+        let meanwhile = (self.window as f64 * wait.div_duration_f64(self.round_trip)) as usize;
+        at_once.saturating_add(meanwhile).min(BUFFERED_MAX.saturating_sub(self.in_flight)).saturating_sub(self.unsent)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn of(_: &TcpStream) -> Self {
+        Self::UNKNOWN
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn of(stream: &TcpStream) -> Self {
+        let Some(info) = tcp_info(stream) else { return Self::UNKNOWN };
+        let [round_trip, least] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.max(1).into()));
+        let bytes = |segments: u32| segments as usize * info.tcpi_snd_mss as usize;
+        let (congestion_window, receive_window) = (bytes(info.tcpi_snd_cwnd), info.tcpi_snd_wnd as usize);
+        let paced = (info.tcpi_pacing_rate as f64 * round_trip.as_secs_f64()) as usize;
+        Self {
+            window: congestion_window.min(receive_window).min(paced),
+            in_flight: bytes((info.tcpi_unacked + info.tcpi_retrans).saturating_sub(info.tcpi_sacked + info.tcpi_lost)),
+            unsent: info.tcpi_notsent_bytes as usize,
+            round_trip,
+            is_held_back: info.tcpi_snd_cwnd >= info.tcpi_snd_ssthresh && congestion_window < receive_window,
+            has_retransmitted: info.tcpi_total_retrans > info.tcpi_dsack_dups,
+            is_queueing: round_trip > least + least / 8 + ACK_DELAY,
+        }
+    }
+}
+
+/// `None` before Linux 5.4, which lacks some of the fields.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix has this option")]
+fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
+    use std::os::fd::AsRawFd;
+    let (mut info, mut size) = (std::mem::MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as _);
+    // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
+    let status = unsafe {
+        libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
+    };
+    let is_whole = status == 0 && size as usize > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
+    // SAFETY: it is all integers, and began as zeros.
+    is_whole.then(|| unsafe { info.assume_init() })
+}
