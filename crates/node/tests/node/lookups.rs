@@ -100,9 +100,25 @@ fn lookups_beyond_the_budget_leave_a_single_question_its_turn() {
         // It allows 500 IDs a second.
         config.relay.max_upload = NonZeroU64::new(20_000);
     });
-    let is_denied = || node.request("GET", &format!("/v1/transactions/{}", payment(8).id()), b"").0 == 404;
+    let (denied, was_over_budget) = denials_beside_greed(&node, payment(0).id().created_ms);
+    assert!(was_over_budget && denied >= 36, "{denied}");
+}
+
+#[test]
+fn nor_do_they_use_up_the_time_that_a_peer_has_for_questions() {
+    let (peer, created_ms) = (TestNode::start(|_| {}), payment(0).id().created_ms);
+    let crowd = (0..20_000u32).map(|number| Transaction::new(created_ms, &[], &number.to_be_bytes()).unwrap());
+    crate::feeds::accept_all(&peer, &Vec::from_iter(crowd));
+    let (denied, _) = denials_beside_greed(&peer.start_dialler(None), created_ms);
+    assert!(denied >= 36, "{denied}");
+}
+
+/// How many of 40 GETs are answered 404 beside lookups of absent IDs with this stamp, and whether any of those was unknown.
+fn denials_beside_greed(node: &TestNode, created_ms: u64) -> (usize, bool) {
+    let absent = || TransactionId { created_ms, hash: rand::random() };
+    let is_denied = || node.request("GET", &format!("/v1/transactions/{}", absent()), b"").0 == 404;
     eventually("it denies", is_denied);
-    let (api, many) = (node.node.api_address(), body(&Vec::from_iter((0..1000).map(|_| *payment(8).id()))));
+    let (api, many) = (node.node.api_address(), body(&Vec::from_iter((0..1000).map(|_| absent()))));
     let [is_over_budget, is_done] = [false; 2].map(AtomicBool::new);
     let greed = || {
         while !is_done.load(SeqCst) {
@@ -116,7 +132,7 @@ fn lookups_beyond_the_budget_leave_a_single_question_its_turn() {
         is_done.store(true, SeqCst);
         denied
     });
-    assert!(is_over_budget.into_inner() && denied >= 36, "{denied}");
+    (denied, is_over_budget.into_inner())
 }
 
 #[test]
