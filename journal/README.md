@@ -104,6 +104,9 @@ Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`
 | [client](decisions/client.md) | When to stamp a payment anew, and how a follower first moved from node to node |
 | [submit-in-batches](decisions/submit-in-batches.md) | One batch at a time in place of lanes, and sending a chain again |
 | [failover](decisions/failover.md) | A cursor that is good at any node, and what starting at a time would skip |
+| [shared-feed](decisions/shared-feed.md) | Shards, sets of keys, and a binary form that is read at twice Redis's rate |
+| [lookups](decisions/lookups.md) | A thousand IDs a request, and turns at the questions to peers |
+| [delivery-times](decisions/delivery-times.md) | Judging a stamp by its company, and tracing a payment by runs of positions |
 | [waiters](decisions/waiters.md) | Ten thousand payees on one node, and readers that starved submitters |
 | [relayed](decisions/relayed.md) | What a payer can learn from a peer's receipt |
 | [settings](decisions/settings.md), [operating](decisions/operating.md) | One declaration for each setting; and what trying the runbook showed |

@@ -1,6 +1,6 @@
 # A page on every node
 
-**Status:** current.
+**Status:** current, but for the measure of delivery time, which [delivery-times](delivery-times.md) supersedes.
 
 - **The problem.** To see whether a node was well took a terminal or Grafana, and to see delivery time took a test network.
 - **The choice.** Each node serves one static page of 19 kB that draws `/v1/status`, and counts how old each transaction is when it arrives.
