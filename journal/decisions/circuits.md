@@ -52,6 +52,9 @@ The first build passed 113 of 117 stories. For T81, this is what the slowest of 
 - **Stamps were unproven only from the last delivery on**, as with the ferry. But the repair takes the newest first, and a digest left out the oldest. Now all are.
 - **Almost any delivery did that.** With late stamps, and one batch in 50 missed by the flood, sound peers of full nodes then doubted in 71% of all looks, against 0.4% without circuits. Now it takes a backlog, and they doubted in none.
 - **A far end had a stranger's floor of 8 transactions.** Over 800 ms its window hardly opened, and the oracle's seed 7102617 was late, which it had not been with the ferry. Circuits through outbound peers now share a floor as those peers do.
+- **Sweeps yielded to a circuit's queues, for 3 s at each step.** With four of the audit's trials sharing one core, `ferried` and `convoy` had a ready node lack a payment for over 30 s in three of four runs. The ferry did not, in two.
+  In a story the tail of a backlog took 17 s, and without the pause 10. In eight more runs no payment was that late while a node was full. But in three of `ferried` one was at the end, while the node in the middle had room again and took 25 s to catch up.
+  Most of the eight also outlasted the audit's patience, and we have no run of the ferry under the same load. On eight cores, `convoy` passed three times of three before this change.
 
 ## Between releases
 

@@ -215,3 +215,19 @@ fn large_payments_reach_all_of_five_distant_peers_in_time_too() {
     let accepted = burst_of_large_ones(&mut network);
     assert!((CAROL..=5).all(|node| network.holds_all(node, &accepted)), "they have not crossed");
 }
+
+/// Each node gets a processor only now and then. Both ends have a backlog, so counts show little of it.
+#[test]
+fn scattered_backlogs_cross_slow_nodes_both_ways_and_leave_no_tail() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    [170, 130, 110].into_iter().enumerate().for_each(|(node, turn)| network.ration(node, milliseconds(turn)));
+    network.cut_off([ALICE]);
+    let accepted = network.load_with(&[BOB, CAROL], 50, seconds(20), |it| {
+        let error_ms = if random.random() { random.random_range(-100_000..100_000) } else { 0 };
+        it.stamped(it.now_ms().saturating_add_signed(error_ms), &[])
+    });
+    network.heal();
+    network.load(&[BOB, CAROL], 10, seconds(13));
+    assert!(network.holds_all(BOB, &accepted) && network.holds_all(CAROL, &accepted));
+}
