@@ -17,6 +17,8 @@ mod load;
 mod lookups;
 mod node;
 mod short_ttl;
+#[cfg(target_os = "linux")]
+mod singles;
 mod time_bomb;
 mod times;
 mod traffic;
@@ -46,6 +48,9 @@ enum Measurement {
     ShortTtl,
     /// How soon one node answers at a steady rate.
     Intake(intake::Options),
+    /// How one gateway answers single submissions from thousands of clients that do not wait for each other.
+    #[cfg(target_os = "linux")]
+    Singles(singles::Options),
     /// CPU and memory during a minute of which an attacker has put a little into every segment.
     TimeBomb(time_bomb::Options),
     /// What a ledger skips and is given again when it moves to another node.
@@ -70,6 +75,8 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::Copy(options) => copy::measure(folder.path(), options).await,
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
+            #[cfg(target_os = "linux")]
+            Measurement::Singles(options) => singles::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
             Measurement::Failover(options) => failover::measure(folder.path(), options).await,
             Measurement::Lookups(options) => lookups::measure(folder.path(), options).await,

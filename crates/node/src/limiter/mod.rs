@@ -9,7 +9,8 @@
 //!   work and bring it back as a newcomer, so that a storm of retries would never end. Only so many can have one: beyond
 //!   that, submitters hear `busy` and readers take their chances.
 //! - A client that waits for the network, for a payment or a peer's receipt, may do so for minutes. It has a reservation
-//!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out.
+//!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out. Those that no waiter
+//!   has are lent to other clients, but not to strangers.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
 //!   after a short grace. If that frees too little, streams slow down, and [uploads](upload) hear `busy`.
 //! - A chunk of admissions takes only a part of the memory that is free, and a reader's grace runs from when it last took
@@ -29,6 +30,8 @@ use tokio::sync::Notify;
 const CONNECTIONS_MAX: usize = 2048;
 /// Seats for waiters, beyond those. Each costs as much.
 const WAITERS_MAX: usize = 16_000;
+/// Submissions under way: 50,000 a second for a sixth of a second. More would only wait longer, where `busy` comes at once.
+const SUBMISSIONS_MAX: usize = 8192;
 /// Files that waiters must leave for other clients, links and the pool's segments.
 const OTHER_FILES_MAX: u64 = 4096;
 /// Files that clients must leave for links and the pool's segments, if there are enough, even while those need fewer.
@@ -69,6 +72,8 @@ struct Ledger {
     /// Numbers connections, loans and activity alike, in the order that they happen.
     sequence: u64,
     seats: BTreeMap<u64, Seat>,
+    /// How many of those are of clients that are [known](Standing::Known).
+    known: usize,
     loans: BTreeMap<u64, Debt>,
     /// By purpose.
     lent: [usize; 3],
@@ -152,13 +157,13 @@ impl Limiter {
         let for_clients = files_max.saturating_sub(needed).max(CLIENTS_FILES_MIN);
         let for_waiters = files_max.saturating_sub(OTHER_FILES_MAX.max(needed + CONNECTIONS_MAX as u64));
         let waiters_max = for_waiters.max((files_max / 8).min(for_clients / 2)).min(WAITERS_MAX as u64);
+        let before = ledger.connections_with_lent_max();
         ledger.waiters_max = waiters_max as usize;
         // Those who wait already keep their seats.
         let waiters = waiters_max.max(ledger.reserved[Purpose::Waiting as usize] as u64);
         let connections_max = for_clients.saturating_sub(waiters).clamp(CLIENTS_FILES_MIN / 2, CONNECTIONS_MAX as u64);
-        let fewer = ledger.connections_max.saturating_sub(connections_max as usize);
         ledger.connections_max = connections_max as usize;
-        for _ in 0..fewer.min(ledger.connections().saturating_sub(ledger.connections_max)) {
+        for _ in (ledger.connections_with_lent_max()..before).take(ledger.excess(0)) {
             ledger.next_to_lose_its_seat().into_iter().for_each(|seat| ledger.hang_up(seat));
         }
     }
@@ -167,7 +172,7 @@ impl Limiter {
     pub(crate) fn seat<F: Future, S: FnOnce(Client) -> F>(&self, serve: S) -> impl Future<Output = ()> + use<F, S> {
         let hang_up = Arc::new(Notify::new());
         let mut ledger = self.lock();
-        if ledger.connections() >= ledger.connections_max {
+        if ledger.excess(1) > 0 {
             ledger.next_to_lose_its_seat().into_iter().for_each(|seat| ledger.hang_up(seat));
         }
         let seat = ledger.next_number();
@@ -232,10 +237,22 @@ impl Ledger {
         self.seats.len() - self.reserved[Purpose::Waiting as usize]
     }
 
+    /// The most of those, with the seats that no waiter has.
+    fn connections_with_lent_max(&self) -> usize {
+        self.connections_max + self.waiters_max.saturating_sub(self.reserved[Purpose::Waiting as usize])
+    }
+
+    /// How many connections would be too many, with so many newcomers.
+    fn excess(&self, newcomers: usize) -> usize {
+        let unknown = self.connections().min(self.seats.len() - self.known);
+        let over = |count: usize, most| (count + newcomers).saturating_sub(most);
+        over(self.connections(), self.connections_with_lent_max()).max(over(unknown, self.connections_max))
+    }
+
     /// An eighth of the seats is never reserved, so a newcomer finds one that it can take.
     fn reservations_max(&self, purpose: Purpose) -> usize {
         match purpose {
-            Purpose::Submitting => self.connections_max / 4 * 3,
+            Purpose::Submitting => (self.connections_with_lent_max() / 4 * 3).min(SUBMISSIONS_MAX),
             Purpose::Reading => self.connections_max / 8,
             Purpose::Waiting => self.waiters_max,
         }
@@ -256,10 +273,25 @@ impl Ledger {
         purpose.inspect(|new| self.reserved[*new as usize] += 1);
     }
 
+    fn change_standing(&mut self, seat: u64, change: impl FnOnce(Standing) -> Standing) {
+        let Some(seat) = self.seats.get_mut(&seat) else { return };
+        self.known -= usize::from(seat.standing == Standing::Known);
+        seat.standing = change(seat.standing);
+        self.known += usize::from(seat.standing == Standing::Known);
+    }
+
+    fn note_activity(&mut self, seat: u64) {
+        let number = self.next_number();
+        if let Some(seat) = self.seats.get_mut(&seat).filter(|seat| seat.standing != Standing::Stranger) {
+            seat.last_active = number;
+        }
+    }
+
     fn hang_up(&mut self, seat: u64) {
         self.reserve(seat, None);
         if let Some(seat) = self.seats.remove(&seat) {
             self.next_number();
+            self.known -= usize::from(seat.standing == Standing::Known);
             seat.hang_up.notify_one();
         }
     }
@@ -319,11 +351,13 @@ impl Client {
 
     /// A request's head has come.
     pub fn note_request(&self, is_from_stranger: bool) {
-        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| match seat.standing {
-            Standing::Known | Standing::HalfClosed => {}
-            _ => seat.standing = if is_from_stranger { Standing::Stranger } else { Standing::Known },
+        let mut ledger = self.limiter.lock();
+        ledger.change_standing(self.seat, |standing| match standing {
+            Standing::Known | Standing::HalfClosed => standing,
+            _ if is_from_stranger => Standing::Stranger,
+            _ => Standing::Known,
         });
-        self.note_activity();
+        ledger.note_activity(self.seat);
     }
 
     /// It may go on waiting for the network, but only in a seat that nobody else needs.
@@ -331,7 +365,7 @@ impl Client {
         if self.is_waiter() {
             self.limiter.lock().reserve(self.seat, None);
         }
-        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| seat.standing = Standing::HalfClosed);
+        self.limiter.lock().change_standing(self.seat, |_| Standing::HalfClosed);
     }
 
     /// Whether it has one of the seats for waiters.
@@ -341,11 +375,7 @@ impl Client {
 
     /// Makes this the last connection to lose its seat, unless it is a stranger's.
     pub fn note_activity(&self) {
-        let mut ledger = self.limiter.lock();
-        let number = ledger.next_number();
-        if let Some(seat) = ledger.seats.get_mut(&self.seat).filter(|seat| seat.standing != Standing::Stranger) {
-            seat.last_active = number;
-        }
+        self.limiter.lock().note_activity(self.seat);
     }
 
     /// The client has done its part, and waits for an answer. `None` if too many others do.
@@ -381,8 +411,8 @@ impl Client {
 impl Drop for Reservation {
     fn drop(&mut self) {
         // The time that it waited for the node is not held against it.
-        self.client.note_activity();
         let mut ledger = self.client.limiter.lock();
+        ledger.note_activity(self.client.seat);
         if ledger.seats.get(&self.client.seat).is_some_and(|seat| seat.reserved_for == Some(self.purpose)) {
             ledger.reserve(self.client.seat, None);
         }

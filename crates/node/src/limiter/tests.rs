@@ -92,8 +92,8 @@ fn strangers_oust_each_other_and_not_a_quiet_client_or_the_latest_newcomer() {
     let limiter = Limiter::default();
     let mut connections = vec![connect(&limiter)];
     connections[0].0.note_request(false);
-    connections.extend((1..CONNECTIONS_MAX).map(|_| connect(&limiter)));
-    connections[1..CONNECTIONS_MAX - 1].iter().for_each(|(stranger, _)| stranger.note_request(true));
+    connections.extend((0..CONNECTIONS_MAX).map(|_| connect(&limiter)));
+    connections[1..CONNECTIONS_MAX].iter().for_each(|(stranger, _)| stranger.note_request(true));
     connections.extend([connect(&limiter), connect(&limiter)]);
     assert_eq!(hung_up_on(connections), [1, 2]);
 }
@@ -151,4 +151,17 @@ fn clients_give_way_to_a_pool_that_needs_more_files() {
         limiter.leave_files(needed);
         assert_eq!(limiter.connections(), connections);
     }
+}
+
+#[test]
+fn known_clients_borrow_the_seats_that_no_waiter_has() {
+    let limiter = Limiter::with_files_max(OTHER_FILES_MAX + 3000);
+    let connect_and_ask = |_| {
+        let connection = connect(&limiter);
+        connection.0.note_request(false);
+        connection
+    };
+    let connections: Vec<_> = (0..=CONNECTIONS_MAX + 3000).map(connect_and_ask).collect();
+    let waiting: Vec<_> = connections.iter().filter_map(|(client, _)| client.reserve_seat(Waiting)).collect();
+    assert_eq!((waiting.len(), hung_up_on(connections)), (3000, vec![0]));
 }
