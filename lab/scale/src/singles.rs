@@ -197,7 +197,11 @@ impl Crowd {
                 self.advance(token, false, end);
             }
             let is_behind = due < now && (self.spare > 0 || !self.idle.is_empty());
-            let _ = self.poll.poll(&mut events, Some(Duration::from_millis((!is_behind).into())));
+            // It does not wait for replies, since on loopback it is their sender who would pay for waking it.
+            if !is_behind && events.iter().count() < events.capacity() {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            let _ = self.poll.poll(&mut events, Some(Duration::ZERO));
             events.iter().for_each(|event| self.advance(event.token().0, event.is_readable(), end));
         }
         let waiting = self.connections.iter().flatten().filter_map(|it| Some(it.request?.1));

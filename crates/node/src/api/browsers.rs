@@ -34,7 +34,7 @@ pub(super) async fn refuse(
 }
 
 /// Whether a stranger could own this host's name. Nobody can register an IP address, one label, or part of `localhost`.
-fn is_public_name(host: &HeaderValue) -> bool {
+pub(super) fn is_public_name(host: &HeaderValue) -> bool {
     let host = String::from_utf8_lossy(host.as_bytes());
     // Of an IPv6 address this leaves the bracket and the first group, which have no dot.
     let name = host.split_once(':').map_or(&*host, |(name, _port)| name);

@@ -6,32 +6,38 @@
 //! - An answer that only the close delimits, as a stream over HTTP/1.0, ends in a reset unless it is whole.
 
 use axum::Router;
-use axum::body::HttpBody;
-use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderValue, Method, Request, Version, header, request::Parts};
 use axum::response::Response;
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use super::Api;
+use super::customer::Customer;
 use super::patience::HalfClosed;
-use super::token::is_open;
+use super::submit::{Options, Submitter};
+use super::threads::{self, Place};
+use super::token::{is_open, scope_of};
+use super::{Api, Scope};
 use crate::limiter::{Client, Purpose};
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
@@ -51,56 +57,62 @@ const BLANK_READS_MAX: usize = 8;
 
 struct Connection<'a> {
     api: &'a Api,
-    stream: &'a TcpStream,
+    number: usize,
+    /// With the thread whose runtime it belongs to.
+    stream: Mutex<(Arc<TcpStream>, Place)>,
     from: SocketAddr,
     client: Client,
     routes: TowerToHyperService<Router>,
     is_half_closed: watch::Sender<bool>,
     has_asked: AtomicBool,
+    /// Whether it has had to wait for its client since the last request, which gave others their turn.
+    has_waited: AtomicBool,
     /// Whether it has asked for anything that a stranger could not.
     is_known: AtomicBool,
     /// Whether the client would take an orderly close for the end of its answer.
     ends_by_close: AtomicBool,
 }
 
-pub(super) async fn converse(api: Arc<Api>, mut stream: TcpStream, from: SocketAddr, client: Client, routes: Router) {
+/// A connection that has just been accepted, and how many were before it.
+pub(super) type Newcomer = (TcpStream, SocketAddr, usize);
+
+/// It must be [movable](threads::spawn_movable).
+pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, client: Client, routes: Router) {
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
-    let (is_half_closed, has_asked, is_known, ends_by_close) = Default::default();
-    let routes = TowerToHyperService::new(routes);
+    let (is_half_closed, has_asked, has_waited, is_known, ends_by_close) = Default::default();
     let connection = Connection {
         api: &api,
-        stream: &stream,
+        number,
+        stream: Mutex::new((Arc::new(stream), None)),
         from,
         client,
-        routes,
+        routes: TowerToHyperService::new(routes),
         is_half_closed,
         has_asked,
+        has_waited,
         is_known,
         ends_by_close,
     };
-    let is_whole = tokio::select! {
-        biased;
-        // Whatever went wrong is the client's business, and hyper has told it if it could.
-        outcome = connection.serve() => outcome.is_ok(),
-        () = connection.watch_until_reset() => return,
-    };
-    if connection.ends_by_close.into_inner() && !(is_whole && SockRef::from(&stream).set_linger(None).is_ok()) {
+    let Some(is_whole) = connection.serve_until_reset().await else { return };
+    let stream = connection.stream();
+    let socket = SockRef::from(&*stream);
+    if connection.ends_by_close.into_inner() && !(is_whole && socket.set_linger(None).is_ok()) {
         return;
     }
     // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
-    let _ = stream.shutdown().await;
+    let _ = socket.shutdown(Shutdown::Write);
     tokio::select! {
-        () = swallow(&api, &mut stream) => {}
+        _ = swallow(&api, &stream) => {}
         () = sleep(LINGER) => {}
         () = after_last_call(&api) => {}
     }
 }
 
 /// Reads and drops what comes. Anyone can be refused, and can then send without end, so it goes at a stranger's pace.
-async fn swallow(api: &Api, stream: &mut TcpStream) {
+async fn swallow(api: &Api, stream: &TcpStream) {
     let mut buffer = Vec::with_capacity(BUFFER_SIZE);
-    while stream.read_buf(&mut buffer).await.is_ok_and(|size| size > 0) {
+    while stream.async_io(Interest::READABLE, || stream.try_read_buf(&mut buffer)).await.is_ok_and(|size| size > 0) {
         buffer.clear();
         wait_as_a_stranger(api).await;
     }
@@ -117,82 +129,132 @@ async fn after_last_call(api: &Api) {
 }
 
 impl Connection<'_> {
+    fn stream(&self) -> Arc<TcpStream> {
+        self.stream.lock().0.clone()
+    }
+
+    /// Returns whether all went well. Whatever went wrong is the client's business, and hyper has told it if it could.
+    async fn serve_until_reset(&self) -> Option<bool> {
+        let mut serving = pin!(self.serve());
+        loop {
+            let stream = self.stream();
+            let has_moved = || !Arc::ptr_eq(&stream, &self.stream.lock().0);
+            tokio::select! {
+                biased;
+                outcome = &mut serving => return Some(outcome.is_ok()),
+                () = poll_fn(|_| if has_moved() { Poll::Ready(()) } else { Poll::Pending }) => {}
+                () = self.watch_until_reset(&stream) => return None,
+            }
+        }
+    }
+
     async fn serve(&self) -> hyper::Result<()> {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
-        let service = service_fn(|request| self.answer(request));
-        let socket = Borrowed {
-            stream: self.stream,
-            client: &self.client,
-            is_known: &self.is_known,
-            blank_reads: 0,
-            was_full: false,
-        };
-        let mut serving = pin!(http.serve_connection(TokioIo::new(socket), service));
+        let socket = TokioIo::new(Borrowed { connection: self, blank_reads: 0, was_full: false });
+        let mut serving = pin!(http.serve_connection(socket, service_fn(|request| self.answer(request))));
+        // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
+        let mut last_call = FuturesUnordered::from_iter([after_last_call(self.api)]);
         tokio::select! {
             biased;
             outcome = &mut serving => return outcome,
-            () = after_last_call(self.api) => serving.as_mut().graceful_shutdown(),
+            _ = last_call.next() => serving.as_mut().graceful_shutdown(),
         }
         serving.await
     }
 
-    async fn answer(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
-        let (customer, is_stranger) = {
+    /// If the system has no thread or file to spare, it stays where it is.
+    async fn move_to(&self, place: Place) {
+        let Some(runtime) = self.api.threads.runtime_at(place) else { return };
+        let copy = SockRef::from(&*self.stream()).try_clone().and_then(|copy| {
+            let _context = runtime.enter();
+            TcpStream::from_std(copy.into())
+        });
+        if let Ok(copy) = copy {
+            *self.stream.lock() = (Arc::new(copy), place);
+            threads::move_to(runtime.clone()).await;
+        }
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let (customer, is_stranger, has_token) = {
             let tokens = self.api.tokens.get();
             let customer = tokens.customer(request.headers());
             // Anyone could have sent it, even to a node that asks for a token.
-            (customer.cloned(), customer.is_none() || !tokens.are_required && is_open(request.uri().path()))
+            let is_stranger = customer.is_none() || !tokens.are_required && is_open(request.uri().path());
+            (customer.cloned(), is_stranger, tokens.are_required)
         };
-        customer.map(|customer| request.extensions_mut().insert(customer));
         self.client.note_request(is_stranger);
         self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.
         let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
-        if self.has_asked.swap(true, Relaxed) {
-            if is_stranger { wait_as_a_stranger(self.api).await } else { yield_now().await }
+        let submits = !is_stranger && scope_of(request.uri().path()) == Some(Scope::Submit);
+        let place = submits.then(|| self.api.threads.place_for(self.number)).flatten();
+        if place != self.stream.lock().1 {
+            self.move_to(place).await;
         }
-        request.extensions_mut().insert(self.client.clone());
-        request.extensions_mut().insert(self.from);
-        request.extensions_mut().insert(HalfClosed(self.is_half_closed.subscribe()));
-        let version = request.version();
-        let mut response = self.routes.call(request).await?;
-        if version == Version::HTTP_10 && response.body().size_hint().exact().is_none() {
-            // Left to the kernel from now on, so that it holds even if the process is killed.
-            let _ = SockRef::from(self.stream).set_linger(Some(Duration::ZERO));
-            self.ends_by_close.store(true, Relaxed);
+        match (self.has_asked.swap(true, Relaxed), self.has_waited.swap(false, Relaxed)) {
+            (true, _) if is_stranger => wait_as_a_stranger(self.api).await,
+            (true, false) => yield_now().await,
+            _ => {}
         }
+        let mut response = match (customer, Options::if_plain(&request, has_token)) {
+            (Some(customer), Some(options)) if customer.require(Scope::Submit).is_ok() => {
+                let (Parts { headers, .. }, body) = request.into_parts();
+                self.api
+                    .submit_one(&Submitter::new(self.client.clone(), customer, headers, options), Body::new(body))
+                    .await
+            }
+            (customer, _) => Box::pin(self.route(request, customer)).await?,
+        };
         if *self.api.is_closing.borrow() {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)
     }
 
+    async fn route(
+        &self,
+        mut request: Request<Incoming>,
+        customer: Option<Arc<Customer>>,
+    ) -> Result<Response, Infallible> {
+        customer.map(|customer| request.extensions_mut().insert(customer));
+        request.extensions_mut().insert(self.client.clone());
+        request.extensions_mut().insert(self.from);
+        request.extensions_mut().insert(HalfClosed(self.is_half_closed.subscribe()));
+        let version = request.version();
+        let response = self.routes.call(request).await?;
+        if version == Version::HTTP_10 && response.body().size_hint().exact().is_none() {
+            // Left to the kernel from now on, so that it holds even if the process is killed.
+            let _ = SockRef::from(&*self.stream()).set_linger(Some(Duration::ZERO));
+            self.ends_by_close.store(true, Relaxed);
+        }
+        Ok(response)
+    }
+
     /// Hyper reads nothing while an answer is under way, so it is the socket that is asked what the client has done.
-    async fn watch_until_reset(&self) {
-        while let Ok(ready) = self.stream.ready(Interest::READABLE).await
+    async fn watch_until_reset(&self, stream: &TcpStream) {
+        while let Ok(ready) = stream.ready(Interest::READABLE).await
             && !ready.is_read_closed()
-            && !self.could_leave_unseen()
+            && !self.could_leave_unseen(stream)
         {
             sleep(CLOSE_CHECK_INTERVAL).await;
         }
         self.client.note_half_closed();
         self.is_half_closed.send_replace(true);
-        let _ = self.stream.ready(Interest::ERROR).await;
+        let _ = stream.ready(Interest::ERROR).await;
     }
 
     /// If nothing is unread, this also makes the socket wait for more before it says again that it is readable.
-    fn could_leave_unseen(&self) -> bool {
-        let peek = || SockRef::from(self.stream).peek(&mut [MaybeUninit::uninit(); UNREAD_MAX]);
-        self.stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX) && self.client.is_waiter()
+    fn could_leave_unseen(&self, stream: &TcpStream) -> bool {
+        let peek = || SockRef::from(stream).peek(&mut [MaybeUninit::uninit(); UNREAD_MAX]);
+        stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX) && self.client.is_waiter()
     }
 }
 
 /// A socket that can be watched while hyper uses it. How it ends is left to its owner.
 struct Borrowed<'a> {
-    stream: &'a TcpStream,
-    client: &'a Client,
-    is_known: &'a AtomicBool,
+    connection: &'a Connection<'a>,
     /// How many reads in a row have brought nothing but ends of lines from a stranger.
     blank_reads: usize,
     /// Whether the last write had to wait for the client.
@@ -201,8 +263,9 @@ struct Borrowed<'a> {
 
 impl Borrowed<'_> {
     fn note_read(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let is_blank =
-            !self.is_known.load(Relaxed) && !bytes.is_empty() && bytes.iter().all(|byte| b"\r\n".contains(byte));
+        let is_blank = !self.connection.is_known.load(Relaxed)
+            && !bytes.is_empty()
+            && bytes.iter().all(|byte| b"\r\n".contains(byte));
         self.blank_reads = if is_blank { self.blank_reads + 1 } else { 0 };
         if self.blank_reads > BLANK_READS_MAX { Err(io::ErrorKind::InvalidData.into()) } else { Ok(()) }
     }
@@ -210,12 +273,21 @@ impl Borrowed<'_> {
 
 impl AsyncRead for Borrowed<'_> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let start = buffer.filled().len();
+        let (start, stream) = (buffer.filled().len(), self.connection.stream());
         loop {
-            ready!(self.stream.poll_read_ready(context))?;
-            match self.stream.try_read_buf(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => return Poll::Ready(outcome.and_then(|_| self.note_read(&buffer.filled()[start..]))),
+            if stream.poll_read_ready(context)?.is_pending() {
+                self.connection.has_waited.store(true, Relaxed);
+                return Poll::Pending;
+            }
+            // A read that leaves room has emptied the socket. Saying so spares the system call that would find that out.
+            let read = || match stream.try_read_buf(buffer)? {
+                1.. if buffer.remaining() > 0 => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            };
+            match stream.try_io(Interest::READABLE, read) {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Poll::Ready(Err(error)),
+                Err(_) if buffer.filled().len() == start => {}
+                _ => return Poll::Ready(self.note_read(&buffer.filled()[start..])),
             }
         }
     }
@@ -231,13 +303,14 @@ impl AsyncWrite for Borrowed<'_> {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        let stream = self.connection.stream();
         loop {
-            ready!(self.stream.poll_write_ready(context))?;
-            match self.stream.try_write_vectored(parts) {
+            ready!(stream.poll_write_ready(context))?;
+            match stream.try_write_vectored(parts) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.was_full = true,
                 outcome => {
                     if std::mem::take(&mut self.was_full) {
-                        self.client.note_reading();
+                        self.connection.client.note_reading();
                     }
                     return Poll::Ready(outcome);
                 }

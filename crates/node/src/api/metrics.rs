@@ -94,6 +94,7 @@ impl Metrics {
             "Clients that wait for a transaction, or for a peer's receipt",
             api.limiter.waiters() as u64,
         );
+        self.gauge("api_helper_threads", "Further threads that serve submitters now", api.threads.helpers_in_use());
         self.counter("admitted_transactions", "Transactions admitted, from anyone", snapshot.totals.admitted);
         let (ages, bounds) = (&snapshot.totals.ages, ages::BOUNDS_MS.map(|bound| bound as f64 / 1000.0));
         self.buckets(

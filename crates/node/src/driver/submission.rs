@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tidewire_protocol::Input;
+use tidewire_protocol::{Input, Now, Ticket};
 use tidewire_transaction::Transaction;
 use tokio::sync::{Notify, oneshot};
 
@@ -36,6 +36,8 @@ pub(crate) struct Terms {
     pub is_import: bool,
     /// Whether its children wait for parents that are not among them.
     pub waits_for_parents: bool,
+    /// Whether its client will go on to wait for a peer's receipt.
+    pub awaits_receipts: bool,
 }
 
 type Slot = Mutex<Option<Submission>>;
@@ -86,36 +88,37 @@ impl Claim {
 
 impl Driver {
     /// Judges one turn's worth. A turn of all links is long when the processor is short, so that is more than one request.
+    /// They enter the pool together, and share one wait for the disk.
     pub(super) fn take_in(&mut self, intake: &Intake) {
-        let mut room = TURN_WEIGHT;
+        let (now, mut room, mut opened) = (self.clocks.now(), TURN_WEIGHT, Vec::new());
+        self.relay.pool_mut().check_syncs();
         while room > 0 {
             let Some((_, weight, slots)) = intake.queue.lock().pop(room) else { break };
             room = room.saturating_sub(weight);
-            slots.into_iter().filter_map(|slot| slot.lock().take()).for_each(|submission| self.submit(submission));
+            opened
+                .extend(slots.into_iter().filter_map(|slot| slot.lock().take()).filter_map(|it| self.submit(now, it)));
         }
+        self.carry_out(now);
+        for (first, terms) in opened {
+            for (ticket, id) in if terms.waits_for_parents { Vec::new() } else { self.batches.unjudged(first) } {
+                self.handle(now, Input::GaveUp { ticket, id });
+            }
+            self.batches.submitted(first);
+        }
+        self.batches.make_room().into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
     }
 
-    fn submit(&mut self, Submission { transactions, terms, for_bodies, for_answers, reply }: Submission) {
-        let now = self.clocks.now();
-        self.relay.pool_mut().check_syncs();
-        let tickets = self.batches.open(&transactions, for_answers, reply);
-        let mut first = None;
+    /// Returns the ticket of its first member, if it has any.
+    fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms)> {
+        let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply } = submission;
+        let mut tickets = self.batches.open(&transactions, for_answers, reply).peekable();
+        let first = *tickets.peek()?;
         for (ticket, transaction) in tickets.zip(transactions) {
-            first.get_or_insert(ticket);
             match terms.is_import {
                 true => self.give(now, Input::Imported { ticket, transaction }),
                 false => self.give(now, Input::Submitted { ticket, transaction }),
             }
         }
-        self.carry_out(now);
-        if let Some(first) = first.filter(|_| !terms.waits_for_parents) {
-            for (ticket, id) in self.batches.unjudged(first) {
-                self.handle(now, Input::GaveUp { ticket, id });
-            }
-        }
-        drop(for_bodies);
-        for withdrawal in self.batches.submitted(self.relay.pool_mut()) {
-            self.handle(now, withdrawal);
-        }
+        Some((first, terms))
     }
 }

@@ -21,8 +21,9 @@ mod tests;
 mod upload;
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
@@ -32,6 +33,8 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Submissions under way: 50,000 a second for a sixth of a second. More would only wait longer, where `busy` comes at once.
 const SUBMISSIONS_MAX: usize = 8192;
+/// A submission's body or answers of up to so many bytes count as part of what its seat costs.
+pub(crate) const SEAT_BYTES: usize = 1024;
 /// Files that waiters must leave for other clients, links and the pool's segments.
 const OTHER_FILES_MAX: u64 = 4096;
 /// Files that clients must leave for links and the pool's segments, if there are enough, even while those need fewer.
@@ -222,7 +225,7 @@ impl Limiter {
     }
 
     fn lock(&self) -> MutexGuard<'_, Ledger> {
-        self.0.lock().expect("no holder of the ledger panics")
+        self.0.lock()
     }
 }
 
@@ -402,6 +405,14 @@ impl Client {
         Loan { limiter: self.limiter.clone(), number, size: bytes }
     }
 
+    /// Accounts for memory that is held until the node has done its part.
+    pub fn lend_for_submission(&self, bytes: usize) -> Loan {
+        match bytes {
+            ..=SEAT_BYTES => Loan { limiter: self.limiter.clone(), number: Loan::UNLISTED, size: bytes },
+            _ => self.lend(Purpose::Submitting, bytes).secure(),
+        }
+    }
+
     /// Accounts for part of an answer, until it has been written to the socket.
     pub fn lend_until_sent(&self, purpose: Purpose, body: Vec<u8>) -> Bytes {
         Bytes::from_owner(Unsent { _loan: self.lend(purpose, body.capacity()), body })
@@ -420,6 +431,9 @@ impl Drop for Reservation {
 }
 
 impl Loan {
+    /// The number of one that is too small for the ledger.
+    const UNLISTED: u64 = 0;
+
     pub fn size(&self) -> usize {
         self.size
     }
@@ -438,6 +452,9 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
+        if self.number == Self::UNLISTED {
+            return;
+        }
         let mut ledger = self.limiter.lock();
         if let Some(debt) = ledger.loans.remove(&self.number) {
             ledger.lent[debt.purpose as usize] -= debt.bytes;

@@ -1,0 +1,197 @@
+//! More threads for submitters, while the API's own is not enough.
+//!
+//! A node at an ordinary load has one thread for its API, and pays nothing for this module. When that thread runs hot, the
+//! connections that submit move to *helpers*, each between two requests. They move back when the load has passed, and for
+//! any other request. So readers and followers have the first thread to themselves, however many submit.
+//!
+//! A helper has a runtime of its own, and so shares no queue, timer or poller. A runtime that steals work would wake a second
+//! thread for most requests even at a low load: see `journal/decisions/gateway-threads.md`.
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
+
+/// Beyond so many, it is the relay's thread that cannot keep up.
+const HELPERS_MAX: usize = 8;
+/// For the relay's thread, and for the store's writer and the API's first thread together.
+const CORES_FOR_OTHERS: usize = 2;
+/// A thread's load is its share of a core over at least so long.
+const LOAD_INTERVAL: Duration = Duration::from_millis(40);
+/// Above this load on any thread the helpers double. Once all have been below the next for a while, they halve.
+const HOT: f64 = 0.75;
+const WARM: f64 = 0.3;
+const COOL_FOR: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// When this thread last measured its load, and its processor time then.
+    static MEASURED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// Where the task that is being polled wants to go.
+    static DESTINATION: RefCell<Option<Handle>> = const { RefCell::new(None) };
+}
+
+pub(crate) struct Threads {
+    first: Handle,
+    /// Each is started when it is first needed. `None` if that failed, or the node has stopped.
+    helpers: Vec<OnceLock<Option<Helper>>>,
+    /// How many of them are in use.
+    width: AtomicUsize,
+    /// When that last changed, and when a thread was last warm.
+    history: Mutex<(Instant, Instant)>,
+}
+
+struct Helper {
+    runtime: Handle,
+    /// It ends when the sender is dropped.
+    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+/// A helper's number, or `None` for the first thread.
+pub(super) type Place = Option<usize>;
+
+impl Threads {
+    pub fn beside(first: Handle) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let helpers = (0..cores.saturating_sub(CORES_FOR_OTHERS).min(HELPERS_MAX)).map(|_| OnceLock::new()).collect();
+        Self { first, helpers, width: 0.into(), history: (Instant::now(), Instant::now()).into() }
+    }
+
+    pub(super) fn helpers_in_use(&self) -> usize {
+        self.width.load(Relaxed)
+    }
+
+    /// Where the connection with this number should submit. Call it on the thread that it is on.
+    pub(super) fn place_for(&self, connection: usize) -> Place {
+        let (now, last) = (Instant::now(), MEASURED.get());
+        if last.is_none_or(|(at, _)| now - at >= LOAD_INTERVAL) {
+            let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            MEASURED.set(Some((now, spent)));
+            last.inspect(|&(at, before)| self.note_load(now, spent.saturating_sub(before).div_duration_f64(now - at)));
+        }
+        connection.checked_rem(self.helpers_in_use())
+    }
+
+    fn note_load(&self, now: Instant, load: f64) {
+        let ((changed_at, warm_at), width) = (&mut *self.history.lock(), self.helpers_in_use());
+        if load >= WARM {
+            *warm_at = now;
+        }
+        let wanted = if load >= HOT && now - *changed_at >= LOAD_INTERVAL {
+            (2 * width).max(2).min(self.helpers.len())
+        } else if now - (*warm_at).max(*changed_at) >= COOL_FOR {
+            width / 2
+        } else {
+            width
+        };
+        if wanted != width {
+            *changed_at = now;
+            self.width.store(wanted, Relaxed);
+        }
+    }
+
+    pub(super) fn runtime_at(&self, place: Place) -> Option<&Handle> {
+        let Some(number) = place else { return Some(&self.first) };
+        let start = || Helper::start().inspect_err(|error| tracing::warn!("cannot start a thread: {error}")).ok();
+        self.helpers[number].get_or_init(start).as_ref().map(|helper| &helper.runtime)
+    }
+
+    /// Ends the helpers, and with them their connections.
+    pub fn stop(&self) {
+        let helpers = self.helpers.iter().filter_map(|helper| helper.get_or_init(|| None).as_ref());
+        for (stop, thread) in helpers.filter_map(|helper| helper.thread.lock().take()) {
+            drop(stop);
+            // A thread that panicked has said so itself.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Helper {
+    fn start() -> std::io::Result<Self> {
+        let ((stop, stopped), (tell, told)) = (oneshot::channel(), std::sync::mpsc::channel());
+        let run = move || match runtime(1) {
+            Ok(runtime) => _ = (tell.send(Ok(runtime.handle().clone())), runtime.block_on(stopped)),
+            Err(error) => _ = tell.send(Err(error)),
+        };
+        let thread = std::thread::Builder::new().name("api-helper".into()).spawn(run)?;
+        Ok(Self { runtime: told.recv().map_err(std::io::Error::other)??, thread: Some((stop, thread)).into() })
+    }
+}
+
+/// For one of the API's threads.
+///
+/// What another thread wakes goes first, since that is an answer. By default it would get one turn in 31 beside new requests,
+/// so under overload the submissions under way would keep their seats, and the thread would do little but say `busy`.
+pub(crate) fn runtime(readers: usize) -> std::io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .global_queue_interval(1)
+        .max_blocking_threads(readers)
+        .thread_name("reader")
+        .build()
+}
+
+/// Spawns a task that may [move](move_to).
+pub(super) fn spawn_movable(runtime: &Handle, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {
+    runtime.spawn(async move {
+        let next = poll_fn(|context| match (task.as_mut().poll(context), DESTINATION.take()) {
+            (Poll::Pending, None) => Poll::Pending,
+            (outcome, next) => Poll::Ready(next.filter(|_| outcome.is_pending())),
+        });
+        next.await.inspect(|next| spawn_movable(next, task));
+    });
+}
+
+/// Goes on in another runtime, with all else that the task is doing. Its sockets and timers still wake it from the old one.
+pub(super) async fn move_to(runtime: Handle) {
+    DESTINATION.set(Some(runtime));
+    poll_fn(|_| if DESTINATION.with_borrow(Option::is_some) { Poll::Pending } else { Poll::Ready(()) }).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_six_helpers() -> Threads {
+        Threads { helpers: (0..6).map(|_| OnceLock::new()).collect(), ..Threads::beside(Handle::current()) }
+    }
+
+    #[tokio::test]
+    async fn helpers_double_under_load_and_go_only_once_all_threads_have_cooled() {
+        let (threads, mut now) = (with_six_helpers(), Instant::now());
+        let mut after = |time, loads: [f64; 2]| {
+            now += time;
+            loads.into_iter().for_each(|load| threads.note_load(now, load));
+            threads.helpers_in_use()
+        };
+        assert_eq!([0.7, 1.0, 1.0, 1.0, 1.0].map(|load| after(LOAD_INTERVAL, [load; 2])), [0, 2, 4, 6, 6]);
+        assert_eq!([0.5, 0.1, 0.1, 0.1].map(|load| after(COOL_FOR, [load, 0.1])), [6, 3, 1, 0]);
+        assert!(threads.helpers.iter().all(|helper| helper.get().is_none()), "no connection has needed one");
+    }
+
+    #[tokio::test]
+    async fn a_task_moves_to_a_helper_and_back_with_a_timer_that_it_has_begun() {
+        let (threads, (tell, told)) = (with_six_helpers(), oneshot::channel());
+        let runtimes = [Some(3), None].map(|place| threads.runtime_at(place).unwrap().clone());
+        let task = async move {
+            let mut visited = Vec::new();
+            for runtime in runtimes {
+                tokio::join!(tokio::time::sleep(Duration::from_millis(5)), move_to(runtime));
+                visited.push(std::thread::current().name() == Some("api-helper"));
+            }
+            tell.send(visited).unwrap();
+        };
+        spawn_movable(&Handle::current(), Box::pin(task));
+        assert_eq!(told.await.unwrap(), [true, false]);
+        threads.stop();
+        assert!(threads.runtime_at(Some(0)).is_none());
+    }
+}
