@@ -32,6 +32,7 @@ const WARM: f64 = 0.3;
 const COOL_FOR: Duration = Duration::from_secs(2);
 
 thread_local! {
+    static IS_HELPER: Cell<bool> = const { Cell::new(false) };
     /// When this thread last measured its load, and its processor time then.
     static MEASURED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     /// Where the task that is being polled wants to go.
@@ -118,12 +119,23 @@ impl Helper {
     fn start() -> std::io::Result<Self> {
         let ((stop, stopped), (tell, told)) = (oneshot::channel(), std::sync::mpsc::channel());
         let run = move || match runtime(1) {
-            Ok(runtime) => _ = (tell.send(Ok(runtime.handle().clone())), runtime.block_on(stopped)),
+            Ok(runtime) => {
+                IS_HELPER.set(true);
+                let _ = tell.send(Ok(runtime.handle().clone()));
+                let _ = runtime.block_on(stopped);
+            }
             Err(error) => _ = tell.send(Err(error)),
         };
         let thread = std::thread::Builder::new().name("api-helper".into()).spawn(run)?;
         Ok(Self { runtime: told.recv().map_err(std::io::Error::other)??, thread: Some((stop, thread)).into() })
     }
+}
+
+/// Whether this is one of the threads that a node starts for submitters under a heavy load. They allocate a lot, all at the
+/// same time, so a program's allocator may want to know. This allocates nothing.
+#[inline]
+pub fn is_helper_thread() -> bool {
+    IS_HELPER.get()
 }
 
 /// For one of the API's threads.
