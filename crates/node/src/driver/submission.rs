@@ -112,11 +112,18 @@ impl Driver {
     fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms)> {
         let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply } = submission;
         let mut tickets = self.batches.open(&transactions, for_answers, reply).peekable();
-        let first = *tickets.peek()?;
+        let (first, admitted_if_all_new) =
+            (*tickets.peek()?, self.relay.pool_mut().admitted + transactions.len() as u64);
         for (ticket, transaction) in tickets.zip(transactions) {
             match terms.is_import {
                 true => self.give(now, Input::Imported { ticket, transaction }),
                 false => self.give(now, Input::Submitted { ticket, transaction }),
+            }
+        }
+        if terms.awaits_receipts {
+            self.relay.hurry();
+            if terms.is_import || self.relay.pool_mut().admitted < admitted_if_all_new {
+                self.receipts.expect_stragglers();
             }
         }
         Some((first, terms))

@@ -108,3 +108,17 @@ fn a_peer_can_lie() {
     eventually("it is said to be relayed", || is_relayed(&node, &transaction));
     assert_eq!(liar.json("GET", "/v1/status", b"")["transactions"], 0);
 }
+
+/// A peer that is not hurried gives one receipt in 200 ms, and a node sends one batch in 40.
+#[test]
+fn a_receipt_waits_for_no_timer_at_either_end() {
+    let peer = TestNode::start(|_| {});
+    let node = peer.start_dialler(None);
+    // A starved machine may be slow, so it has several tries.
+    for origin in [&node, &peer] {
+        eventually("five in a row take under 100 ms", || {
+            let began = Instant::now();
+            (0..5).all(|_| is_relayed(origin, &payment(100))) && began.elapsed() < Duration::from_millis(100)
+        });
+    }
+}

@@ -24,10 +24,14 @@ const WASTE_BURST: f64 = 8.0;
 /// How long a peer that wasted more has to announce. It is four times as long each time, up to five minutes.
 const SUSPENSION_MIN: Duration = Duration::from_secs(5);
 const SUSPENSIONS_COUNTED: u32 = 3;
+/// How long an [`AckNow`](Message::AckNow) holds: longer than an announced batch takes to be fetched.
+const HURRY_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Credit {
     links: BTreeMap<LinkId, Account>,
+    /// A receipt waits that was asked for at once.
+    pub is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +47,8 @@ struct Account {
     /// Something that it pushed was not kept, since it last asked for a receipt. A push may be several messages.
     has_dropped: bool,
     acked_at: Instant,
+    /// When it last asked for its receipts at once, if that still holds.
+    hurried_at: Option<Instant>,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
     pushed_at: Instant,
@@ -81,9 +87,17 @@ impl Credit {
     pub fn confirm(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Receipt>) {
         let mut receipts = receipts.into_iter().peekable();
         if receipts.peek().is_some() {
-            let pending = &mut self.links.entry(link).or_default().receipts;
+            let Account { receipts: pending, hurried_at, .. } = self.links.entry(link).or_default();
+            self.is_urgent |= hurried_at.is_some();
             pending.extend(receipts.take(crate::wire::SHORT_IDS_MAX - pending.len()));
         }
+    }
+
+    /// A peer wants its receipts at once.
+    pub fn hurry(&mut self, now: Instant, link: LinkId) {
+        let account = self.links.entry(link).or_default();
+        account.hurried_at = Some(now);
+        self.is_urgent |= !account.receipts.is_empty();
     }
 
     /// A part of a push has been kept, or not. Its receipt is given only if all before it were kept too.
@@ -98,13 +112,16 @@ impl Credit {
     /// `upstream` is given credit unasked.
     pub fn flush(&mut self, context: &mut Context, upstream: Option<LinkId>, room: impl Fn(LinkId) -> usize) {
         upstream.into_iter().for_each(|link| _ = self.links.entry(link).or_default());
+        self.is_urgent = false;
         for (&link, account) in &mut self.links {
             if account.granted <= account.received && account.receipts.is_empty() && upstream != Some(link) {
                 continue;
             }
             let room = if account.suspended_until > context.now { 0 } else { room(link) as u64 };
             let left = account.granted.saturating_sub(account.received);
-            let is_due = !account.receipts.is_empty() && context.now - account.acked_at >= QUIET_INTERVAL;
+            account.hurried_at.take_if(|at| context.now - *at > HURRY_FOR);
+            let is_due = !account.receipts.is_empty()
+                && (account.hurried_at.is_some() || context.now - account.acked_at >= QUIET_INTERVAL);
             if is_due || 4 * left < 3 * room && upstream == Some(link) || room == 0 && left > 0 {
                 if room > 0 || left > 0 {
                     account.changed_at = context.now;
