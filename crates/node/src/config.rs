@@ -49,7 +49,7 @@ pub struct Config {
     pub relay: RelayConfig,
     /// The network's own rule for what is valid. Without one, any payload is.
     pub validator: Option<Arc<dyn Validator>>,
-    /// How many threads apply it. By default all cores but one, up to 8.
+    /// How many threads apply it. By default one for each core, up to 16.
     pub validator_threads: Option<NonZeroUsize>,
 }
 

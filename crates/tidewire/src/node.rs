@@ -158,7 +158,7 @@ struct TuningFlags {
     #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=28))]
     #[arg(default_value_t = RelayConfig::default().short_id_bits)]
     short_id_bits: u8,
-    /// How many threads apply the validity rule, in a build that has one [default: all cores but one, up to 8]
+    /// How many threads apply the validity rule, in a build that has one [default: one for each core, up to 16]
     #[arg(long, value_name = "N", value_parser = parse_threads)]
     validator_threads: Option<NonZeroUsize>,
 }
