@@ -46,8 +46,10 @@ fn a_torn_end_is_cut_off_the_real_file_and_expiry_removes_that_file() {
     let segment = files.find(|path| path.extension().is_some_and(|end| end == "segment")).unwrap();
     fs::write(&segment, [fs::read(&segment).unwrap(), vec![0xff; 50_000]].concat()).unwrap();
 
+    // The compactor may seal it at any moment, which renames it.
+    let file = fs::File::open(&segment).unwrap();
     let mut store = Store::open(folder.path(), CONFIG, START_MS).unwrap();
-    assert!(fs::metadata(&segment).unwrap().len() < 10_000);
+    assert!(file.metadata().unwrap().len() < 10_000);
     store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
     store.tidy().unwrap();
     let sizes = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
