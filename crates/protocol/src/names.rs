@@ -90,19 +90,39 @@ impl Naming {
         WIDE | (long_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33) as u32
     }
 
+    /// A tag with so many bits more than an ordinary one, and a bit above them that tells its width.
+    pub fn longer_tag(&self, long_id: u64, more_bits: u8) -> u32 {
+        if more_bits == 0 {
+            self.tag(long_id)
+        } else {
+            Self::wide_tag(long_id) >> 31_u8.saturating_sub(self.bits + more_bits)
+        }
+    }
+
+    /// Whether two tags, of any widths, may be those of one long ID.
+    pub fn agree(&self, one: u32, other: u32) -> bool {
+        let (shorter, longer) = (one.min(other), one.max(other));
+        shorter
+            == if shorter >> self.bits == 0 {
+                self.narrow(longer)
+            } else {
+                longer >> (longer.ilog2() - shorter.ilog2())
+            }
+    }
+
     /// Whether a tag is a wide one.
     pub fn is_wide(tag: u32) -> bool {
         tag >= WIDE
     }
 
-    /// The ordinary tag that a tag of either width stands for.
+    /// The ordinary tag that a tag of any width stands for.
     pub fn narrow(&self, tag: u32) -> u32 {
-        if tag < WIDE { tag } else { (tag - WIDE) >> (31 - self.bits) }
+        (tag >> (tag >> self.bits).checked_ilog2().unwrap_or(0)) & ((1 << self.bits) - 1)
     }
 
-    /// Whether a tag of either width is that of this long ID.
+    /// Whether a tag of any width is that of this long ID.
     pub fn is_tag_of(&self, tag: u32, long_id: u64) -> bool {
-        tag == if tag < WIDE { self.tag(long_id) } else { Self::wide_tag(long_id) }
+        self.agree(tag, Self::wide_tag(long_id))
     }
 
     /// The short ID of a transaction.

@@ -12,6 +12,8 @@ use crate::record::Position;
 /// Records that are written already are kept for this long, and within this much memory: 2.6 s at 7,000 tx/s.
 const KEPT_MS: u64 = 5_000;
 const KEPT_BYTES: u64 = 8 << 20;
+/// The owner may ask for up to this much.
+const KEPT_BYTES_MAX: u64 = 128 << 20;
 /// The writer is woken when this much waits, and takes at most this much at a time, give or take a chunk.
 const BATCH_BYTES: u64 = 512 * 1024;
 
@@ -21,6 +23,7 @@ pub(crate) struct Tail {
     /// Each beside the position of its last record, so that a search need not look into them.
     chunks: VecDeque<(Position, Arc<Chunk>)>,
     bytes: u64,
+    kept_bytes: u64,
     unwritten_bytes: u64,
     /// The last record to have been dropped from memory, written, synced and appended. Before there is one, each is the
     /// position just before the first segment of this run.
@@ -43,6 +46,7 @@ impl Tail {
         Self {
             chunks: VecDeque::new(),
             bytes: 0,
+            kept_bytes: KEPT_BYTES,
             unwritten_bytes: 0,
             dropped: before,
             written: before,
@@ -192,12 +196,16 @@ impl Tail {
         self.syncs
     }
 
+    pub fn keep(&mut self, bytes: u64) {
+        self.kept_bytes = bytes.clamp(KEPT_BYTES, KEPT_BYTES_MAX);
+    }
+
     /// Runs on the owner's thread, so that bodies are freed where they were allocated. Never drops the newest chunk.
     fn trim(&mut self) {
         let now_ms = self.chunks.back().map_or(0, |(_, newest)| newest.admitted_at_ms);
         while let Some((last, oldest)) = self.chunks.front()
             && *last <= self.written
-            && (self.bytes > KEPT_BYTES || oldest.admitted_at_ms.abs_diff(now_ms) > KEPT_MS)
+            && (self.bytes > self.kept_bytes || oldest.admitted_at_ms.abs_diff(now_ms) > KEPT_MS)
         {
             self.drop_oldest();
         }

@@ -105,3 +105,12 @@ fn a_small_surge_keeps_its_limits_through_an_outage() {
         passes_as_written(&text.replace("rate = 20000", "rate = 1000").replace("rate = 100000", "rate = 5000"));
     assert!(report.answers.none > 2000, "{report}");
 }
+
+#[test]
+fn a_heavy_flood_is_prompt_and_costs_few_bytes() {
+    passes_as_written(
+        "warm_up = '3s'\nduration = '5s'\nnetwork = { nodes = 6, listening = 0.8, cores = 4 }
+        node.outbound = 2\nload = { warm_up_rate = 20000, ramp = '2s', rate = 80000 }
+        limits = { mean_overhead = 4.5, end_to_end_p99 = '2s' }",
+    );
+}

@@ -59,8 +59,8 @@ pub(crate) enum Purpose {
 impl Purpose {
     pub const fn memory_max(self) -> usize {
         match self {
-            // Six of the largest batches, or 37 of the usual 1,000 x 400 B.
-            Self::Submitting => 24 << 20,
+            // A hundred of the usual batches of 1,000 x 400 B. A gateway that fails over sends its last second all at once.
+            Self::Submitting => 64 << 20,
             Self::Reading | Self::Waiting => 8 << 20,
         }
     }

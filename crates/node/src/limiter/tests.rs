@@ -103,9 +103,11 @@ fn the_upload_furthest_from_its_end_gives_way_and_keeps_its_connection() {
     const MIB: usize = 1 << 20;
     let (limiter, start) = (Limiter::default(), Instant::now());
     let (client, is_gone) = connect(&limiter);
-    let uploads: Vec<_> = (0..9).map(|at| client.begin_upload(4 * MIB - at)).collect();
+    let uploads: Vec<_> =
+        (0..=Submitting.memory_max() / (3 * MIB)).map(|at| client.begin_upload(4 * MIB - at)).collect();
     assert!(uploads.iter().all(|upload| upload.grow_at(3 * MIB, start)));
-    let recalled = || (0..9).filter(|&at| uploads[at].recall().now_or_never().is_some()).collect::<Vec<_>>();
+    let recalled =
+        || (0..uploads.len()).filter(|&at| uploads[at].recall().now_or_never().is_some()).collect::<Vec<_>>();
     assert!(!client.begin_upload(4 * MIB).grow_at(1, start) && recalled().is_empty());
     assert!(client.begin_upload(400).grow_at(400, start));
     assert_eq!(recalled(), [0]);

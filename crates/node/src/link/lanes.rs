@@ -45,6 +45,8 @@ const WAITS_MS: [u64; 7] = [0, 25, 60, 125, 250, 500, 1000];
 const WAIT_TOLERATED_MS: u64 = 60;
 /// About a packet. A lane is given no less, and a smaller write is not worth asking the kernel about.
 const SHARE_MIN: usize = 1400;
+/// A lane is given nothing more while its socket has had no room for so much.
+const UNWRITTEN_MAX: usize = 64 << 10;
 
 thread_local! {
     /// All links read into one buffer, so that an idle link holds none.
@@ -77,7 +79,7 @@ enum Growth {
 struct Lane {
     stream: TcpStream,
     unopened: Unopened,
-    /// What the socket had no room for. The lane is given nothing more until that has left.
+    /// What the socket had no room for.
     unwritten: BytesMut,
     /// The number that the peer takes its next frame to have.
     next_frame: u64,
@@ -262,14 +264,14 @@ impl State {
     /// How much of a write each lane is to take, and whether some of it has to wait for too long.
     fn share_out(&self, size: usize) -> (Vec<(usize, usize)>, bool) {
         let (mut gauges, mut shares) = (vec![None; self.lanes.len()], Vec::new());
-        let ready = || self.lanes.iter().enumerate().filter(|(_, lane)| lane.is_ready());
+        let usable =
+            || self.lanes.iter().enumerate().filter(|(_, it)| !it.is_shut && it.unwritten.len() < UNWRITTEN_MAX);
         let mut rest = size;
         for wait_ms in WAITS_MS {
             shares.clear();
             rest = size;
-            for (at, lane) in ready() {
-                let room =
-                    gauges[at].get_or_insert_with(|| Gauge::of(&lane.stream)).room(Duration::from_millis(wait_ms));
+            for (at, lane) in usable() {
+                let room = gauges[at].get_or_insert_with(|| lane.gauge()).room(Duration::from_millis(wait_ms));
                 // Or the tag would be left to wait for a packet of its own.
                 let share = room.saturating_sub(frame::OVERHEAD + frame::MARK_SIZE).min(rest);
                 if share >= SHARE_MIN.min(rest) {
@@ -281,8 +283,8 @@ impl State {
                 }
             }
         }
-        let emptiest = ready().min_by_key(|&(at, _)| gauges[at].map(|gauge| gauge.unsent));
-        shares.push((emptiest.map_or(0, |(at, _)| at), rest));
+        let soonest = usable().min_by_key(|&(at, _)| gauges[at].map(|it| (it.unsent + rest) / it.window.max(1)));
+        shares.push((soonest.map_or(0, |(at, _)| at), rest));
         (shares, true)
     }
 
@@ -376,6 +378,11 @@ impl Lane {
 
     fn is_ready(&self) -> bool {
         self.unwritten.is_empty() && !self.is_shut
+    }
+
+    fn gauge(&self) -> Gauge {
+        let gauge = Gauge::of(&self.stream);
+        Gauge { unsent: gauge.unsent + self.unwritten.len(), ..gauge }
     }
 
     /// It is about to carry a part of so many bytes a second.

@@ -134,7 +134,7 @@ async fn strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_
         links.insert(LinkId(number), bench.link(number, false).await);
     }
     // No link's task runs meanwhile, so nothing leaves. Each of these takes 128 B, for 2 B on the wire.
-    let push = |outbox: &Outbox, count| (0..count).all(|_| outbox.push(Message::Parts(vec![]).into()).is_ok());
+    let push = |outbox: &Outbox, count| (0..count).all(|_| outbox.push(Message::Parts(vec![]).into(), 0).is_ok());
     assert!(!push(&links.remove(&LinkId(119)).unwrap().1, 10_000));
     assert!(links.iter().all(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 1000 } else { 4000 })));
     while let Some(link) = deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))) {
@@ -146,7 +146,7 @@ async fn strangers_that_never_read_are_held_to_a_total_and_only_they_lose_their_
 #[tokio::test]
 async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_message() {
     let (bench, mut links) = (Bench::new(), std::collections::BTreeMap::new());
-    let push = |outbox: &Outbox, size| assert!(outbox.push(Outgoing::Encoded(vec![0; size])).is_ok());
+    let push = |outbox: &Outbox, size| assert!(outbox.push(Outgoing::Encoded(vec![0; size]), 0).is_ok());
     links.insert(LinkId(0), bench.link(0, false).await);
     for number in 1..120 {
         let (peer, outbox) = bench.link(number, false).await;
@@ -168,7 +168,7 @@ async fn no_more_than_a_megabyte_waits_for_a_peer_though_it_is_carried_for_anoth
     let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap(); 2];
     let cell = Cell { label: 1, step: Step::Carry(Message::Bodies { reason: Reason::Pulled, transactions }) };
     let carried = BodyBatch { entries: Vec::new(), reason: Reason::Pulled, cell: Some(Box::new(cell)) };
-    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(carried.clone().into()).is_ok()).count();
+    let waiting = 120_000 * (0..100).take_while(|_| outbox.push(carried.clone().into(), 0).is_ok()).count();
     assert!(waiting <= (1 << 20) + 120_000, "{waiting} bytes may wait");
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Item {
 pub(super) struct Offering<'a> {
     pub link: LinkId,
     pub naming: Naming,
+    /// By how much its tags are to be longer than that asks.
+    pub more_bits: u8,
     pub batch: &'a Batch,
     /// Which members, in ascending order.
     pub indices: Vec<u16>,
@@ -65,6 +67,7 @@ struct Announced {
     batch: Batch,
     /// For each short ID, its index in the batch, until it has been asked for.
     indices: Vec<u16>,
+    more_bits: u8,
     /// It has wide tags because the peer asked for them.
     is_repeat: bool,
     /// Only a first hop has one.
@@ -78,7 +81,7 @@ const _: () = assert!(SHORT_IDS_MAX < TAKEN as usize);
 
 impl Outbox {
     pub fn send(&mut self, context: &mut Context, uploads: &mut Uploads, offering: Offering) -> Result<(), Violation> {
-        let Offering { link, naming, batch, mut indices, may_push, receipt } = offering;
+        let Offering { link, naming, more_bits, batch, mut indices, may_push, receipt } = offering;
         let outlet = self.links.entry(link).or_default();
         let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
         // A receipt is for a whole batch, so that goes one way or the other.
@@ -93,7 +96,8 @@ impl Outbox {
             }
         }
         if !indices.is_empty() {
-            let announced = Announced { at: context.now, batch: batch.clone(), indices, is_repeat: false, receipt };
+            let announced =
+                Announced { at: context.now, batch: batch.clone(), indices, more_bits, is_repeat: false, receipt };
             outlet.announce(context, link, naming, announced, receipt);
         }
         Ok(())
@@ -198,7 +202,11 @@ impl Announced {
             let Item { entry: Entry { id, .. }, is_crowded, .. } = &self.batch[usize::from(at)];
             let long_id = naming.long_id(id);
             checksum ^= long_id;
-            let tag = if *is_crowded || self.is_repeat { Naming::wide_tag(long_id) } else { naming.tag(long_id) };
+            let tag = if *is_crowded || self.is_repeat {
+                Naming::wide_tag(long_id)
+            } else {
+                naming.longer_tag(long_id, self.more_bits)
+            };
             u128::from(id.slice().0) << 64 | u128::from(tag) << 16 | u128::from(at)
         };
         let mut packed: Vec<_> = self.indices.iter().map(pack).collect();

@@ -11,18 +11,18 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
+use super::volume::Volume;
 use crate::wire::Naming;
 use crate::{Instant, LinkId, ShortId};
 
 /// A peer that announces something later than this after it came here makes the node fetch it again.
 pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
-/// 30 MB, or 10 s of 100,000 a second.
-const RECORDS_MAX: usize = 1 << 20;
+/// 70 MB, or 8 s of 250,000 a second.
+const RECORDS_MAX: usize = 1 << 21;
 /// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
 /// beyond so many are left out of it, and to the checksum.
 const COLLISIONS_MAX: usize = 4;
 /// Among more than this in one slice, an announcement often has more false matches than its checksum can find.
-/// Ten times the peak stays below it.
 const CROWDED_FROM: usize = 8192;
 /// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
 /// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
@@ -47,6 +47,10 @@ const SUBMITTED: u64 = 1 << 61;
 
 impl Holder {
     pub const CLIENT: Self = Self(SUBMITTED);
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 
     pub fn unnamed(self) -> Self {
         Self(self.0 | UNNAMED)
@@ -145,8 +149,8 @@ impl Seen {
     }
 
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
-    pub fn is_crowded(&self, slice: Slice) -> bool {
-        self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM)
+    pub fn is_crowded(&self, slice: Slice, volume: &Volume) -> bool {
+        self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM.max(volume.scale(CROWDED_FROM / 4)))
     }
 
     pub fn is_held_by(&self, seen_index: SeenIndex, holder: Holder) -> bool {

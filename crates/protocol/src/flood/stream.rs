@@ -24,6 +24,8 @@ const BATCH_WORTH_SENDING: usize = 24;
 const BATCH_OVERDUE: f64 = 1.5 * BATCH_WORTH_SENDING as f64;
 /// Longer than it takes to notice that an upstream peer has fallen silent, and to subscribe to another.
 const REWIND: Duration = Duration::from_secs(2);
+/// The newest batches that a rewind has at most. A peer keeps only 256 full ones waiting, and needs room for what follows.
+const REWIND_BATCHES_MAX: usize = 224;
 /// Neighbours that pulled it at the same time must still know it by its short ID.
 const HELD_BACK_FOR: Duration = Duration::from_secs(SEEN_FOR.as_secs() / 2);
 const HELD_BACK_MAX: usize = 4096;
@@ -95,7 +97,8 @@ impl Stream {
             let age = Duration::from_millis(self.unix_ms.saturating_sub(item.entry.id.created_ms));
             age.abs_diff(SEEN_FOR) < REWIND
         };
-        self.recent.iter().map(|(_, batch)| batch.iter().copied().filter(|item| !is_fading(item)).collect()).collect()
+        let newest = self.recent.iter().skip(self.recent.len().saturating_sub(REWIND_BATCHES_MAX));
+        newest.map(|(_, batch)| batch.iter().copied().filter(|item| !is_fading(item)).collect()).collect()
     }
 }
 

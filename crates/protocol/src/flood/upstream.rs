@@ -45,6 +45,8 @@ const DISTANCE_PER_SLOT: Duration = Duration::from_millis(100);
 const INSISTING_FROM: Duration = Duration::from_secs(1);
 /// A batch or two on the wire, and a wait for the processor.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
+/// A link that was idle soon carries so many transactions a second. Each doubling of that takes TCP another round trip.
+const RATE_FROM_REST: f64 = 1000.0;
 
 pub(super) struct Upstream {
     /// The slots to fill. A trial comes on top.
@@ -116,6 +118,13 @@ impl Upstream {
         let is_established =
             move |it: &&Choice| links.get(it.link).is_some_and(|peer| now - it.since > peer.round_trip().timeout());
         self.chosen.iter().filter(is_established).map(|choice| choice.link)
+    }
+
+    /// Whether nothing has come from any of them for longer than a lost packet explains. That is enough to try another, whose
+    /// link needs time to open if the flood is heavy.
+    pub fn have_all_paused(&self, now: Instant, links: &Links) -> bool {
+        let has_paused = |peer: &Peer| now - peer.link.heard_at > QUIET_INTERVAL + peer.round_trip().smoothed();
+        !self.chosen.is_empty() && self.links().filter_map(|link| links.get(link)).all(has_paused)
     }
 
     pub fn contains(&self, link: LinkId) -> bool {
@@ -201,7 +210,9 @@ impl Upstream {
         self.find_worse(context, outlook, |choice, peer, best| {
             // A queue that the other upstream peers have too is in this node's own line, which idle links slip through.
             let others = self.links().filter(|&link| link != choice.link).filter_map(|link| outlook.links.get(link));
-            let excused = QUEUE_TOLERATED + others.map(queue).min().unwrap_or_default();
+            let excused = QUEUE_TOLERATED
+                + time_to_open(peer.flood.worth(context.now), best)
+                + others.map(queue).min().unwrap_or_default();
             is_much_longer(peer.round_trip().smoothed().saturating_sub(excused), distance(peer).max(best))
         })
     }
@@ -290,6 +301,11 @@ impl Upstream {
 /// Whether the repair's bringing so many a second, of all that are admitted, casts doubt on the flood.
 pub(super) fn is_gap(repaired: f64, rate: f64) -> bool {
     repaired > 2.0 + GAP_SHARE * rate
+}
+
+/// How much longer than usual a new link with this round trip takes until it carries so many a second.
+fn time_to_open(rate: f64, round_trip: Duration) -> Duration {
+    round_trip.mul_f64((rate / RATE_FROM_REST).log2().max(0.0))
 }
 
 fn distance(peer: &Peer) -> Duration {

@@ -15,9 +15,9 @@ pub(super) const RETRY_MIN: Duration = Duration::from_millis(200);
 pub(super) const ACKNOWLEDGE_EVERY: u64 = 2 * PACKET;
 const INITIAL: u64 = 10 * PACKET;
 const MIN: u64 = 2 * ACKNOWLEDGE_EVERY;
-/// Linux's receive buffer at first, and the most that it grows to.
+/// Linux's receive buffer at first, and the most that a link's lanes hold together. They pass for one connection here.
 const BUFFER_MIN: u64 = 128 * 1024;
-const BUFFER_MAX: u64 = 4 * 1024 * 1024;
+const BUFFER_MAX: u64 = 96 * 1024 * 1024;
 /// CUBIC's constants: what is left after a loss, and the curve's scale in bytes per second cubed.
 const BETA: f64 = 0.7;
 const CUBIC: f64 = 0.4 * PACKET as f64;

@@ -23,6 +23,8 @@ const PERIOD_MIN: Duration = Duration::from_millis(120);
 const STEP_PERIODS: u32 = 2;
 /// The first step. So many are enough where one packet in a thousand is lost.
 const LANES_FOR_LOSS: usize = 8;
+/// BBR is slow to raise its estimate, and new lanes start afresh. It leaves no queue on a full line, so it gets only a few.
+const LANES_FOR_BBR: usize = 3;
 /// After lanes that were asked for have not come.
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 
@@ -73,10 +75,10 @@ impl Demand {
         if first.has_retransmitted && self.has_bbr.is_none() {
             return Some(Remedy::Bbr);
         }
-        // BBR leaves no queue on a line that is full.
-        let is_misled = first.is_held_back && !first.is_queueing && self.has_bbr != Some(true);
+        let is_misled = first.is_held_back && !first.is_queueing;
+        let for_window = if self.has_bbr == Some(true) { LANES_FOR_BBR } else { (4 * lanes).max(LANES_FOR_LOSS) };
         let for_buffers = 1 + (self.rate * self.round_trip.as_secs_f64() / LANE_BYTES) as usize;
-        let wanted = for_buffers.max(if is_misled { (2 * lanes).max(LANES_FOR_LOSS) } else { 0 }).min(LANES_MAX);
+        let wanted = for_buffers.max(if is_misled { for_window } else { 0 }).min(LANES_MAX);
         (wanted > lanes).then(|| {
             self.stepped = Some((now, lanes));
             Remedy::Lanes(wanted)
@@ -103,9 +105,9 @@ mod tests {
     }
 
     #[test]
-    fn loss_takes_bbr_and_more_lanes_only_without_that() {
+    fn loss_takes_bbr_and_many_lanes_only_without_that() {
         let remedies = [None, Some(true), Some(false)].map(|has_bbr| remedy(has_bbr, 20_000, LOSSY));
-        assert_eq!(remedies, [Some(Remedy::Bbr), None, Some(Remedy::Lanes(8))]);
+        assert_eq!(remedies, [Some(Remedy::Bbr), Some(Remedy::Lanes(3)), Some(Remedy::Lanes(8))]);
     }
 
     #[test]

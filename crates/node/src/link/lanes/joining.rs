@@ -20,7 +20,7 @@ use crate::link::handshake::TIMEOUT;
 use crate::link::{LinkError, Network};
 use crate::socket;
 
-/// The further lanes that all outbound links may have together, and so may all inbound ones. Each holds up to 128 KiB.
+/// The further lanes that all outbound links may have together, and so may all inbound ones. Each holds up to 256 KiB.
 const NODE_LANES_MAX: u64 = 256;
 /// The loss may be on the node's own line. So for this long, links that become busy do not wait to find that out.
 const LOSSY_FOR: Duration = Duration::from_secs(600);

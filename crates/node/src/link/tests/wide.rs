@@ -36,7 +36,7 @@ impl End {
     fn send(&mut self, size: usize) {
         let transactions = vec![Transaction::new(self.sent, &[], &vec![0; size]).unwrap()];
         let message = Message::Bodies { reason: Reason::Pushed { receipt: None }, transactions };
-        assert!(self.outbox.push(message.into()).is_ok());
+        assert!(self.outbox.push(message.into(), 0).is_ok());
         self.sent += 1;
     }
 

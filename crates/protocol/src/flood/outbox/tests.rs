@@ -7,7 +7,7 @@ const ALL: Selection = Selection(Vec::new());
 /// Tells Alice of a whole batch. Returns how many were pushed, and what was announced.
 fn send(outbox: &mut Outbox, batch: &Batch, receipt: Option<Receipt>) -> (usize, Option<Announcement>) {
     let (mut bench, indices) = (Bench::new(1), (0..batch.len() as u16).collect());
-    let offering = Offering { link: ALICE, naming: NAMING, batch, indices, may_push: true, receipt };
+    let offering = Offering { link: ALICE, naming: NAMING, more_bits: 0, batch, indices, may_push: true, receipt };
     outbox.send(&mut bench.context, &mut Uploads::default(), offering).unwrap();
     bench.outputs().into_iter().fold((0, None), |(pushed, announced), output| match output {
         Output::Serve { body_batch, .. } => (pushed + body_batch.entries.len(), announced),

@@ -18,7 +18,8 @@ struct Node {
 impl Node {
     fn new(naming: Naming) -> Self {
         let mut bench = Bench::new(3);
-        let (seen, requests) = (Seen::new(naming, bench.context.new_hasher()), Requests::new(&mut bench.context));
+        let (seen, requests) =
+            (Seen::new(naming, bench.context.new_hasher()), Requests::new(&mut bench.context, naming));
         Self { bench, seen, requests, announced: BTreeMap::new() }
     }
 
@@ -254,4 +255,20 @@ proptest! {
             prop_assert_eq!(found.collect::<BTreeSet<_>>(), owed.collect());
         }
     }
+}
+
+#[test]
+fn longer_tags_tell_apart_what_is_owed_and_still_match_tags_of_any_other_width() {
+    let (mut node, members) = (Node::new(NARROW), transactions(slice_before(0), 60));
+    assert!(members.iter().map(|it| NARROW.short_id(it.id())).collect::<BTreeSet<_>>().len() < 60, "some collide");
+    let asked = [(ALICE, 12), (BOB, 0), (BOB, 5), (BOB, 23)].map(|(link, more_bits)| {
+        let tag = |member: &Transaction| NARROW.longer_tag(NARROW.long_id(member.id()), more_bits);
+        let mut short_ids = Vec::from_iter(members.iter().map(|it| ShortId { slice: it.id().slice(), tag: tag(it) }));
+        short_ids.sort_unstable();
+        let announcement = Announcement { short_ids, checksum: 0, receipt: None };
+        node.requests.announced(&mut node.bench.context, link, announcement, Some(Standing::Upstream));
+        node.announced.entry(link).or_default().push(members.clone());
+        node.ask(link).concat().len()
+    });
+    assert_eq!(asked, [60, 0, 0, 0]);
 }

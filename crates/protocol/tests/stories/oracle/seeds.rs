@@ -91,7 +91,6 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 
 // `journal/bugs/open/W187-ready-though-behind.md`
 known_to_fail! {
-    a_peer_says_that_it_has_sent_what_it_could_not_read: 915752 breaks Ready,
     a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
 }
 

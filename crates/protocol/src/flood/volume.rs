@@ -1,0 +1,64 @@
+//! How heavy the flood is, and what has to grow with that.
+//!
+//! The flood's constants suit some 7,000 transactions a second. Up to twice that, nothing here changes any of them.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::links::Peer;
+use crate::measure::Rate;
+use crate::wire::Features;
+
+const HEAVY_FROM: usize = 16_000;
+/// Long enough to outlast the death of an upstream peer.
+const MEMORY: Duration = Duration::from_secs(2);
+/// Tags get a bit more for each doubling of this rate. A full announcement then has a quarter of a false match.
+const RATE_PER_TAG: usize = 4000;
+/// Two false matches in a first hop have all its bodies sent, so its tags get so many more.
+const FIRST_HOP_BITS: u8 = 3;
+
+pub(super) struct Volume {
+    flooded: Rate,
+    /// Transactions a second, as of the last tick.
+    rate: usize,
+}
+
+impl Default for Volume {
+    fn default() -> Self {
+        Self { flooded: Rate::new(MEMORY), rate: 0 }
+    }
+}
+
+impl Volume {
+    /// So many bodies have come by the flood or from clients. Announcements would be free to forge.
+    pub fn add(&mut self, now: Instant, count: usize) {
+        self.flooded.add(now, count);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.rate = self.flooded.per_second(now) as usize;
+    }
+
+    pub fn rate(&self) -> usize {
+        self.rate
+    }
+
+    pub fn is_heavy(&self) -> bool {
+        self.rate >= HEAVY_FROM
+    }
+
+    /// What an upstream peer may owe or push before it has delivered anything. That stays under 2% of a second's traffic.
+    pub fn scale(&self, floor: usize) -> usize {
+        if self.is_heavy() { floor * 2 * self.rate / HEAVY_FROM } else { floor }
+    }
+
+    /// By how much the tags that a peer is sent are longer than it has asked for.
+    pub fn more_bits(&self, peer: &Peer, wants_receipt: bool) -> u8 {
+        let applies = self.is_heavy() && peer.features.has(Features::HIGH_RATES);
+        if applies {
+            (self.rate / RATE_PER_TAG).ilog2() as u8 + if wants_receipt { FIRST_HOP_BITS } else { 0 }
+        } else {
+            0
+        }
+    }
+}
