@@ -8,7 +8,7 @@
 //!    that has [used up its allowance](super::peers), if another has replied. An outbound one keeps that while it delivers.
 //! 4. An outbound peer that is sure overrules those that are unsure, or one node's doubt would be everybody's. Without one, it
 //!    takes a "no" from somebody, and no doubt from a peer that is [heeded](Role::is_heeded).
-//! 5. A peer that is known to have, or to lead to, more than the node is neither excused nor overruled in those stamps.
+//! 5. A peer that is known to have more than the node is neither excused nor overruled in those stamps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -152,8 +152,6 @@ pub(crate) struct Readiness {
     unfed: u8,
     /// What that was by the word of an outbound peer that has just left, and until when that counts.
     last_unfed: (u8, Instant),
-    /// It is unfed, and a question may not get to the reason.
-    is_unfed_beyond_reach: bool,
     /// It was still unfed when its absence ended, and is not fit for use until that has faded, or until then.
     /// Nor until it has covered the outbound peers that link meanwhile.
     fading_until: Option<Instant>,
@@ -218,7 +216,6 @@ impl Readiness {
             is_being_filled: false,
             unfed: 0,
             last_unfed: (0, now),
-            is_unfed_beyond_reach: false,
             fading_until: None,
             lead_max,
             reach: (lifetime.ttl_ms / Slice::MS).min(SliceRange::END_MAX.0),

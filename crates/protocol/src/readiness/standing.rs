@@ -11,15 +11,10 @@ use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
 
 impl Readiness {
-    /// The stamps in which no ID is denied, whatever the peers say. A node that has caught up leaves its doubts about linked
-    /// peers to the question, which is exact.
+    /// The stamps in which no ID is denied, whatever the peers say. A node that has caught up leaves its doubts about the
+    /// pools of linked peers to the question, which is exact. What lies beyond them may get no word back to it.
     pub fn undeniable(&self) -> Option<SliceRange> {
-        if self.has_lapsed()
-            || self.debts.has_any()
-            || self.is_behind()
-            || self.is_being_filled
-            || self.is_unfed_beyond_reach
-        {
+        if self.has_lapsed() || self.debts.has_any() || self.is_behind() || self.is_being_filled || self.unfed > 0 {
             let unverified = self.unverified_before().map(|end| SliceRange { start: Slice(0), end });
             return hull(unverified.into_iter().chain(self.unproven()));
         }
@@ -28,20 +23,12 @@ impl Readiness {
 
     pub fn standing(&self, now: Instant, asker: LinkId) -> Standing {
         let witness = &self.witnesses[&asker];
-        let is_unheard = self.awaits_dials
-            || self.debts.binds(now, false, Some(witness.identity.key))
-            || self.debts.last_doubt(now) > 1
-            || self.was_full && self.departed(now).next().is_some();
-
+        let is_unheard = self.awaits_dials || self.debts.binds(now, self.is_vouched(), Some(witness.identity.key));
         Standing {
             word: if self.is_whole() { Word::Sure } else { Word::Neutral },
             is_behind: witness.told_unfed == BEHIND,
             may_lack: self.unverified_before().is_some(),
-            unsure: if is_unheard && !self.is_whole() || self.is_unfed_beyond_reach {
-                Some(SliceRange::ALL)
-            } else {
-                witness.caveats.own_as_told()
-            },
+            unsure: if is_unheard && !self.is_whole() { Some(SliceRange::ALL) } else { witness.caveats.own_as_told() },
         }
     }
 
@@ -50,10 +37,8 @@ impl Readiness {
         let is_supplying = if it.is_outbound() { it.lag.bears_out(now) } else { it.lag.is_supplying(now) };
         // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
         let is_bypassed = it.is_bypassed() && it.caveats.own_as_heard().is_none();
-        let is_awaited = self.absence.is_some() && (!it.is_covered() || it.is_doubting() && !it.is_bypassed());
-        let owes_all = is_awaited || it.is_binding || self.unfed > 0 && it.is_outbound();
         Role {
-            owes: if owes_all { Some(SliceRange::ALL) } else { it.unproven },
+            owes: if it.is_binding { Some(SliceRange::ALL) } else { it.unproven },
             is_stranger: it.is_stranger,
             is_delivering: is_supplying,
             is_heeded: if it.is_outbound() { !is_bypassed } else { it.caveats.dates_from_catch_up() },

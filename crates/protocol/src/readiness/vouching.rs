@@ -166,7 +166,6 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         if std::mem::replace(&mut witness.unfed, unfed.min(BEHIND)) == 0 {
             self.unfed = self.unfed.max(self.unfed(now));
-            self.review_reach(now);
         } else if unfed <= 1 && witness.is_outbound() {
             // A stalled link can bring both ends of a gap between two ticks.
             self.witnesses.values_mut().for_each(|it| it.unfed_faint_since = None);
@@ -232,7 +231,6 @@ impl Readiness {
         if by_word > 0 || will_look || self.fading_until.is_some() || !lacks_tail {
             self.unfed = by_word;
         }
-        self.review_reach(now);
         if by_word > 0 {
             self.witnesses.values_mut().for_each(|witness| witness.record.begin_anew(now));
         }
@@ -255,14 +253,7 @@ impl Readiness {
         // Not that of every peer, or a large network would stay unfed for as long as nodes restart.
         if witness.is_outbound() && self.unfed > 0 && (witness.is_doubting() || !self.has_outbound()) {
             self.last_unfed = (self.unfed, now + RETURN_TIME);
-            self.review_reach(now);
         }
-    }
-
-    fn review_reach(&mut self, now: Instant) {
-        let has_bypass = || self.witnesses.values().any(Witness::is_bypassed);
-        self.is_unfed_beyond_reach =
-            self.unfed > 0 && (now < self.last_unfed.1 || !self.has_outbound() || has_bypass());
     }
 
     /// What a bypassed peer counts as. The node is then fed by all its other peers, so the worst of those decides.
