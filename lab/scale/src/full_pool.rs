@@ -5,6 +5,7 @@ use clap::Args;
 use rand::seq::SliceRandom;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tidewire_client::Readiness;
 use tidewire_transaction::{Lifetime, TransactionId};
 use tokio::time::sleep;
 
@@ -13,14 +14,16 @@ use crate::history::History;
 use crate::joining::{self, DIFFERENCES};
 use crate::ledger::Ledger;
 use crate::load::{Load, Shape};
-use crate::node::Node;
+use crate::node::{Node, POLL_INTERVAL};
 use crate::times::Times;
+use crate::traffic::tiny_transaction;
 
 /// How often each quick measurement is made.
 const ROUNDS: usize = 3;
 const READS_PER_ROUND: usize = 2000;
 /// Time for links to be made and upstream peers chosen.
 const WARM_UP: Duration = Duration::from_secs(10);
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
 pub struct Options {
@@ -65,6 +68,40 @@ pub async fn measure(folder: &Path, options: Options) -> Result<()> {
     ledger.check_all(&[entry, restarted, &joiner]).await
 }
 
+#[derive(Args)]
+pub struct LargeOptions {
+    /// The transactions a second in its two hours. These are 172 million, in 15 GB.
+    #[arg(long, default_value_t = 23_500)]
+    rate: u64,
+    /// How long each comparison with empty pools lasts.
+    #[arg(long, default_value = "15s", value_parser = tidewire_node::parse_duration)]
+    window: Duration,
+}
+
+/// What grows with the number of transactions, whose bodies are therefore tiny.
+pub async fn measure_large(folder: &Path, options: LargeOptions) -> Result<()> {
+    let (lifetime, data_dirs, began) = (Lifetime::default(), Trio::data_dirs(&folder.join("full")), Instant::now());
+    let (pool, tiny) =
+        (pool_in(&data_dirs[0]), |created_ms, _: &[_], random: &mut _| tiny_transaction(created_ms, random));
+    let mut ledger = History::write_at(options.rate, tiny, &pool, lifetime, 0, 0)?.ledger;
+    println!("wrote {:.1} GB in {:.0?}", files::size(&pool)? as f64 / 1e9, began.elapsed());
+    data_dirs[1..].iter().try_for_each(|other| files::share(&pool, &pool_in(other)))?;
+
+    let mut full = Trio::start(&data_dirs, lifetime).await?;
+    compare(&full, &folder.join("empty"), options.window).await?;
+    let [_, _, relay] = &mut full.nodes;
+    for _ in 0..ROUNDS {
+        let (answered, answered_at) = (relay.crash().await?, Instant::now());
+        while relay.client.readiness().await? != Readiness::Ready {
+            ensure!(answered_at.elapsed() < READY_TIMEOUT, "{relay} has not become ready");
+            sleep(POLL_INTERVAL).await;
+        }
+        println!("answered {answered:.2?} after a kill, and was ready after {:.2?}", answered + answered_at.elapsed());
+    }
+    full.load.stop(&mut ledger).await?;
+    ledger.check_all(&[relay]).await
+}
+
 /// Clients submit to the first node.
 struct Trio {
     nodes: [Node; 3],
@@ -105,8 +142,9 @@ async fn compare(full: &Trio, folder: &Path, window: Duration) -> Result<()> {
         let segments = files::segments(&entry.pool())?;
         let (full_costs, empty_costs) = tokio::try_join!(full.costs(window), empty.costs(window))?;
         let deleted = segments.iter().filter(|segment| !segment.exists()).count();
-        let (held, ratio) = (entry.held().await?, entry.disk_ratio().await?);
-        println!("{held} held, disk {ratio:.3} times the bodies, {deleted} segments deleted");
+        let held = entry.held().await?;
+        let each = files::size(&entry.pool())? as f64 / held as f64;
+        println!("{held} held, in {each:.1} B of disk each, {deleted} segments deleted");
         println!("   full: {full_costs}\n  empty: {empty_costs}");
     }
     empty.load.stop(&mut Ledger::default()).await.map(drop)

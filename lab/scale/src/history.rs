@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
-use tidewire_store::{Config, Room, Shortage, Store};
+use tidewire_store::{BufferedStore, Config, Room, Shortage, Store};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use crate::ledger::Ledger;
@@ -31,21 +31,33 @@ pub struct History {
 
 impl History {
     pub fn write(pool: &Path, lifetime: Lifetime, samples: usize, strays: usize) -> Result<Self> {
+        Self::write_at(PEAK_RATE, transaction, pool, lifetime, samples, strays)
+    }
+
+    /// The same at another rate. `make` is given a stamp, and some transactions that may be parents.
+    pub fn write_at(
+        rate: u64,
+        make: impl Fn(u64, &[TransactionId], &mut SmallRng) -> Transaction,
+        pool: &Path,
+        lifetime: Lifetime,
+        samples: usize,
+        strays: usize,
+    ) -> Result<Self> {
         let start_ms = lifetime.oldest_alive_ms(now_ms()) / Ledger::PAGE_MS * Ledger::PAGE_MS;
         let lasting = start_ms + lifetime.span_ms() / 4..start_ms + lifetime.span_ms();
         let mut random = SmallRng::from_os_rng();
         let mut history = Self::default();
         history.strays.resize_with(strays, || transaction(random.random_range(lasting.clone()), &[], &mut random));
-        let sampled = samples as f64 * 1000.0 / (PEAK_RATE * (lasting.end - lasting.start)) as f64;
+        let sampled = samples as f64 * 1000.0 / (rate * (lasting.end - lasting.start)) as f64;
 
-        let mut arrivals =
-            Arrivals { store: open(pool, lifetime, start_ms)?, due: BTreeMap::new(), recent: Vec::new() };
+        let store = BufferedStore::new(open(pool, lifetime, start_ms)?);
+        let mut arrivals = Arrivals { store, due: BTreeMap::new(), recent: Vec::new() };
         let pages = (start_ms..).step_by(Ledger::PAGE_MS as usize).map(|from_ms| from_ms..from_ms + Ledger::PAGE_MS);
         for page in pages.take_while(|page| page.end <= now_ms()) {
             let mut ids = Vec::new();
             for tick_ms in page.clone().step_by(TICK_MS as usize) {
-                for _ in 0..PEAK_RATE * TICK_MS / 1000 {
-                    let made = transaction(tick_ms + random.random_range(0..TICK_MS), &arrivals.recent, &mut random);
+                for _ in 0..rate * TICK_MS / 1000 {
+                    let made = make(tick_ms + random.random_range(0..TICK_MS), &arrivals.recent, &mut random);
                     let delay_max_ms =
                         if random.random_bool(SLOW_CLOCKS) { lifetime.max_clock_error_ms } else { DELAY_MAX_MS };
                     ids.push(*made.id());
@@ -58,10 +70,10 @@ impl History {
                 .extend(ids.iter().filter(|id| lasting.contains(&id.created_ms) && random.random_bool(sampled)));
             ids.extend(history.strays.iter().map(Transaction::id).filter(|id| page.contains(&id.created_ms)));
             history.ledger.enter(ids);
-            arrivals.store.expire_before(Slice::containing(lifetime.oldest_alive_ms(page.end)));
+            arrivals.store.flush().expire_before(Slice::containing(lifetime.oldest_alive_ms(page.end)));
         }
         arrivals.admit_until(u64::MAX)?;
-        arrivals.store.tidy()?;
+        arrivals.store.flush().tidy()?;
         Ok(history)
     }
 }
@@ -79,7 +91,7 @@ pub fn open(pool: &Path, lifetime: Lifetime, now_ms: u64) -> Result<Store> {
 
 /// Transactions on their way to the store.
 struct Arrivals {
-    store: Store,
+    store: BufferedStore,
     /// By the tick in which they arrive.
     due: BTreeMap<u64, Vec<Transaction>>,
     /// The last tick's, to be parents.
@@ -93,7 +105,7 @@ impl Arrivals {
 
     fn admit_until(&mut self, until_ms: u64) -> Result<()> {
         while let Some(tick) = self.due.first_entry().filter(|tick| *tick.key() <= until_ms) {
-            while let Room::PeersOnly(shortage) | Room::Full(shortage) = self.store.room() {
+            while let Room::PeersOnly(shortage) | Room::Full(shortage) = self.store.flush().room() {
                 ensure!(shortage == Shortage::DiskSlow, shortage);
                 std::thread::sleep(Duration::from_millis(1));
             }

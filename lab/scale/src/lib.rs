@@ -42,6 +42,8 @@ pub struct Flags {
 enum Measurement {
     /// Repair, memory, CPU, restarts, reads and joining, with a whole lifetime of peak traffic on the disk.
     FullPool(full_pool::Options),
+    /// Memory, CPU and restarts with a pool of 170 million tiny transactions.
+    LargePool(full_pool::LargeOptions),
     /// How fast, and for how much CPU, a new node copies a pool from its peers under load.
     Copy(copy::Options),
     /// The disk that a node takes when it joined late, or holds transactions that are dated far ahead.
@@ -72,6 +74,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
     let measure = async {
         match measurement {
             Measurement::FullPool(options) => full_pool::measure(folder.path(), options).await,
+            Measurement::LargePool(options) => full_pool::measure_large(folder.path(), options).await,
             Measurement::Copy(options) => copy::measure(folder.path(), options).await,
             Measurement::ShortTtl => short_ttl::measure(folder.path()).await,
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,

@@ -20,6 +20,11 @@ pub fn transaction(created_ms: u64, recent: &[TransactionId], random: &mut impl 
     Transaction::new(created_ms, parents, &payload).expect("it is small, and its parent is recent")
 }
 
+/// One of 18 bytes, so that a pool of very many fits on a small disk.
+pub fn tiny_transaction(created_ms: u64, random: &mut impl Rng) -> Transaction {
+    Transaction::new(created_ms, &[], &random.random::<[u8; 8]>()).expect("it is small, and has no parent")
+}
+
 pub fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64
 }
