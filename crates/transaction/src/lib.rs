@@ -4,6 +4,7 @@
 //! a pool into [`Slice`]s of time, and announcing, reconciling, indexing and expiry all work slice by slice.
 
 mod bundle;
+mod hashing;
 mod id;
 mod lifetime;
 mod slice;

@@ -46,6 +46,21 @@ impl Transaction {
 
     /// Checks every rule but the one in [`Lifetime::check`](crate::Lifetime::check), and computes the ID.
     pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
+        Ok(Self { id: TransactionId { created_ms: Self::check(&bytes)?, hash: Sha256::digest(&bytes).into() }, bytes })
+    }
+
+    /// The same for many, which is quicker than one by one. It fails with the first that is invalid.
+    pub fn parse_all(bodies: Vec<Bytes>) -> Result<Vec<Self>, Invalid> {
+        let mut ids = Vec::with_capacity(bodies.len());
+        for bytes in &bodies {
+            ids.push(TransactionId { created_ms: Self::check(bytes)?, hash: [0; 32] });
+        }
+        crate::hashing::hash_each(&bodies, |at, hash| ids[at].hash = hash);
+        Ok(ids.into_iter().zip(bodies).map(|(id, bytes)| Self { id, bytes }).collect())
+    }
+
+    /// Returns the stamp.
+    fn check(bytes: &[u8]) -> Result<u64, Invalid> {
         let size = bytes.len();
         if size > Self::SIZE_MAX {
             return Err(Invalid::TooLarge(size));
@@ -72,7 +87,7 @@ impl Transaction {
                 return Err(Invalid::ParentTooNew(parent));
             }
         }
-        Ok(Self { id: TransactionId { created_ms, hash: Sha256::digest(&bytes).into() }, bytes })
+        Ok(created_ms)
     }
 
     /// Wraps a payload, as a client does.
