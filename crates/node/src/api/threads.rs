@@ -20,6 +20,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use super::Metronome;
+
 /// Beyond so many, it is the relay's thread that cannot keep up.
 const HELPERS_MAX: usize = 8;
 /// For the relay's thread, and for the store's writer and the API's first thread together.
@@ -41,6 +43,8 @@ thread_local! {
 
 pub(crate) struct Threads {
     first: Handle,
+    /// The first one's.
+    pub(super) metronome: Metronome,
     /// Each is started when it is first needed. `None` if that failed, or the node has stopped.
     helpers: Vec<OnceLock<Option<Helper>>>,
     /// How many of them are in use.
@@ -59,10 +63,10 @@ struct Helper {
 pub(super) type Place = Option<usize>;
 
 impl Threads {
-    pub fn beside(first: Handle) -> Self {
+    pub fn beside(first: Handle, metronome: Metronome) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let helpers = (0..cores.saturating_sub(CORES_FOR_OTHERS).min(HELPERS_MAX)).map(|_| OnceLock::new()).collect();
-        Self { first, helpers, width: 0.into(), history: (Instant::now(), Instant::now()).into() }
+        Self { first, metronome, helpers, width: 0.into(), history: (Instant::now(), Instant::now()).into() }
     }
 
     pub(super) fn helpers_in_use(&self) -> usize {
@@ -173,7 +177,10 @@ mod tests {
     use super::*;
 
     fn with_six_helpers() -> Threads {
-        Threads { helpers: (0..6).map(|_| OnceLock::new()).collect(), ..Threads::beside(Handle::current()) }
+        Threads {
+            helpers: (0..6).map(|_| OnceLock::new()).collect(),
+            ..Threads::beside(Handle::current(), Metronome::start())
+        }
     }
 
     #[tokio::test]
