@@ -8,17 +8,18 @@ use std::cell::OnceCell;
 
 use tidewire_transaction::{Entry, Transaction, TransactionId};
 
-use crate::index::Key;
 use crate::limits::{BUFFERED_BYTES_MAX, BUFFERED_ROWS_MAX};
 use crate::record::HEADER_SIZE;
 use crate::{DiskError, ReadError, Room, Store};
+
+const MARK_WORDS: usize = 32;
 
 /// A [`Store`], and the insertions that it has yet to be given.
 pub struct BufferedStore {
     store: Store,
     pending: Vec<Transaction>,
-    /// The starts of their hashes, which are quicker to search.
-    hash_starts: Vec<u64>,
+    /// A [bit] for each, which spares most look-ups the search.
+    marks: [u64; MARK_WORDS],
     /// The size of their records.
     size: u64,
     admitted_at_ms: u64,
@@ -28,14 +29,19 @@ pub struct BufferedStore {
 impl BufferedStore {
     /// With nothing in its buffer.
     pub fn new(store: Store) -> Self {
-        let (pending, hash_starts, room) = Default::default();
-        Self { store, pending, hash_starts, size: 0, admitted_at_ms: 0, room }
+        let (pending, room) = Default::default();
+        Self { store, pending, marks: [0; MARK_WORDS], size: 0, admitted_at_ms: 0, room }
     }
 
     /// [`Store::contains`], counting what is buffered.
     pub fn contains(&self, id: &TransactionId) -> Result<bool, ReadError> {
-        let may_be_pending = self.hash_starts.contains(&Key(*id).hash_start());
+        let may_be_pending = self.marks[bit(id).0] & bit(id).1 != 0;
         Ok(may_be_pending && self.pending.iter().any(|pending| pending.id() == id) || self.store.contains(id)?)
+    }
+
+    /// [`Store::prefetch`], without a flush.
+    pub fn prefetch(&self, transactions: &[Transaction]) {
+        self.store.prefetch(transactions);
     }
 
     /// [`Store::room`], as it was when first asked after the last flush. The limits allow for what is buffered.
@@ -52,7 +58,7 @@ impl BufferedStore {
         let (id, size) = (*transaction.id(), transaction.size() as u32);
         let entry = Entry { id, position: self.store.next_position().0 + self.size, size };
         self.pending.push(transaction.clone());
-        self.hash_starts.push(Key(id).hash_start());
+        self.marks[bit(&id).0] |= bit(&id).1;
         self.size += u64::from(HEADER_SIZE + size);
         if self.size >= BUFFERED_BYTES_MAX.min(self.store.room_in_segment()) || self.pending.len() == BUFFERED_ROWS_MAX
         {
@@ -66,7 +72,7 @@ impl BufferedStore {
         if !self.pending.is_empty() {
             self.store.insert_all(&self.pending, self.admitted_at_ms);
             self.pending.clear();
-            self.hash_starts.clear();
+            self.marks.fill(0);
             self.size = 0;
         }
         self.room.take();
@@ -78,4 +84,9 @@ impl BufferedStore {
         self.flush();
         self.store.close()
     }
+}
+
+/// Its word, and its mask there.
+fn bit(id: &TransactionId) -> (usize, u64) {
+    (usize::from(id.hash[0]) % MARK_WORDS, 1 << (id.hash[1] % 64))
 }
