@@ -53,6 +53,15 @@ groups:
           summary: "{{ $labels.instance }} keeps a tenth of its clients waiting for over half a second"
           runbook: docs/runbook.md#a-node-is-busy
 
+      # At 100,000 tx/s the default pool is full after 11 minutes.
+      - alert: TidewirePoolTooSmall
+        expr: tidewire_pool_needed_disk_bytes > tidewire_pool_max_disk_bytes
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool of {{ $labels.instance }} will fill up: this traffic needs a max-pool-size of {{ $value | humanize1024 }}B"
+          runbook: docs/runbook.md#the-size-of-the-pool
+
       # Clients are refused from about 0.9.
       - alert: TidewirePoolNearlyFull
         expr: tidewire_pool_disk_bytes / tidewire_pool_max_disk_bytes > 0.85

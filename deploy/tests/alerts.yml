@@ -73,3 +73,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 90m
         exp_samples: [{labels: '{alertname="TidewireDamage", instance="lately"}', value: 1}]
+
+  - name: traffic that would fill the pool is an alert if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_pool_needed_disk_bytes{instance="grown"}', values: 25 70x5}
+      - {series: 'tidewire_pool_needed_disk_bytes{instance="burst"}', values: 25 25 25 70 70 25}
+      - {series: 'tidewire_pool_max_disk_bytes{instance="grown"}', values: 32x6}
+      - {series: 'tidewire_pool_max_disk_bytes{instance="burst"}', values: 32x6}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="TidewirePoolTooSmall", instance="grown"}', value: 1}]

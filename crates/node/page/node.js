@@ -48,7 +48,7 @@ function within(ages, share) {
 }
 
 /** What an operator should look into, though the node may be ready. */
-function warnings({ reachable, address, pins, clock_ahead_ms, damage_found, disk_bytes, max_disk_bytes }) {
+function warnings({ reachable, address, pins, clock_ahead_ms, damage_found, disk_bytes, max_disk_bytes, needed_disk_bytes }) {
   const side = clock_ahead_ms > 0 ? "ahead of" : "behind";
   return [
     reachable === false && `Peers cannot dial it${address ? ` at ${address}` : ""}. Check the advertised address, the firewall and any NAT.`,
@@ -56,6 +56,7 @@ function warnings({ reachable, address, pins, clock_ahead_ms, damage_found, disk
     Math.abs(clock_ahead_ms) > CLOCK_TOLERANCE_MS && `Its clock is ${time(Math.abs(clock_ahead_ms))} ${side} most of its peers'.`,
     damage_found > 0 && "It has found damage on its disk since it started. The log has the details.",
     disk_bytes > POOL_NEARLY_FULL * max_disk_bytes && "Its pool is nearly as large as it may be.",
+    needed_disk_bytes > max_disk_bytes && `Its pool will fill up if this traffic lasts. That needs ${size(needed_disk_bytes)}.`,
   ].filter(Boolean);
 }
 

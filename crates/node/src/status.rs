@@ -41,6 +41,9 @@ pub struct Report {
     pub disk_bytes: u64,
     /// The most disk that they may take.
     pub max_disk_bytes: u64,
+    /// What that would have to be if the last minute's traffic lasted for a whole `ttl`.
+    #[serde(default)]
+    pub needed_disk_bytes: u64,
     /// How often it has found a file damaged since it started.
     pub damage_found: u64,
     /// How many links it has.

@@ -10,6 +10,7 @@
 mod accounts;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -461,9 +462,13 @@ impl Catalog {
 
     /// The bytes of what is hidden but kept, and of the segments that are about to be deleted, as when that has just ended.
     pub fn kept_for_peers(&self) -> u64 {
-        let hidden = self.slices.range(self.kept_from..self.floor).flat_map(|(_, contents)| &contents.shares);
         let dead = self.finished().filter(|filed| filed.usage.alive == 0).map(|filed| filed.usage.size);
-        hidden.map(|(_, share)| share.disk_bytes()).chain(dead).sum()
+        self.size_of(self.kept_from..self.floor) + dead.sum::<u64>()
+    }
+
+    /// The bytes that these slices take.
+    pub fn size_of(&self, slices: Range<Slice>) -> u64 {
+        self.slices.range(slices).flat_map(|(_, contents)| &contents.shares).map(|(_, share)| share.disk_bytes()).sum()
     }
 
     pub fn unsealed_rows(&self) -> u64 {

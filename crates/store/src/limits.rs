@@ -12,6 +12,11 @@ pub(crate) const SEGMENT_SIZE_MAX: u64 = 1 << 26;
 const SEGMENT_ROWS_MAX: u64 = 160_000;
 /// A segment that is smaller than this costs too little to copy to be worth ending early.
 const WIDE_SEGMENT_SIZE_MIN: u64 = 4 * MIB;
+/// A full pool has at least so many segments.
+const SEGMENTS_MIN: u64 = 32;
+/// This part of the pool is kept for peers.
+const RESERVE_DIVISOR: u64 = 16;
+const OVERSHOOT: u64 = MIB / 4;
 /// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
 const UNWRITTEN_MAX: u64 = 24 * MIB;
 /// Rows in memory that wait for the compactor, at 80 B each. Clients are refused one segment earlier.
@@ -91,12 +96,20 @@ impl Config {
     }
 
     pub(crate) fn segment_size(&self) -> u64 {
-        (self.max_size / 32).min(SEGMENT_SIZE_MAX)
+        (self.max_size / SEGMENTS_MIN).min(SEGMENT_SIZE_MAX)
     }
 
     /// Clients are turned away from nine tenths, and the compactor needs a moment to free what is given up.
     pub(crate) fn has_room_to_spare(&self, size: u64) -> bool {
         size < self.max_size / 5 * 4
+    }
+
+    /// A [`Config::max_size`] that is just enough for clients to be served while the living take so much.
+    pub(crate) fn max_size_for(alive: u64) -> u64 {
+        // The oldest segment is partly dead, and covers a 16th of the lifetime at most.
+        let size = alive.saturating_add((alive / 16).min(SEGMENT_SIZE_MAX));
+        let limit = size.saturating_add(size / (RESERVE_DIVISOR - 1) + OVERSHOOT);
+        limit.saturating_add((limit / (SEGMENTS_MIN - 1)).min(SEGMENT_SIZE_MAX))
     }
 
     /// The room left by the size of the pool, of which so much is only kept for peers.
@@ -105,8 +118,8 @@ impl Config {
     pub(crate) fn room_on_disk(&self, size: u64, kept_for_peers: u64) -> Room {
         // The compactor must be able to copy a segment. That one, and the pool, may each overshoot by a transaction,
         // and by what was buffered before it.
-        let limit = self.max_size - self.segment_size() - MIB / 4;
-        let reserve = limit / 16;
+        let limit = self.max_size - self.segment_size() - OVERSHOOT;
+        let reserve = limit / RESERVE_DIVISOR;
         Room::below(size, limit - reserve + kept_for_peers.min(reserve / 2), limit, Shortage::PoolFull)
     }
 }

@@ -25,6 +25,15 @@ pub struct Stats {
     pub foreign_files: u64,
 }
 
+/// What the present traffic would make of a store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Forecast {
+    /// The [`max_size`](crate::Config::max_size) that it takes to turn no client away, if that lasts for a whole lifetime.
+    pub needed_size: u64,
+    /// The one that it has.
+    pub max_size: u64,
+}
+
 impl Stats {
     /// Times that a segment or `format` was found damaged.
     pub fn damaged_files(&self) -> u64 {

@@ -155,6 +155,8 @@ impl Metrics {
         self.gauge("pool_body_bytes", "The sum of their lengths", pool.body_bytes);
         self.gauge("pool_disk_bytes", "The size of the pool's files", pool.disk_bytes);
         self.gauge("pool_max_disk_bytes", "The most that they may take", api.max_pool_size);
+        let needed = api.pool.forecast().needed_size;
+        self.gauge("pool_needed_disk_bytes", "The limit that the last minute's traffic needs if it lasts", needed);
         self.gauge("pool_segments", "The pool's files", pool.segments);
         self.gauge("pool_foreign_files", "Files in its folder that are no part of it", pool.foreign_files);
         self.gauge("pool_unwritten_bytes", "Memory taken by transactions that wait for the disk", pool.unwritten_bytes);

@@ -49,6 +49,7 @@ impl Driver {
         self.relay.pool_mut().deliveries.tick(Instant::now());
         if self.vitals.is_due() {
             self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());
+            self.vitals.check_pool(self.network.bodies.forecast());
         }
     }
 

@@ -1,7 +1,7 @@
 //! Full pools, full disks and slow disks, and the room that expiry gives back.
 
 use tidewire_store::{Config, Disk, DiskError, Room, Shortage, Store};
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::simulated::{Faults, SimulatedDisk};
 use crate::support::*;
@@ -437,4 +437,33 @@ fn a_disk_with_room_for_one_more_segment_is_enough_to_mend_them_all() {
     disk.segments()[..8].iter().for_each(|name| disk.tamper(name, |bytes| bytes[8_192..24_576].fill(0)));
     disk.set_faults(Faults { capacity: Some(disk.size() + 140_000), ..Faults::default() });
     mend(&open(&disk, START_MS), 8);
+}
+
+/// Gives a pool of this size 50 kB a second for so long. Returns its forecast, unless it has had to turn clients away.
+fn forecast_after(max_size: u64, lasting_ms: u64) -> Option<u64> {
+    let config = Config { max_size, lifetime: Lifetime { ttl_ms: 120_000, max_clock_error_ms: 2_000 } };
+    let mut store = Store::open_on(Box::new(SimulatedDisk::default()), config, START_MS).unwrap();
+    for now_ms in (START_MS..START_MS + lasting_ms).step_by(100) {
+        store.expire_before(Slice::containing(config.lifetime.oldest_alive_ms(now_ms)));
+        now_ms.is_multiple_of(1000).then(|| store.tidy().unwrap());
+        (store.room() == Room::Plenty).then(|| store.insert(&transaction(now_ms, 0, 5_000), now_ms))?;
+    }
+    Some(store.reader().forecast().needed_size)
+}
+
+#[test]
+fn the_size_that_is_forecast_after_a_minute_is_enough_for_good_and_a_tenth_less_is_not() {
+    let needed_size = forecast_after(1 << 30, 60_000).unwrap();
+    assert!(forecast_after(needed_size, 400_000).is_some());
+    assert_eq!(forecast_after(needed_size / 10 * 9, 400_000), None);
+}
+
+#[test]
+fn a_backlog_is_not_taken_for_traffic() {
+    let config = Config { lifetime: Lifetime::default(), ..CONFIG };
+    let mut store = Store::open_on(Box::new(SimulatedDisk::default()), config, START_MS).unwrap();
+    fill(&mut store, START_MS - 100_000, 1000, 400);
+    assert!(store.reader().forecast().needed_size < config.max_size);
+    fill(&mut store, START_MS - 50_000, 1000, 400);
+    assert!(store.reader().forecast().needed_size > config.max_size);
 }

@@ -22,6 +22,7 @@ pub fn describe(api: &str, report: &Report) -> String {
     let rows = [
         ("Node", Some(format!("{:.8}, version {version}, up {}, {listening}", report.key, time(report.uptime_ms)))),
         ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
+        ("Too small", small_pool(report)),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("Links", Some(links(report))),
         ("Listener", (report.reachable == Some(false)).then(|| warning(UNREACHABLE))),
@@ -36,6 +37,11 @@ pub fn describe(api: &str, report: &Report) -> String {
     ];
     let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("  {:<13}{}\n", style(label).dim(), text?)));
     format!("{api} is {}\n{}", verdict.bold(), rows.collect::<String>())
+}
+
+fn small_pool(&Report { needed_disk_bytes, max_disk_bytes, .. }: &Report) -> Option<String> {
+    (needed_disk_bytes > max_disk_bytes)
+        .then(|| warning(&format!("if this traffic lasts, `max-pool-size` must be {}", Size(needed_disk_bytes))))
 }
 
 fn catch_up(&CatchUp { duration_ms, fetched, lacking }: &CatchUp) -> String {
@@ -135,6 +141,7 @@ mod tests {
             transactions: 1_234_567,
             disk_bytes: 8 << 30,
             max_disk_bytes: 32 << 30,
+            needed_disk_bytes: 70 << 30,
             peers: PeerCounts { outbound: 2, outbound_wanted: 32, ..PeerCounts::default() },
             links: vec![near, Link::default()],
             recent: Recent {
@@ -157,6 +164,7 @@ mod tests {
             "127.0.0.1:7401 is NOT READY: the node is catching up
   Node         01234567, version 1.2.3, up 2h 5m, only dials
   Pool         1,234,567 transactions, 8.0 GiB of 32.0 GiB (25%)
+  Too small    if this traffic lasts, `max-pool-size` must be 70.0 GiB
   Catching up  25%, 100,000 of 400,000 fetched in 30s, about 1m 30s left
   Links        2 of 32 outbound
   Upstream     a.example:7400 (12 ms); 0 downstream
