@@ -8,10 +8,12 @@ use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// A third of the interval between announcements, so that napping does not stretch that.
-const BEAT: Duration = Duration::from_micros(13_400);
+/// A listener passes a batch on at every fifth. Longer ones would save more, and delay payments: see `journal/decisions/flat-profile.md`.
+const BEAT: Duration = Duration::from_millis(16);
 /// With packets further apart than this, a nap would too often end with nothing to do, and only add a wake-up.
 const USUAL_WAIT_MAX: Duration = Duration::from_micros(BEAT.as_micros() as u64 / 2);
+/// A thread that works for longer in a beat has little time to spare.
+const USUAL_WORK_MAX: Duration = Duration::from_millis(4);
 /// How long the thread goes without naps after it has moved part of a backlog.
 const HURRY_FOR: Duration = Duration::from_millis(50);
 
@@ -26,6 +28,8 @@ struct State {
     rested_at: Instant,
     /// How long the thread has lately had to wait for a packet, after any nap.
     usual_wait: Duration,
+    /// How long it has lately worked at a stretch.
+    usual_work: Duration,
     hurries_until: Instant,
     is_wanted: bool,
     is_alert: bool,
@@ -39,6 +43,7 @@ impl Pace {
             woke_at: now,
             rested_at: now,
             usual_wait: BEAT,
+            usual_work: Duration::ZERO,
             hurries_until: now,
             is_wanted: false,
             is_alert: false,
@@ -66,9 +71,16 @@ impl Pace {
         self.state.lock().is_alert = is_alert;
     }
 
+    /// How long its naps are, if it takes them and is idle most of the time.
+    pub fn spare_nap(&self) -> Duration {
+        let state = self.state.lock();
+        if state.takes_naps(Instant::now()) && state.usual_work < USUAL_WORK_MAX { BEAT } else { Duration::ZERO }
+    }
+
     fn nap(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.usual_wait < USUAL_WAIT_MAX && state.hurries_until <= now && !state.is_alert {
+        state.usual_work = (7 * state.usual_work + (now - state.woke_at).min(BEAT)) / 8;
+        if state.takes_naps(now) {
             let rest = (state.woke_at + BEAT).saturating_duration_since(now);
             self.bell.wait_while_for(&mut state, |state| !state.is_wanted, rest);
         }
@@ -79,5 +91,11 @@ impl Pace {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let wait = (now - state.rested_at).min(2 * BEAT);
         (state.woke_at, state.usual_wait) = (now, (7 * state.usual_wait + wait) / 8);
+    }
+}
+
+impl State {
+    fn takes_naps(&self, now: Instant) -> bool {
+        self.usual_wait < USUAL_WAIT_MAX && self.hurries_until <= now && !self.is_alert
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub random: ChaCha12Rng,
     pub counters: Counters,
+    /// For how long the driver lets inputs gather, to save processor time.
+    pub nap: Duration,
     pub outputs: VecDeque<Output>,
     upload_cap: Option<UploadCap>,
 }
@@ -68,9 +70,15 @@ pub(crate) struct Violation(pub &'static str);
 
 impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
-        let (counters, outputs) = Default::default();
+        let (counters, outputs, nap) = Default::default();
         let upload_cap = config.max_upload.map(|rate| UploadCap::new(rate.get() as f64, now));
-        Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs }
+        Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs, nap }
+    }
+
+    /// How often a listener passes a batch on. What comes during a nap is passed on as it ends, and so waits no longer for this.
+    /// It is a little short of a whole nap more, so that a timer's rounding cannot cost another.
+    pub fn stream_interval(&self) -> Duration {
+        self.config.batch_interval + self.nap.min(self.config.batch_interval) * 3 / 4
     }
 
     pub fn output(&mut self, output: Output) {
