@@ -16,9 +16,10 @@ use crate::tail::Tail;
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
 const TICK: Duration = Duration::from_millis(250);
-/// After a sync that several have shared, the next begins no sooner than this after it began. That bounds the CPU that syncs take
-/// on a fast disk, and never delays a lone client.
-const SYNC_INTERVAL_MIN: Duration = Duration::from_micros(500);
+/// A sync that several have shared, and that still carried little, is followed by the next no sooner than this after it began.
+/// That bounds the CPU that syncs take on a fast disk, and delays neither a lone client nor batches.
+const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
+const LITTLE_BYTES: u64 = 32 << 10;
 /// The watermark is synced so often while it moves, and so soon after it has.
 const WATERMARK_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
@@ -99,7 +100,7 @@ impl Writer {
             std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
             let (closing, began) = (self.shared.is_closing(), Instant::now());
             let (waiters, is_flush) = self.shared.tail().take_waiters();
-            if waiters.len() > 1 {
+            if waiters.len() > 1 && self.shared.tail().unwritten_bytes() < LITTLE_BYTES {
                 rested_at = began + SYNC_INTERVAL_MIN;
             }
 
