@@ -107,14 +107,15 @@ fn short(id: &TransactionId) -> u64 {
     u64::from_be_bytes(std::array::from_fn(|at| id.hash[at]))
 }
 
-/// Reads the feed until it ends. Returns what was in it, and how long after its stamp each came.
+/// Reads the feed until it ends. Returns what was in it, and how long after its admission each came.
 fn follow(api: SocketAddr, query: &str) -> Result<(HashSet<u64>, Vec<Duration>)> {
     let (mut stream, mut listed, mut lags) = (std::net::TcpStream::connect(api)?, Vec::new(), Vec::new());
     stream.write_all(format!("GET /v1/admissions{query} HTTP/1.0\r\n\r\n").as_bytes())?;
     for line in BufReader::with_capacity(1 << 20, stream).lines().map_while(Result::ok) {
         let id = line.split_once(r#""id":""#).and_then(|(_, rest)| rest.get(..80)?.parse::<TransactionId>().ok());
         listed.extend(id.as_ref().map(short));
-        lags.extend(id.map(|id| Duration::from_millis(now_ms().saturating_sub(id.created_ms))));
+        let admitted = line.split_once(r#""admitted_at_ms":"#).and_then(|(_, rest)| rest.get(..13)?.parse().ok());
+        lags.extend(admitted.map(|at_ms| Duration::from_millis(now_ms().saturating_sub(at_ms))));
     }
     Ok((listed.into_iter().collect(), lags))
 }
