@@ -222,6 +222,10 @@ impl Crowd {
             connection.request.inspect(|&(_, due)| self.tally.note("hung up on", due));
             (self.connections[token], self.spare) = (None, self.spare + 1);
         } else if let Some((id, due)) = connection.request.take_if(|_| connection.received.ends_with(b"}\n")) {
+            if !connection.received.starts_with(b"HTTP/1.1 409") {
+                let sent_at = Instant::now() - Duration::from_millis(now_ms().saturating_sub(id.created_ms));
+                self.tally.note("accepted or busy, timed from its sending", sent_at);
+            }
             if connection.received.starts_with(b"HTTP/1.1 200") {
                 self.tally.note("accepted", due);
                 self.tally.accepted.push(id);
