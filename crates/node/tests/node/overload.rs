@@ -127,3 +127,47 @@ fn a_short_digest_does_not_queue_behind_long_ones() {
         long.iter().filter(is_waiting).count() > long.len() / 2
     });
 }
+
+/// Makes the API's threads work hard whenever they read the time, and notes whether the last to do so was a helper.
+#[derive(Default)]
+struct Laborious(std::sync::Mutex<bool>);
+
+impl WallClock for Laborious {
+    fn unix_ms(&self) -> u64 {
+        if std::thread::current().name().is_some_and(|name| name.starts_with("api")) {
+            let began = std::time::Instant::now();
+            while began.elapsed() < Duration::from_millis(20) {}
+            *self.0.lock().unwrap() = tidewire_node::is_helper_thread();
+        }
+        SystemClock.unix_ms()
+    }
+}
+
+#[test]
+#[ignore = "it needs three cores, and one of them to itself"]
+fn a_connection_moves_to_a_helper_to_submit_and_back_to_read_and_loses_no_request() {
+    use std::io::{BufRead, BufReader};
+    use tidewire_node::{Config, Directory, Node};
+
+    let (folder, clock) = (tempfile::tempdir().unwrap(), std::sync::Arc::<Laborious>::default());
+    let disk = Box::new(Directory::lock(&folder.path().join("pool")).unwrap());
+    let node = Node::start_on(Config::local(folder.path()), disk, clock.clone()).unwrap();
+    let client = TcpStream::connect(node.api_address()).unwrap();
+    let mut answers = BufReader::new(&client).lines().map(Result::unwrap).filter(|line| line.starts_with(['{', '[']));
+    let mut ask = |requests: &[&[u8]]| {
+        (&client).write_all(&requests.concat()).unwrap();
+        (Vec::from_iter(answers.by_ref().take(requests.len())), *clock.0.lock().unwrap())
+    };
+    let post = |it: Transaction| {
+        let head =
+            format!("POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", it.size());
+        [head.as_bytes(), it.bytes()].concat()
+    };
+    // Both a stale stamp and a listing of the bans have the time read.
+    let (stale, listing) = (post(Transaction::new(0, &[], b"").unwrap()), b"GET /v1/admin/bans HTTP/1.1\r\n\r\n");
+    eventually("it has moved", || ask(&[&stale[..]; 10]).1);
+    assert!(!ask(&[listing]).1 && ask(&[&stale]).1);
+    let (answers, _) = ask(&[&post(payment(100)), listing, &post(payment(60_000)), listing, &post(payment(100))]);
+    assert!(answers.iter().map(|it| it.contains("accepted")).eq([true, false, true, false, true]), "{answers:?}");
+    node.stop().unwrap();
+}
