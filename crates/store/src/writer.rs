@@ -19,7 +19,7 @@ const TICK: Duration = Duration::from_millis(250);
 /// A sync that several have shared, and that still carried little, is followed by the next no sooner than this after it began.
 /// That bounds the CPU that syncs take on a fast disk, and delays neither a lone client nor batches.
 const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
-const LITTLE_BYTES: u64 = 32 << 10;
+const LITTLE_BYTES: u64 = 6 << 10;
 /// The watermark is synced so often while it moves, and so soon after it has.
 const WATERMARK_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
