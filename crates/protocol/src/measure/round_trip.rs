@@ -68,6 +68,12 @@ impl RoundTrip {
         self.smoothed > self.least + STANDING_QUEUE_FROM
     }
 
+    /// For how long an answer that took so long has queued, beyond what any may.
+    pub fn queued(&self, took: Duration) -> Duration {
+        const TOLERATED: Duration = Duration::from_millis(50);
+        took.saturating_sub(self.least() * 3 / 2 + TOLERATED)
+    }
+
     /// After so long, an answer is late.
     pub fn timeout(&self) -> Duration {
         TIMEOUT_BASE + 2 * self.smoothed.max(self.common)

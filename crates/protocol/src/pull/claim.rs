@@ -51,8 +51,6 @@ pub(crate) struct Claim {
     pub renewed_at: Instant,
     /// When the peer first offered it, if readiness waits for that.
     pub offered_at: Option<Instant>,
-    /// Since when it has been owed because its peer stays ahead in a slice that keeps gaining.
-    pub chased_at: Option<Instant>,
     /// It is not pulled before.
     pub ripe_at: Instant,
     /// For how long it has been kept from being pulled by what other peers owe in its slice.
@@ -61,6 +59,8 @@ pub(crate) struct Claim {
     pub held_up: Duration,
     /// At least how many it would bring, when that was last worked out.
     pub gain: u64,
+    /// How many more the node held when it was made.
+    pub lead: u64,
     pub was_refused: bool,
     /// How many of its last pulls have been refused in a row.
     refusals: u8,
@@ -76,7 +76,7 @@ pub(crate) struct Claim {
     pub is_of_present: bool,
     /// The node has had some of it, and dropped it. The flood will not bring that again, even in its own slices.
     pub is_known: bool,
-    /// A [sweep](crate::repair::sweep) has found it, so it is never dropped unpulled.
+    /// A pass has found it, so it is never dropped unpulled.
     pub is_owed: bool,
     /// Its last description was of the whole slice, and of nothing but what is admitted.
     pub was_exact: bool,
@@ -132,11 +132,11 @@ impl Claim {
             made_at: now,
             renewed_at: now,
             offered_at: None,
-            chased_at: None,
             ripe_at,
             waited,
             held_up: waited,
             gain,
+            lead: 0,
             was_refused,
             refusals: 0,
             seeks_parent: false,
@@ -287,6 +287,10 @@ impl Claim {
             return Ok(Description::First(first));
         }
         let mut elements: Vec<_> = self.orphans_in(holdings, slice).into_iter().map(|key| salt.element(key)).collect();
+        // A node that is stopping admits none, and would be sent the same first few again and again.
+        elements.extend(
+            holdings.latecomers.iter().flat_map(|it| it.ids_in(slice)).map(|id| salt.element(Key::of(&id.hash))),
+        );
         let held = holdings.pool.count(slice) as usize + elements.len();
         self.was_exact = elements.is_empty();
         let gap = self.gap(held, holdings.arrivals.in_flight(slice) as usize);
@@ -371,8 +375,12 @@ impl Claim {
     /// By about how many the two sets differ, if the node holds so many, of which so many are in flight.
     fn gap(&self, held: usize, in_flight: usize) -> usize {
         let theirs = self.theirs.whole.count as usize;
-        // If the slice is still gaining, the node's surplus has come since the peer spoke, and the peer has that too by now.
-        let by_counts = if self.theirs.is_in_flight { theirs.saturating_sub(held) } else { theirs.abs_diff(held) };
+        // If the slice is still gaining, the peer too has what has come since it spoke.
+        let by_counts = if self.theirs.is_in_flight {
+            theirs.saturating_sub(held) + self.lead as usize
+        } else {
+            theirs.abs_diff(held)
+        };
         by_counts + in_flight / IN_FLIGHT_PER_DIFFERENCE
     }
 

@@ -8,12 +8,10 @@
 //! | `responder` | what a peer's pulls are answered with                    |
 //! | `spreading` | which peer is sent a slice that many want                |
 //! | `backlog`   | nothing: it knows how much is lacking                    |
-//! | `progress`  | nothing: it knows how far the pulls have come            |
 
 pub(crate) mod backlog;
 pub(crate) mod claim;
 pub(crate) mod expiry;
-pub(crate) mod progress;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;

@@ -16,7 +16,7 @@
 //! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
 //!    which makes more to pull. So a peer whose answers wait is asked on speculation only once in [`HEDGE_AFTER`],
 //!    and no more often at all while [`SUPPLIERS_MAX`] that deliver more are being pulled from. Inbound peers all count
-//!    as such. A turn lasts while its pulls are prompt and get somewhere, and what a [sweep] has found is kept for the next.
+//!    as such. A turn lasts while its pulls are prompt and get somewhere, and what a pass has found is kept for the next.
 //!    Others cannot make a peer's answers wait, short of overloading the node.
 //! 7. **All together owe only so many bytes,** or a thin [downlink] would carry a little of everything and finish nothing.
 //!
@@ -27,10 +27,8 @@
 //! peers do, short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust
 //! to spend. It does not hold for an overdue claim whose peer never runs out of others.
 //!
-//! [sweep]: crate::repair::sweep
 //! [window]: crate::measure::Window
 
-mod chase;
 mod downlink;
 mod draft;
 mod owed;
@@ -45,13 +43,11 @@ use tidewire_transaction::Slice;
 
 use super::claim::Claim;
 use super::expiry::{expiring_end, expiry_margin};
-use super::progress::Progress;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::pace::Pace;
-use crate::range::BUCKET;
-use crate::repair::zones::{FLIGHT_TIME, live_at};
+use crate::range::{FLIGHT_TIME, live_at};
 use crate::wire::{Fingerprint, Outcome, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use downlink::{Downlink, LastAnswer};
@@ -84,7 +80,6 @@ pub(crate) struct Pulls {
     sources: BTreeMap<LinkId, Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
-    pub progress: Progress,
     pub unmet: Unmet,
     downlink: Downlink,
     ticked_at: Instant,
@@ -122,19 +117,17 @@ impl Pulls {
         slices: &[(Slice, SliceFingerprint)],
         newest: Slice,
     ) {
-        let Source { claims, failed_at, chase, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
+        let Source { claims, failed_at, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
         let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
         {
-            let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
+            let held = holdings.pool.count(slice);
+            let gain = theirs.whole.count.saturating_sub(held);
             match claims.get_mut(&slice) {
                 // Otherwise a steady trickle of late stamps would keep it from ever being checked once they have landed.
                 Some(claim) if theirs.is_in_flight => claim.renewed_at = now,
                 Some(claim) => (claim.theirs, claim.renewed_at, claim.gain) = (theirs, now, gain),
-                None => _ = claims.insert(slice, new_claim(now, peer, (slice, theirs), gain, newest)),
-            }
-            if theirs.is_in_flight && gain > 0 && chase.note(now, slice, theirs.whole.count) {
-                claims.entry(slice).and_modify(|it| (it.is_owed, it.chased_at) = (true, it.chased_at.or(Some(now))));
+                None => _ = claims.insert(slice, new_claim(now, peer, (slice, theirs), held, newest)),
             }
         }
         let claims_max = if peer.is_outbound() && failed_at.is_none() { CLAIMS_MAX } else { claims_max };
@@ -148,7 +141,9 @@ impl Pulls {
     pub fn backdate(&mut self, link: LinkId, slices: &[(Slice, SliceFingerprint)], by: Duration) {
         let Some(source) = self.sources.get_mut(&link).filter(|_| !by.is_zero()) else { return };
         for (slice, _) in slices {
-            if let Some(claim) = source.claims.get_mut(slice).filter(|claim| claim.waited.is_zero()) {
+            if let Some(claim) =
+                source.claims.get_mut(slice).filter(|it| it.waited.is_zero() && !(it.is_of_present && it.gain > 0))
+            {
                 (claim.ripe_at, claim.waited, claim.held_up) = (claim.ripe_at - by, by, by);
             }
         }
@@ -268,13 +263,12 @@ impl Pulls {
         let mut open = source.open.pop_front_if(|open| open.claims.len() == outcomes.len()).ok_or(unasked)?;
         peer.repair.owed -= open.unanswered;
         release(&mut self.busy, &mut open);
+        // What it had more may all be in flight.
+        open.is_promising &= !outcomes.contains(&Outcome::Landed);
         source.learn(&open, outcomes);
         source.last_answer = LastAnswer::new(now, peer, open.asked_at, open.bytes);
         let (mut has_more, mut is_unmet) = (false, false);
         for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
-            if open.has_delivered && outcome == Outcome::Done && !claim.is_newest {
-                self.progress.mended(now, slice, claim.theirs.whole.count);
-            }
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.
             if claim.conclude(outcome, now + REFUSAL_PAUSE) && (open.has_delivered || outcome != Outcome::Truncated) {
                 has_more |= !claim.is_refused_again();
@@ -299,7 +293,6 @@ impl Pulls {
     /// Runs down the timeout of the claims that wait. Returns the peers that have any, the best first.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_owed_in: impl Fn(Slice) -> bool) -> Vec<LinkId> {
         let now = context.now;
-        self.progress.tick(now);
         self.ticked_at = now;
         for (&link, source) in &mut self.sources {
             for open in source.open.iter_mut().filter(|open| open.is_holding) {
@@ -375,22 +368,6 @@ impl Pulls {
         open.filter(move |open| open.is_holding && self.ticked_at < open.keeps_flood_out_until && has_slice(open))
     }
 
-    /// Whether a peer is delivering, and has claimed too little to go on for long.
-    pub fn is_running_dry(&self, now: Instant, links: &Links, link: LinkId) -> bool {
-        let earned = links.get(link).map_or(0, |peer| peer.repair.earned(now) as u64);
-        earned > 0 && self.claimed_by(link) < if self.progress.is_thin(now) { CLAIMS_MAX as u64 } else { 2 * earned }
-    }
-
-    /// In a thin backlog, the oldest range that a peer has claimed with no wide gap, and has yet to send.
-    pub fn thin_run_of(&self, now: Instant, link: LinkId) -> Option<SliceRange> {
-        let source = self.sources.get(&link).filter(|_| self.progress.is_thin(now))?;
-        let open = source.open.iter().flat_map(|open| &open.claims).map(|&(slice, _)| slice);
-        let mut slices = Vec::from_iter(open.chain(source.claims.keys().copied()));
-        slices.sort_unstable();
-        let run = slices.chunk_by(|one, next| next.0 - one.0 <= Query::SLICES_MAX).next()?;
-        Some(SliceRange { start: Slice(run[0].0 / BUCKET * BUCKET), end: run[run.len() - 1].next() })
-    }
-
     /// Whether a peer has just failed to deliver what it claimed. Comparing with it again would only bring more such claims.
     pub fn has_just_failed(&self, link: LinkId, now: Instant) -> bool {
         self.sources.get(&link).and_then(|source| source.failed_at).is_some_and(|at| now - at < FAILURE_PAUSE)
@@ -421,12 +398,8 @@ impl Pulls {
     }
 
     /// If a peer has yet to end some pull, the stamps of all that it has claimed, which wait for its oldest, and when that was sent.
-    /// A slice that it is being [chased](chase) for counts while it has yet to be asked for.
     pub fn oldest_open(&self, link: LinkId) -> Option<(SliceRange, Instant)> {
-        let Source { open, claims, chase, .. } = self.sources.get(&link)?;
-        if open.is_empty() {
-            return chase.slice().and_then(|it| Some((SliceRange::of_slice(it), claims.get(&it)?.chased_at?)));
-        }
+        let Source { open, claims, .. } = self.sources.get(&link)?;
         let asked = open.iter().flat_map(|it| [it.claims.first(), it.claims.last()]).flatten().map(|it| it.0);
         let ends =
             asked.chain([claims.first_key_value(), claims.last_key_value()].into_iter().flatten().map(|it| *it.0));
@@ -449,11 +422,12 @@ pub(crate) fn queued(peer: &Peer, took: Duration) -> Duration {
     took.saturating_sub(peer.round_trip().least() * 3 / 2 + QUEUE_TOLERATED)
 }
 
-fn new_claim(now: Instant, peer: &Peer, (slice, theirs): (Slice, SliceFingerprint), gain: u64, newest: Slice) -> Claim {
+fn new_claim(now: Instant, peer: &Peer, (slice, theirs): (Slice, SliceFingerprint), held: u64, newest: Slice) -> Claim {
     // On long paths the flood takes longer, and is best not raced.
     let grace = if slice >= newest { 2 * peer.round_trip().least() } else { Duration::ZERO };
     let ripe_at = now + grace + if theirs.is_in_flight { FLIGHT_TIME } else { Duration::ZERO };
-    let mut claim = Claim::new(theirs, now, ripe_at, gain);
+    let mut claim = Claim::new(theirs, now, ripe_at, theirs.whole.count.saturating_sub(held));
+    claim.lead = held.saturating_sub(theirs.whole.count);
     claim.is_newest = slice >= newest && slice.0 < newest.0 + Query::SLICES_MAX;
     let is_peers_present = peer.clock_at(now).is_some_and(|clock_ms| live_at(clock_ms).contains(slice));
     claim.is_of_present = !claim.is_newest && (slice >= newest || is_peers_present);

@@ -1,4 +1,4 @@
-//! Answering a peer's comparisons and pulls. It keeps nothing from one message to the next but a note of what it sent.
+//! Answering a peer's pulls. It keeps nothing from one message to the next but a note of what it sent.
 //!
 //! A pull's limit counts transactions, since its sender cannot know their sizes. So an answer is also cut short by its
 //! bytes, to a window that opens as fast as the peer comes back for more.
@@ -14,8 +14,7 @@ use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
-use crate::repair::zones::Zones;
-use crate::wire::{Description, Held, Method, Outcome, Parts, Pull, Query};
+use crate::wire::{Description, Held, Outcome, Pull};
 use crate::work::price;
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
 
@@ -62,29 +61,6 @@ impl Answer {
         }
         true
     }
-}
-
-/// What the node holds in each part of a range. A probe gives the hash of what its sender holds in the whole.
-pub(crate) fn describe(
-    holdings: &mut Holdings<impl Pool>,
-    zones: &Zones,
-    salt: &Salt,
-    query: Query,
-    hash: Option<u32>,
-) -> Result<Parts, Unreadable> {
-    Ok(if hash.is_some() && hash == Some(holdings.fingerprint_for_peer(query, salt)?.hash) {
-        Parts::Same
-    } else if query.is_narrow() {
-        let slice = |slice| holdings.slice_fingerprint(slice, salt, zones.in_flight(slice) > 0);
-        Parts::Slices(query.range.slices().map(slice).collect::<Result<_, _>>()?)
-    } else if query.method == Method::Count {
-        // The parts at both ends are counted slice by slice.
-        holdings.add_work(2 * price::RANGE + price::SLICE * query.parts().len() as u64);
-        Parts::Counts(query.parts().map(|range| holdings.count(range)).collect())
-    } else {
-        let part = |range| holdings.fingerprint_for_peer(Query { range, ..query }, salt);
-        Parts::Ranges(query.parts().map(part).collect::<Result<_, _>>()?)
-    })
 }
 
 impl Responder {

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::barrier::{self, Standing};
-use super::comparison::Comparison;
 use super::naming::ID_SIZE;
-use super::sweep::Sweep;
-use super::zones::Depth;
 use super::{Parties, Repair, responder};
 use crate::context::{Context, Violation};
 use crate::denial::Knowledge;
 use crate::holdings::{Holdings, STUFFED_FROM};
 use crate::links::Peer;
 use crate::readiness::Readiness;
+use crate::reconcile::{self, Reconciler};
 use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, Query, SliceFingerprint};
 use crate::work::price;
 use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange, Ticket};
@@ -25,8 +23,7 @@ const PART_SIZE: usize = 7;
 
 struct Standings<'a> {
     readiness: &'a Readiness,
-    comparisons: &'a BTreeMap<LinkId, Comparison>,
-    sweeps: &'a BTreeMap<LinkId, Sweep>,
+    reconcilers: &'a BTreeMap<LinkId, Reconciler>,
 }
 
 impl Standing for Standings<'_> {
@@ -39,8 +36,7 @@ impl Standing for Standings<'_> {
     }
 
     fn open_splits(&self, link: LinkId) -> usize {
-        usize::from(self.comparisons.get(&link).is_some_and(|it| !it.is_probing))
-            + usize::from(self.sweeps.get(&link).is_some_and(Sweep::is_asking))
+        usize::from(self.reconcilers.get(&link).is_some_and(|it| !it.asked(false).is_empty()))
     }
 }
 
@@ -77,8 +73,7 @@ impl Repair {
 
     fn advance_barrier(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>) {
         if !self.barrier.is_idle() {
-            let standings =
-                Standings { readiness: &self.readiness, comparisons: &self.comparisons, sweeps: &self.sweeps };
+            let standings = Standings { readiness: &self.readiness, reconcilers: &self.reconcilers };
             self.barrier.advance(context, (links, &standings), holdings, self.zones.live());
         }
     }
@@ -92,19 +87,13 @@ impl Repair {
     }
 
     /// A probe has just left, so that the snapshot will be right behind its echo.
-    pub(super) fn ask_for_snapshot(
-        &mut self,
-        context: &mut Context,
-        (link, peer): (LinkId, &Peer),
-        comparison: &Comparison,
-    ) {
+    pub(super) fn ask_for_snapshot(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer), queries: &[Query]) {
         let (live, clock_error) = (self.zones.live(), context.config.lifetime.max_clock_error_ms / Slice::MS);
         let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
-        let may_ask =
-            comparison.depth == Depth::Hashes && peer.features.has(Features::CHECK) && self.snapshots.may_ask();
+        let may_ask = peer.features.has(Features::CHECK) && self.snapshots.may_ask();
         if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late) {
             // The echo that is on its way may have a wider part there.
-            let parts = comparison.queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
+            let parts = queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
             let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);
             context.send(link, Message::Check(Box::new(Check::TakeSnapshot(start))));
         }
@@ -186,7 +175,7 @@ impl Repair {
         {
             let lacking = holdings.named.within(SliceRange::of_slice(ids[0].slice())).count().min(ids.len());
             self.hurry_pull(now, holdings, link, (ids[0].slice(), lacking as u64));
-            if self.is_left_to_the_flood(ids[0].slice()) && !holdings.is_full() {
+            if self.is_left_to_the_flood(holdings, ids[0].slice()) && !holdings.is_full() {
                 self.barrier.awaited.extend(ids.iter().filter(|id| holdings.named.contains(id)).map(|&id| (link, id)));
             }
         }
@@ -200,8 +189,8 @@ impl Repair {
         std::mem::take(&mut self.barrier.awaited)
     }
 
-    fn is_left_to_the_flood(&self, slice: Slice) -> bool {
-        self.zones.live().contains(slice) || self.zones.in_flight(slice) > 0
+    fn is_left_to_the_flood(&self, holdings: &Holdings<impl Pool>, slice: Slice) -> bool {
+        self.zones.live().contains(slice) || holdings.arrivals.in_flight(slice) > 0
     }
 
     /// A read waits for so many that a peer has in a slice, and the next sweep would be too late for it.
@@ -212,7 +201,7 @@ impl Repair {
         link: LinkId,
         (slice, count): (Slice, u64),
     ) {
-        let is_coming = self.is_left_to_the_flood(slice) || self.pulls.has_claim(link, slice);
+        let is_coming = self.is_left_to_the_flood(holdings, slice) || self.pulls.has_claim(link, slice);
         if count > 0 && !is_coming && !holdings.is_full() {
             self.pulls.freed(now, holdings, link, (slice, count));
         }
@@ -229,7 +218,7 @@ impl Repair {
         let (mut answer, mut parts_left) = (Described::default(), Parts::ALL_MAX / 4);
         if let Some(range) = missing_in.filter(|_| self.checks.allows(link, now)) {
             answer = self.missing_in(now, holdings, range, MISSING_TOLD_MAX.min(1 + room / ID_SIZE));
-            self.checks.charge(link, now, price::RANGE * self.sweeps.len() as u64);
+            self.checks.charge(link, now, price::RANGE * self.reconcilers.len() as u64);
         }
         if let Some(query) = parity.filter(|it| (it.groups - 1) * size_of::<u128>() <= room) {
             answer.parities =
@@ -239,7 +228,7 @@ impl Repair {
             holdings.asked_from(query.range.start);
             let parts = self.paid(now, link, holdings, |repair, holdings| {
                 parts_left = parts_left.checked_sub(barrier::parts_of(query).len())?;
-                responder::describe(holdings, &repair.zones, salt, query, Some(hash)).ok()
+                reconcile::describe(holdings, (repair.zones, salt), (query, Some(hash)), &mut 0).ok()
             });
             let parts = parts.filter(|it| *it == Parts::Same || room > 0).unwrap_or(Parts::Refused);
             room =

@@ -13,11 +13,11 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::pause::Pause;
 use super::pulls::{self, Pulls};
 use super::sketcher::Sketcher;
-use super::zones::FLIGHT_TIME;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
+use crate::range::FLIGHT_TIME;
 use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
 use crate::{Instant, Key, LinkId, Message, NodeKey, Pool, Salt, SliceRange};
 

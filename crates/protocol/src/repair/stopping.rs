@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::Repair;
-use super::handover::Handover;
 use crate::context::Context;
 use crate::links::Links;
+use crate::reconcile::Handover;
 use crate::wire::HandoverStep;
 use crate::{HandoverProgress, Instant, LinkId, Message};
 

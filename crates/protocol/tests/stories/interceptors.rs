@@ -100,6 +100,7 @@ impl Network {
             if let Message::Echo(Echo { zones: answers, .. }) | Message::Parts(answers) = &mut message {
                 answers.iter_mut().for_each(|parts| match parts {
                     Parts::Ranges(ranges) => ranges.iter_mut().for_each(falsify),
+                    Parts::Busy(ranges) => ranges.iter_mut().for_each(|(range, _)| falsify(range)),
                     Parts::Counts(counts) => counts.iter_mut().for_each(|count| *count += surplus),
                     Parts::Slices(slices) => slices.iter_mut().for_each(|slice| falsify(&mut slice.whole)),
                     Parts::Same | Parts::Refused => {}

@@ -1,4 +1,4 @@
-//! The claims that a [sweep] has found. They are pulled like any other, but neither age nor have to make room.
+//! The claims that a pass has found. They are pulled like any other, but neither age nor have to make room.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -7,12 +7,12 @@ use super::source::Source;
 use super::{Pulls, new_claim};
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::repair::sweep;
+use crate::measure::weight;
 use crate::wire::SliceFingerprint;
 use crate::{Instant, LinkId, Pool, SliceRange};
 
 impl Pulls {
-    /// Takes what a sweep has found. The sweep keeps to a limit of its own. None is pulled within the `pause`.
+    /// Takes what a pass has found. The pass keeps to a limit of its own. None is pulled within the `pause`.
     pub fn owe(
         &mut self,
         now: Instant,
@@ -25,36 +25,28 @@ impl Pulls {
         let (Source { claims, .. }, span) =
             (self.sources.entry(link).or_insert_with(|| Source::new(now)), holdings.span());
         for &(slice, theirs) in slices.iter().filter(|(slice, _)| span.contains(*slice)) {
-            let gain = theirs.whole.count.saturating_sub(holdings.pool.count(slice));
-            let claim = claims.entry(slice).or_insert_with(|| new_claim(now, peer, (slice, theirs), gain, newest));
+            let held = holdings.pool.count(slice);
+            let gain = theirs.whole.count.saturating_sub(held);
+            let claim = claims.entry(slice).or_insert_with(|| new_claim(now, peer, (slice, theirs), held, newest));
             (claim.theirs, claim.renewed_at, claim.gain, claim.is_owed) = (theirs, now, gain, true);
             claim.ripe_at = claim.ripe_at.max(now + pause);
         }
     }
 
-    /// The [weight](sweep::weight) of those that are left.
+    /// The [weight] of those that are left. Those that the peer has sent the node elsewhere for count little, since it may well
+    /// send later ones.
     pub fn owed_by(&self, link: LinkId) -> usize {
-        self.sources.get(&link).map_or(0, |source| {
-            let open = source.open.iter().flat_map(|open| &open.claims).map(|(_, claim)| claim);
-            source
-                .claims
-                .values()
-                .chain(open)
-                .filter(|claim| claim.is_owed)
-                .map(|claim| sweep::weight(claim.gain))
-                .sum()
-        })
+        let Some(Source { claims, open, .. }) = self.sources.get(&link) else { return 0 };
+        let all = claims.values().chain(open.iter().flat_map(|open| &open.claims).map(|(_, claim)| claim));
+        let quarters = all.filter(|it| it.is_owed).map(|it| weight(it.gain) * if it.was_refused { 1 } else { 4 });
+        quarters.sum::<usize>().div_ceil(4)
     }
 
-    /// Makes them claims like any other. Returns the oldest.
-    pub fn forgive(&mut self, link: LinkId) -> Option<Slice> {
-        let Source { claims, open, .. } = self.sources.get_mut(&link)?;
-        let open = open.iter_mut().flat_map(|open| &mut open.claims).map(|(slice, claim)| (&*slice, claim));
-        claims
-            .iter_mut()
-            .chain(open)
-            .filter_map(|(&slice, claim)| std::mem::take(&mut claim.is_owed).then_some(slice))
-            .min()
+    /// Makes them claims like any other.
+    pub fn forgive(&mut self, link: LinkId) {
+        let Some(Source { claims, open, .. }) = self.sources.get_mut(&link) else { return };
+        let open = open.iter_mut().flat_map(|open| &mut open.claims).map(|(_, claim)| claim);
+        claims.values_mut().chain(open).for_each(|claim| claim.is_owed = false);
     }
 
     /// Readiness waits for what a peer has just [claimed](Self::claimed) in these slices, unless that is in flight.

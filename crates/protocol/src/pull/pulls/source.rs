@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::chase::Chase;
 use super::downlink::LastAnswer;
 use super::draft::Draft;
 use super::tardiness::Tardiness;
@@ -15,8 +14,7 @@ use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
 use crate::pull::claim::{Claim, Prospect};
-use crate::pull::progress::THIN_BELOW;
-use crate::repair::zones::FLIGHT_TIME;
+use crate::range::FLIGHT_TIME;
 use crate::wire::{Description, Held, Outcome, Pull};
 use crate::{Event, Instant, LinkId, Pool, SliceRange};
 
@@ -33,6 +31,8 @@ const WORTHWHILE_FROM: usize = 256;
 const OVERESTIMATE_MAX: usize = 16;
 /// What a slice may bring beyond the gap between the counts. After a partition each end has some that the other lacks.
 const SPARE_IN_CATCH_UP: usize = 32;
+/// A backlog with fewer in each slice is thin.
+const THIN_BELOW: u64 = 8;
 
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
@@ -49,7 +49,6 @@ pub(super) struct Source {
     pub keeps_turn: bool,
     pub last_answer: LastAnswer,
     pub tardiness: Tardiness,
-    pub chase: Chase,
     /// By what factor its pulls have lately brought less than was expected. A claim that is unlike the node's slice is taken
     /// for all new. If it is a tenth new, a window would never open, and slices would come one in each round trip.
     overestimate: usize,
@@ -86,7 +85,6 @@ impl Source {
             keeps_turn,
             last_answer,
             tardiness: Tardiness::default(),
-            chase: Chase::default(),
             overestimate: 1,
         }
     }
@@ -167,7 +165,7 @@ impl Source {
             let is_speculative = matches!(prospect, Prospect::Speculative { .. });
             let is_optional = is_speculative && !claim.is_owed && claim.offered_at.is_none();
             if prospect == Prospect::Nothing
-                || is_optional && !self.may_speculate(context, holdings, peer, (slice, &claim), terms)
+                || is_optional && !self.may_speculate(context, holdings, (slice, &claim), terms)
             {
                 continue;
             }
@@ -250,7 +248,6 @@ impl Source {
         &mut self,
         context: &mut Context,
         holdings: &mut Holdings<impl Pool>,
-        peer: &Peer,
         (slice, claim): (Slice, &Claim),
         terms: &Terms<impl Fn(Slice) -> bool>,
     ) -> bool {
@@ -263,7 +260,6 @@ impl Source {
         }
         self.speculation.level(context.now) > 0.0
             && claim.is_worth_a_look(holdings.pool.count(slice), &mut context.random)
-            && !(is_premature && holdings.surely_covers(slice, &peer.salt, claim.theirs.whole))
     }
 
     /// For how long a pull from this peer [keeps the flood out](super::Pulls::is_pulling) of its slices.

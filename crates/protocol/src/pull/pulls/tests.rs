@@ -1,4 +1,5 @@
 use super::*;
+use crate::range::BUCKET;
 use crate::testing::*;
 use crate::wire::Fingerprint;
 

@@ -11,18 +11,17 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::{Lifetime, Slice};
+use tidewire_transaction::Slice;
 
-use crate::holdings::Holdings;
+use super::View;
 use crate::links::Links;
-use crate::range::BUCKET;
-use crate::range::intersection;
+use crate::range::{BUCKET, intersection};
 use crate::{HandoverProgress, Instant, LinkId, Pool, SliceRange};
 
 /// Between two comparisons with one peer.
 const INTERVAL: Duration = Duration::from_millis(200);
 
-pub(super) struct Handover {
+pub(crate) struct Handover {
     /// No comparison counts that began by then.
     began_at: Instant,
     /// A peer that is confirmed stays here even if its link ends.
@@ -55,29 +54,23 @@ impl Handover {
         self.unconfirmed(links).filter(move |link| self.peers.get(link).is_none_or(is_due))
     }
 
-    /// Where a peer has yet to be seen to hold all that the node does.
-    pub fn unconfirmed_ranges(&self, link: LinkId) -> &[SliceRange] {
-        match self.peers.get(&link) {
-            None => &[SliceRange { start: Slice(0), end: SliceRange::END_MAX }],
-            Some(Successor::Lacking { ranges, .. }) => ranges,
-            Some(_) => &[],
+    /// A peer has been probed for these stamps. No others can be handed over.
+    pub fn probed(&mut self, link: LinkId, now: Instant, span: SliceRange) {
+        let lacking = Successor::Lacking { ranges: vec![span], due_at: now };
+        if let Successor::Lacking { ranges, due_at } = self.peers.entry(link).or_insert(lacking) {
+            (*ranges, *due_at) = (intersection(ranges, &[span]), now + INTERVAL);
         }
     }
 
-    /// A comparison of everything has shown that a peer holds all that the node does, but perhaps in these ranges.
-    /// Returns whether that confirms the peer.
-    pub fn compared(&mut self, link: LinkId, began_at: Instant, mut ranges: Vec<SliceRange>) -> bool {
-        ranges.sort_unstable();
-        let ranges = match self.peers.get(&link) {
-            _ if began_at <= self.began_at => return false,
-            None => ranges,
-            Some(Successor::Lacking { ranges: earlier, .. }) => intersection(earlier, &ranges),
-            Some(_) => return false,
-        };
-        let is_holding = ranges.is_empty();
-        let due_at = began_at + INTERVAL;
-        self.peers.insert(link, if is_holding { Successor::Confirmed } else { Successor::Lacking { ranges, due_at } });
-        is_holding
+    /// The answer to a question that was sent then has shown that a peer holds all that the node does in these ranges, which
+    /// are in order. Returns whether those were the last.
+    pub fn confirmed(&mut self, link: LinkId, asked_at: Instant, held: &[SliceRange]) -> bool {
+        let Some(successor) = self.peers.get_mut(&link).filter(|_| asked_at > self.began_at) else { return false };
+        let Successor::Lacking { ranges, .. } = successor else { return false };
+        let starts = [Slice(0)].into_iter().chain(held.iter().map(|it| it.end));
+        let ends = held.iter().map(|it| it.start).chain([SliceRange::END_MAX]);
+        *ranges = intersection(ranges, &Vec::from_iter(starts.zip(ends).map(|(start, end)| SliceRange { start, end })));
+        ranges.is_empty() && (*successor = Successor::Confirmed, true).1
     }
 
     /// A peer has said that it is stopping. If it was confirmed before that, its own handover covers what it was handed.
@@ -107,8 +100,8 @@ impl Handover {
 
 /// What a node that is stopping compares, in place of a probe's usual `span`. Whatever its clock and the peer's show,
 /// it leaves out only what is in its last seconds by a clock within the error that is allowed.
-pub(super) fn widened(span: SliceRange, holdings: &mut Holdings<impl Pool>, lifetime: Lifetime) -> SliceRange {
-    let margin = lifetime.max_clock_error_ms / Slice::MS + 2 * BUCKET;
+pub(super) fn widened(span: SliceRange, View { context, holdings, .. }: &mut View<impl Pool>) -> SliceRange {
+    let margin = context.config.lifetime.max_clock_error_ms / Slice::MS + 2 * BUCKET;
     let beyond = holdings.held_slices(SliceRange { start: span.end, end: SliceRange::END_MAX });
     SliceRange {
         start: span.start.min(Slice((holdings.span().start.0 + margin) / BUCKET * BUCKET)),

@@ -3,12 +3,12 @@
 //! The node probes its outbound peers in rotation, or all if it has none such, at one pace however many they are, so that
 //! nothing here grows with the number of links. The probe is also the only heartbeat, and the measure of the round trip.
 //!
-//! Those probes cover all of history while that is calm. Otherwise they keep to the newest zone, and slower rotations go
-//! deeper by counts, both to find suppliers and to keep those that deliver busy. The rest is left to the sweeps.
+//! Those probes cover all of history while that is calm. Otherwise they keep to the newest zone, and a slower rotation covers
+//! the rest. A link that has had no such probe for a round gets a pass without one.
 
-use rand::Rng;
 use std::time::Duration;
 
+use super::{Reconciler, pacing};
 use crate::links::{Links, Peer, SILENCE_MAX};
 use crate::{Instant, LinkId};
 
@@ -24,15 +24,17 @@ const QUIET_AFTER: Duration = Duration::from_secs(15);
 const ROTATION_MAX: Duration = Duration::from_secs(SILENCE_MAX.as_secs() * 6 / 10);
 /// Inbound peers probe the node themselves, and offer what they find, so each is asked only as often as the lease needs.
 const INBOUND_ROTATION_MIN: Duration = Duration::from_millis(800);
-/// The pause between two probes by counts while late stamps are in flight, and in each of the rotations of a catch-up.
-const COUNTS_INTERVAL_IN_NOISE: Duration = Duration::from_secs(3);
-const COUNTS_INTERVAL: Duration = Duration::from_millis(250);
-/// A starved node looks at the newest zone no more often than one with so many outbound peers does.
-const STARVED_PEERS_MAX: usize = 8;
+/// The pause between two probes of everything while late stamps are in flight, and in a catch-up.
+const DEEP_INTERVAL_IN_NOISE: Duration = Duration::from_secs(3);
+const DEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// Passes that are due together begin so far apart at most.
+const PASS_GAP_MAX: Duration = Duration::from_millis(250);
+/// A node with a thin uplink answers the splits of one peer at a time, for so long each.
+const TURN: Duration = Duration::from_secs(5);
 
 /// What the history before the newest zone is like.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Phase {
+pub(crate) enum Phase {
     /// It does not change, so every probe covers it, for next to nothing.
     Calm,
     /// Late stamps are in flight there.
@@ -41,16 +43,14 @@ pub(super) enum Phase {
     CatchingUp,
 }
 
-pub(super) struct Prober {
+pub(crate) struct Prober {
     /// Such a node keeps the quiet pace, whatever the traffic.
     pub is_uplink_thin: bool,
-    /// Its flood is [late](super::strain), so every look would differ in every slice, and cost both ends what they lack.
-    pub is_starved: bool,
     due_at: Instant,
     busy_at: Instant,
     usual: Rotation,
-    counts: Rotation,
-    refilled_at: Instant,
+    deep: Rotation,
+    pass_at: Instant,
 }
 
 /// Whom its last probe went to, and when.
@@ -59,8 +59,8 @@ struct Rotation(LinkId, Instant);
 
 impl Prober {
     pub fn new(now: Instant) -> Self {
-        let [usual, counts] = [Rotation(LinkId(0), now); 2];
-        Self { is_uplink_thin: false, is_starved: false, due_at: now, busy_at: now, usual, counts, refilled_at: now }
+        let [usual, deep] = [Rotation(LinkId(0), now); 2];
+        Self { is_uplink_thin: false, due_at: now, busy_at: now, usual, deep, pass_at: now }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -81,12 +81,6 @@ impl Prober {
         self.usual.turn(now, Duration::ZERO, links.trusted(), is_idle)
     }
 
-    /// Whether such a probe may look at the newest zone. That is drawn by lot, so that no peer is always left out.
-    pub fn may_look(&self, links: &Links, random: &mut impl Rng) -> bool {
-        let peers = links.outbound_count();
-        !self.is_starved || peers <= STARVED_PEERS_MAX || random.random_range(0..peers) < STARVED_PEERS_MAX
-    }
-
     /// The next for the probes that go beyond the newest zone, in a phase in which the usual ones do not.
     pub fn next_deep(
         &mut self,
@@ -95,20 +89,33 @@ impl Prober {
         phase: Phase,
         is_idle: impl Fn(LinkId) -> bool,
     ) -> Option<LinkId> {
-        let interval = if phase == Phase::CatchingUp { COUNTS_INTERVAL } else { COUNTS_INTERVAL_IN_NOISE };
-        let is_slowed = self.is_starved && links.outbound_count() > STARVED_PEERS_MAX;
-        let interval = if is_slowed { interval.max(2 * COUNTS_INTERVAL) } else { interval };
-        self.counts.turn(now, interval, links.trusted().filter(|_| phase != Phase::Calm), is_idle)
+        let interval = if phase == Phase::CatchingUp { DEEP_INTERVAL } else { DEEP_INTERVAL_IN_NOISE };
+        self.deep.turn(now, interval, links.trusted().filter(|_| phase != Phase::Calm), is_idle)
     }
 
-    /// The same among the peers, inbound ones too, that are delivering a backlog and running out of claims. The best goes
-    /// first, so a node keeps only as many suppliers as it needs: each of them has to describe the same slices.
-    pub fn next_refill(&mut self, now: Instant, links: &Links, is_dry: impl Fn(LinkId) -> bool) -> Option<LinkId> {
-        let dry = links.iter().filter(|&(link, _)| now - self.refilled_at >= COUNTS_INTERVAL && is_dry(link));
-        let (best, _) = dry.max_by_key(|(_, peer)| peer.repair.earned(now))?;
-        self.refilled_at = now;
-        Some(best)
+    /// The link whose pass has been due for longest. They begin one at a time, and each has its turn within a round.
+    pub fn next_pass<'a>(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        reconcilers: impl Iterator<Item = (&'a LinkId, &'a Reconciler)>,
+    ) -> Option<LinkId> {
+        let round = (now >= self.pass_at).then(|| pacing::round(links))?;
+        let due = reconcilers.filter_map(|(&link, it)| Some((it.due_at(round).filter(|&at| at <= now)?, link)));
+        let (_, link) = due.min()?;
+        self.pass_at =
+            self.pass_at.max(now - INTERVAL) + (round * 2 / 3 / links.iter().count().max(1) as u32).min(PASS_GAP_MAX);
+        Some(link)
     }
+}
+
+/// The one peer whose splits a node with a thin uplink answers just now. One is enough to get out what only the node holds.
+/// Every other turn is an outbound peer's, so that strangers cannot make those rare.
+pub(crate) fn whose_turn(now: Instant, links: &Links) -> Option<LinkId> {
+    let turn = (now.since_start().as_millis() / TURN.as_millis()) as usize;
+    let is_outbounds = turn.is_multiple_of(2) && links.outbound_count() > 0;
+    let peers = || links.iter().filter(|(_, peer)| !is_outbounds || peer.is_outbound());
+    peers().nth((turn / 2).checked_rem(peers().count())?).map(|(link, _)| link)
 }
 
 impl Rotation {
@@ -152,17 +159,6 @@ mod tests {
         let count = |peers, rate| probed(peers, rate, SILENCE_MAX, |_| true).len();
         assert_eq!(count(4, QUIET_BELOW), count(32, QUIET_BELOW));
         assert!(count(4, 0.0) < count(4, QUIET_BELOW));
-    }
-
-    #[test]
-    fn a_starved_node_with_many_peers_looks_at_the_newest_zone_as_often_as_one_with_eight() {
-        let looks = |peers, is_starved| {
-            let mut bench = Bench::new(peers);
-            let prober = Prober { is_starved, ..Prober::new(bench.now()) };
-            (0..100 * peers).filter(|_| prober.may_look(&bench.links, &mut bench.context.random)).count()
-        };
-        assert_eq!([looks(8, true), looks(32, false)], [800, 3200]);
-        assert!((700..900).contains(&looks(32, true)));
     }
 
     #[test]
