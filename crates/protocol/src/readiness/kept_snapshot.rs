@@ -42,8 +42,10 @@ impl Readiness {
     ///
     /// A peer that is catching up has a pool that changes everywhere.
     pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice) -> Option<Slice> {
-        let witness =
-            self.witnesses.get_mut(&link).filter(|it| it.is_outbound() && !it.is_doubting() && !it.owes_snapshot)?;
+        let witness = self
+            .witnesses
+            .get_mut(&link)
+            .filter(|it| it.identity.dialled.is_some() && !it.is_doubting() && !it.owes_snapshot)?;
         let may_differ = witness.described_at.is_none() || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))

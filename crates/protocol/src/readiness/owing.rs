@@ -119,7 +119,7 @@ impl Readiness {
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
         let is_unheard = it.is_silent || it.record.is_mute() || it.delay.spell.is_some();
         let least = is_unheard.then(|| self.least_weight(now, it)).flatten();
-        if !owes_all && least.is_none() && !it.was_out_of_sight {
+        if !owes_all && least.is_none() && !it.was_out_of_sight || it.has_handed_over && !it.record.has_counts() {
             return Vec::new().into_iter();
         }
 
@@ -168,7 +168,7 @@ impl Readiness {
         let is_credible = it.lag.is_sending(now) || !it.is_minority && !it.is_stranger;
         let is_believed = it.is_outbound() || is_trusted && is_credible || self.is_fit && it.lag.is_supplying(now);
         let is_heeded = is_believed && !it.lag.is_distrusted(now) && !it.is_outvoted;
-        let counts = (is_heeded || is_trusted || self.absence.is_some()) && !it.has_handed_over;
+        let counts = is_heeded || is_trusted || self.absence.is_some();
         counts.then_some(if is_heeded { Weight::Any } else { Weight::Firm })
     }
 

@@ -26,6 +26,8 @@ use crate::{Instant, Pool, Salt, SliceRange};
 const ARRIVAL_MS: u64 = 500;
 /// One in so many of the flood's older stamps is taken to be still on its way.
 const STRAGGLERS_ONE_IN: u64 = 8;
+/// The same share of all may be held up where the peer cannot know of it. A sketch has room for up to so many of those.
+const UNFORESEEN_MAX: u64 = 256;
 /// Late stamps are expected to go on as they have for so long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A sketch reaches a quarter further back than those did, and so many slices more.
@@ -97,7 +99,8 @@ impl Snapshots {
         // One client whose stamps are 30 s late will add 30 s of its payments to the past.
         let expected = (self.lateness.per_second(now) * Slice::MS as f64 / 1000.0) as u64
             + holdings.count(live.within(sketched)) / STRAGGLERS_ONE_IN;
-        let syndromes = (2 * expected + 1).next_multiple_of(Description::SYNDROMES_MAX as u64);
+        let syndromes = (2 * expected.max((members / STRAGGLERS_ONE_IN).min(UNFORESEEN_MAX)) + 1)
+            .next_multiple_of(Description::SYNDROMES_MAX as u64);
         let words = syndromes + holdings.count(listed);
         if members > MEMBERS_MAX || words > (room / size_of::<u32>()).min(Description::ELEMENTS_MAX) as u64 {
             return None;
