@@ -19,9 +19,7 @@ fn overhead_does_not_grow(text: &str) {
     }
 }
 
-/// `journal/bugs/open/T8-growth-from-8-links-to-32.md` says why it does, here and below.
 #[test]
-#[should_panic(expected = "overhead grew")]
 fn overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong() {
     overhead_does_not_grow(include_str!("../../../scenarios/odd-clocks-clients.toml"));
 }

@@ -48,7 +48,7 @@ use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::pace::Pace;
 use crate::range::{FLIGHT_TIME, live_at};
-use crate::wire::{Fingerprint, Outcome, Query, SliceFingerprint};
+use crate::wire::{Fingerprint, Outcome, Pull, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use downlink::{Downlink, LastAnswer};
 use source::{Open, Source};
@@ -100,6 +100,8 @@ pub(crate) struct Terms<F> {
     pub is_last_look: bool,
     /// Among how many peers what is granted unearned is shared.
     pub sharers: usize,
+    /// The node has no other link, so there is nowhere else to look.
+    pub is_only_peer: bool,
     pub pace: Pace,
     /// The slices that are the flood's.
     pub live: SliceRange,
@@ -217,7 +219,9 @@ impl Pulls {
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);
         context.count(Event::Pull, 1);
-        context.send(link, Message::Pull(pull));
+        source.was_insisted_with |= pull.insists;
+        let insists = pull.insists || terms.is_only_peer && source.was_insisted_with;
+        context.send(link, Message::Pull(Pull { insists, ..pull }));
     }
 
     /// So many bodies have come for a peer's oldest open pull. Returns when that was sent.

@@ -47,6 +47,8 @@ pub(super) struct Source {
     pub pulled_at: Instant,
     /// Its last pull was answered promptly, and got somewhere.
     pub keeps_turn: bool,
+    /// It has refused something that the node then had to insist on.
+    pub was_insisted_with: bool,
     pub last_answer: LastAnswer,
     pub tardiness: Tardiness,
     /// By what factor its pulls have lately brought less than was expected. A claim that is unlike the node's slice is taken
@@ -83,6 +85,7 @@ impl Source {
             failed_at,
             pulled_at: now,
             keeps_turn,
+            was_insisted_with: false,
             last_answer,
             tardiness: Tardiness::default(),
             overestimate: 1,

@@ -39,6 +39,7 @@ impl Node {
             is_struggling: false,
             is_last_look: false,
             sharers: 32,
+            is_only_peer: false,
             pace: self.pace,
             live,
             is_owed_in: |_| false,

@@ -27,6 +27,8 @@ macro_rules! known_to_fail {
 }
 
 cured! {
+    a_peer_says_that_it_has_sent_what_it_could_not_read: 915752,
+    a_miss_hides_among_late_stamps_in_the_newest_seconds: 7200864,
     a_burst_crosses_a_distant_full_node_before_it_expires: 7102617,
     a_capped_node_of_a_ring_dies: 1262,
     the_tail_of_a_backlog_is_not_denied_three_links_on: 3554,
