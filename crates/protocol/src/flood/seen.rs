@@ -27,8 +27,6 @@ const CROWDED_FROM: usize = 8192;
 /// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
 /// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
 const ROWS_PER_RECORD_MAX: usize = 8;
-/// The flood is in about so many slices at a time.
-const SLICES_FILLING: u64 = 12;
 
 /// One arrival of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,13 +106,7 @@ impl Seen {
         }
         let number = self.first.wrapping_add(self.records.len() as u32);
         self.records.push_back(Record { slice, long_id, holders: holder.0 });
-        let Table { rows, count } = match self.tables.get_mut(&slice) {
-            Some(table) => table,
-            None => {
-                let rows = HashTable::with_capacity(self.expected_in(slice));
-                self.tables.entry(slice).or_insert(Table { rows, count: 0 })
-            }
-        };
+        let Table { rows, count } = self.tables.entry(slice).or_default();
         *count += 1;
         if collisions < COLLISIONS_MAX {
             rows.insert_unique(self.hasher.hash_one(tag), (tag, number), |(tag, _)| self.hasher.hash_one(tag));
@@ -143,17 +135,6 @@ impl Seen {
         let is_repeat = holder.0 != 0 && self.records[at].holders & holder.unnamed().0 == holder.0;
         self.records[at].holders |= holder.0 | FLOODED;
         Some((self.records[at].long_id, is_repeat))
-    }
-
-    /// Brings into the processor's cache what it takes to [resolve](Self::resolve) these. In loops as short as these, the misses overlap.
-    pub fn prefetch(&self, short_ids: &[ShortId]) {
-        let mut numbers = Vec::with_capacity(short_ids.len());
-        for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
-            let Some(Table { rows, .. }) = self.tables.get(&group[0].slice) else { continue };
-            numbers.extend(group.iter().filter_map(|it| Some(rows.iter_hash(self.hasher.hash_one(it.tag)).next()?.1)));
-        }
-        let records = numbers.into_iter().filter_map(|number| self.records.get(self.index_of(number)));
-        std::hint::black_box(records.fold(0, |all, record| all ^ record.long_id ^ record.holders));
     }
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
@@ -214,11 +195,6 @@ impl Seen {
                 self.forget_oldest();
             }
         }
-    }
-
-    /// So that a table seldom grows. Each slice lends its size to one other, so whatever the stamps, little memory is wasted.
-    fn expected_in(&self, slice: Slice) -> usize {
-        self.tables.get(&Slice(slice.0.wrapping_sub(SLICES_FILLING))).map_or(0, |table| table.count.min(CROWDED_FROM))
     }
 
     fn collisions(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
