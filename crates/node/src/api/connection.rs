@@ -34,7 +34,7 @@ use tokio::time::sleep;
 
 use super::customer::Customer;
 use super::patience::HalfClosed;
-use super::submit::{Options, Submitter};
+use super::submit::{BATCHES, Options, Submitter};
 use super::threads::{self, Place};
 use super::token::{is_open, scope_of};
 use super::{Api, Scope};
@@ -200,10 +200,12 @@ impl Connection<'_> {
         }
         let mut response = match (customer, Options::if_plain(&request, has_token)) {
             (Some(customer), Some(options)) if customer.require(Scope::Submit).is_ok() => {
-                let (Parts { headers, .. }, body) = request.into_parts();
-                self.api
-                    .submit_one(&Submitter::new(self.client.clone(), customer, headers, options), Body::new(body))
-                    .await
+                let (Parts { headers, uri, .. }, body) = request.map(Body::new).into_parts();
+                let from = Submitter::new(self.client.clone(), customer, headers, options);
+                match uri.path() {
+                    BATCHES => self.api.answer_batch(&from, body).await,
+                    _ => self.api.submit_one(&from, body).await,
+                }
             }
             (customer, _) => Box::pin(self.route(request, customer)).await?,
         };
