@@ -155,7 +155,7 @@ impl Compactor {
         let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0..=u64::MAX))).collect();
         drop(catalog);
         for (segment, sizes) in segments {
-            if folder.size_under_name(&segment).is_ok_and(|size| size.is_none_or(|size| !sizes.contains(&size))) {
+            if folder.size_in_place(&segment).is_ok_and(|size| size.is_none_or(|size| !sizes.contains(&size))) {
                 self.shared.report_damage(&segment);
             }
         }

@@ -198,6 +198,15 @@ impl Folder {
         open_if_there(&*self.disk, &name)?.map(|file| file.size()).transpose()
     }
 
+    /// The same with half the system calls, for a caller that does not care whether the file could be opened again.
+    pub fn size_in_place(&self, segment: &Segment) -> io::Result<Option<u64>> {
+        let own = segment.has_file().then(|| segment.file().inode()).flatten();
+        match own.is_some() && own == self.disk.inode_of(&segment.name().to_string()) {
+            true => segment.file().size().map(Some),
+            false => self.size_under_name(segment),
+        }
+    }
+
     /// Removes a segment's file, but not another that has taken its name.
     pub fn remove_segment(&self, segment: &Segment) -> io::Result<()> {
         self.size_under_name(segment)?.map_or(Ok(()), |_| self.remove(&segment.name().to_string()))

@@ -170,7 +170,7 @@ impl Writer {
 
     /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
     fn check_name(&self) {
-        if self.folder.size_under_name(&self.segment).is_ok_and(|size| size < Some(self.written.into())) {
+        if self.folder.size_in_place(&self.segment).is_ok_and(|size| size < Some(self.written.into())) {
             self.shared.report_damage(&self.segment);
         }
     }
