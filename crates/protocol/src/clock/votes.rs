@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use super::Offset;
 use super::tolerance::Own;
 use crate::address::Netgroup;
+use crate::link_map::LinkMap;
 use crate::{Instant, LinkId};
 
 /// Whose vote a peer's word goes into.
@@ -42,7 +43,7 @@ impl Estimate {
 
 #[derive(Default)]
 pub(super) struct Votes {
-    readings: BTreeMap<LinkId, Reading>,
+    readings: LinkMap<Reading>,
 }
 
 /// What a peer has said of the time.

@@ -3,11 +3,12 @@
 //! A peer can keep its link alive and never reply. So each outbound one has an *allowance* of time for which it may keep clients
 //! from an answer. Inbound ones share one, since anyone can dial again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::{WAIT, cost};
+use crate::link_map::LinkMap;
 use crate::links::Links;
 use crate::measure::TokenBucket;
 use crate::{Instant, LinkId};
@@ -24,7 +25,7 @@ const ALLOWANCE_RENEWED_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Peers {
-    accounts: BTreeMap<LinkId, Account>,
+    accounts: LinkMap<Account>,
     inbound_allowance: Allowance,
 }
 

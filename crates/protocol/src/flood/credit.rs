@@ -4,11 +4,11 @@
 //! the receiver grants as QUIC does, up to the sender's [window](crate::measure::Window), and only while next to none of
 //! what is pushed is wasted. A sender without credit announces instead, so withholding it never loses anything.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::stream::QUIET_INTERVAL;
 use crate::context::{Context, Violation};
+use crate::link_map::LinkMap;
 use crate::links::Links;
 use crate::wire::Receipt;
 use crate::{Event, Instant, LinkId, Message};
@@ -29,7 +29,7 @@ const HURRY_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Credit {
-    links: BTreeMap<LinkId, Account>,
+    links: LinkMap<Account>,
     /// A receipt waits that was asked for at once.
     pub is_urgent: bool,
 }

@@ -1,12 +1,13 @@
 //! Telling one peer of a batch: by pushing it, as far as that peer has granted credit, and otherwise by announcing it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
 use super::SeenIndex;
 use crate::context::{Context, Violation};
+use crate::link_map::LinkMap;
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
@@ -49,7 +50,7 @@ pub(super) struct Offering<'a> {
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    links: BTreeMap<LinkId, Outlet>,
+    links: LinkMap<Outlet>,
 }
 
 struct Outlet {

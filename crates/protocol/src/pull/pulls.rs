@@ -45,6 +45,7 @@ use super::claim::Claim;
 use super::expiry::{expiring_end, expiry_margin};
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::link_map::LinkMap;
 use crate::links::{Links, Peer};
 use crate::pace::Pace;
 use crate::range::{FLIGHT_TIME, live_at};
@@ -77,7 +78,7 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Pulls {
-    sources: BTreeMap<LinkId, Source>,
+    sources: LinkMap<Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
     pub unmet: Unmet,

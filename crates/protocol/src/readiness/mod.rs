@@ -55,11 +55,11 @@ mod unproven;
 mod vouching;
 mod witness;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::{Lifetime, Slice};
 
+use crate::link_map::LinkMap;
 use crate::links::Peer;
 use crate::range::FLOOD_TIME;
 use crate::wire::Folder;
@@ -111,7 +111,7 @@ pub(crate) enum Lapse {
 }
 
 pub(crate) struct Readiness {
-    witnesses: BTreeMap<LinkId, Witness>,
+    witnesses: LinkMap<Witness>,
     secret: Secret,
     /// With its age at the start.
     folder: Folder,
@@ -189,7 +189,7 @@ impl Readiness {
         // A client's clock may be ahead of its node's, and that of this one.
         let lead_max = (2 * (lifetime.max_clock_error_ms / Slice::MS)).min(SliceRange::END_MAX.0);
         Self {
-            witnesses: BTreeMap::new(),
+            witnesses: LinkMap::default(),
             secret,
             folder,
             debts: Debts::new(debts.clone()),

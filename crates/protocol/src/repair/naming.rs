@@ -15,6 +15,7 @@ use super::pulls::{self, Pulls};
 use super::sketcher::Sketcher;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::link_map::LinkMap;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
 use crate::range::FLIGHT_TIME;
@@ -47,7 +48,7 @@ const SPARE_SYNDROMES: usize = 10;
 const YIELD_FACTOR: u32 = 10;
 
 pub(super) struct Naming {
-    peers: BTreeMap<LinkId, Namer>,
+    peers: LinkMap<Namer>,
     rations: [TokenBucket; 4],
 }
 
@@ -80,7 +81,7 @@ struct Question {
 
 impl Naming {
     pub fn new(now: Instant) -> Self {
-        Self { peers: BTreeMap::new(), rations: RATIONS.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)) }
+        Self { peers: LinkMap::default(), rations: RATIONS.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)) }
     }
 
     pub fn link_up(&mut self, link: LinkId, key: Option<NodeKey>, present: Slice) {

@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 use crate::testing::*;
+use std::collections::BTreeMap;
 
 const NARROW: Naming = Naming { bits: 8, ..NAMING };
 
