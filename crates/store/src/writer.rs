@@ -32,8 +32,8 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
-    /// Since it was last synced.
-    has_watermark_moved: bool,
+    /// For the first time since it was last synced.
+    watermark_moved_at: Option<Instant>,
     watermark_due_at: Instant,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
@@ -47,7 +47,7 @@ impl Writer {
             segment,
             written: 0,
             synced: 0,
-            has_watermark_moved: false,
+            watermark_moved_at: None,
             watermark_due_at: Instant::now(),
             batch: Vec::new(),
             buffer: Vec::new(),
@@ -94,7 +94,8 @@ impl Writer {
             let nothing_to_do = |tail: &mut Tail| {
                 tail.waiters() == 0 && !self.shared.is_closing() && (!tail.has_batch() || tail.trouble().is_some())
             };
-            let wait = if self.has_watermark_moved { self.watermark_due_at - Instant::now() } else { TICK };
+            // It waits for as long as it may, since a submission mostly wakes it before then.
+            let wait = self.watermark_moved_at.map_or(TICK, |at| at + WATERMARK_INTERVAL - Instant::now());
             drop(self.shared.writer_bell.wait_timeout_while(self.shared.tail(), wait, nothing_to_do).expect(POISONED));
             // Only now, since a rest that is over before anyone asks again would cost a wake-up for nothing.
             std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
@@ -118,7 +119,7 @@ impl Writer {
     }
 
     fn sync_watermark(&mut self) -> Result<(), DiskError> {
-        if std::mem::take(&mut self.has_watermark_moved) {
+        if self.watermark_moved_at.take().is_some() {
             self.watermark_due_at = Instant::now() + WATERMARK_INTERVAL;
             self.folder.sync_watermark()?;
         }
@@ -160,7 +161,7 @@ impl Writer {
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.check_identity()?;
             self.folder.write_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
-            self.has_watermark_moved = true;
+            self.watermark_moved_at.get_or_insert_with(Instant::now);
             self.check_name();
             self.synced = self.written;
             self.shared.tail().mark_written_as_synced();
