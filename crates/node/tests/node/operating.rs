@@ -109,3 +109,13 @@ fn with_a_token_only_those_who_show_it_are_served() {
     assert!(get("/v1/digest", &format!("Bearer {TOKEN}")).contains(r#""count":0"#));
     assert_eq!(["/healthz", "/readyz"].map(|path| node.request("GET", path, b"").0), [200, 200]);
 }
+
+#[test]
+fn a_pool_that_is_too_small_for_the_traffic_says_so_while_it_is_nearly_empty() {
+    let node = TestNode::start(|config| config.max_pool_size = 16 << 20);
+    assert!(status(&node).needed_disk_bytes < 1 << 20);
+    (0..4).for_each(|_| node.accept(&payment(60_000)));
+    eventually("it needs more", || node.metric("tidewire_pool_needed_disk_bytes") > 16 << 20);
+    let Report { disk_bytes, max_disk_bytes, needed_disk_bytes, .. } = status(&node);
+    assert!(50 * disk_bytes < max_disk_bytes && needed_disk_bytes > max_disk_bytes);
+}

@@ -31,6 +31,22 @@ fn four_times_the_links_cost_almost_nothing_more() {
 }
 
 #[test]
+fn a_listener_that_naps_passes_a_batch_on_at_every_fifth_nap() {
+    let (mut network, batches) = (Network::line(3), std::rc::Rc::new(std::cell::Cell::new(0)));
+    (0..3).for_each(|node| network.let_nap(node, milliseconds(16)));
+    let counted = batches.clone();
+    network.intercept(BOB, move |to, message| {
+        counted.update(|count| count + usize::from(to == 2 && matches!(message, Message::Announce(_))));
+        Some(message)
+    });
+    let transactions = network.load(&[ALICE], 2000, seconds(8));
+    network.run_for(milliseconds(500));
+    network.assert_everywhere(&transactions);
+    assert!((95..=105).contains(&batches.get()), "{batches:?}");
+    assert!((0..3).all(|node| network.events(node, Event::Pull) == 0 && network.status(node).caught_up));
+}
+
+#[test]
 fn a_peer_that_announces_and_withholds_only_delays_a_transaction() {
     let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[], &[]], |_, _| {});
     network.intercept(MALLORY, withhold_bodies);
