@@ -150,7 +150,7 @@ fn a_batch_that_waits_for_a_parent_counts_against_memory_after_its_client_has_go
     eventually("one that stays is cut short", || {
         let (mut stays, mut reply) = (send_with_orphan(&node, &payment(8)), String::new());
         // So few at a time are far from the limit, unless those before them still count.
-        for _ in 0..8 {
+        for _ in 0..22 {
             let _clients = [(); 8].map(|()| send_with_orphan(&node, &payment(8)));
             node.submit(&payment(8));
         }
