@@ -15,7 +15,7 @@ One `payments-node` on two cores. One customer offers 2,000 signed payments a se
 | Forged batches of 1,000, on 16 connections | 70% | 0 | 12 ms |
 | The same on 48 | 95% | 0 | 27 ms |
 | Valid batches, sent again and again | 44% | 0 | 79 ms |
-| Single forgeries, on 3,000 connections | 97% | 1.25% at first, ROW4 | ROW4P |
+| Single forgeries, on 3,000 connections | 97% | 1.25% at first, and now 0 | 255 ms |
 
 The last row was a surprise: the flood had more connections than the node had seats, so the honest customer lost its own between two requests. Known clients now borrow the 16,000 seats for waiters while those are free.
 A customer with more connections than that still costs others theirs.

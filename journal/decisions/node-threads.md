@@ -1,6 +1,6 @@
 # How many threads a node has
 
-**Status:** current.
+**Status:** current, but the API [now has more under load](gateway-threads.md).
 
 - **The problem.** A node should cost a few microseconds for each transaction. It wakes only 150 to 300 times a second, so each wake-up of a second thread shows. But it also serves HTTP to readers that may be greedy.
 - **The choice.** One thread for the protocol and all links, and one for the API.

@@ -1,6 +1,6 @@
 # What `until=relayed` waits for
 
-**Status:** current.
+**Status:** current, but a receipt [now takes one round trip](one-sync.md).
 
 - **The problem.** A node with no peers gave a payer the same `accepted` as a healthy one.
 - **The choice.** A client can ask to wait `until=relayed`. That is true only after a peer has sent a receipt for that very transaction. If the node no longer remembers a receipt, it announces the transaction again.

@@ -1,6 +1,6 @@
 # The store's recovery: telling a torn write from damage
 
-**Status:** current.
+**Status:** current, but a gap beyond the watermark [may now be damage](one-sync.md).
 
 - **The problem.** A scan that meets a bad record has two right answers. After a loss of power, what follows may be the child of what was lost, and must go. After damage, it may have been acknowledged, and must stay.
 - **The choice.** A file of its own records how far the log has been synced. A gap before that watermark is damage, and one after it is a torn write.

@@ -1,6 +1,6 @@
 # Where a validity rule goes
 
-**Status:** current.
+**Status:** current, but for [its queues](customers.md), and [its threads and chunks](signatures-in-a-heal.md).
 
 - **The problem.** Kestrel must refuse what is not a signed payment, before it is held or passed on. A signature costs several times what relaying does, and a catch-up brings tens of thousands a second.
 - **The choice.** The rule runs on its own threads, between the link and the protocol, to which a slow rule is just a slow network.
