@@ -1,10 +1,10 @@
-# One sync for an OK, and a receipt in one round trip
+# One sync for an OK was tried, and a receipt takes one round trip
 
-**Status:** current. It replaces the watermark's sync before each OK in [audit-of-durability](audit-of-durability.md#the-watermark-is-synced-after-all), and the waits in [relayed](relayed.md).
+**Status:** current. It replaces the waits in [relayed](relayed.md).
 
 - **The problem.** A trial as a user got 140 OKs a second on one connection, where Redis, also syncing, gave 340. Each took two syncs and a rest of 2 ms. `until=relayed` took 200 ms on idle loopback.
-- **The choice.** The watermark is written before the OK, and synced within 0.1 s. A batch whose clients wait for its receipt leaves at once, behind a message that asks for the receipt at once.
-- **The number.** With syncs of 2.7 ms, one connection gets 91% of the disk's. `until=relayed` takes 2 to 5 ms more than an OK.
+- **The choice.** An OK still takes two syncs, since the design with one [could destroy confirmed payments](#why-it-was-taken-out). The rest is gone for a lone client. A batch whose clients wait for its receipt leaves at once, behind a message that asks for the receipt at once.
+- **The number.** With one sync of 2.7 ms, one connection got 91% of the disk's. With two it can get half at most. `until=relayed` takes 2 to 5 ms more than an OK.
 
 ## What the second sync was for
 
@@ -18,6 +18,15 @@ It told a torn write from damage. With one sync, that cannot be known of the las
 
 What is given up: if power fails within 0.1 s of an OK, *and* the disk then zeroes or cuts off that synced part, the log is cut there without a report. A kill changes nothing, since the watermark has been written.
 A file system that shows stale bytes after a loss of power now gets a report of damage where there was a torn write. Every test of losses of power passes unchanged. Two others had to change: one took a flipped bit for a torn write, and one expected the watermark's failed sync to fail the OK.
+
+## Why it was taken out
+
+That design is `5267e816`, with `8cf07eb0`. It gave up more than a report. A start cuts the log at a torn write, so one zeroed sector took every intact, confirmed record behind it: 90 of 100 in its own test, where two syncs lose one or two.
+A sector that goes bad just as power fails is no rare pair of faults. So the second sync is back, and both changed tests are as they were.
+
+**Left to try:** one sync, with a start that keeps every intact record beyond a torn gap and checks their parents, as it does after damage. Only the report would then be lost.
+
+**All figures below were taken with one sync.** On a real disk, those for single submissions are now lower.
 
 ## The rest after a sync
 

@@ -182,7 +182,7 @@ impl Folder {
         let file = self.disk.create(&name).map_err(DiskError::stalled)?;
         self.sync().map_err(DiskError::failed)?;
         // If there is no room for that, the first sync does it.
-        match self.write_watermark(Watermark { segment: number, offset: 0 }).and_then(|()| self.sync_watermark()) {
+        match self.set_watermark(Watermark { segment: number, offset: 0 }) {
             Err(failure @ DiskError::Failed(_)) => Err(failure),
             _ => Ok(file),
         }
@@ -269,16 +269,12 @@ impl Folder {
         self.disk.sync()
     }
 
-    pub fn write_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
+    pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
         let mut kept = self.watermark_file.lock().expect(POISONED);
         let file = kept.take().map_or_else(|| open_or_create(&*self.disk, WATERMARK), Ok)?;
         let file = kept.insert(file);
-        file.write(0, &watermark.encode(self.checksum(0))).map_err(DiskError::stalled)
-    }
-
-    pub fn sync_watermark(&self) -> Result<(), DiskError> {
-        let kept = self.watermark_file.lock().expect(POISONED).clone();
-        kept.map_or_else(|| open_or_create(&*self.disk, WATERMARK), Ok)?.sync().map_err(DiskError::failed)
+        file.write(0, &watermark.encode(self.checksum(0))).map_err(DiskError::stalled)?;
+        file.sync().map_err(DiskError::failed)
     }
 }
 

@@ -28,8 +28,8 @@ const EXPIRED: &str = "expired";
 
 /// How much of the newest segment is known to be synced.
 ///
-/// It tells damage from a torn tail. It is written once the records that it covers are synced, and before they are
-/// acknowledged. But it is itself synced up to 0.1 s later, so after a loss of power [more may have been](crate::torn).
+/// It tells damage from a torn tail. It is synced after the records that it covers and before they are
+/// acknowledged, so nothing beyond it was ever promised.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Watermark {
     pub segment: u64,

@@ -20,8 +20,6 @@ const TICK: Duration = Duration::from_millis(250);
 /// That bounds the CPU that syncs take on a fast disk, and delays neither a lone client nor batches.
 const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const LITTLE_BYTES: u64 = 6 << 10;
-/// The watermark is synced so often while it moves, and so soon after it has.
-const WATERMARK_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
 const UNSYNCED_BYTES_MAX: u32 = 16 << 20;
 
@@ -32,26 +30,13 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
-    /// For the first time since it was last synced.
-    watermark_moved_at: Option<Instant>,
-    watermark_due_at: Instant,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
-        Self {
-            shared,
-            folder,
-            segment,
-            written: 0,
-            synced: 0,
-            watermark_moved_at: None,
-            watermark_due_at: Instant::now(),
-            batch: Vec::new(),
-            buffer: Vec::new(),
-        }
+        Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -94,36 +79,22 @@ impl Writer {
             let nothing_to_do = |tail: &mut Tail| {
                 tail.waiters() == 0 && !self.shared.is_closing() && (!tail.has_batch() || tail.trouble().is_some())
             };
-            // It waits for as long as it may, since a submission mostly wakes it before then.
-            let wait = self.watermark_moved_at.map_or(TICK, |at| at + WATERMARK_INTERVAL - Instant::now());
-            drop(self.shared.writer_bell.wait_timeout_while(self.shared.tail(), wait, nothing_to_do).expect(POISONED));
+            drop(self.shared.writer_bell.wait_timeout_while(self.shared.tail(), TICK, nothing_to_do).expect(POISONED));
             // Only now, since a rest that is over before anyone asks again would cost a wake-up for nothing.
             std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
             let (closing, began) = (self.shared.is_closing(), Instant::now());
-            let (waiters, is_flush) = self.shared.tail().take_waiters();
+            let waiters = self.shared.tail().take_waiters();
             if waiters.len() > 1 && self.shared.tail().unwritten_bytes() < LITTLE_BYTES {
                 rested_at = began + SYNC_INTERVAL_MIN;
             }
 
             let outcome = self.catch_up(!waiters.is_empty() || closing);
-            let outcome = outcome.and_then(|()| if is_flush || closing { self.sync_watermark() } else { Ok(()) });
             self.shared.report_trouble(outcome.clone().err());
             waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
             if closing {
                 return;
             }
-            if began >= self.watermark_due_at {
-                let _ = self.sync_watermark().map_err(|error| self.shared.note_failure(error));
-            }
         }
-    }
-
-    fn sync_watermark(&mut self) -> Result<(), DiskError> {
-        if self.watermark_moved_at.take().is_some() {
-            self.watermark_due_at = Instant::now() + WATERMARK_INTERVAL;
-            self.folder.sync_watermark()?;
-        }
-        Ok(())
     }
 
     /// Writes at least everything that has been appended by now.
@@ -160,8 +131,7 @@ impl Writer {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.check_identity()?;
-            self.folder.write_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
-            self.watermark_moved_at.get_or_insert_with(Instant::now);
+            self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
             self.check_name();
             self.synced = self.written;
             self.shared.tail().mark_written_as_synced();
@@ -178,7 +148,6 @@ impl Writer {
 
     fn next_segment(&mut self) -> Result<(), DiskError> {
         self.sync()?;
-        self.sync_watermark()?;
         let number = self.segment.number() + 1;
         self.segment.entry().set(self.folder.disk()).map_err(DiskError::stalled)?;
         self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;

@@ -181,36 +181,3 @@ fn submissions_that_wait_together_share_a_sync() {
     assert!(answers.iter().take(100).all(|answer| answer.is_ok()));
     assert!(store.reader().stats().syncs <= 2);
 }
-
-/// The watermark is as old as it can be.
-#[test]
-fn a_flipped_bit_in_any_record_that_was_acknowledged_just_before_a_loss_of_power_is_damage() {
-    let disk = SimulatedDisk::default();
-    let mut store = open(&disk, START_MS);
-    let (name, before_any_sync) = (disk.segments().remove(0), disk.bytes("synced"));
-    let held = fill(&mut store, START_MS, 20, 400);
-    sync(&store).unwrap();
-    for victim in 0..held.len() {
-        let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
-        disk.tamper("synced", |bytes| bytes.clone_from(&before_any_sync));
-        disk.tamper(&name, |bytes| bytes[victim * 418 + 50] ^= 1);
-        let store = open(&disk, START_MS);
-        assert_holds(&store, &[&held[..victim], &held[victim + 1..]].concat());
-        assert_eq!(store.reader().stats().damage_found, 1);
-    }
-}
-
-#[test]
-fn an_acknowledgement_waits_for_one_sync() {
-    let disk = SimulatedDisk::default();
-    let mut store = open(&disk, START_MS);
-    store.tidy().unwrap();
-    disk.set_faults(Faults { syncs_until_failure: Some(1), ..Faults::default() });
-    let held = fill(&mut store, START_MS, 10, 400);
-    assert_eq!(sync(&store), Ok(()));
-    while store.failure().is_none() {
-        // The watermark's follows unasked.
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
-    assert_holds(&open(&SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0))), START_MS), &held);
-}

@@ -33,7 +33,7 @@ fn syncs_reach_the_system_and_its_refusals_come_back() {
     fs::remove_file(&watermark).and_then(|()| std::os::unix::fs::symlink("/dev/null", watermark)).unwrap();
     store.tidy().unwrap();
     fill(&mut store, START_MS, 1, 400);
-    assert!(matches!(store.tidy(), Err(DiskError::Failed(_))));
+    assert!(matches!(sync(&store), Err(DiskError::Failed(_))));
 
     assert!(Directory::lock("/proc/self/task".as_ref()).unwrap().sync().is_err());
 }

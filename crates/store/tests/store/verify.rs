@@ -96,8 +96,6 @@ fn records_after_a_gap_that_was_never_synced_are_part_of_the_torn_end() {
     store.close().unwrap();
     disk.tamper("synced", |bytes| *bytes = before_any_sync);
     disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE + 50] ^= 1);
-    assert_eq!(findings(&disk), (99, vec![Flaw::LostBytes(RECORD_SIZE as u64)]), "no torn write flips a bit");
-    disk.tamper(&name, |bytes| bytes[10 * RECORD_SIZE..(10 * RECORD_SIZE).next_multiple_of(512)].fill(0));
     assert_eq!(findings(&disk), (10, vec![Flaw::TornEnd(90 * RECORD_SIZE as u64)]));
 }
 
