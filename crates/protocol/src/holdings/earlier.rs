@@ -9,8 +9,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::sync::LazyLock;
-use tidewire_transaction::{Entry, Slice, Summary};
+use std::sync::{Arc, LazyLock};
+use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
 
 use super::{Holdings, fingerprint, tree};
 use crate::range::BUCKET;
@@ -67,6 +67,23 @@ pub(crate) enum Order {
 pub(crate) struct Pulled {
     runs: VecDeque<RangeInclusive<u64>>,
     is_in_run: bool,
+    /// Where this is known, it goes first in their place.
+    pub known: Option<Arc<Known>>,
+}
+
+/// Just which of the node's transactions a peer held a little before it gave a fingerprint.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Known {
+    pub salt: Salt,
+    /// In order. Before the `border` it had all but these, and from there on only these.
+    pub elements: Vec<u32>,
+    pub border: Slice,
+}
+
+impl Known {
+    fn contains(&self, id: &TransactionId) -> bool {
+        self.elements.binary_search(&self.salt.element(Key::of(&id.hash))).is_ok() == (id.slice() >= self.border)
+    }
 }
 
 pub(crate) struct Search {
@@ -135,8 +152,10 @@ impl Order {
         holdings.add_work(price::REHASH * entries.len() as u64);
         Ok(entries.into_iter().rev().map(move |Entry { id, position, .. }| {
             let first_by = |key: u64| key << 40 | (position % (1 << 40));
+            let is_known = pulled.known.as_ref().map(|it| it.contains(&id));
             let rank = match self {
-                Self::PulledFirst if !pulled.contains(position) => 1 << 63 | position,
+                Self::PulledFirst if is_known == Some(true) => position,
+                Self::PulledFirst if is_known.is_some() || !pulled.contains(position) => 1 << 63 | position,
                 // A pull can be quicker than the flood, and brings the newest of a slice last.
                 Self::PulledFirst if range.width() <= BUCKET => {
                     later_pulls += 1;

@@ -17,7 +17,7 @@ use super::identity::{Identity, Listener};
 use super::kept_snapshot::KeptSnapshot;
 use super::outvoted::Lead;
 use super::place::PLACE_WORD;
-use super::prover::Turn;
+use super::prover::{Attempts, Turn};
 use super::record::ENTRIES_MAX;
 use super::unproven::{self, Unproven, hull};
 use super::witness::{DOUBT_MAX, Witness};
@@ -274,9 +274,16 @@ impl Debts {
         });
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
-        self.prove(|it| it.is_met(holdings, &mut turn.budget));
+        self.met
+            .iter_mut()
+            .chain(&mut self.list)
+            .for_each(|debt| debt.prove(|it| it.is_met(holdings, &mut turn.budget)));
         self.read_snapshot(holdings, turn);
-        self.prove(|it| it.is_outgrown(holdings, turn));
+        for debt in self.met.iter_mut().chain(&mut self.list) {
+            turn.go_by(debt.snapshot.as_ref().and_then(|it| it.known.clone()));
+            debt.prove(|it| it.is_outgrown(holdings, turn));
+        }
+        turn.go_by(None);
         self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
     }
 
@@ -291,17 +298,20 @@ impl Debts {
 
     /// Reads one that is due, and no more, since that may take a tenth of a second.
     fn read_snapshot(&mut self, holdings: &mut Holdings<impl Pool>, turn: &Turn) {
-        let debts = self.met.iter_mut().chain(&mut self.list).filter(|_| turn.may_search);
-        for debt in debts.filter(|debt| debt.unproven.iter().any(|it| it.is_in_snapshot)) {
-            if let Some(covered) = debt.snapshot.as_mut().and_then(|it| it.read_if_due(turn.now, holdings)) {
+        for debt in self.met.iter_mut().chain(&mut self.list).filter(|_| turn.may_search) {
+            let Some(snapshot) = &mut debt.snapshot else { continue };
+            let (was_known, is_of_use) = (
+                snapshot.known.is_some(),
+                debt.unproven.iter().any(|it| it.is_in_snapshot || snapshot.known.is_none()),
+            );
+            if is_of_use && let Some(covered) = snapshot.read_if_due(turn.now, holdings) {
+                if snapshot.known.is_some() && !was_known {
+                    debt.unproven.iter_mut().for_each(|it| it.attempts = Attempts::default());
+                }
                 return debt
                     .prove(|it| it.is_in_snapshot && covered.iter().any(|range| range.within(it.range) == it.range));
             }
         }
-    }
-
-    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
-        self.met.iter_mut().chain(&mut self.list).for_each(|debt| debt.prove(&mut is_proven));
     }
 
     /// The stamps that are unproven though their debts have been met, and those between. Forgotten ones go up to `end`.

@@ -36,7 +36,7 @@ struct Part {
     /// When the peer first differed there, and when it gave this fingerprint.
     since: Instant,
     shown_at: Instant,
-    /// It is of one slice, in which the peer may well have been ahead.
+    /// The peer was clearly ahead there, or may well have been in a slice that keeps gaining.
     is_pointed: bool,
 }
 
@@ -88,7 +88,7 @@ impl Differences {
     pub fn tick(&mut self, now: Instant, alive_from: Slice) {
         let counts = |it: &Part| now - it.shown_at < TIMEOUT || it.weight(self.firm_until) > Weight::Any;
         self.parts.retain(|_, it| it.left.end > alive_from && counts(it));
-        self.snapshot.take_if(|_| self.parts.values().all(|it| !it.theirs.is_in_snapshot));
+        self.snapshot.take_if(|_| self.parts.is_empty() && self.firm_until.is_none_or(|at| now - at > OVERDUE));
     }
 
     /// Drops the fingerprints that are found to be of what the node holds.

@@ -4,14 +4,14 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::absence::Look;
-use super::awaited::Claim;
+
 use super::record::holds_sample;
 use super::unproven::Unproven;
 use super::witness::Witness;
 use super::{LEASE, LEASE_MAX, Readiness};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
-use crate::wire::{Fingerprint, Method, Query, SliceFingerprint};
+use crate::wire::{Fingerprint, Query, SliceFingerprint};
 use crate::{Instant, LinkId, Pool, SliceRange};
 
 /// A peer that has so many more in one range has a backlog, and not a few misses or transactions in flight.
@@ -20,7 +20,6 @@ const BACKLOG_FROM: u64 = 16;
 /// The fingerprints in an answer or an offer of which the node may not hold all.
 #[derive(Default)]
 pub(crate) struct Shown<'a> {
-    /// By [`Method::Count`] there is no hash.
     pub ranges: &'a [(Query, Fingerprint)],
     /// In order. They may be the flood's own.
     pub slices: &'a [(Slice, SliceFingerprint)],
@@ -75,11 +74,6 @@ impl Readiness {
         }
     }
 
-    /// That echo had hashes for all stamps, and refused none.
-    pub fn described(&mut self, now: Instant, link: LinkId) {
-        self.with(link, |it| it.described_at = Some(now));
-    }
-
     /// The node has admitted all that a peer held in these ranges when it answered. The question, or the comparison that it is
     /// part of, was `asked_at` a time, and the answer had come by the other.
     pub fn covered(&mut self, link: LinkId, asked_at: Instant, answered_at: Instant, ranges: Vec<SliceRange>) {
@@ -99,17 +93,19 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         let mut more = Vec::new();
         for &(query, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {
-            let (surplus, is_hashed) =
-                (theirs.count.saturating_sub(holdings.count(query.range)), query.method != Method::Count);
-            if is_hashed {
-                witness.differences.note(now, Unproven::of(witness.salt, query, theirs), shown.is_echo, false);
-            }
+            let surplus = theirs.count.saturating_sub(holdings.count(query.range));
+            witness.differences.note(
+                now,
+                Unproven::of(witness.salt, query, theirs),
+                shown.is_echo,
+                surplus > BACKLOG_FROM,
+            );
             // On a new link that is a backlog, where later it may be what the flood has missed.
-            if is_hashed && surplus > BACKLOG_FROM && !witness.record.has_compared {
+            if surplus > BACKLOG_FROM && !witness.record.has_compared {
                 witness.delay.note(now);
             }
             if surplus > 0 && query.range.within(live) != query.range {
-                witness.record.shown(now, (query.range, theirs.count), false, &witness.open.ranges);
+                witness.record.shown(now, (query.range, theirs.count), false);
                 more.push(query.range);
             }
         }
@@ -120,7 +116,7 @@ impl Readiness {
         for &(slice, theirs) in slices() {
             let has_more = theirs.whole.count > holdings.pool.count(slice);
             if !live.contains(slice) {
-                witness.claimed(now, (slice, theirs), has_more, shown.is_echo, self.present);
+                witness.claimed(now, (slice, theirs), has_more, shown.is_echo);
                 more.extend(has_more.then(|| SliceRange::of_slice(slice)));
             } else if has_more && witness.may_hold_more() || witness.differences.contains(slice) {
                 // The rest is still on its way, and may not even be on the peer's disk.
@@ -134,11 +130,6 @@ impl Readiness {
         }
         self.look_ahead(now, link, &more);
         self.record_new_debt(now, &mut holdings.pool, link);
-    }
-
-    /// A peer had more in a slice that is open when it answered a question that was sent then. Just that may yet arrive.
-    pub fn will_cover(&mut self, link: LinkId, asked_at: Instant, slice: Slice, theirs: Fingerprint) {
-        self.with(link, |it| it.awaited_in_open.note(Claim { as_of: asked_at, slice, theirs }));
     }
 
     /// A peer has refused part of a comparison, or is about to be replaced for its silence, so it may hold anything.

@@ -2,8 +2,7 @@
 //!
 //! Words are free, so the promises excuse two kinds of peer, and nothing else does:
 //!
-//! - A minority of the [trusted](Readiness::is_trusted) ones, until its word is [borne out](super::lag), or all the others doubt,
-//!   unless the node has just had no room for what it has shown.
+//! - A minority of the [trusted](Readiness::is_trusted) ones, until its word is [borne out](super::lag).
 //!   Until then, an outbound one that is not known to lie still leaves the stamps that it has shown [unproven](super::unproven).
 //! - An inbound one of a node that has an outbound one, unless it delivers a large backlog, or has doubled the node's history.
 //!
@@ -37,7 +36,6 @@ impl Witness {
         !self.is_covered()
             || self.record.is_overdue(now)
             || self.cover_by.is_some()
-            || self.record.lost_before.is_some()
             || self.record.has_any_from(self.bound_until)
     }
 
@@ -83,19 +81,13 @@ impl Readiness {
             && holdings.count(SliceRange { start: Slice(0), end: self.absent_until }) > 2 * self.history;
         self.write_off_mute(now);
         self.find_minority(now);
-        // One peer's word is outweighed only by others that are whole. If they all doubt, they may be waiting for the same.
-        let doubts = |it: &Witness| it.is_doubting() && !it.is_bypassed();
-        let (doubters, all) = self.count_trusted(doubts);
         let (has_outbound, is_vouched, end) = (self.has_outbound(), self.is_vouched(), self.latest_stamp());
         for (&link, witness) in &mut self.witnesses {
             let (is_overdue, is_trusted) = (witness.record.is_overdue(now), witness.is_trusted(has_outbound));
-            let is_borne_out = is_overdue && witness.lag.bears_out(now) && (is_trusted || self.is_being_filled)
+            let is_borne_out = is_overdue && witness.lag.is_delivering(now) && (is_trusted || self.is_being_filled)
                 || witness.lag.is_pouring(now)
                 || supplier == Some(link);
-            let is_uncontested = is_trusted && doubters - usize::from(doubts(witness)) == all - 1;
-            // Nothing could have been delivered to bear it out.
-            let had_no_chance = witness.was_turned_away() && (witness.is_outbound() || !is_vouched);
-            let binds = is_borne_out || is_overdue && (!witness.is_minority || is_uncontested || had_no_chance);
+            let binds = is_borne_out || is_overdue && !witness.is_minority;
             let is_new = binds && !witness.is_binding;
             let goes_on = witness.is_unsettled(now) && (witness.is_outbound() || !is_vouched);
             witness.is_binding = binds || witness.is_binding && goes_on;
@@ -112,10 +104,8 @@ impl Readiness {
                     witness.cover_by.get_or_insert(now + COVER_WAITS_MAX);
                 }
                 let is_coming = binds && witness.lag.has_just_delivered(now);
-                match (witness.cover_by, witness.record.lost_before) {
-                    (Some(by), _) if !is_coming || now >= by => witness.reopen(now, end),
-                    (None, Some(end)) => witness.recheck(now, end),
-                    _ => {}
+                if witness.cover_by.is_some_and(|by| !is_coming || now >= by) {
+                    witness.reopen(now, end);
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! When a peer is asked for a [snapshot](super::snapshot), and when that is read once the peer has gone.
 
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -7,7 +8,7 @@ use super::Readiness;
 use super::differences::Weight;
 
 use super::snapshot::covered;
-use crate::holdings::Holdings;
+use crate::holdings::{Holdings, Known};
 use crate::wire::Snapshot;
 use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
@@ -22,6 +23,8 @@ pub(super) struct KeptSnapshot {
     salt: Salt,
     readings: usize,
     due_at: Instant,
+    /// Once it has been read, it is the best guess at what the peer has shown since.
+    pub known: Option<Arc<Known>>,
 }
 
 impl KeptSnapshot {
@@ -30,7 +33,8 @@ impl KeptSnapshot {
         (self.readings <= PAUSES.len() && now >= self.due_at).then_some(())?;
         self.due_at = now + PAUSES.get(self.readings).copied().unwrap_or_default();
         self.readings += 1;
-        let covered = covered(holdings, &self.salt, &self.snapshot);
+        let (covered, known) = covered(holdings, &self.salt, &self.snapshot);
+        self.known = known.map(Arc::new);
         // The peer that has gone cannot pay for that, and no other is to.
         holdings.take_work();
         Some(covered)
@@ -46,7 +50,7 @@ impl Readiness {
             .witnesses
             .get_mut(&link)
             .filter(|it| it.identity.dialled.is_some() && !it.is_doubting() && !it.owes_snapshot)?;
-        let may_differ = witness.described_at.is_none() || witness.differences.stamps(Weight::Any).is_some();
+        let may_differ = !witness.record.has_compared || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
@@ -56,7 +60,8 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return false };
         let was_asked = std::mem::take(&mut witness.owes_snapshot);
         if let Some(snapshot) = snapshot.filter(|_| was_asked) {
-            let kept = KeptSnapshot { snapshot, salt: witness.salt, readings: 0, due_at: Instant::default() };
+            let kept =
+                KeptSnapshot { snapshot, salt: witness.salt, readings: 0, due_at: Instant::default(), known: None };
             witness.differences.keep_snapshot(kept);
         }
         was_asked

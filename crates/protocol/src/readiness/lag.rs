@@ -1,4 +1,4 @@
-//! What bears out a peer's word, which is free: that it delivers, or that others bring [just what it had shown](super::awaited).
+//! What bears out a peer's word, which is free: that it delivers.
 //!
 //! All of this fades. It only decides whether a [record](super::record) begins to [bind](super::gate), and never ends that.
 //!
@@ -40,7 +40,7 @@ pub(super) struct Lag {
     flooding_until: Instant,
     /// The same for any stamp that has left the flood's slices.
     flooding_late_until: Instant,
-    confirmed_until: Instant,
+
     supply: Supply,
     /// Since when the node has lacked something that it has shown.
     lacking_since: Option<Instant>,
@@ -56,14 +56,14 @@ struct Supply {
 
 impl Default for Lag {
     fn default() -> Self {
-        let (delivering_until, flooding_until, confirmed_until, lacking_since, distrusted_until) = Default::default();
+        let (delivering_until, flooding_until, lacking_since, distrusted_until) = Default::default();
         let (delivered, flooding_late_until) = (Rate::new(POURING_MEMORY), flooding_until);
         Self {
             delivering_until,
             delivered,
             flooding_until,
             flooding_late_until,
-            confirmed_until,
+
             supply: Supply::default(),
             lacking_since,
             distrusted_until,
@@ -110,10 +110,6 @@ impl Lag {
         self.flooding_late_until = now + LIFE;
     }
 
-    pub fn confirm(&mut self, now: Instant) {
-        self.confirmed_until = now + LIFE;
-    }
-
     /// It has said that it has sent all, and sent nothing. That counts against it only if something is then overdue.
     pub fn lied(&mut self, now: Instant) {
         self.distrusted_until = self.distrusted_until.max(now + 2 * OVERDUE);
@@ -123,7 +119,7 @@ impl Lag {
     pub fn is_heeded(&mut self, now: Instant, is_lacking: bool) -> bool {
         self.lacking_since = self.lacking_since.or(Some(now)).filter(|_| is_lacking);
         let is_out_of_time = |at: Instant| now - at >= TIMEOUT || now < self.distrusted_until;
-        if self.lacking_since.is_some_and(is_out_of_time) && !self.bears_out(now) {
+        if self.lacking_since.is_some_and(is_out_of_time) && !self.is_delivering(now) {
             self.distrusted_until = now + DISTRUST_TIME;
         }
         is_lacking && !self.is_distrusted(now)
@@ -160,15 +156,11 @@ impl Lag {
 
     /// Whether old stamps of its own are coming, in whichever way.
     pub fn is_sending(&self, now: Instant) -> bool {
-        self.bears_out(now) || self.is_flooding(now)
+        self.is_delivering(now) || self.is_flooding(now)
     }
 
     pub fn is_pouring(&self, now: Instant) -> bool {
         self.delivered.count(now) > POURING_FROM
-    }
-
-    pub fn bears_out(&self, now: Instant) -> bool {
-        self.is_delivering(now) || now < self.confirmed_until
     }
 }
 

@@ -24,7 +24,6 @@
 //! still denies nothing from before its return, nor anything at all while a record binds.
 
 mod absence;
-mod awaited;
 mod behind;
 mod bypass;
 mod caveats;
@@ -48,7 +47,6 @@ mod recognition;
 mod record;
 mod snapshot;
 mod standing;
-mod trial;
 mod uncrossed;
 mod unpaid;
 mod unproven;
@@ -91,6 +89,8 @@ pub(crate) const LEASE: Duration = FLOOD_TIME;
 const LEASE_MAX: Duration = Duration::from_millis(2700);
 /// A backlog is still coming if its transactions are no farther apart, as large ones on a thin line may be.
 const FETCH_GAP_MAX: Duration = Duration::from_secs(20);
+/// After the first of a backlog that no count shows, it may take so long for its differences to count.
+const HIDDEN_FOR: Duration = Duration::from_secs(8);
 /// How many inbound peers the last look takes in.
 const INBOUND_SYNC_PEERS_MAX: usize = 8;
 
@@ -289,7 +289,8 @@ impl Readiness {
             witness.reopen(now, self.end);
         }
         if self.absence.is_none() && self.fading_until.is_some() && peer.is_outbound() {
-            witness.begin_trial(now, self.end);
+            witness.is_newcomer = true;
+            witness.reopen(now, self.end);
         }
         if self.paused_at.is_some() {
             witness.reopen_for_pause(now, self.end);
@@ -335,8 +336,7 @@ impl Readiness {
             self.last_debt_at = now;
         }
         for mut debt in self.debts_of(now, &witness) {
-            debt.snapshot =
-                witness.differences.snapshot.clone().filter(|_| debt.unproven.iter().any(|it| it.is_in_snapshot));
+            debt.snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
             self.end = if debt.end == SliceRange::END_MAX || debt.is_empty() { self.end } else { debt.end };
             self.last_debt_at = if debt.is_empty() { self.last_debt_at } else { now };
             self.debts.add(debt);
@@ -384,16 +384,15 @@ impl Readiness {
         }
     }
 
-    /// That came from the peer's own pool, so it bears out what the peer has shown. It `is_tardy` if it has
-    /// been long in coming.
-    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice, is_tardy: bool) {
-        let (may_try, latest_stamp) = (!self.has_lapsed() && self.is_trusted(link), self.latest_stamp());
+    /// That came from the peer's own pool, so it bears out what the peer has shown.
+    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice) {
+        let may_hide = !self.has_lapsed() && lag::is_old(slice, self.present) && self.is_trusted(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         witness.is_known = true;
         witness.differences.delivered(now, slice);
         witness.lag.delivered(now, slice, self.present);
-        if may_try {
-            witness.try_if_hiding(now, (slice, self.present), is_tardy, latest_stamp);
+        if may_hide && witness.doubt > 0 {
+            witness.hiding_until = Some(now + HIDDEN_FOR);
         }
     }
 
@@ -506,11 +505,6 @@ impl Readiness {
 
     pub fn has_lease(&self, now: Instant) -> bool {
         now < self.lease_until
-    }
-
-    /// Where a peer may hold something that the node has not admitted. In order.
-    pub fn open(&self, link: LinkId) -> Vec<SliceRange> {
-        self.witnesses.get(&link).map(Witness::open).unwrap_or_default()
     }
 
     /// Where the stamps from before the node's last return end.

@@ -57,13 +57,6 @@ impl Open {
     pub fn expire_before(&mut self, slice: Slice) {
         self.ranges.retain(|range| range.end > slice);
     }
-
-    /// What is open in either, in order.
-    pub fn union(&self, other: &Self) -> Vec<SliceRange> {
-        let mut all = [&self.ranges[..], &other.ranges].concat();
-        join(&mut all);
-        all
-    }
 }
 
 /// Puts ranges in order, and joins those that meet.

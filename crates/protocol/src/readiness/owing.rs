@@ -79,12 +79,11 @@ impl Readiness {
         witness.has_handed_over = true;
     }
 
-    /// The stamps that a linked peer leaves unproven. If that `is_for_peers`, only what has lasted counts, or is on trial: among late
+    /// The stamps that a linked peer leaves unproven. If that `is_for_peers`, only what has lasted counts: among late
     /// stamps, the rest is mostly a false alarm, and each word of one would go to all peers.
     pub(super) fn unproven_by(&self, now: Instant, it: &Witness, is_for_peers: bool) -> Option<SliceRange> {
         let is_heeded = it.is_heeded && (!is_for_peers || it.lag.has_long_been_lacking(now));
-        let has_more =
-            (it.was_turned_away() || it.is_flooding || is_heeded || it.trial.is_under_way()) && self.is_believed(it);
+        let has_more = (it.was_turned_away() || it.is_flooding || is_heeded || it.is_newcomer) && self.is_believed(it);
         let spell = it.delay.spell.filter(|it| !is_for_peers || it.until - it.since >= OVERDUE);
         let is_unheard = !is_for_peers && (it.is_silent || it.record.is_mute());
         let is_hiding = !is_for_peers && it.hiding_until.is_some();
@@ -103,7 +102,6 @@ impl Readiness {
         let all = [
             it.differences.stamps(least),
             spell.and(it.delay.submissions),
-            self.undescribed(it),
             is_everywhere.then_some(stamps),
             is_hiding.then_some(SliceRange { end: self.present, ..stamps }),
         ];
@@ -115,7 +113,7 @@ impl Readiness {
         let is_open = self.absence.is_some() && !it.is_covered();
         let is_awaited = is_open || it.was_turned_away() && self.is_believed(it);
         let is_ahead = (it.record.has_counts() || it.record.is_lacking(now)) && !self.is_excused(it);
-        let owes_all = is_awaited || is_ahead || it.trial.is_under_way() || self.has_backlog(it);
+        let owes_all = is_awaited || is_ahead || it.is_newcomer || self.has_backlog(it);
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
         let is_unheard = it.is_silent || it.record.is_mute() || it.delay.spell.is_some();
         let least = is_unheard.then(|| self.least_weight(now, it)).flatten();
@@ -142,12 +140,12 @@ impl Readiness {
         {
             if owes_all || weight > Weight::Any { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
         }
-        // A catch-up has the peer's fingerprints to go by, unless it has got no further than counts.
+        // A catch-up has the peer's fingerprints to go by, unless it has had none.
         if !is_open || lasting.unproven.is_empty() {
             let spell = it.delay.spell.filter(|_| self.heeds_spell(now, it));
             // It announces a burst only a little ahead, so the rest may reach the present.
             let burst = spell.and(it.delay.submissions).map(|it| SliceRange { end: it.end.max(self.present), ..it });
-            lasting.unproven.extend(hull(burst.into_iter().chain(self.undescribed(it))).map(Unproven::all_of));
+            lasting.unproven.extend(burst.map(Unproven::all_of));
             match spell.filter(|it| it.is_everywhere) {
                 Some(spell) if is_trusted && it.delay.is_slow && it.lag.has_sent_old_since(spell.since) => {
                     lasting.unproven.push(Unproven::all_of(stamps))
@@ -181,15 +179,5 @@ impl Readiness {
 
     fn has_backlog(&self, it: &Witness) -> bool {
         (it.is_binding || it.is_flooding || it.is_heeded) && self.is_believed(it)
-    }
-
-    /// Where the rest of a backlog may lie of which no echo has given hashes. It comes oldest first, and is described only a
-    /// little ahead. Where no pull has brought any of it, more may be hidden among the node's own.
-    fn undescribed(&self, it: &Witness) -> Option<SliceRange> {
-        let is_described = it.described_at.is_some_and(|at| !it.record.is_settled_until(at))
-            && !it.is_flooding
-            && !it.record.is_mute();
-        let rest = (self.has_backlog(it) && !is_described).then(|| it.record.stamps())??;
-        Some(SliceRange { start: if it.is_binding { rest.start } else { Slice(0) }, end: rest.end.max(self.present) })
     }
 }

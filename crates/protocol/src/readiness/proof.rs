@@ -81,7 +81,7 @@ impl Readiness {
         }
         self.was_full |= self.has_lagged && holdings.is_full();
         let may_stop_waiting = !signs.is_far_behind && (is_vouched || !self.debts.is_any_borne_out());
-        let awaits_newcomer = || now - self.returned_at < TIMEOUT && self.trusted().any(|it| it.trial.is_under_way());
+        let awaits_newcomer = || now - self.returned_at < TIMEOUT && self.trusted().any(|it| it.is_newcomer);
         self.fading_until = self.fading_until.filter(|&until| self.unfed > 0 && now < until || awaits_newcomer());
         self.is_fit = self.paused_at.is_none()
             && self.fading_until.is_none()
@@ -199,9 +199,6 @@ impl Readiness {
             return Some(Lapse::Behind);
         }
         let (ahead, all) = self.count_trusted(|it| it.record.is_overdue(now) && !it.is_stranger);
-        // What did not fit in a record may be overdue too. That is common in a heal, where other peers then tell.
-        let has_overflowed = |it: &Witness| it.is_binding && it.record.lost_before.is_some() && !it.is_stranger;
-        let ahead = if self.trusted().all(has_overflowed) { all } else { ahead };
         let is_poured_into = self.absence.is_none() && self.trusted().any(|witness| witness.lag.is_pouring(now));
         (holdings.is_full() || is_poured_into || !self.has_lapsed() && 2 * ahead > all).then_some(Lapse::Lag)
     }

@@ -3,9 +3,10 @@
 //! Each search may match by chance, and nobody pays for it. So a range gets a few rounds, and only once the node has been filled.
 //! Nearly all that is found is found by the first search, so the others are brief.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::holdings::{Holdings, Order, Pulled, Search};
+use crate::holdings::{Holdings, Known, Order, Pulled, Search};
 use crate::wire::{Fingerprint, Query};
 use crate::{Instant, Pool, Salt};
 
@@ -44,6 +45,11 @@ impl Prover {
 }
 
 impl Turn<'_> {
+    /// The next searches are for a peer of which this is known.
+    pub fn go_by(&mut self, known: Option<Arc<Known>>) {
+        self.prover.pulled.known = known;
+    }
+
     /// Whether a fingerprint has now been proven to be of a subset. A search goes on only if this is asked again at the next tick.
     pub fn proves(
         &mut self,

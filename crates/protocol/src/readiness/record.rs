@@ -47,8 +47,6 @@ pub(super) struct Record {
     anew: (Instant, Option<Instant>),
     /// None has been begun for that.
     pub is_due_anew: bool,
-    /// Where the ranges end that did not fit since the stamps were last opened. Only another cover can make up for those.
-    pub lost_before: Option<Slice>,
 }
 
 struct Entry {
@@ -69,13 +67,11 @@ struct Sample {
 }
 
 impl Record {
-    /// It has so many in a range, which is more than the node has. What does not fit is lost, unless its range is `open`, and so
-    /// waits for evidence anyway.
-    pub fn shown(&mut self, now: Instant, (range, count): (SliceRange, u64), is_in_flight: bool, open: &[SliceRange]) {
-        match self.entries.len() < ENTRIES_MAX {
-            true => self.entries.push_back(Entry { shown_at: now, range, count, is_in_flight }),
-            false if touches(open, range) => {}
-            false => self.lost_before = self.lost_before.max(Some(range.end)),
+    /// It has so many in a range, which is more than the node has. What does not fit is still among its
+    /// [differences](super::differences), and the next answer shows it again.
+    pub fn shown(&mut self, now: Instant, (range, count): (SliceRange, u64), is_in_flight: bool) {
+        if self.entries.len() < ENTRIES_MAX {
+            self.entries.push_back(Entry { shown_at: now, range, count, is_in_flight });
         }
     }
 

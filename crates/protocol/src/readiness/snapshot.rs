@@ -15,8 +15,8 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use crate::holdings::Holdings;
 use crate::holdings::sketcher::Sketcher;
+use crate::holdings::{Holdings, Known};
 use crate::measure::{Rate, TokenBucket};
 use crate::range::live_at;
 use crate::wire::{Description, Method, Query, Section, Snapshot};
@@ -117,22 +117,33 @@ impl Snapshots {
 }
 
 /// The stamps in which the node has admitted all that a snapshot stands for. Neighbours are joined.
-pub(super) fn covered(holdings: &mut Holdings<impl Pool>, salt: &Salt, snapshot: &Snapshot) -> Vec<SliceRange> {
+/// If its sketch is among that, it is also known just which those were.
+pub(super) fn covered(
+    holdings: &mut Holdings<impl Pool>,
+    salt: &Salt,
+    snapshot: &Snapshot,
+) -> (Vec<SliceRange>, Option<Known>) {
     let ranges @ [settled, sketched, listed] = Snapshot::ranges(snapshot.borders);
+    let surplus = hashes(holdings, salt, sketched).and_then(|ours| surplus_over(&ours, &snapshot.sketched));
     let are_covered = [
         holdings.fingerprint(Query { range: settled, method: Method::Tree }, salt) == Ok(snapshot.settled),
-        hashes(holdings, salt, sketched).is_some_and(|ours| covers_sketched(&ours, &snapshot.sketched)),
+        surplus.is_some(),
         hashes(holdings, salt, listed).is_some_and(|ours| covers_listed(&ours, &snapshot.listed)),
     ];
     let mut covered = Vec::from_iter(ranges.into_iter().zip(are_covered).filter_map(|(it, is)| is.then_some(it)));
     covered.dedup_by(|next, range| (range.end == next.start).then(|| range.end = next.end).is_some());
-    covered
+    let known = surplus.map(|mut elements| {
+        elements.extend(&snapshot.listed.words);
+        elements.sort_unstable();
+        Known { salt: *salt, elements, border: listed.start }
+    });
+    (covered, known)
 }
 
-fn covers_sketched(ours: &[u64], theirs: &Section) -> bool {
-    let Some(surplus) = (ours.len() as u64).checked_sub(theirs.count) else { return false };
-    let difference = sketcher(&theirs.words, ours).decode();
-    difference.is_some_and(|it| adds_up(ours, &it, surplus, sum(ours).wrapping_sub(theirs.sum)))
+/// The elements of what the node has more, if it has all.
+fn surplus_over(ours: &[u64], theirs: &Section) -> Option<Vec<u32>> {
+    let surplus = (ours.len() as u64).checked_sub(theirs.count)?;
+    sketcher(&theirs.words, ours).decode().filter(|it| adds_up(ours, it, surplus, sum(ours).wrapping_sub(theirs.sum)))
 }
 
 fn covers_listed(ours: &[u64], theirs: &Section) -> bool {
@@ -188,7 +199,7 @@ mod tests {
     fn is_covered(ours: &[u64], theirs: &[u64]) -> [bool; 2] {
         let list = theirs.iter().map(|&hash| Salt::element_of(hash)).collect();
         let sketched = section(theirs, sketcher(&[0; 256], theirs).finish());
-        [covers_sketched(ours, &sketched), covers_listed(ours, &section(theirs, list))]
+        [surplus_over(ours, &sketched).is_some(), covers_listed(ours, &section(theirs, list))]
     }
 
     #[test]

@@ -34,7 +34,7 @@ impl Readiness {
 
     pub fn role(&self, now: Instant, link: LinkId) -> Role {
         let it = &self.witnesses[&link];
-        let is_supplying = if it.is_outbound() { it.lag.bears_out(now) } else { it.lag.is_supplying(now) };
+        let is_supplying = if it.is_outbound() { it.lag.is_delivering(now) } else { it.lag.is_supplying(now) };
         // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
         let is_bypassed = it.is_bypassed() && it.caveats.own_as_heard().is_none();
         Role {

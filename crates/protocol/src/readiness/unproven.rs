@@ -22,7 +22,7 @@ pub(crate) struct Unproven {
     theirs: Option<(Method, Salt, Fingerprint)>,
     /// That has been compared with what the node held when it first had as many.
     is_compared: bool,
-    attempts: Attempts,
+    pub(super) attempts: Attempts,
     /// It was described before the peer's last snapshot.
     pub(super) is_in_snapshot: bool,
 }

@@ -5,16 +5,16 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::absence::{Look, TIMEOUT};
-use super::awaited::{Awaited, Claim};
+
 use super::bypass::Bypass;
 use super::caveats::Exchange;
 use super::delay::Delay;
 use super::differences::Differences;
 use super::identity::Identity;
-use super::lag::{self, Lag};
+use super::lag::Lag;
 use super::open::{Open, join};
-use super::record::{OVERDUE, Record, View};
-use super::trial::Trial;
+use super::record::{Record, View};
+
 use super::unproven::Unproven;
 use crate::holdings::Holdings;
 use crate::links::Peer;
@@ -57,7 +57,8 @@ pub(super) struct Witness {
     open_since_pause: Open,
     /// It had been covered, and is open again only because it has since said that it has nothing open itself.
     is_recheck: bool,
-    pub trial: Trial,
+    /// It linked just before the node became fit for use, and has yet to be covered.
+    pub is_newcomer: bool,
     /// It lacks so much that no count could show a backlog of its own, and has just sent what may be the first of one.
     pub hiding_until: Option<Instant>,
     probed_at: Option<Instant>,
@@ -73,8 +74,7 @@ pub(super) struct Witness {
     pub unproven: Option<SliceRange>,
     pub unproven_for_peers: Option<SliceRange>,
     pub owes_snapshot: bool,
-    /// When it last gave hashes of all that it held.
-    pub described_at: Option<Instant>,
+
     /// The pool has been given a debt of it to keep.
     pub is_recorded: bool,
     pub would_not_say: bool,
@@ -86,9 +86,6 @@ pub(super) struct Witness {
     pub is_pull_spoilt: bool,
     pub record: Record,
     pub lag: Lag,
-    /// For the sake of its word, and of what is open.
-    awaited: Awaited,
-    pub awaited_in_open: Awaited,
     /// The other peers that count outnumber those that have something overdue, were this one of them.
     pub is_minority: bool,
     pub is_stranger: bool,
@@ -170,30 +167,14 @@ impl Witness {
     }
 
     /// It has this in a slice that is not the flood's, where the node may not have all of it.
-    pub fn claimed(
-        &mut self,
-        now: Instant,
-        (slice, theirs): (Slice, SliceFingerprint),
-        has_more: bool,
-        is_echo: bool,
-        present: Slice,
-    ) {
-        let is_pointed = self.doubt == 0 && (theirs.is_in_flight || has_more);
+    pub fn claimed(&mut self, now: Instant, (slice, theirs): (Slice, SliceFingerprint), has_more: bool, is_echo: bool) {
+        let is_pointed = has_more || theirs.is_in_flight && self.doubt == 0;
         self.differences.note(now, Unproven::of_slice(self.salt, slice, theirs.whole), is_echo, is_pointed);
         if has_more {
-            self.record.shown(
-                now,
-                (SliceRange::of_slice(slice), theirs.whole.count),
-                theirs.is_in_flight,
-                &self.open.ranges,
-            );
+            self.record.shown(now, (SliceRange::of_slice(slice), theirs.whole.count), theirs.is_in_flight);
         }
         if !theirs.is_in_flight {
             self.record.sampled(now, slice, theirs.sample);
-            // A catch-up waits for all that is open anyway.
-            if has_more && self.is_outbound() && self.is_covered() && lag::is_old(slice, present) {
-                self.awaited.note(Claim { as_of: now, slice, theirs: theirs.whole });
-            }
         }
     }
 
@@ -202,7 +183,7 @@ impl Witness {
     /// Opens all stamps before `end`.
     pub fn reopen(&mut self, counts_from: Instant, end: Slice) {
         (self.open, self.is_recheck) = (Open::all_before(end, counts_from), false);
-        (self.record.lost_before, self.cover_by) = (None, None);
+        self.cover_by = None;
     }
 
     /// The same for a peer that may have gained something since it was covered. If that made the node's own doubt the
@@ -229,7 +210,7 @@ impl Witness {
 
     pub fn forget_cover(&mut self) {
         (self.open, self.is_recorded, self.would_not_say, self.has_delivered) = Default::default();
-        (self.trial, self.was_out_of_sight, self.is_known) = (Trial::Over, false, true);
+        (self.is_newcomer, self.was_out_of_sight, self.is_known) = (false, false, true);
     }
 
     /// Returns whether what it has delivered was open. A backlog makes a recheck a catch-up.
@@ -245,20 +226,10 @@ impl Witness {
         self.open.expire_before(holdings.span().start);
         self.open_since_pause.expire_before(holdings.span().start);
         self.record.tick(now, holdings, &self.salt, view);
-        if !self.awaited.take_met(now, (holdings, self.salt), |it| now - it.as_of >= OVERDUE).is_empty() {
-            self.lag.confirm(now);
-        }
-        let open = [&self.open, &self.open_since_pause];
-        let would_close = |it: &Claim| open.iter().any(|open| it.as_of >= open.counts_from && open.contains(it.slice));
-        for Claim { as_of, slice, .. } in self.awaited_in_open.take_met(now, (holdings, self.salt), would_close) {
-            self.close(as_of, as_of, vec![SliceRange::of_slice(slice)]);
-        }
         // Once it is whole, its counts show whatever it has more.
         self.hiding_until.take_if(|until| now >= *until || self.doubt == 0);
         self.full_at = if holdings.is_full() { Some(now) } else { self.full_at.filter(|&at| now - at < TIMEOUT) };
-        if self.trial.is_under_way() && self.is_covered() {
-            self.trial = Trial::Over;
-        }
+        self.is_newcomer &= !self.is_covered();
         self.differences.tick(now, holdings.span().start);
     }
 
@@ -279,10 +250,6 @@ impl Witness {
     /// The same for how the node is fed.
     pub fn tell_unfed(&mut self, unfed: u8) -> Option<u8> {
         (std::mem::replace(&mut self.told_unfed, unfed) != unfed).then_some(unfed)
-    }
-
-    pub fn open(&self) -> Vec<SliceRange> {
-        self.open.union(&self.open_since_pause)
     }
 
     /// Whether a slice is, for an absence or for a pause.

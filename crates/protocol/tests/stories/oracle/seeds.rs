@@ -83,6 +83,8 @@ cured! {
     a_holder_on_a_thin_line_is_paused_amid_its_backlog: 6013139,
     a_holder_goes_down_while_the_nodes_own_line_is_thin: 6103839,
     a_payment_that_two_clients_submit_is_judged_as_one: 812879,
+    a_dialler_dies_while_reads_fail: 17,
+    a_seed_dies_while_reads_fail: 1914,
     a_dialler_dies_while_the_disk_is_full: 2669,
 }
 
@@ -95,10 +97,4 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 // `journal/bugs/open/W187-ready-though-behind.md`
 known_to_fail! {
     a_node_is_ready_behind_a_capped_peer_that_is_being_filled: 5002177 breaks Ready,
-}
-
-// `journal/bugs/open/T33-unproven-for-a-lifetime.md`
-known_to_fail! {
-    a_dialler_dies_while_reads_fail: 17 breaks UnsureAfterLoss,
-    a_seed_dies_while_reads_fail: 1914 breaks UnsureAfterLoss,
 }
