@@ -104,9 +104,9 @@ impl Absence {
         (self.times_out_at, self.has_timed_out) = (now + TIMEOUT, false);
     }
 
-    /// Whether that would change nothing.
+    /// Whether that has just been done. A heal cannot afford to look for a reason with each delivery.
     pub fn is_renewed(&self, now: Instant) -> bool {
-        self.times_out_at == now + TIMEOUT
+        self.times_out_at + ANSWER_LIFE > now + TIMEOUT
     }
 
     /// `has_claims` says whether something has yet to come that was claimed by some time.

@@ -42,7 +42,7 @@ impl Readiness {
 
     /// A pause has ended.
     pub(super) fn keep_stragglers(&mut self, now: Instant) {
-        let has_outbound = self.has_outbound();
+        let has_outbound = self.has_outbound;
         self.witnesses.values_mut().filter(|it| !it.is_trusted(has_outbound)).for_each(Witness::forget_pause);
         self.behind.stragglers_until = Some(now + TIMEOUT);
     }

@@ -18,7 +18,7 @@ use crate::{Instant, LinkId, Salt};
 pub(super) struct Bypass {
     /// The sources that the peer has named, and those that it has been told of.
     named: Option<Vec<Source>>,
-    told: Option<Vec<Source>>,
+    pub told: Option<Vec<Source>>,
     /// The node's own links to the former, if it has one to each.
     pub links: Option<Vec<LinkId>>,
 }
@@ -43,13 +43,6 @@ impl Readiness {
     pub fn peer_sources(&mut self, link: LinkId, sources: Option<Vec<Source>>) {
         let Some(Witness { bypass, .. }) = self.witnesses.get_mut(&link) else { return };
         (bypass.named, bypass.links) = (sources, None);
-    }
-
-    /// The same of the node, if this peer has yet to be told of it.
-    pub fn sources_news_for(&mut self, now: Instant, link: LinkId) -> Option<Option<Vec<Source>>> {
-        let sources = self.sources(now, self.witnesses.get(&link)?);
-        let told = &mut self.witnesses.get_mut(&link)?.bypass.told;
-        (std::mem::replace(told, sources.clone()) != sources).then_some(sources)
     }
 
     pub(super) fn find_bypasses(&mut self, now: Instant) {
@@ -80,7 +73,7 @@ impl Readiness {
     }
 
     /// All others that a full node may lack something of, those that have gone included, unless it cannot name them all.
-    fn sources(&self, now: Instant, receiver: &Witness) -> Option<Vec<Source>> {
+    pub(super) fn sources(&self, now: Instant, receiver: &Witness) -> Option<Vec<Source>> {
         // There may be two links to each.
         let has_too_many = self.witnesses.len() > 2 * (SOURCES_MAX + 1);
         let awaits_links = self.awaits_dials || now - self.started_at < RETURN_TIME;

@@ -16,11 +16,12 @@ use tidewire_transaction::Slice;
 
 use super::absence::Absence;
 use super::debts::RETURN_TIME;
+use super::telling::Grounds;
 use super::unproven::hull;
 use super::witness::Witness;
 use super::{Debt, Readiness};
 use crate::wire::Caveat;
-use crate::{Instant, LinkId, NodeKey, SliceRange};
+use crate::{Instant, LinkId, SliceRange};
 
 const LEFT_MAX: usize = 64;
 
@@ -33,7 +34,7 @@ pub(super) struct Exchange {
     lesser: Option<(Caveat, Instant)>,
     /// If its own dates from a catch-up of the node, where the stamps of that catch-up end.
     caught_up_to: Option<Slice>,
-    told: Caveat,
+    pub told: Caveat,
     /// What each end cannot read, once it has said so.
     unread_heard: Option<Option<SliceRange>>,
     unread_told: Option<Option<SliceRange>>,
@@ -51,13 +52,6 @@ pub(super) struct Caveats {
     left: VecDeque<(Instant, Caveat)>,
     /// Earlier stamps have expired, whatever a peer says of them.
     alive_from: Slice,
-}
-
-/// What is the same for all peers that are told at one moment. Working it out for each would take time by the square of the links.
-pub(crate) struct Grounds {
-    passed_on: Caveat,
-    /// What each peer leaves unproven at the node itself.
-    linked: Vec<(NodeKey, SliceRange)>,
 }
 
 /// What is told of stamps that keep changing is rounded outwards, to so many slices.
@@ -78,6 +72,12 @@ impl Witness {
 }
 
 impl Exchange {
+    /// What the node cannot read, if the peer has yet to be told of it. That goes without saying until it has a caveat.
+    pub fn unread_news(&mut self, unread: Option<SliceRange>) -> Option<Option<SliceRange>> {
+        let is_due = self.unread_told.map_or(self.told.0[0].is_some(), |told| told != unread);
+        is_due.then(|| *self.unread_told.insert(unread))
+    }
+
     /// What the peer has said of itself, and what it has been told of the node itself.
     pub fn own_as_heard(&self) -> Option<SliceRange> {
         self.heard.0[0]
@@ -130,23 +130,16 @@ impl Readiness {
             .for_each(|it| it.reopen(now, self.end));
     }
 
-    /// What the node cannot read, if this peer has yet to be told of it. That goes without saying until it has a caveat.
-    pub fn unread_news_for(&mut self, link: LinkId) -> Option<Option<SliceRange>> {
-        let (unread, it) = (self.caveats.unread, &mut self.witnesses.get_mut(&link)?.caveats);
-        let is_due = it.unread_told.map_or(it.told.0[0].is_some(), |told| told != unread);
-        is_due.then(|| *it.unread_told.insert(unread))
-    }
-
-    /// The node's caveat, if this peer has yet to be told of it. What it leaves unproven itself is left out.
-    pub fn caveat_news_for(&mut self, now: Instant, link: LinkId, doubt: u8, grounds: &Grounds) -> Option<Caveat> {
-        let (key, is_outbound) = self.witnesses.get(&link).map(|it| (it.identity.key, it.is_outbound()))?;
+    /// The node's caveat, as a peer is told it. What that leaves unproven itself is left out.
+    pub(super) fn caveat_for(&self, now: Instant, witness: &Witness, doubt: u8, grounds: &Grounds) -> Caveat {
+        let (key, is_outbound) = (witness.identity.key, witness.is_outbound());
         // A full node says by its doubt and its sources what it lacks, so that it can be bypassed.
         let has_room = !self.is_full && !self.was_full;
         let is_lasting = self.absence.as_ref().map_or(self.debts.has_any(), Absence::has_timed_out);
-        let is_waiting = || doubt > 1 || self.is_owed(now, Some(key));
+        let is_waiting = || doubt > 1 || self.debts.binds(now, grounds.is_vouched, Some(key));
         let unverified =
             (has_room && is_lasting && is_waiting()).then_some(SliceRange { start: Slice(0), end: self.end });
-        let linked = (doubt <= 1 || unverified.is_some()).then_some(&grounds.linked).into_iter().flatten();
+        let linked = (doubt <= 1 || unverified.is_some()).then_some(&grounds.unproven).into_iter().flatten();
         let linked = linked.filter(|(of, _)| *of != key).map(|&(_, range)| range);
         let unadmitted = self.caveats.unadmitted_from.map(|start| SliceRange { start, end: self.latest_stamp() });
         let changing = hull(linked.chain(unverified).chain(self.uncrossed()).chain(unadmitted)).map(|it| SliceRange {
@@ -155,8 +148,7 @@ impl Readiness {
         });
         let Caveat(mut ranges) = if is_outbound { Caveat::default() } else { grounds.passed_on };
         ranges[0] = hull(self.caveats.own.into_iter().chain(self.caveats.unread).chain(changing));
-        let told = &mut self.witnesses.get_mut(&link)?.caveats.told;
-        (std::mem::replace(told, Caveat(ranges)) != *told).then_some(*told)
+        Caveat(ranges)
     }
 
     /// The stamps that are unproven by the word of peers.
@@ -193,8 +185,10 @@ impl Readiness {
         }
     }
 
-    /// For telling peers.
-    pub fn grounds(&self) -> Grounds {
+    pub(super) fn caveat_to_pass_on(&self) -> Caveat {
+        if self.has_sure_peer() {
+            return Caveat::default();
+        }
         let (Caveat(words), mut passed_on) = (self.words_that_count(), Caveat::default());
         let nearest = |it: &Witness| it.caveats.heard.0.iter().position(Option::is_some);
         let farthest = self.witnesses.values().filter(|it| it.is_outbound()).filter_map(nearest).max().unwrap_or(0);
@@ -202,15 +196,14 @@ impl Readiness {
             let from = if at == farthest + 1 { 0 } else { at - 1 };
             *range = hull(words[from..at].iter().flatten().copied());
         }
-        let linked = self.witnesses.values().filter_map(|it| Some((it.identity.key, it.unproven_for_peers?)));
-        Grounds { passed_on, linked: linked.collect() }
+        passed_on
     }
 
     fn words_that_count(&self) -> Caveat {
         if self.has_sure_peer() {
             return Caveat::default();
         }
-        let (is_unanimous, has_outbound) = (self.is_unanimous(), self.has_outbound());
+        let (is_unanimous, has_outbound) = (self.is_unanimous(), self.has_outbound);
         let linked = self.witnesses.values().filter(|it| !it.caveats.heard.is_empty());
         let linked = linked.map(|it| heeded(it, is_unanimous && it.is_trusted(has_outbound)));
         let alive = |Caveat(ranges)| Caveat(ranges.map(|it| it.filter(|range| range.end > self.caveats.alive_from)));

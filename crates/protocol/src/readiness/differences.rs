@@ -8,6 +8,7 @@
 //! behind differs everywhere too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::absence::TIMEOUT;
@@ -18,6 +19,7 @@ use crate::{Instant, SliceRange};
 
 /// Beyond this, the oldest are joined into a range that no fingerprint proves.
 const PARTS_MAX: usize = 512;
+const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Differences {
@@ -25,6 +27,7 @@ pub(super) struct Differences {
     parts: BTreeMap<Slice, Part>,
     /// All is firm that had been shown by then.
     firm_until: Option<Instant>,
+    pruned_at: Instant,
     pub snapshot: Option<KeptSnapshot>,
 }
 
@@ -86,6 +89,10 @@ impl Differences {
 
     /// Drops what has expired, or has had its time.
     pub fn tick(&mut self, now: Instant, alive_from: Slice) {
+        if now - self.pruned_at < PRUNING_INTERVAL {
+            return;
+        }
+        self.pruned_at = now;
         let counts = |it: &Part| now - it.shown_at < TIMEOUT || it.weight(self.firm_until) > Weight::Any;
         self.parts.retain(|_, it| it.left.end > alive_from && counts(it));
         self.snapshot.take_if(|_| self.parts.is_empty() && self.firm_until.is_none_or(|at| now - at > OVERDUE));

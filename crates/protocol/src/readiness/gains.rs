@@ -8,13 +8,15 @@
 //! They are offered only then. A pull also brings what the flood is about to, which is a gain too. So offers that left at once
 //! would feed on each other, and become a second flood, on every link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewire_transaction::Slice;
 
 use super::witness::{DOUBT_MAX, Witness};
 use super::{Readiness, lag};
+use crate::context::Context;
+use crate::holdings::Holdings;
 use crate::measure::Rate;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, Message, Pool};
 
 /// So many in a second are a backlog.
 const MANY_FROM: f64 = 100.0;
@@ -104,11 +106,25 @@ impl Readiness {
         }
     }
 
-    /// The slices that are to be offered to a peer now.
-    pub fn take_offer(&mut self, now: Instant, link: LinkId) -> BTreeSet<Slice> {
-        let is_due = |it: &Witness| it.unoffered.len() >= UNOFFERED_MAX || it.told > self.own_doubt_for(now, link);
-        let is_due = self.witnesses.get(&link).is_some_and(|it| !it.unoffered.is_empty() && is_due(it));
-        self.witnesses.get_mut(&link).filter(|_| is_due).map(|it| std::mem::take(&mut it.unoffered)).unwrap_or_default()
+    /// Offers the peers that go by the node's doubt what it has pulled. That must leave before a lesser doubt does.
+    pub fn offer_gains(&mut self, context: &mut Context, holdings: &mut Holdings<impl Pool>) {
+        if self.witnesses.values().all(|it| it.unoffered.is_empty()) {
+            return;
+        }
+        let (now, grounds) = (context.now, self.grounds(context.now));
+        let is_due = |it: &Witness| {
+            it.unoffered.len() >= UNOFFERED_MAX || it.told > self.doubt_for(now, Some(it.identity.key), &grounds)
+        };
+        let are_due = Vec::from_iter(self.witnesses.values().map(is_due));
+        for ((&link, witness), _) in self.witnesses.iter_mut().zip(are_due).filter(|(_, is_due)| *is_due) {
+            let ours = |slice| Some((slice, holdings.slice_fingerprint(slice, &witness.salt, false).ok()?));
+            let offer = Vec::from_iter(std::mem::take(&mut witness.unoffered).into_iter().filter_map(ours));
+            if !offer.is_empty() {
+                context.send(link, Message::Offer(offer));
+            }
+        }
+        // No peer has asked for that.
+        holdings.take_work();
     }
 
     pub(super) fn has_gains_for(&self, witness: &Witness) -> bool {

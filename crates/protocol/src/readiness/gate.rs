@@ -22,7 +22,7 @@ use super::delay::Delay;
 use super::witness::Witness;
 use super::{Readiness, lag};
 use crate::holdings::Holdings;
-use crate::{Instant, LinkId, NodeKey, Pool, STATUS_LIFE, SliceRange};
+use crate::{Instant, LinkId, Pool, STATUS_LIFE, SliceRange};
 
 /// While a backlog is still coming, comparisons would only crowd it out. But late stamps may never stop.
 const COVER_WAITS_MAX: Duration = Duration::from_secs(15);
@@ -61,8 +61,9 @@ impl Witness {
 impl Readiness {
     /// Finds the peers that are no minority, and the strangers. It must follow each change of the links, since all may end at once.
     pub(super) fn find_minority(&mut self, now: Instant) {
+        self.was_vouched = self.is_vouched();
         let (overdue, all) = self.count_trusted(|it| it.record.is_overdue(now));
-        let has_outbound = self.has_outbound();
+        let has_outbound = self.has_outbound;
         let agreeing = self.trusted().filter(|it| it.doubt == 0 && !it.record.is_overdue(now));
         let oldest = agreeing.map(|it| it.linked_at).min().filter(|_| !self.has_lapsed());
         for witness in self.witnesses.values_mut() {
@@ -81,7 +82,7 @@ impl Readiness {
             && holdings.count(SliceRange { start: Slice(0), end: self.absent_until }) > 2 * self.history;
         self.write_off_mute(now);
         self.find_minority(now);
-        let (has_outbound, is_vouched, end) = (self.has_outbound(), self.is_vouched(), self.latest_stamp());
+        let (has_outbound, is_vouched, end) = (self.has_outbound, self.is_vouched(), self.latest_stamp());
         for (&link, witness) in &mut self.witnesses {
             let (is_overdue, is_trusted) = (witness.record.is_overdue(now), witness.is_trusted(has_outbound));
             let is_borne_out = is_overdue && witness.lag.is_delivering(now) && (is_trusted || self.is_being_filled)
@@ -122,7 +123,7 @@ impl Readiness {
     /// A peer has sent an orphan. An outbound one has the benefit of the doubt without that.
     pub fn orphaned(&mut self, now: Instant, link: LinkId, slice: Slice) {
         self.witnesses.entry(link).and_modify(|it| it.differences.delivered(now, slice));
-        if !self.has_outbound() {
+        if !self.has_outbound {
             self.sent_old(now, link, slice);
         }
     }
@@ -130,31 +131,35 @@ impl Readiness {
     /// A peer has sent something that may be part of a backlog, though it proves none. That counts too on any other link
     /// on which it refuses to say what it holds.
     pub(super) fn sent_old(&mut self, now: Instant, link: LinkId, slice: Slice) {
-        let Some(witness) = self.witnesses.get(&link).filter(|_| lag::is_old(slice, self.present)) else { return };
+        let Some(witness) =
+            self.witnesses.get(&link).filter(|it| lag::is_old(slice, self.present) && !it.lag.has_flooded_at(now))
+        else {
+            return;
+        };
         let key = witness.identity.key;
         let links =
             self.witnesses.iter_mut().filter(|(at, it)| **at == link || it.identity.key == key && it.record.is_mute());
         links.for_each(|(_, it)| it.lag.flooded(now));
     }
 
-    /// Whether some record, but that of one peer, stops all denials. Clients and peers are both told by this.
-    pub(super) fn is_bound(&self, except: Option<NodeKey>) -> bool {
-        self.is_being_filled || self.witnesses.values().any(|it| it.is_binding && Some(it.identity.key) != except)
+    /// Whether some record stops all digests.
+    pub(super) fn is_bound(&self) -> bool {
+        self.is_being_filled || self.witnesses.values().any(|it| it.is_binding)
     }
 
     /// Whether what a peer has shown would be forgotten if it left now.
     pub(super) fn is_excused(&self, witness: &Witness) -> bool {
-        let is_awaited = || self.has_lapsed() && witness.is_trusted(self.has_outbound());
+        let is_awaited = || self.has_lapsed() && witness.is_trusted(self.has_outbound);
         !((witness.is_binding || !witness.is_minority || is_awaited()) && self.is_believed(witness))
     }
 
     /// Whether a peer is one that the node chose, or the node has none such.
     pub fn is_trusted(&self, link: LinkId) -> bool {
-        self.witnesses.get(&link).is_some_and(|witness| witness.is_trusted(self.has_outbound()))
+        self.witnesses.get(&link).is_some_and(|witness| witness.is_trusted(self.has_outbound))
     }
 
     pub(super) fn trusted(&self) -> impl Iterator<Item = &Witness> {
-        let has_outbound = self.has_outbound();
+        let has_outbound = self.has_outbound;
         self.witnesses.values().filter(move |witness| witness.is_trusted(has_outbound))
     }
 

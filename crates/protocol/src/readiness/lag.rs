@@ -106,6 +106,10 @@ impl Lag {
         self.flooding_until = now + LIFE;
     }
 
+    pub fn has_flooded_at(&self, now: Instant) -> bool {
+        self.flooding_until == now + LIFE
+    }
+
     pub fn flooded_late(&mut self, now: Instant) {
         self.flooding_late_until = now + LIFE;
     }

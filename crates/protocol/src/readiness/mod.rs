@@ -47,6 +47,7 @@ mod recognition;
 mod record;
 mod snapshot;
 mod standing;
+mod telling;
 mod uncrossed;
 mod unpaid;
 mod unproven;
@@ -112,6 +113,9 @@ pub(crate) enum Lapse {
 
 pub(crate) struct Readiness {
     witnesses: LinkMap<Witness>,
+    /// As of the last tick or change of the links. These are asked for each peer in turn.
+    has_outbound: bool,
+    was_vouched: bool,
     secret: Secret,
     /// With its age at the start.
     folder: Folder,
@@ -190,6 +194,8 @@ impl Readiness {
         let lead_max = (2 * (lifetime.max_clock_error_ms / Slice::MS)).min(SliceRange::END_MAX.0);
         Self {
             witnesses: LinkMap::default(),
+            has_outbound: false,
+            was_vouched: false,
             secret,
             folder,
             debts: Debts::new(debts.clone()),
@@ -273,7 +279,7 @@ impl Readiness {
             self.lease_until = now + LEASE;
         }
         // A node with no outbound peer may have been on an island with those that dial it.
-        if self.absence.is_none() && peer.is_outbound() && !self.has_outbound() {
+        if self.absence.is_none() && peer.is_outbound() && !self.has_outbound {
             self.lapse(now, self.present, Lapse::Pause);
         }
         let mut witness = Witness::new(peer, is_pinned);
@@ -295,6 +301,7 @@ impl Readiness {
         if self.paused_at.is_some() {
             witness.reopen_for_pause(now, self.end);
         }
+        self.has_outbound |= peer.is_outbound();
         self.witnesses.insert(link, witness);
         self.find_minority(now);
     }
@@ -328,6 +335,7 @@ impl Readiness {
         self.find_minority(now);
         let Some(mut witness) = self.witnesses.remove(&link) else { return };
         witness.is_silent = true;
+        (self.has_outbound, self.was_vouched) = (self.witnesses.values().any(Witness::is_outbound), self.is_vouched());
         self.departed.add(now, &witness.identity);
         self.keep_unfed(now, &witness);
         self.witnesses.values_mut().for_each(|other| drop(other.bypass.links.take_if(|links| links.contains(&link))));
@@ -432,7 +440,7 @@ impl Readiness {
 
     /// The peers that are to be compared with in everything.
     pub fn due(&self, now: Instant) -> Vec<LinkId> {
-        let has_outbound = self.has_outbound();
+        let has_outbound = self.has_outbound;
         let needs_all = self.absence.is_none() || !self.witnesses.values().any(|it| it.is_outbound() && it.doubt == 0);
         let is_due = |it: &Witness| {
             it.is_due(now) && (it.is_outbound() || needs_all)
@@ -468,7 +476,7 @@ impl Readiness {
 
     /// Unless the node is whole, where the stamps end of which it may lack some.
     pub fn unverified_before(&self) -> Option<Slice> {
-        if self.unfed > 0 || self.is_bound(None) {
+        if self.unfed > 0 || self.is_bound() {
             return Some(self.latest_stamp());
         }
         (!self.is_whole()).then_some(self.end)
@@ -495,7 +503,7 @@ impl Readiness {
 
     /// Whether a peer has dialled a node that has better ones to go by, and has never brought it anything. `None` once it has left.
     pub fn is_unknown(&self, link: LinkId) -> Option<bool> {
-        self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound())
+        self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound)
     }
 
     /// Whether a peer says that it is catching up.
@@ -522,7 +530,7 @@ impl Readiness {
 
     /// Anyone may dial in and claim.
     fn is_believed(&self, witness: &Witness) -> bool {
-        witness.is_outbound() || !self.is_vouched()
+        witness.is_outbound() || !self.was_vouched
     }
 
     /// All outbound peers, and a few others.
@@ -530,10 +538,6 @@ impl Readiness {
         let all = || self.witnesses.iter().map(|(&link, witness)| (link, witness));
         let inbound = all().filter(|(_, witness)| !witness.is_outbound()).take(INBOUND_SYNC_PEERS_MAX);
         all().filter(|(_, witness)| witness.is_outbound()).chain(inbound)
-    }
-
-    fn has_outbound(&self) -> bool {
-        self.witnesses.values().any(Witness::is_outbound)
     }
 
     fn latest_stamp(&self) -> Slice {

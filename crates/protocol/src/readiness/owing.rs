@@ -125,7 +125,7 @@ impl Readiness {
         let is_all_open = is_open && it.record.stamps().is_none_or(|stamps| stamps.end <= self.end);
         let stamps = SliceRange { start: Slice(0), end: if is_all_open { self.end } else { self.latest_stamp() } };
         let mut lasting = Debt::of(it, stamps.end);
-        let is_trusted = it.is_trusted(self.has_outbound());
+        let is_trusted = it.is_trusted(self.has_outbound);
         let lasts = if is_trusted || it.record.is_mute() { TIMEOUT } else { it.lag.supply_lasts(now) };
         let mut lapsing =
             Debt { lapses: Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS)), ..lasting.clone() };
@@ -162,7 +162,7 @@ impl Readiness {
 
     /// The least weight at which a peer's [differences](super::differences) count once it is slow, silent or gone, if any do.
     fn least_weight(&self, now: Instant, it: &Witness) -> Option<Weight> {
-        let is_trusted = it.is_trusted(self.has_outbound());
+        let is_trusted = it.is_trusted(self.has_outbound);
         let is_credible = it.lag.is_sending(now) || !it.is_minority && !it.is_stranger;
         let is_believed = it.is_outbound() || is_trusted && is_credible || self.is_fit && it.lag.is_supplying(now);
         let is_heeded = is_believed && !it.lag.is_distrusted(now) && !it.is_outvoted;

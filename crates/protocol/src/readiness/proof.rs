@@ -93,7 +93,7 @@ impl Readiness {
 
     /// Finds what each linked peer leaves unproven.
     fn review_differences(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
-        let (has_outbound, has_one_source) = (self.has_outbound(), self.trusted().count() == 1);
+        let (has_outbound, has_one_source) = (self.has_outbound, self.trusted().count() == 1);
         let (is_catching_up, turn) =
             (self.absence.is_some() && !self.is_fit, &mut self.prover.turn(now, !self.debts.has_any_met()));
         for witness in self.witnesses.values_mut() {
@@ -136,7 +136,7 @@ impl Readiness {
     fn try_to_end_pause(&mut self, now: Instant) {
         let Some(paused_at) = self.paused_at else { return };
         let (covered, linked) = self.count_trusted(Witness::is_covered_since_pause);
-        let all = linked + self.missed.awaited(now, !self.has_outbound());
+        let all = linked + self.missed.awaited(now, !self.has_outbound);
         if covered == all || 2 * covered > all && now - paused_at >= FLOOD_TIME {
             (self.paused_at, self.has_lagged, self.was_full) = (None, false, false);
             self.keep_stragglers(now);
@@ -158,7 +158,7 @@ impl Readiness {
         if self.absence.is_none() || self.refuted_lag.is_some() {
             return;
         }
-        let is_proven = !signs.is_far_behind && self.doubt(now, None) == 0;
+        let is_proven = !signs.is_far_behind && self.has_no_doubt(now);
         let is_covered = is_proven && self.debts.is_empty(now) && self.sync_peers().all(|(_, it)| it.is_covered());
         let sync_peers = Vec::from_iter(self.sync_peers().map(|(link, _)| link));
         let has_claims = |made_by| sync_peers.iter().any(|&link| (signs.has_claims)(link, made_by));

@@ -15,11 +15,11 @@ use tidewire_transaction::Slice;
 
 use super::Readiness;
 use super::absence::{Absence, TIMEOUT};
-use super::caveats::Grounds;
 use super::debts::RETURN_TIME;
+use super::telling::Grounds;
 use super::witness::{DOUBT_MAX, Witness};
-use crate::context::Context;
-use crate::{Instant, LinkId, Message, NodeKey};
+
+use crate::{Instant, LinkId, NodeKey};
 
 /// Of a node whose outbound peers are behind.
 const UNFED_MAX: u8 = 16;
@@ -31,6 +31,12 @@ const FAINT_TIME: Duration = Duration::from_millis(500);
 const DOUBT_PAUSED: u8 = 2;
 
 impl Witness {
+    /// What it is told of a number that `is_faint`, and would go no further.
+    pub(super) fn keep_from_fading(&mut self, now: Instant, unfed: u8, is_faint: bool) -> u8 {
+        self.unfed_faint_since = is_faint.then(|| self.unfed_faint_since.unwrap_or(now));
+        unfed + u8::from(self.unfed_faint_since.is_some_and(|since| now - since >= FAINT_TIME))
+    }
+
     /// Whether it denies nothing, for a reason of its own.
     pub(super) fn is_behind(&self) -> bool {
         self.unfed == BEHIND
@@ -65,62 +71,12 @@ impl Readiness {
         }
     }
 
-    /// Tells each peer what has changed.
-    pub fn tell_all(&mut self, context: &mut Context) {
-        let grounds = self.grounds();
-        for link in Vec::from_iter(self.witnesses.keys().copied()) {
-            self.tell_doubt_with(context, link, &grounds);
-        }
-    }
-
-    /// Tells a peer of the node's doubt, and how it is fed, if those have changed. No echo may leave before this.
-    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
-        self.tell_doubt_with(context, link, &self.grounds());
-    }
-
-    fn tell_doubt_with(&mut self, context: &mut Context, link: LinkId, grounds: &Grounds) {
-        let doubt = self.doubt_for(context.now, link);
-        // What withholds more goes before what withholds less. A caveat limits what the doubt vouches for.
-        let mut unfed = self.unfed_news_for(context.now, link, doubt);
-        if let Some(unfed) = unfed.take_if(|unfed| *unfed > 0) {
-            context.send(link, Message::Unfed(unfed));
-        }
-        let caveat = self.caveat_news_for(context.now, link, doubt, grounds);
-        if let Some(stamps) = self.unread_news_for(link) {
-            context.send(link, Message::Unread(stamps));
-        }
-        if let Some(caveat) = caveat {
-            context.send(link, Message::Caveat(Box::new(caveat)));
-        }
-        if let Some(doubt) = self.news_for(link, doubt) {
-            context.send(link, Message::Doubt(doubt));
-        }
-        if let Some(unfed) = unfed {
-            context.send(link, Message::Unfed(unfed));
-        }
-        if let Some(sources) = self.sources_news_for(context.now, link) {
-            context.send(link, Message::Sources(sources));
-        }
-    }
-
-    /// The node's doubt, if this peer has yet to be told of it.
-    pub fn news_for(&mut self, link: LinkId, doubt: u8) -> Option<u8> {
-        self.witnesses.get_mut(&link)?.tell(doubt)
-    }
-
-    /// What that is. Above 1, the node withholds something on another's account than this peer's.
-    pub fn doubt_for(&self, now: Instant, link: LinkId) -> u8 {
-        let least = self.witnesses.get(&link).filter(|it| self.has_gains_for(it)).map(|it| it.told);
-        self.own_doubt_for(now, link).max(least.unwrap_or(0))
-    }
-
-    /// The same, once the peer has been offered what the node has [gained](super::gains).
-    pub(super) fn own_doubt_for(&self, now: Instant, link: LinkId) -> u8 {
-        let key = self.witnesses.get(&link).map(|it| it.identity.key);
-        match self.is_whole() {
+    /// The doubt that a peer is told. Above 1, the node withholds something on another's account than this peer's.
+    pub(super) fn doubt_for(&self, now: Instant, key: Option<NodeKey>, grounds: &Grounds) -> u8 {
+        match grounds.is_whole {
             true => 0,
-            false if self.are_debts_stale(now) => self.doubt_of_linked(now, key).max(1),
-            false => self.doubt(now, key).max(1),
+            false if !self.are_debts_stale(now) && self.debts.binds(now, grounds.is_vouched, key) => DOUBT_MAX,
+            false => grounds.own_doubt.max(grounds.doubt.except(key)).max(1),
         }
     }
 
@@ -130,35 +86,31 @@ impl Readiness {
         now - self.last_debt_at >= TIMEOUT && self.absence.as_ref().is_none_or(Absence::has_timed_out)
     }
 
-    /// Whether a debt, but those of one peer, keeps the node from being whole.
-    pub(super) fn is_owed(&self, now: Instant, except: Option<NodeKey>) -> bool {
-        self.debts.binds(now, self.is_vouched(), except)
+    /// Whether nothing and nobody holds the node up.
+    pub(super) fn has_no_doubt(&self, now: Instant) -> bool {
+        let is_vouched = self.is_vouched();
+        self.own_doubt(now, is_vouched) == 0
+            && !self.debts.binds(now, is_vouched, None)
+            && self.witnesses.values().all(|it| self.doubt_by(it, is_vouched) == 0)
     }
 
-    /// A peer need not wait for what the node is getting from that very peer, so it is left out of what it is told.
-    pub(super) fn doubt(&self, now: Instant, except: Option<NodeKey>) -> u8 {
-        if self.is_owed(now, except) { DOUBT_MAX } else { self.doubt_of_linked(now, except) }
-    }
-
-    fn doubt_of_linked(&self, now: Instant, except: Option<NodeKey>) -> u8 {
-        let (is_vouched, has_outbound) = (self.is_vouched(), self.has_outbound());
-        if self.witnesses.is_empty() || self.awaits_dials || self.has_lagged || self.is_full {
-            return DOUBT_MAX;
+    pub(super) fn own_doubt(&self, now: Instant, is_vouched: bool) -> u8 {
+        match is_vouched {
+            _ if self.witnesses.is_empty() || self.awaits_dials || self.has_lagged || self.is_full => DOUBT_MAX,
+            true => 0,
+            false => self.debts.last_doubt(now).saturating_sub(1),
         }
-        let is_shown_more =
-            |it: &Witness| it.is_trusted(has_outbound) && !it.is_covered_since_pause() && it.record.has_counts();
-        let doubt = |witness: &Witness| match self.absence {
-            Some(_) => witness.holds_up(is_vouched),
-            None if witness.is_binding => DOUBT_MAX,
-            None if is_shown_more(witness) => DOUBT_PAUSED,
+    }
+
+    pub(super) fn doubt_by(&self, it: &Witness, is_vouched: bool) -> u8 {
+        match self.absence {
+            Some(_) => it.holds_up(is_vouched),
+            None if it.is_binding => DOUBT_MAX,
+            None if it.is_trusted(self.has_outbound) && !it.is_covered_since_pause() && it.record.has_counts() => {
+                DOUBT_PAUSED
+            }
             None => 0,
-        };
-        let inherited = if is_vouched { 0 } else { self.debts.last_doubt(now).saturating_sub(1) };
-        self.witnesses
-            .values()
-            .filter(|witness| Some(witness.identity.key) != except)
-            .map(doubt)
-            .fold(inherited, u8::max)
+        }
     }
 
     /// A peer has said how it is fed.
@@ -172,25 +124,18 @@ impl Readiness {
         }
     }
 
-    /// The same of the node, if this peer has yet to be told of it.
-    pub fn unfed_news_for(&mut self, now: Instant, link: LinkId, doubt: u8) -> Option<u8> {
-        let key = self.witnesses.get(&link)?.identity.key;
+    /// The same of the node, for a peer that is told this doubt.
+    pub(super) fn unfed_for(&self, now: Instant, key: Option<NodeKey>, doubt: u8, grounds: &Grounds) -> u8 {
         // A peer that vouches ends the doubt, but a node that has just returned still waits for what inbound ones have shown.
-        let has_more = |it: &Witness| it.identity.key != key && it.record.lacks_count(now);
-        let awaits_others = || self.witnesses.values().any(has_more) || self.debts.binds(now, false, Some(key));
+        let awaits_others = || grounds.has_more.except(key) || self.debts.binds(now, false, key);
         let is_back = self.absence.is_some() && now - self.returned_at < TIMEOUT;
-        let is_waiting = || doubt > 1 || self.is_owed(now, Some(key)) || is_back && awaits_others();
-        let unfed = match !self.is_fit && is_waiting() || self.is_bound(Some(key)) {
+        let is_waiting = || doubt > 1 || self.debts.binds(now, grounds.is_vouched, key) || is_back && awaits_others();
+        match !self.is_fit && is_waiting() || self.is_being_filled || grounds.is_binding.except(key) {
             true => BEHIND,
             // That would only be its own word again.
-            false if self.are_all_behind() => 0,
+            false if self.unfed > 0 && self.are_all_behind() => 0,
             false => self.unfed,
-        };
-        let is_faint = unfed == 1 && self.witnesses.values().all(|it| !it.is_outbound() || it.unfed > 1);
-        let witness = self.witnesses.get_mut(&link)?;
-        witness.unfed_faint_since = is_faint.then(|| witness.unfed_faint_since.unwrap_or(now));
-        let has_stood = witness.unfed_faint_since.is_some_and(|since| now - since >= FAINT_TIME);
-        witness.tell_unfed(unfed + u8::from(has_stood))
+        }
     }
 
     /// A peer that would deny nothing itself says so, and nobody may on its word.
@@ -251,7 +196,7 @@ impl Readiness {
     /// An outbound peer has left, and may only be restarting. That does not feed the node, so its word counts a little longer.
     pub(super) fn keep_unfed(&mut self, now: Instant, witness: &Witness) {
         // Not that of every peer, or a large network would stay unfed for as long as nodes restart.
-        if witness.is_outbound() && self.unfed > 0 && (witness.is_doubting() || !self.has_outbound()) {
+        if witness.is_outbound() && self.unfed > 0 && (witness.is_doubting() || !self.has_outbound) {
             self.last_unfed = (self.unfed, now + RETURN_TIME);
         }
     }
@@ -269,7 +214,7 @@ impl Readiness {
 
     /// Whether it has outbound peers, and all say that they are whole.
     pub(super) fn are_outbound_whole(&self) -> bool {
-        self.has_outbound() && self.witnesses.values().all(|witness| !witness.is_outbound() || witness.doubt == 0)
+        self.has_outbound && self.witnesses.values().all(|witness| !witness.is_outbound() || witness.doubt == 0)
     }
 
     pub(super) fn is_vouched(&self) -> bool {

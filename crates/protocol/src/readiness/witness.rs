@@ -242,16 +242,6 @@ impl Witness {
         self.full_at.is_some()
     }
 
-    /// Returns the node's doubt if that is news to the peer.
-    pub fn tell(&mut self, doubt: u8) -> Option<u8> {
-        (std::mem::replace(&mut self.told, doubt) != doubt).then_some(doubt)
-    }
-
-    /// The same for how the node is fed.
-    pub fn tell_unfed(&mut self, unfed: u8) -> Option<u8> {
-        (std::mem::replace(&mut self.told_unfed, unfed) != unfed).then_some(unfed)
-    }
-
     /// Whether a slice is, for an absence or for a pause.
     pub fn is_open(&self, slice: Slice) -> bool {
         self.open.contains(slice) || self.open_since_pause.contains(slice)
