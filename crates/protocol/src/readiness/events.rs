@@ -186,6 +186,11 @@ impl Readiness {
         self.with(link, |it| it.delay.note_submissions(peer, submissions));
     }
 
+    /// A peer has said that it is stopping.
+    pub fn leaving(&mut self, link: LinkId) {
+        self.with(link, |it| it.is_leaving = true);
+    }
+
     /// Must come before each tick.
     pub fn waiting(&mut self, now: Instant, (link, peer): (LinkId, &Peer), waits: &Waits) {
         self.with(link, |it| {

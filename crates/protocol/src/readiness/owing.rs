@@ -126,7 +126,11 @@ impl Readiness {
         let stamps = SliceRange { start: Slice(0), end: if is_all_open { self.end } else { self.latest_stamp() } };
         let mut lasting = Debt::of(it, stamps.end);
         let is_trusted = it.is_trusted(self.has_outbound);
-        let lasts = if is_trusted || it.record.is_mute() { TIMEOUT } else { it.lag.supply_lasts(now) };
+        let lasts = match it.delay.spell {
+            None if it.is_leaving && !it.record.is_mute() => OVERDUE,
+            _ if is_trusted || it.record.is_mute() => TIMEOUT,
+            _ => it.lag.supply_lasts(now),
+        };
         let mut lapsing =
             Debt { lapses: Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS)), ..lasting.clone() };
         lasting.is_borne_out = it.is_borne_out || is_open && (self.fetched_at.is_some() || it.has_delivered);

@@ -46,6 +46,8 @@ pub(super) struct Witness {
     pub is_outvoted: bool,
     /// Its link is ending, and not by the node's choice.
     pub has_hung_up: bool,
+    /// It is stopping, so it admits nothing more, and hands what it holds to its outbound peers.
+    pub is_leaving: bool,
     /// It is stopping, and has seen the node hold all that it did. What it gains from then on is other nodes'.
     pub has_handed_over: bool,
     pub linked_at: Instant,

@@ -149,6 +149,7 @@ impl Barrier {
         }
         let Some(round) = &self.round else { return };
         for (link, peer) in links.iter() {
+            self.pauses.entry(link).and_modify(|it| it.review(peer));
             if !self.questions.contains_key(&link)
                 && self.pauses.get(&link).is_none_or(|it| it.is_over(context.now))
                 && let Some((queries, message)) = round.question(context.now, (link, peer), holdings)

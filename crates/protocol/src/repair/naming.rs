@@ -131,6 +131,9 @@ impl Naming {
         pulls: &Pulls,
     ) {
         let (now, is_inbound) = (context.now, !peer.is_outbound());
+        if !awaited.is_empty() {
+            self.peers.entry(link).and_modify(|it| it.pause.review(peer));
+        }
         let is_free = |it: &&mut Namer| it.question.is_none() && it.pause.is_over(now);
         let Some(namer) = self.peers.get_mut(&link).filter(is_free) else { return };
         if peer.repair.earned(now) + peer.flood.earned(now) > 0 {

@@ -28,7 +28,10 @@ impl Repair {
                 let of_that_run = links.iter().filter(|(_, peer)| Some((peer.link.key, peer.naming)) == run);
                 of_that_run.for_each(|(link, _)| self.readiness.handed_over(now, link));
             }
-            HandoverStep::Leaving => self.handover.iter_mut().for_each(|handover| handover.leaving(link)),
+            HandoverStep::Leaving => {
+                self.readiness.leaving(link);
+                self.handover.iter_mut().for_each(|handover| handover.leaving(link));
+            }
         }
     }
 

@@ -111,6 +111,18 @@ fn a_peer_that_is_frozen_or_has_been_wiped_causes_no_refusal() {
 }
 
 #[test]
+fn nor_does_one_that_has_been_frozen() {
+    let mut network = Network::mesh(4, |_, _| {});
+    network.load(&[BOB], 100, seconds(5));
+    network.pause(CAROL);
+    network.ask(ALICE, ALL);
+    network.load(&[BOB], 100, seconds(6));
+    network.resume(CAROL);
+    network.load(&[BOB], 100, seconds(8));
+    assert_eq!(network.await_answer(ALICE, ALL), Answer::Denied);
+}
+
+#[test]
 fn an_outbound_peer_that_will_not_say_stops_digests_for_half_a_minute() {
     let mut network = Network::new(&[&[], &[], &[ALICE, BOB]], |_, _| {});
     network.intercept(ALICE, |_, it| (!matches!(it, Message::Check(_))).then_some(it));
