@@ -59,6 +59,7 @@ Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`
 | [stuffed-slices](decisions/stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](decisions/unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md), [one-record-for-each-peer](decisions/one-record-for-each-peer.md), [where-a-node-runs](decisions/where-a-node-runs.md) | When a node may say that it has caught up |
+| [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](decisions/asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |

@@ -137,7 +137,7 @@ Ten trials were then added, from `bereft` to `bridged`. Each ran between one and
 
 | Trial | Found |
 |---|---|
-| `tumult` | [H32](../bugs/open/H32-all-wait-for-a-peer-that-was-behind.md), in one run of two: no node of eight gave a digest or a 404 again, though all were linked |
+| `tumult` | [H32](../bugs/closed/H32-all-wait-for-a-peer-that-was-behind.md), in one run of two: no node of eight gave a digest or a 404 again, though all were linked |
 | `absentee` | [W48](../bugs/closed/W48-backlog-that-comes-by-other-peers.md) |
 | `forsaken` | What is left of [T33](../bugs/open/T33-unproven-for-a-lifetime.md). Three of five survivors gave no 404 for any stamp within eight minutes, the present among them |
 | All with late stamps | A return then takes its whole timeout. A restarted node was ready after 3 s among 2 late stamps a second, 11 s among 10, and 32 s among 50 or 500. So these trials allow a minute, where their drafts allowed 30 s |

@@ -1,6 +1,6 @@
 # One record for each peer
 
-**Status:** current.
+**Status:** superseded in part by [every-difference](every-difference.md).
 
 Wrong denials were the largest family of bugs, and did not shrink case by case. A node denied *unless* one of many reasons for doubt was active. Each reason was noted only in some states
 or for some peers, ran out on a timer, or reached the API and not the peers. This turns that round, so that a forgotten case costs a 503.

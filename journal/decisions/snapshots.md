@@ -1,6 +1,6 @@
 # Proving that a dead peer held nothing more
 
-**Status:** current.
+**Status:** current, but for when a snapshot is asked for, which [has changed](every-difference.md#snapshots).
 
 What a peer has shown is owed after it has gone. But a fingerprint proves only the very same set, and a node that is catching up among late stamps never has that set.
 So a listener that died during a catch-up made the node refuse until expiry ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)).

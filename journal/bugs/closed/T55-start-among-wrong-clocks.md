@@ -21,7 +21,7 @@
   A final look 6 s after every return. In `churn.toml` with right clocks and a fault every 2 s, one node in a thousand was then ready without a payment that another fault had just let go of.
   Following only what is open, in a comparison for the sake of a cover, saved 3% of the fingerprints.
 - **Not tried:** Covering each peer anew at each step of its doubt. That is as sound, and needs no offers, but takes five covers of every link.
-- **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](../open/H32-all-wait-for-a-peer-that-was-behind.md).
+- **Left:** A dialler that leaves a debt in the first seconds still holds all nodes up [for 30 s](H32-all-wait-for-a-peer-that-was-behind.md).
 - **On 150 real nodes,** one run each: `a21c845d` passed, with 1.6 s at p99. `203d670a` **collapsed**, with 44 s and 66% `busy`, on a machine whose processors were held up now and then. With 8 links it passed.
 
 ## The second time

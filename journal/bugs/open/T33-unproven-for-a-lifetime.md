@@ -98,3 +98,8 @@ The audit's `forsaken` has 17%, and still shows the bug. Before, three of its fi
 In three runs of ten, a listener that had been full, and was started with room, left one old part of the tree unproven for 24 s after it was ready. Nothing was missing.
 In a traced run that was a debt, and its debtor was no linked peer: the one that came back was settled within 2 s. A full node keeps a debt for each peer, and the trial wipes some of those meanwhile.
 It ended by itself, most likely in the search's second round, which begins 15 s after the first. Which debtor it was, and why the first round failed, has not been traced. Nothing was tried.
+
+## Since every difference is kept
+
+[That change](../../decisions/every-difference.md) cured seeds 17, 1914 and 2669, a peer that dies just after its first answer, and `nor_one_that_leaves_in_its_first_seconds`. Seeds 7101319 and 7103210 came to fail: a difference that used to be dropped is now owed, and no guess proves it.
+A whole node takes no snapshots, so that is where it is likeliest now. It also covers what is left of H32, and a name that a known peer never delivers (T115).

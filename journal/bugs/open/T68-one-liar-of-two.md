@@ -13,3 +13,4 @@
   `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` is expected to fail.
 - **Not tried:** Dialling another in its place. A node with only two outbound peers mostly knows of no third, and with more, a mute one is outvoted.
 - **Wider since [W48's fix](../closed/W48-backlog-that-comes-by-other-peers.md),** as its cost. Any one outbound peer's claim leaves older stamps unproven for 30 s, or until they expire if it leaves meanwhile. The node hears the same from the only holder of a backlog.
+- **Since [the question decides](../../decisions/every-difference.md#leaving-linked-peers-to-the-question),** such a peer stops no 404 while it stays and answers, and both stories that were expected to fail pass. It still stops digests, and 404s once it has left. No test of those is expected to fail.

@@ -1,13 +1,13 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** fixed, in the end by [keeping every difference](#every-difference-is-kept). The two seeds that give a wrong `/readyz` are now part of [W187](../open/W187-ready-though-behind.md).
-- **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](W125-worlds-that-still-fail.md).
+- **State:** all known seeds are cured, in the end by [keeping every difference](#every-difference-is-kept). One form is open, with the two histories given there: `nor_should_one_be_whose_holder_has_only_seemed_to_be_behind` is expected to fail. The two seeds that give a wrong `/readyz` are now part of [W187](W187-ready-though-behind.md).
+- **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](../closed/W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
 
   | Seeds | Cause | Now |
   |---|---|---|
-  | 306972, 309021, 700878, 1701376 | A peer differed, and its next answer waited behind its own backlog. No count showed more, or others met it | Those stamps are [unresolved](W40-backlog-among-shared-payments.md#a-range-whose-hash-differs) |
+  | 306972, 309021, 700878, 1701376 | A peer differed, and its next answer waited behind its own backlog. No count showed more, or others met it | Those stamps are [unresolved](../closed/W40-backlog-among-shared-payments.md#a-range-whose-hash-differs) |
   | 600302 | A peer that left during a catch-up owed nothing of what it had shown in the flood's slices | It owes those counts too |
   | 1500031 | A range that had become the flood's while its answer was on the way was not entered at all | It is entered as the flood's |
   | 303976, 1700611 | A catch-up ceased to be unfed at its peer's word, since it ends with a last look. One that has timed out has none | That stays unfed until it has compared. A peer that has been written off is not waited for |
@@ -90,3 +90,6 @@ The judge now counts a repeated payment once, and 812879, 6012011 and 6013195 pa
 **Two histories.** One of several outbound peers shows a whole node a wide range that differs, or says that it is catching up and shows fewer in a slice. It delivers nothing, names nothing, and dies.
 In one history it was merely behind, which is how every newcomer looks. In the other a payment of its own hid there. The node reads the same in both. It refuses for 30 s, as long as the payment would need to come another way,
 and then answers. To refuse until expiry would let each listener that dies in its catch-up stop its diallers' digests for two hours.
+If the peer had said that it was stopping, and its answers were prompt, the wait is 2.5 s.
+
+Seed 7200864 was found later. A glance at the newest stamps dropped the older buckets of its answer unread. Glances are gone, and it passes.
