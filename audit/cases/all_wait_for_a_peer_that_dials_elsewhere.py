@@ -45,7 +45,7 @@ first.start()
 path = SlowProxy(lambda: first.address)
 dialler.start(path)
 debts = first.folder / "debts.txt"
-need(until(lambda: debts.exists() and "=" in debts.read_text(), 15), "the dialler described nothing")
+need(until(lambda: debts.exists() and "?" in debts.read_text(), 15), "the dialler described nothing")
 dialler.kill()
 time.sleep(1)
 second.start()

@@ -35,6 +35,8 @@ So the aim of half the lines was missed by far. Most of what is left is there be
 
 **A wrong guess:** that a difference should count whenever its peer has delivered there late. Among late stamps that never ends, and five stories failed.
 
+Of 10,000 fresh worlds after the deletions, one gave a wrong digest. In 7012224 a peer whose reads failed sent an empty batch and said Done, which [a real node does not](../bugs/closed/W81-receipt-for-a-body-left-out.md). Such a pull now proves nothing.
+
 ## Leaving linked peers to the question
 
 A node that has caught up gives a 404 although a linked peer binds or leaves the stamp unproven, if that peer says no itself. Such a peer is never excused or overruled.

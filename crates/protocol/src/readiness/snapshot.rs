@@ -237,7 +237,7 @@ mod tests {
                 all[first..first + end].iter().rev().for_each(|it| _ = ours.admit(it, START_MS));
             }
             let snapshot = Snapshots::new(at(0)).take(at(0), (&mut theirs, START_MS), &salt, (slices[0], usize::MAX));
-            let covered = covered(&mut ours, &salt, &snapshot.unwrap());
+            let (covered, _) = covered(&mut ours, &salt, &snapshot.unwrap());
             let lacking = slices.iter().position(|&slice| !covered.iter().any(|it| it.contains(slice)));
             assert_eq!((lacking, covered.len()), (hidden, if hidden == Some(1) { 2 } else { 1 }));
         }

@@ -54,7 +54,7 @@ impl Node {
     }
 
     fn gain(&mut self, now: Instant, link: LinkId) {
-        self.readiness.pulled(now, link, slice_before(1000), false);
+        self.readiness.pulled(now, link, slice_before(1000));
         self.readiness.delivered(now, link, slice_before(1000), true, false);
     }
 

@@ -67,6 +67,7 @@ cured! {
     a_holder_comes_back_and_dies_while_its_payment_is_being_pulled: 4000073,
     or_just_after_its_first_answer: 4002487,
     or_when_the_first_of_its_backlog_has_come: 6002889,
+    a_pull_whose_bodies_were_left_out_proves_nothing: 7012224,
     a_question_that_goes_round_a_ring_does_not_feed_a_node: 7003249,
     what_a_holder_showed_before_a_catch_up_began_is_owed_if_it_dies_in_that: 5002033,
     a_link_comes_up_just_before_a_node_is_ready: 700444,
