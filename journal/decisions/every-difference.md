@@ -22,7 +22,8 @@ Each of 28 rules was switched off in turn against the 306 quickest stories. Most
 
 | Rule | Without it | |
 |---|---|---|
-| Trials, awaited slices, the undescribed rest of a backlog, an overflowed record, a minority that binds if uncontested, or if turned away | Nothing is denied. Two seeds of T33 pass | Deleted |
+| Trials, bearing a peer out by what others bring, the undescribed rest of a backlog, an overflowed record, a minority that binds if uncontested, or if turned away | Nothing is denied. Two seeds of T33 pass | Deleted |
+| Covering a slice once just what the peer had has arrived | A node under load is ready later, which a rolling upgrade showed | Deleted, and put back |
 | The last look | 7 stories fail | Kept |
 | Waiting while the word "unfed" fades | 3 | Kept |
 | Old stamps by the flood, announced submissions, writing off a mute peer | 2 each | Kept |
@@ -66,6 +67,7 @@ A debt keeps 64 counts in place of 512, no outline, and each fingerprint once. B
 | Every difference kept | 5.6% | 5.6% | 10.5% | 1 |
 | And the question decides | 2.2% | 4.3% | 12.2% | 3 |
 | And one walk, snapshots on both links, and guessing from them | 2.5% | 2.3% | 10.9% | 1 |
+| And the two mends below | 2.1% | 2.0% | 2.4% | 0 |
 
 The second and third rows still let the question decide for a node that is unfed. The half minute of the heal, in which nodes do lack payments, has most of the refused 404s, so 99% is out of reach until that is shorter.
 Digests were also refused for 30 s after each clean restart, and after each pause. A peer that is stopping admits nothing more, and so differs. And an answer that had waited out a pause made its link rest for 20 s. Both are mended.

@@ -16,6 +16,8 @@ use crate::{Instant, LinkId, Pool, SliceRange};
 
 /// A peer that has so many more in one range has a backlog, and not a few misses or transactions in flight.
 const BACKLOG_FROM: u64 = 16;
+/// Each costs the reading of a slice, at most once.
+const AWAITED_MAX: usize = 64;
 
 /// The fingerprints in an answer or an offer of which the node may not hold all.
 #[derive(Default)]
@@ -130,6 +132,26 @@ impl Readiness {
         }
         self.look_ahead(now, link, &more);
         self.record_new_debt(now, &mut holdings.pool, link);
+    }
+
+    /// A peer had more in these slices when it answered a question that was sent then. If just that arrives, in whichever way, it
+    /// covers them. No later answer would while they keep gaining.
+    pub fn will_cover(
+        &mut self,
+        link: LinkId,
+        asked_at: Instant,
+        slices: impl Iterator<Item = (Slice, SliceFingerprint)>,
+    ) {
+        self.with(link, |it| {
+            let mut open = Vec::from_iter(slices.filter(|&(slice, _)| it.is_open(slice)));
+            // Pulls will cover a backlog. They do not go for the flood's slices, nor for what is in flight.
+            if open.len() > BACKLOG_FROM as usize {
+                open.retain(|(_, theirs)| theirs.is_in_flight);
+            }
+            open.retain(|(slice, _)| it.awaited.iter().all(|other| other.1 != *slice));
+            open.truncate(AWAITED_MAX - it.awaited.len());
+            it.awaited.extend(open.into_iter().map(|(slice, theirs)| (asked_at, slice, theirs.whole)));
+        });
     }
 
     /// A peer has refused part of a comparison, or is about to be replaced for its silence, so it may hold anything.

@@ -19,7 +19,7 @@ use super::unproven::Unproven;
 use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::range::FLOOD_TIME;
-use crate::wire::SliceFingerprint;
+use crate::wire::{Fingerprint, SliceFingerprint};
 use crate::{Instant, Pool, Salt, SliceRange};
 
 /// The doubt of a node with something open. It is also the longest chain of nodes that can wait for one holder.
@@ -88,6 +88,8 @@ pub(super) struct Witness {
     pub is_pull_spoilt: bool,
     pub record: Record,
     pub lag: Lag,
+    /// The open slices that are covered as of some time once just this has arrived.
+    pub awaited: Vec<(Instant, Slice, Fingerprint)>,
     /// The other peers that count outnumber those that have something overdue, were this one of them.
     pub is_minority: bool,
     pub is_stranger: bool,
@@ -228,6 +230,17 @@ impl Witness {
         self.open.expire_before(holdings.span().start);
         self.open_since_pause.expire_before(holdings.span().start);
         self.record.tick(now, holdings, &self.salt, view);
+        self.awaited.retain(|&(as_of, slice, _)| now - as_of <= TIMEOUT && holdings.span().contains(slice));
+        for (as_of, slice, theirs) in
+            Vec::from_iter(self.awaited.extract_if(.., |(_, slice, it)| holdings.pool.count(*slice) >= it.count))
+        {
+            if self.is_open(slice)
+                && !holdings.is_stuffed(slice)
+                && Unproven::of_slice(self.salt, slice, theirs).is_met(holdings, &mut 1)
+            {
+                self.close(as_of, as_of, vec![SliceRange::of_slice(slice)]);
+            }
+        }
         // Once it is whole, its counts show whatever it has more.
         self.hiding_until.take_if(|until| now >= *until || self.doubt == 0);
         self.full_at = if holdings.is_full() { Some(now) } else { self.full_at.filter(|&at| now - at < TIMEOUT) };
