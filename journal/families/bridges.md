@@ -1,0 +1,9 @@
+# Bridges
+
+Two bridges made two transactions of one legacy payment, or one dropped it.
+
+**How it went.** The stamp depended on when and where a payment was wrapped ([W92](../bugs/closed/W92-bridge-with-a-clock-a-minute-out.md), [W119](../bugs/closed/W119-right-clocks-double-late-payments.md), [W137](../bugs/closed/W137-healed-payments-come-back-doubled.md), [W189](../bugs/closed/W189-wallet-ahead-doubles.md)), and a wrong clock dropped payments ([L20](../bugs/closed/L20-bridge-and-a-wrong-clock.md)). A bridge also missed its node's restarts ([L19](../bugs/closed/L19-bridge-misses-a-restart.md), [L31](../bugs/closed/L31-slow-answer-hides-a-restart.md)).
+
+**What it taught.** Parties that cannot talk agree only on a function of the payment alone.
+
+**What ended it.** [The envelope no longer depends on a clock](../decisions/bridge-without-a-clock.md).
