@@ -200,7 +200,9 @@ impl Pulls {
         let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
             let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
-            claim.waited >= claim_timeout(peer) || claim.is_newest && is_held_up && !self.is_bringing(slice)
+            // A node that is behind is slow itself, and an early hedge would only add to what it has to read.
+            let is_pressing = claim.is_newest && terms.pace != Pace::Behind;
+            claim.waited >= claim_timeout(peer) || is_pressing && is_held_up && !self.is_bringing(slice)
         };
         let takes_newest = terms.pace != Pace::Behind && holdings.orphans.takes_newest(link);
         let passes_limit = takes_newest && !holdings.orphans.has_overflowed(link);
