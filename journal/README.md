@@ -80,6 +80,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [custody](decisions/custody.md) | Do not infer delivery. Acknowledge it |
 | [flood](decisions/flood.md), [push](decisions/push.md) | Two upstream peers are enough; and a tree that pushes bodies is fast, but fragile |
 | [gaps-in-the-flood](decisions/gaps-in-the-flood.md) | One-way subscriptions fail in a network that grew node by node |
+| [one-walk](decisions/one-walk.md) | One comparison for each link, in which a difference counts only once it has outlived the flood |
 | [wrong-clocks](decisions/wrong-clocks.md), [stragglers](decisions/stragglers.md) | No waiting time makes a slice final |
 | [healing](decisions/healing.md) | Work that grows with a backlog feeds on itself |
 | [repair](decisions/repair.md) | Which end decodes, and which lists |

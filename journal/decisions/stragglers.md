@@ -1,5 +1,7 @@
 # In a large network, the repair raced the flood
 
+*Superseded in part by [one walk](one-walk.md), which changes how transactions in flight are told from misses.*
+
 **Status:** superseded.
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`.

@@ -1,5 +1,7 @@
 # Finding a miss when every comparison differs
 
+*Superseded in part by [one walk](one-walk.md), which changes how transactions in flight are told from misses.*
+
 **Status:** superseded.
 
 > **Of the first design.** This code is gone, and can be read at `d40050c`. Now [a pull](estimating.md) settles each slice, and differences that may only be in flight have one small token bucket.

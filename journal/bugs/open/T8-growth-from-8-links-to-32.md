@@ -1,6 +1,6 @@
 # T8: overhead grows by over 30% from 8 links to 32
 
-- **State.** Open, and smaller than it was. With wrong clocks it is under the limit over whole rounds of sweeps, but not over the test's 10 s.
+- **State.** Open without the flood: 15.0 B at 8 links and 32.4 B at 32, at nodes that only dial. With wrong clocks, [one walk](../../decisions/one-walk.md) gives 6.09 and 6.66 B. That is 9%, but because 8 links have become dearer, and not 32 cheaper. The glances and sweeps below are gone.
 - **How it showed.** With every client's clock wrong, overhead at nodes that only dial grew by 47% in the test's run, and [the sweeps](../closed/N9-old-stamps-hide-a-backlog.md) made that 85%. In `peak.toml` it is under 1%.
 - **Cause.** Late stamps are always in flight in the newest zone, so every look at it was answered slice by slice, and 32 links make three times as many looks as 8. A node with 32 links also makes a third more sweeps.
   And late stamps end the agreement of all peers at once, so all those sweeps come within 3 s of each 12, and the test's 10 s have a whole round.
@@ -11,7 +11,7 @@
   | The test's 10 s | 4.43 B | 6.35 B | 43% |
   | Two whole rounds of 12 s | 5.14 B | 6.31 B | 23% |
 
-- **Test.** `overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong` and `overhead_does_not_grow_with_the_links_without_the_flood`, which are expected to fail, and `protocol: glances.rs`.
+- **Test.** `overhead_does_not_grow_with_the_links_when_every_clients_clock_is_wrong` passes. `overhead_does_not_grow_with_the_links_without_the_flood` is expected to fail.
 - **Left.** In `sim-uneven.toml` at 120 nodes, those that only dial pay 5% less with 32 links on seed 1001, and 49 to 61% more on 1002: up to 4.5 B in place of 2.8. There a quarter of the echoes list the newest zone by slices, though
   next to nothing is pulled. Why they differ has not been traced. Without the flood it is 81% in the test. In a run of 90 nodes, 32 links made twice the pulls and five times the first-hop announcements. No fix has been tried for either.
 - **Cost.** While late stamps are in flight, a lone miss is found 750 ms and a round trip later.

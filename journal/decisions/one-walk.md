@@ -1,0 +1,40 @@
+# One walk, in which a difference counts once it has outlived the flood
+
+## The problem
+
+A child may not be stamped before its parent. So once a busy wallet has spent a payment from a fast clock, all that it pays for up to two minutes
+has that one stamp. On real nodes with no fault, that cost 398 B of overhead a transaction (660 B at the worst), and 1 to 5% of questions were refused.
+
+A trace showed why. A slice that keeps gaining never has the same fingerprint at two nodes, so it was pulled. The pull was sized by a count that was already stale,
+and fell back to a filter in pages. A page brought a child without its parent. The cure for that orphan was to have the whole slice sent again.
+
+Behind that lay one flaw in four places. Comparisons, sweeps, glances and the handover each went by *stamps* to tell what the flood was still carrying, and each had its own patch for where that fails.
+
+## What was done
+
+| Change | Its own gain |
+|---|---|
+| "Mend a busy slice without sending it again": a sketch is sized by what is in flight, its answer leaves that out (`Landed`), and a pull no longer keeps the flood out of a future slice | 398 B to 27 B on real nodes, and no refusals |
+| "Compare with each peer by one walk": one `Reconciler` for each link, with [parities](../../docs/protocol.md#fingerprints) | 14.7 B to 12.4 B in the story of busy wallets, which cost 5.2 B with their own stamps. [T50](../bugs/open/T50-thin-backlog-by-round-trips.md) and two seeds of the oracle are cured |
+
+It saved next to no code: 2,136 lines came and 2,208 went. Checks still have a comparison of their own.
+
+RESULTS
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Withhold from a pull's answer all that was admitted lately, by its position | That withheld what had itself just been pulled, and a story got a wrong 404. Only what the flood or a client brought is in flight |
+| A sketch of the last arrivals in each answer | Four bytes for each that may differ, where a parity takes two bits for each in flight. Not built |
+| Sums without a salt, shared by all links | Anyone could forge a collision. Not built |
+| No passes by listeners on inbound links | It weakens the bound on repair |
+| In the store, a filter of each second's IDs, and no summaries of slices that are still gaining | Built, and left out. Leaving out the summaries broke two tests of how much a reopened store reads. The gain was not measured |
+
+## What is left
+
+- **Wrong clocks cost too much CPU.** The guess that comparing was most of it was wrong. Beside 20,700 samples of the usual work, a profile had 6,000 more in the store's look-ups, 3,000 in parities, 2,800 in the tables of what was seen and 1,300 in the compactor.
+- **The first seconds of an inherited stamp.** A node that has yet to receive any asks by the tree, which has no parity, and then pulls by filters for a second. That is 3.4 B of the story's 12.4.
+- **[Growth with the links](../bugs/open/T8-growth-from-8-links-to-32.md)** without the flood.
+- **Starved nodes.** When the flood is over 2 s late, all of it counts as in flight. Solving parities took 13% of the samples of one heal that collapsed on too few cores. No run without them was made.
+- A parity has room for 38,000 arrivals a second in one bucket. Nothing here was run at 100,000 tx/s.
