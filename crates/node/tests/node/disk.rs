@@ -34,7 +34,7 @@ pub fn holding(transactions: &[Transaction]) -> TestNode {
     let node = TestNode::start(|config| config.max_pool_size = 4 << 20);
     eventually("they are accepted", || submit_all(&node, transactions).iter().all(|code| code == "accepted"));
     // Only an index holds IDs.
-    eventually("a segment is sealed", || find(&oldest_segment(&node.config), &transactions[0].id().hash).is_some());
+    eventually("a segment is sealed", || find(&node.config, &transactions[0].id().hash).is_some());
     node.restart(|_| {})
 }
 
@@ -62,15 +62,18 @@ pub fn oldest_segment(config: &Config) -> PathBuf {
     files.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).min().unwrap()
 }
 
-fn find(file: &Path, wanted: &[u8]) -> Option<u64> {
-    fs::read(file).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted).map(|offset| offset as u64)
+/// The oldest segment's file, and where it has these bytes. The compactor may rename it before it is opened.
+fn find(config: &Config, wanted: &[u8]) -> Option<(fs::File, u64)> {
+    let open = || fs::File::options().read(true).write(true).open(oldest_segment(config));
+    let (mut file, mut bytes) = (open().or_else(|_| open()).unwrap(), Vec::new());
+    file.read_to_end(&mut bytes).unwrap();
+    Some((file, bytes.windows(wanted.len()).position(|it| it == wanted)? as u64))
 }
 
 /// Of one in the oldest segment.
 pub fn damage(node: &TestNode, victim: &Transaction) {
-    let segment = oldest_segment(&node.config);
-    let offset = find(&segment, victim.payload()).unwrap();
-    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 32], offset).unwrap();
+    let (segment, offset) = find(&node.config, victim.payload()).unwrap();
+    segment.write_all_at(&[0; 32], offset).unwrap();
 }
 
 pub fn status_of(node: &TestNode, transaction: &Transaction) -> u16 {

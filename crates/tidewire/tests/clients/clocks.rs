@@ -57,6 +57,8 @@ async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_on
     assert!(node.client().transaction(&id).await.is_err_and(|error| error.to_string().contains("in dispute")));
     second.restart();
     until_status(&second, "transactions", |count| count == 1).await;
+    // A peer can fetch before the node has had its first answer, which tells the time.
+    until_status(&node, "links", |links| (0..2).all(|link| links[link]["round_trip_ms"].is_number())).await;
     assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
 }
 
