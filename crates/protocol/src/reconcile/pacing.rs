@@ -95,6 +95,10 @@ impl Pacing {
         now < self.delivering_until
     }
 
+    pub fn may_start_over(&self, now: Instant) -> bool {
+        self.is_delivering(now) && now - self.began_at >= SHORT_ROUND
+    }
+
     pub fn lied(&mut self) {
         self.lies = (self.lies + 1).min(LIES_MAX);
     }

@@ -348,8 +348,11 @@ impl Reconciler {
     }
 
     /// Gives it up if what the peer `owed` has stood still for too long. Returns whether that is to be forgiven.
-    pub fn give_up_if_stalled(&mut self, now: Instant, owed: usize) -> bool {
-        self.pacing.has_stalled(now, owed) && (self.abandon(), true).1
+    ///
+    /// One that `has_passed_parents` can only bring orphans, for which there is no room. It starts over much sooner.
+    pub fn give_up_if_stalled(&mut self, now: Instant, owed: usize, has_passed_parents: bool) -> bool {
+        let is_in_vain = has_passed_parents && self.pacing.may_start_over(now);
+        (self.pacing.has_stalled(now, owed) || is_in_vain) && (self.abandon(), true).1
     }
 
     /// The peer has claimed some slices, and then said that there was nothing to send.

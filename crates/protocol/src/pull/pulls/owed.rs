@@ -42,6 +42,10 @@ impl Pulls {
         quarters.sum::<usize>().div_ceil(4)
     }
 
+    pub fn first_owed_by(&self, link: LinkId) -> Option<Slice> {
+        self.sources.get(&link)?.claims.iter().find(|(_, claim)| claim.is_owed).map(|(&slice, _)| slice)
+    }
+
     /// Makes them claims like any other.
     pub fn forgive(&mut self, link: LinkId) {
         let Some(Source { claims, open, .. }) = self.sources.get_mut(&link) else { return };
