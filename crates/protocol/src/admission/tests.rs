@@ -1,53 +1,44 @@
 use super::*;
-use crate::LinkId;
-use crate::testing::{Bench, items, ms};
+use crate::testing::{ALICE, Bench, items, ms};
 
-fn is_open_after(is_behind: bool, votes: u64, peers: u64) -> bool {
-    let (mut bench, mut admission) = (Bench::new(peers), Admission::new());
-    let voters: Vec<LinkId> = bench.links.iter().map(|(link, _)| link).take(votes as usize).collect();
-    voters.into_iter().for_each(|link| bench.peer(link).backpressure.sees_overload = true);
-    let symptom = if is_behind { Symptom::Severe } else { Symptom::None };
-    admission.tick(&mut bench.context, &bench.links, symptom, Load::default());
-    admission.is_open()
-}
+const CALM: Signs = Signs { is_lagging: false, is_behind: false, lateness: 0.0, receipts_late_by: Duration::ZERO };
+const LAGGING: Signs = Signs { is_lagging: true, ..CALM };
+const BEHIND: Signs = Signs { is_behind: true, ..LAGGING };
 
-#[test]
-fn it_closes_only_if_nearly_all_peers_see_overload_and_the_node_does_too() {
-    assert!(!is_open_after(true, 32, 32));
-    assert!(is_open_after(false, 32, 32) && is_open_after(true, 17, 32) && is_open_after(true, 0, 0));
-}
-
-/// Eight outbound peers, that pass on what strangers have told them.
-struct Hearsay {
+/// A node whose outbound peers report what the test tells them to.
+struct Node {
     bench: Bench,
     admission: Admission,
-    load: Load,
 }
 
-impl Hearsay {
-    fn new() -> Self {
-        Self { bench: Bench::new(8), admission: Admission::new(), load: Load::default() }
+impl Node {
+    /// Its clients have been submitting so many a second.
+    fn new(peers: u64, usual: usize) -> Self {
+        let mut node = Self { bench: Bench::new(peers), admission: Admission::default() };
+        node.refused(15, usual, CALM);
+        node
     }
 
-    fn sound(&mut self, sees_overload: bool) {
-        (1..=8).for_each(|link| self.bench.peer(LinkId(link)).backpressure.sees_overload = sees_overload);
+    fn receive(&mut self, link: LinkId, gauge: Gauge, lacks: impl FnMut(&TransactionId) -> bool) {
+        self.admission.receive(&mut self.bench.context, (link, self.bench.links.get(link).unwrap()), gauge, lacks);
+    }
+
+    /// So many of them report this delay, and the least fair rate.
+    fn report(&mut self, peers: u64, delay_ms: u16) {
+        let report = Gauge::Report(Congestion { delay_ms, fair_rate: 1 });
+        (1..=peers).for_each(|link| self.receive(LinkId(link), report.clone(), |_| false));
     }
 
     /// How many are refused in so many seconds, if so many of 1 kB are submitted a second.
-    fn refused(&mut self, seconds: usize, rate: usize, symptom: Symptom) -> usize {
-        let (Self { bench, admission, load }, mut refused) = (self, 0);
+    fn refused(&mut self, seconds: usize, rate: usize, signs: Signs) -> usize {
+        let (Self { bench, admission }, mut refused) = (self, 0);
         let entry = Entry { size: 1000, ..items(1)[0].entry };
         for _ in 0..seconds * 20 {
             bench.pass(ms(50));
-            admission.tick(&mut bench.context, &bench.links, symptom, *load);
-            for _ in 0..rate / 20 {
-                admission.submitted(bench.now(), admission.is_open());
-                if admission.is_open() {
-                    admission.admitted(bench.now(), &entry);
-                    admission.accepted();
-                } else {
-                    refused += 1;
-                }
+            admission.tick(&mut bench.context, &bench.links, signs);
+            match admission.is_open() {
+                true => (0..rate / 20).for_each(|_| admission.admitted(bench.now(), &entry, true, false)),
+                false => refused += rate / 20,
             }
         }
         refused
@@ -55,163 +46,106 @@ impl Hearsay {
 }
 
 #[test]
+fn a_surge_is_held_back_only_if_two_in_three_outbound_peers_report_a_delay() {
+    let is_held_back = |(reports, peers)| {
+        let mut node = Node::new(peers, 1000);
+        node.report(reports, 5000);
+        node.refused(5, 5000, BEHIND) > 0
+    };
+    assert_eq!([(32, 32), (22, 32), (21, 32), (1, 2), (1, 1), (0, 0)].map(is_held_back), [true, true, false, false, false, false]);
+}
+
+#[test]
+fn peers_without_the_feature_report_by_their_flag() {
+    let mut node = Node::new(8, 1000);
+    for link in (1..=8).map(LinkId) {
+        let peer = node.bench.peer(link);
+        (peer.features, peer.backpressure.sees_overload) = (Features::ALL.without(Features::GAUGE), true);
+    }
+    assert!(node.refused(5, 5000, CALM) > 15_000);
+}
+
+#[test]
 fn hearsay_never_costs_clients_their_usual_rate_however_it_is_timed_and_borne_out() {
-    for symptom in [Symptom::Pulling, Symptom::Mild] {
-        let mut node = Hearsay::new();
-        node.refused(15, 1000, Symptom::None);
+    for signs in [CALM, LAGGING] {
+        let mut node = Node::new(8, 1000);
         for (on, off) in [(60, 1), (19, 1), (3, 3), (10, 20), (19, 1), (19, 1)] {
-            node.sound(true);
-            assert_eq!(node.refused(on, 1000, symptom), 0);
-            node.sound(false);
-            assert_eq!(node.refused(off, 1000, symptom), 0);
+            node.report(8, u16::MAX);
+            assert_eq!(node.refused(on, 1000, signs), 0);
+            node.report(8, 0);
+            assert_eq!(node.refused(off, 1000, signs), 0);
         }
     }
 }
 
 #[test]
 fn hearsay_that_began_under_a_light_flood_holds_back_no_rise() {
-    let mut node = Hearsay::new();
-    node.refused(15, 100, Symptom::None);
-    node.sound(true);
-    assert_eq!(node.refused(1, 100, Symptom::Pulling) + node.refused(30, 5000, Symptom::Pulling), 0);
+    let mut node = Node::new(8, 100);
+    node.report(8, 5000);
+    assert_eq!(node.refused(1, 100, CALM) + node.refused(30, 5000, CALM), 0);
 }
 
 #[test]
 fn hearsay_holds_a_surge_back_but_not_for_good() {
-    let mut node = Hearsay::new();
-    node.refused(15, 1000, Symptom::None);
+    let mut node = Node::new(8, 1000);
     let mut round = || {
-        node.sound(true);
-        let refused = node.refused(15, 5000, Symptom::Pulling);
-        node.sound(false);
-        refused + node.refused(1, 5000, Symptom::Pulling)
+        node.report(8, u16::MAX);
+        let refused = node.refused(15, 5000, CALM);
+        node.report(8, 0);
+        refused + node.refused(1, 5000, CALM)
     };
     let refused = [(); 5].map(|()| round());
     assert!(refused[0] > 40_000 && refused[4] == 0, "{refused:?}");
 }
 
-#[test]
-fn outbound_peers_that_are_behind_themselves_leave_no_reserve() {
-    let mut node = Hearsay::new();
-    node.refused(15, 100, Symptom::None);
-    node.sound(true);
-    (1..=6).for_each(|link| node.bench.peer(LinkId(link)).backpressure.is_behind = true);
-    assert_eq!(node.refused(30, 100, Symptom::Pulling), 3000);
-}
-
-/// A node whose clients submit 1,000 a second, until a surge of five times that shuts it for so many seconds.
-fn after_an_overload(seconds: usize) -> Hearsay {
-    let mut node = Hearsay::new();
-    node.refused(15, 1000, Symptom::None);
-    node.refused(1, 5000, Symptom::None);
-    node.sound(true);
-    node.refused(seconds, 5000, Symptom::Severe);
-    node.sound(false);
+/// The network has stopped carrying the usual 1,000 a second, and the node is behind itself.
+fn after_a_collapse() -> Node {
+    let mut node = Node::new(8, 1000);
+    node.report(8, 6000);
+    node.refused(20, 1000, BEHIND);
     node
 }
 
 #[test]
-fn the_reserve_and_the_throttle_do_not_add_up() {
-    let mut node = after_an_overload(10);
-    node.refused(5, 5000, Symptom::None);
-    let accepted = 25_000 - node.refused(5, 5000, Symptom::None);
-    assert!((5000..10_000).contains(&accepted), "{accepted}");
-}
-
-#[test]
-fn a_backlog_is_being_behind_only_for_a_while_after_an_overload() {
-    let is_behind_after = |mut node: Hearsay, seconds| {
-        node.load.backlog = 50_000.0;
-        node.refused(seconds, 1000, Symptom::None);
-        node.admission.backpressure.is_behind
-    };
-    assert!(is_behind_after(after_an_overload(1), 5));
-    assert!(!is_behind_after(after_an_overload(1), 35) && !is_behind_after(Hearsay::new(), 5));
-}
-
-#[test]
-fn one_dialler_that_is_behind_raises_the_alarm_only_for_a_while_after_an_overload() {
-    let sees_overload_after = |mut node: Hearsay, seconds| {
-        let dialler = node.bench.peer(LinkId(8));
-        (dialler.link.dialled, dialler.backpressure.is_behind) = (None, true);
-        node.refused(seconds, 1000, Symptom::None);
-        node.admission.backpressure.sees_overload
-    };
-    assert!(sees_overload_after(after_an_overload(1), 5));
-    assert!(!sees_overload_after(after_an_overload(1), 65) && !sees_overload_after(Hearsay::new(), 5));
-}
-
-#[test]
-fn a_full_uplink_is_a_vote_and_shuts_the_node_only_if_its_peers_vote_too_and_one_is_behind() {
-    let mut node = Hearsay::new();
-    node.load.is_uplink_full = true;
-    assert_eq!(node.refused(15, 1000, Symptom::None), 0);
-    assert_eq!(node.admission.backpressure, Backpressure { is_behind: false, sees_overload: true });
-    node.sound(true);
-    assert_eq!(node.refused(30, 1000, Symptom::Mild), 0);
-    node.bench.peer(LinkId(1)).backpressure.is_behind = true;
-    assert_eq!(node.refused(1, 1000, Symptom::None), 1000);
+fn a_delay_that_the_node_sees_itself_and_that_does_not_fall_leaves_no_reserve() {
+    assert!(after_a_collapse().refused(10, 1000, BEHIND) > 9800);
 }
 
 #[test]
 fn hearsay_after_a_real_overload_does_not_keep_clients_below_their_usual_rate() {
-    let mut node = after_an_overload(15);
-    node.refused(1, 1000, Symptom::None);
-    node.sound(true);
-    node.refused(8, 1000, Symptom::Pulling);
-    assert_eq!(node.refused(30, 1000, Symptom::Pulling), 0);
+    let mut node = after_a_collapse();
+    node.refused(8, 1000, CALM);
+    assert_eq!(node.refused(30, 1000, CALM), 0);
 }
 
 #[test]
-fn an_alarm_soon_after_an_overload_is_heeded_however_light_the_flood() {
-    let mut node = Hearsay::new();
-    node.refused(15, 100, Symptom::None);
-    node.refused(3, 300, Symptom::None);
-    node.sound(true);
-    node.refused(1, 300, Symptom::Severe);
-    node.sound(false);
-    node.refused(8, 300, Symptom::None);
-    node.sound(true);
-    let accepted = 3000 - node.refused(10, 300, Symptom::Pulling);
-    assert!((1000..1500).contains(&accepted), "{accepted}");
+fn a_hiccup_leaves_no_limit_behind() {
+    let mut node = Node::new(8, 1000);
+    node.report(8, 5000);
+    assert!(node.refused(1, 5000, BEHIND) > 0);
+    node.report(8, 0);
+    assert_eq!(node.refused(5, 5000, CALM), 0);
 }
 
 #[test]
-fn a_flood_that_lags_is_an_overload_only_if_it_has_risen() {
-    let sees_overload = |rates: [usize; 2]| {
-        let mut node = Hearsay::new();
-        (node.bench.context.config.listens, node.load.admitted) = (true, 1000.0);
-        node.refused(30, 1000, Symptom::None);
-        rates.map(|rate| {
-            node.load.admitted = rate as f64;
-            node.refused(1, rate, Symptom::Mild);
-            node.admission.backpressure.sees_overload
-        })
+fn a_node_that_waits_for_a_processor_bears_less_delay() {
+    let refused = |lateness| {
+        let mut node = Node::new(2, 1000);
+        node.report(2, 1100);
+        node.refused(5, 5000, Signs { lateness, ..CALM })
     };
-    assert!(sees_overload([1600, 1600])[1]);
-    assert_eq!(sees_overload([1000, 1000]), [false; 2]);
-}
-
-/// Whether a node says that it is behind, after a while at so many submissions a second.
-fn says_behind(rate: usize, symptom: Symptom, load: Load) -> bool {
-    let mut node = Hearsay::new();
-    node.load = Load { admitted: rate as f64, ..load };
-    node.refused(3, rate, symptom);
-    node.admission.backpressure.is_behind
+    assert!(refused(0.1) == 0 && refused(0.4) > 0);
 }
 
 #[test]
-fn a_node_that_is_starved_of_processor_time_is_behind_as_soon_as_the_flood_or_a_receipt_is_late() {
-    let starved = Load { lateness: 0.4, ..Load::default() };
-    assert!(says_behind(1000, Symptom::Mild, starved));
-    assert!(says_behind(1000, Symptom::None, Load { is_receipt_overdue: true, ..starved }));
-    assert!(!says_behind(1000, Symptom::None, starved));
-}
-
-#[test]
-fn but_not_for_one_pause_or_under_a_light_flood_or_in_a_catch_up() {
-    let starved = Load { lateness: 0.4, is_receipt_overdue: true, ..Load::default() };
-    assert!(!says_behind(1000, Symptom::Mild, Load { lateness: 0.1, ..starved }));
-    assert!(!says_behind(100, Symptom::Mild, starved));
-    assert!(!says_behind(1000, Symptom::Mild, Load { pulled: 500.0, ..starved }));
+fn samples_cost_only_so_many_lookups() {
+    let (mut node, mut lookups) = (Node::new(1, 0), 0.0);
+    let sample = Gauge::Sample(items(Gauge::SAMPLED_MAX).iter().map(|item| item.entry.id).collect());
+    for _ in 0..10_000 {
+        node.receive(ALICE, sample.clone(), |_| {
+            lookups += 1.0;
+            false
+        });
+    }
+    assert_eq!(lookups, LOOKUPS_MAX);
 }

@@ -60,7 +60,7 @@ impl World {
     }
 
     /// Of a transaction that has been made, or of none.
-    fn any_id(&mut self) -> TransactionId {
+    pub fn any_id(&mut self) -> TransactionId {
         let made = self.forged.choose(&mut self.random).map(|it| *it.id()).filter(|_| self.chance(700));
         made.unwrap_or_else(|| TransactionId { created_ms: self.stamp(), hash: self.random.random() })
     }

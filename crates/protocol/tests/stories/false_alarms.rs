@@ -49,6 +49,21 @@ fn nor_do_strangers_that_also_say_that_they_are_behind() {
     assert_eq!(refused(true), 0.0);
 }
 
+/// Their own lines carry a fifth of the flood, and they are most of the listeners' inbound peers.
+#[test]
+fn nor_do_strangers_that_really_are_under_a_heavy_flood() {
+    let (mut network, listeners) = (Network::mesh(4, |_, _| {}), [0, 1, 2, 3]);
+    network.load_with(&listeners, 1500, seconds(15), payment);
+    for _ in 0..6 {
+        let stranger = network.join(Config { discovers: false, ..Config::default() }, &listeners);
+        network.limit_downlink(stranger, 120_000);
+    }
+    let is_alarm = |it: &Message| matches!(it, Message::Backpressure(word) if word.sees_overload);
+    let alarms = network.overhear(ALICE, move |_, message| is_alarm(message));
+    network.load_with(&listeners, 1500, seconds(30), payment);
+    assert!(!alarms.take().is_empty(), "they were not noticed");
+}
+
 /// The stranger claims a million, and bears that out with a few valid transactions for each pull.
 #[test]
 fn a_strangers_claims_do_not_keep_a_node_saying_that_it_is_behind() {
@@ -60,6 +75,11 @@ fn a_strangers_claims_do_not_keep_a_node_saying_that_it_is_behind() {
     let said = network
         .overhear(slow, move |to, it| to == stranger && matches!(it, Message::Pull(_) | Message::Backpressure(_)));
     network.load_with(&[0, 1, 2, 3, 4, 5, 6], 2000, seconds(10), payment);
+    for _ in 0..20 {
+        if network.events(slow, Event::FellBehind) == 0 {
+            network.load_with(&[0, 1, 2, 3, 4, 5, 6], 2000, seconds(1), payment);
+        }
+    }
     let mut words = Vec::new();
     for _ in 0..200 {
         network.forge(stranger, slow, false_offer(network.now_ms()));

@@ -1,8 +1,8 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Backpressure, Outcome, Parts, Pull};
-use tidewire_protocol::{Busy, Config, Event, Message, Traffic};
+use tidewire_protocol::wire::{Backpressure, Congestion, Features, Gauge, Outcome, Parts, Pull};
+use tidewire_protocol::{Busy, Config, Event, Message, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{never_announce, pull_everything};
@@ -17,6 +17,10 @@ fn network_with_follower() -> (Network, usize) {
     let follower = network.join(Config { discovers: false, ..Config::default() }, &LISTENERS);
     network.run_for(seconds(5));
     (network, follower)
+}
+
+fn report(delay_ms: u16) -> Message {
+    Message::Gauge(Gauge::Report(Congestion { delay_ms, fair_rate: 1 }))
 }
 
 /// A transaction of the usual 400 bytes.
@@ -151,11 +155,53 @@ fn a_network_that_is_offered_twice_what_it_carries_turns_clients_away_and_delive
     network.load(&LISTENERS, 500, seconds(5));
 }
 
+/// Six listeners, and six nodes that dial them all and whose lines carry 2,000 payments a second. Eleven of them take 100 a second,
+/// and Alice is then offered 4,000 for 40 s. Returns the share that the others refuse, and how many are accepted in all.
+fn beside_a_flood(is_older: fn(usize) -> bool) -> (f64, usize) {
+    let features = |node| if is_older(node) { Features::ALL.without(Features::GAUGE) } else { Features::ALL };
+    let mut network = Network::mesh(6, |node, config| config.features = features(node));
+    for node in 6..12 {
+        network.join(Config { discovers: false, features: features(node), ..Config::default() }, &LISTENERS[..6]);
+        network.limit_downlink(node, 800_000);
+    }
+    let (nodes, mut refused) = (Vec::from_iter(0..12), 0);
+    network.load_with(&nodes[1..], 1100, seconds(15), payment);
+    let accepted = assert_in_time(&mut network, (40, seconds(15)), &nodes, |network| {
+        let mut accepted = Vec::new();
+        for _ in 0..100 {
+            for node in [ALICE; 40].into_iter().chain(1..12) {
+                let payment = payment(network);
+                let ticket = network.submit(node, &payment);
+                match network.verdict(ticket) {
+                    Some(Verdict::Held) => accepted.push(payment),
+                    _ => refused += u32::from(node != ALICE),
+                }
+            }
+            network.run_for(milliseconds(10));
+        }
+        accepted
+    });
+    (f64::from(refused) / (40.0 * 1100.0), accepted.len())
+}
+
+#[test]
+fn one_origin_that_floods_the_network_is_held_back_and_the_others_are_not() {
+    let (refused, accepted) = beside_a_flood(|_| false);
+    assert!(refused < 0.01 && accepted > 40 * 1600, "the others refused {refused}, and {accepted} were accepted");
+}
+
+#[test]
+fn also_if_half_of_the_nodes_only_signal_backpressure() {
+    let (refused, accepted) = beside_a_flood(|node| node % 2 == 1);
+    assert!(refused < 0.1 && accepted > 40 * 1400, "the others refused {refused}, and {accepted} were accepted");
+}
+
 #[test]
 fn peers_that_all_claim_an_overload_do_not_make_a_node_busy_whose_flood_works() {
     let (mut network, follower) = network_with_follower();
     let alarm = Message::Backpressure(Backpressure { is_behind: true, sees_overload: true });
     LISTENERS.into_iter().for_each(|liar| network.forge(liar, follower, alarm.clone()));
+    LISTENERS.into_iter().for_each(|liar| network.forge(liar, follower, report(u16::MAX)));
     network.load(&[ALICE, follower], 1000, seconds(10));
 }
 
@@ -187,7 +233,7 @@ fn a_burst_at_a_node_that_only_dials_leaves_by_the_first_hop() {
 
 #[test]
 fn a_listener_whose_links_are_backed_up_sends_pulls_elsewhere_but_not_in_an_overload() {
-    let refusals = |sees_overload| {
+    let refusals = |delay_ms| {
         let mut network = Network::new(&[&[1, 2, 3], &[], &[], &[]], |_, config| config.discovers = false);
         let pullers = [(); 6].map(|()| network.join(Config { discovers: false, ..Config::default() }, &[ALICE]));
         network.run_for(seconds(5));
@@ -195,8 +241,7 @@ fn a_listener_whose_links_are_backed_up_sends_pulls_elsewhere_but_not_in_an_over
         network.run_for(seconds(2));
         pullers.into_iter().for_each(|puller| network.make_puppet(puller));
         network.limit_uplink(ALICE, 50_000);
-        let word = Message::Backpressure(Backpressure { is_behind: false, sees_overload });
-        (1..4).for_each(|peer| network.forge(peer, ALICE, word.clone()));
+        (1..4).for_each(|peer| network.forge(peer, ALICE, report(delay_ms)));
         let is_refusal = |it: &Message| matches!(it, Message::PullEnd(ends) if ends.contains(&Outcome::Refused));
         let refusals = network.overhear(ALICE, move |_, message| is_refusal(message));
         let Message::Pull(pull) = pull_everything(network.now_ms() - 3000, 200) else { unreachable!() };
@@ -208,6 +253,6 @@ fn a_listener_whose_links_are_backed_up_sends_pulls_elsewhere_but_not_in_an_over
         network.run_for(seconds(25));
         refusals.take().len()
     };
-    assert!(refusals(false) > 0);
-    assert_eq!(refusals(true), 0);
+    assert!(refusals(0) > 0);
+    assert_eq!(refusals(5000), 0);
 }

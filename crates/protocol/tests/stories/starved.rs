@@ -1,7 +1,8 @@
-//! Nodes that have to wait for a processor say `busy` as soon as that makes anything late, and not before.
+//! Nodes that have to wait for a processor say `busy` once that makes the flood late, and not before.
 
 use std::time::Duration;
-use tidewire_protocol::{Busy, Config, Event, Verdict};
+use tidewire_protocol::{Config, Event, Verdict};
+use tidewire_transaction::Transaction;
 
 use crate::network::Network;
 use crate::overload::payment;
@@ -10,43 +11,54 @@ use crate::*;
 const NODES: usize = 5;
 const TURN: Duration = Duration::from_millis(200);
 
-/// Five listeners carry 2,000 payments a second. Then each is stopped for so long in every turn, and reads its links so late.
-/// Returns how long it takes until one is busy, if that is under five seconds.
-fn time_to_busy(stopped: Duration, lag: Duration) -> Option<Duration> {
+/// Five listeners carry 2,000 payments a second. Then each is stopped for so long in every turn, reads its links so late, and is offered
+/// so many times what it can read. Returns how long it takes until one is busy.
+/// If that is over five seconds, all must have been delivered in time.
+fn time_to_busy(stopped: Duration, lag: Duration, surge: usize) -> Option<Duration> {
     let mut network = Network::mesh(NODES, |_, _| {});
     // Time passes only while some node runs.
     network.join(Config::default(), &[]);
-    (0..75).for_each(|_| assert!(!is_busy_in_a_turn(&mut network, Duration::ZERO)));
-    (0..NODES).for_each(|node| network.starve(node, lag));
-    (1..25).find(|_| is_busy_in_a_turn(&mut network, stopped)).map(|turns| TURN * turns)
+    (0..75).for_each(|_| assert!(accepted_in_a_turn(&mut network, Duration::ZERO, 1).is_some()));
+    let turns = Vec::from_iter((0..24).map_while(|turn| {
+        (0..NODES).for_each(|node| network.starve(node, lag + turn * (TURN - TURN / surge as u32)));
+        accepted_in_a_turn(&mut network, stopped, surge)
+    }));
+    if turns.len() < 24 {
+        return Some(TURN * (turns.len() as u32 + 1));
+    }
+    assert!((0..NODES).all(|node| network.holds_all(node, &turns[..5].concat())), "it took over 4 s");
+    None
 }
 
-fn is_busy_in_a_turn(network: &mut Network, stopped: Duration) -> bool {
+/// It is `None` if a node has been busy.
+fn accepted_in_a_turn(network: &mut Network, stopped: Duration, surge: usize) -> Option<Vec<Transaction>> {
     (0..NODES).for_each(|node| network.pause(node));
     network.run_for(stopped);
     (0..NODES).for_each(|node| network.resume(node));
-    let mut is_busy = false;
-    for node in (0..400).map(|count| count % NODES) {
+    let submit = |count| {
         let payment = payment(network);
-        let ticket = network.submit(node, &payment);
-        is_busy |= network.verdict(ticket) == Some(Verdict::Busy(Busy::Behind));
-    }
+        let ticket = network.submit(count % NODES, &payment);
+        (network.verdict(ticket) == Some(Verdict::Held)).then_some(payment)
+    };
+    let accepted = (0..400 * surge).map(submit).collect();
     network.run_for(TURN - stopped);
-    is_busy
+    accepted
 }
 
+/// Even a fivefold surge lets in under 15 s of work in that time.
 #[test]
-fn nodes_that_wait_for_a_processor_and_fall_behind_with_their_links_are_busy_within_two_seconds() {
+fn nodes_that_wait_for_a_processor_and_fall_behind_with_their_links_refuse_a_surge_in_time() {
     for lag_ms in [100, 200, 300] {
-        let time = time_to_busy(milliseconds(150), milliseconds(lag_ms));
-        assert!(time.is_some_and(|time| time <= seconds(2)), "{time:?} with a lag of {lag_ms} ms");
+        let time = time_to_busy(milliseconds(150), milliseconds(lag_ms), 3);
+        assert!(time.is_some_and(|time| time <= milliseconds(3500)), "{time:?} with a lag of {lag_ms} ms");
     }
 }
 
 #[test]
-fn but_neither_is_a_reason_by_itself() {
-    assert_eq!(time_to_busy(milliseconds(150), Duration::ZERO), None);
-    assert_eq!(time_to_busy(Duration::ZERO, milliseconds(300)), None);
+fn but_not_their_usual_load_while_that_arrives_in_time() {
+    for (stopped_ms, lag_ms) in [(150, 0), (0, 300), (150, 100), (150, 200), (150, 300)] {
+        assert_eq!(time_to_busy(milliseconds(stopped_ms), milliseconds(lag_ms), 1), None);
+    }
 }
 
 /// T37. The window that it has earned would shut, and it would take nothing new until its backlog had come.
