@@ -87,7 +87,7 @@ pub(super) struct Reading {
     pub excess: f64,
     /// The node has a sign of its own for that, which no stranger can give.
     pub is_witnessed: bool,
-    /// It has to wait for a processor, and its clients have just submitted far more than usual.
+    /// It has to wait for a processor, and its clients have just submitted far more than usual, or than it can send.
     pub is_starved: bool,
     pub has_surged: bool,
     /// None of its outbound peers is heard, so it accepts everything.
@@ -137,6 +137,7 @@ impl Limit {
         self.fair_rate = least.max(self.fair_rate * ((speed + pull) * it.elapsed).exp()).min(self.capacity);
         self.proven_rate = self.proven_rate.min(self.fair_rate);
         self.mean_excess += (it.excess - self.mean_excess) * it.elapsed / MEASURED_SECONDS;
+        self.has_surged |= it.is_starved && it.has_surged;
         let cut = (it.excess.max(0.0) * if it.is_starved { STARVED_GAIN } else { 1.0 }).exp();
         let rate = self.fair_rate / cut + self.reserve(it, cut);
         self.balance = if it.is_cut_off { rate } else { (self.balance + rate * it.elapsed).min(SAVED_SECONDS * rate) };
@@ -171,12 +172,13 @@ impl Limit {
             self.capacity += (measured - self.capacity) * it.elapsed / MEASURED_SECONDS;
         }
         // Until then, peers are working off what was accepted before.
-        let is_dire = (it.is_starved || it.now - self.late_since > it.delay) && it.excess > DIRE_SECONDS;
+        let has_shown = it.now - self.late_since > it.delay;
+        let is_dire = (it.is_starved || has_shown) && it.excess > DIRE_SECONDS;
         if it.is_witnessed && is_rising && is_dire {
             self.ceiling = (self.ceiling / (it.elapsed / CEILING_HALVES_IN).exp2()).max(self.fair_rate / ORIGINS_MAX);
         }
         self.hearsay_for += if is_rising && !it.is_witnessed { it.elapsed } else { 0.0 };
-        if is_rising { WHILE_RISING } else { 0.0 }
+        if is_rising && has_shown { WHILE_RISING } else { 0.0 }
     }
 
     fn while_in_time(&mut self, it: &Reading) -> f64 {

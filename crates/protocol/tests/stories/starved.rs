@@ -45,12 +45,11 @@ fn accepted_in_a_turn(network: &mut Network, stopped: Duration, surge: usize) ->
     accepted
 }
 
-/// Even a fivefold surge lets in under 15 s of work in that time.
 #[test]
-fn nodes_that_wait_for_a_processor_and_fall_behind_with_their_links_refuse_a_surge_in_time() {
+fn nodes_that_wait_for_a_processor_and_fall_behind_with_their_links_refuse_a_surge_within_two_seconds() {
     for lag_ms in [100, 200, 300] {
         let time = time_to_busy(milliseconds(150), milliseconds(lag_ms), 3);
-        assert!(time.is_some_and(|time| time <= milliseconds(3500)), "{time:?} with a lag of {lag_ms} ms");
+        assert!(time.is_some_and(|time| time <= seconds(2)), "{time:?} with a lag of {lag_ms} ms");
     }
 }
 
