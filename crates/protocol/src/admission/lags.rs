@@ -203,7 +203,11 @@ impl Lags {
             return;
         }
         let is_free = |link: &LinkId| self.peers.get(link).is_some_and(|it| it.open.is_none());
-        let free = links.iter().filter(|(link, peer)| peer.is_outbound() == is_outbound && is_free(link));
+        // A peer that is behind all by itself counts for nothing, and samples would only add to its load.
+        let mut behind = links.iter().filter(|(_, peer)| peer.backpressure.is_behind).map(|(_, peer)| peer.link.key);
+        let lone = behind.next().filter(|&first| behind.all(|key| key == first));
+        let peers = links.iter().filter(|(_, peer)| peer.is_outbound() == is_outbound && Some(peer.link.key) != lone);
+        let free = peers.filter(|(link, _)| is_free(link));
         let link = free.map(|(link, _)| link).min_by_key(|&link| (Some(link) <= last, link));
         panel.asked = (link, now, self.flooded);
         let Some((link, sampled)) = link.and_then(|link| Some((link, self.peers.get_mut(&link)?))) else { return };
