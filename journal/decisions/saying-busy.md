@@ -1,6 +1,6 @@
 # When to say `busy`, and how to stop saying it
 
-**Status:** current.
+**Status:** superseded by [fair-rate](fair-rate.md).
 
 - **The problem.** What is accepted must reach everyone, so load can be shed only by refusing clients. The first design began that too late: under a mild overload, p99 to the last node was 44 to 70 s.
 - **The choice.** Nodes that fall behind tell their peers, listeners pass that on, and a node refuses clients while three in four of its outbound peers see an overload.

@@ -32,3 +32,8 @@ The throughput had been 0.95 to 1.03, and 1.4 is the aim. With 8 links all sixte
 
 That was before other fixes were merged. At `b6e2140`, seeds 1 and 2 resume after 4 and 3 s, but seeds 3 and 4 after **12 and 14 s**, with 3.4 and 12.5% of needless `busy`. The p99 is 9.4 to 11.6 s, and the throughput 1.18 to 1.32.
 So the test with 32 links fails if all seeds are asked for. It has been left as it is.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) has replaced the throttle, and gives the usual rate back as soon as the network is in time. At 30 nodes and 8 links, seeds 1, 2 and 15 resumed in 2 to 4 s.
+The runs with 32 links have not been repeated, so this stays open, and their test may now expect the wrong seed to fail.

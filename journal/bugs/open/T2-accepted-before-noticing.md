@@ -20,3 +20,7 @@
 [The search of thin lines](../../decisions/busy.md) begins each load at once, on links that have carried nothing. In one world in eight, over 1% of what is accepted is late because it came in the first seconds. That was one in four.
 Most are offered three to eight times an uncapped line, or have payments that each take it a second or two, and the slowest then takes up to 90 s. `busy::what_is_accepted_in_the_first_seconds_arrives_in_time` is expected to fail.
 A node with `--max-upload` knows its line, and is late only in corners.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) does not reach this: one thin uplink is one report, and its own detector is unchanged.

@@ -8,3 +8,7 @@
 - **Cost.** None.
 - **What is left.** With one honest outbound peer, a hundred strangers had no effect. With one honest inbound peer, 31 had none, and a hundred made it `busy` for 2 s in one way of four.
   Accepting sooner in a silence, or at some least rate whatever strangers say, would make a real thin line deliver late. That is the worse fault, so neither was tried.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) stops applying 2.5 s after the last outbound peer was heard. The uplink's 6 s are unchanged.

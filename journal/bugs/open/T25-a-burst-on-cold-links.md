@@ -24,3 +24,8 @@ It passes again since that message takes the place of another. So its timing has
 ## Since then
 
 [The new rule for the uplink](../../decisions/busy.md) does not reach this, which is admission's: the test's seeds have 48%, 15% and 26% of `busy`, and had 51%, 12% and 27% just before. Nothing more has been tried.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) has replaced the votes and the cautious reopening. A peer whose windows are opening tells the rate that it expects, and lateness of under 2 s leaves no limit behind.
+A tenfold load from rest then brought no `busy` on four seeds. The test is still expected to fail, and its seeds have not been traced again.

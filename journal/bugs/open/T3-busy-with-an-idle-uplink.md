@@ -17,3 +17,7 @@
 
 [That](../../decisions/busy.md) cured two of the test's four seeds, and took a third from 17% to 4%. The fourth went from 3% to 17%, and has not been traced. One slow link no longer passes for a thin uplink while there is another to try.
 In the search of thin lines, one world in eighteen still refuses over 1% of half its line or less. Most have just had a cut or full peers, and several peers then each take a copy of the last seconds. Nothing has been tried for that.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) leaves the uplink's detector as it was, and the test is still expected to fail. While a node has a limit, late receipts no longer make it close links.

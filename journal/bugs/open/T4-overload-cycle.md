@@ -71,3 +71,9 @@ Real nodes were run on two cores, side by side with the same build without the r
 
 Two runs of seven missed the 15 s, with 17.3 and 37.9 s at p99, and so did two of five at `7837c82`. Everything arrived. In the first, the node reopened while it was still starved.
 In the second it had 0.018 of a core. The late payments were accepted in the first 4 s, before it said `busy`, and some left only when it had time again. Why later ones overtook them was not traced.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) has replaced the votes, the throttle and the rule of the plateau, with their tests. In four runs, eight starved nodes took 5.6 to 12.3 s at p99, and one among sound ones 4.2 to 8.7 s.
+That is too few to close this, and the old rules took 3.2 to 5.0 s in two runs beside those. Earlier forms showed that a starved node can still need 27 s to send what it accepted in its first seconds.
+A heal now costs a node its usual rate only if the delay of new payments keeps rising beyond about 3 s, or if the node is starved and its receipts are a second late. That was not tried on real nodes.

@@ -6,3 +6,7 @@
 - **Cause:** Not traced. Probably each dialler pulls the same slices, since a backlog goes to the first hop alone only under `--max-upload`.
 - **Tried:** Nothing.
 - **Test:** The case `burst_crosses_a_thin_line_twice` is expected to fail.
+
+## With the fair rate
+
+[The fair rate](../../decisions/fair-rate.md) does not reach this, and the case was not run again.
