@@ -1,11 +1,11 @@
 # Journal
 
 [`decisions`](decisions) has one entry for each decision that shaped Tidewire, marked current or superseded. Each opens with the problem, the choice and the number that settled it, and goes on to
-the other options, the failures and the wrong guesses. [The glossary](../docs/glossary.md) has our terms. A cost in B or µs is for each transaction at each node,
+the other options, the failures and the wrong guesses. [The glossary](glossary.md) has its terms. A cost in B or µs is for each transaction at each node,
 and a bare *p99* is of the time from a client's OK until the last node has the transaction.
 
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
-[docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
+[the README](../README.md#measured) and [docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
 7,000 tx/s to 120 processes at 13.0 B of overhead. The rules that decide whom to ask, and for how much, were later replaced. *The first design* is the code before that, and ends at `d40050c`.
 
 ## Ten to read first
@@ -23,7 +23,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 ## Bugs
 
-Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../KNOWN_ISSUES.md), and [`bugs/closed`](bugs/closed) the rest. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes. [Together the fixes cost](decisions/cost-of-the-fixes.md) up to a sixth more processor time under a steady load, and nearly half more in a run with a heal.
+Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../KNOWN_ISSUES.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes. [Together the fixes cost](decisions/cost-of-the-fixes.md) up to a sixth more processor time under a steady load, and nearly half more in a run with a heal.
 
 Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
 
@@ -43,6 +43,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [short-ids](decisions/short-ids.md), [salts](decisions/salts.md) | From 32 bits to 20, and who chooses each salt |
 | [reconcilers](decisions/reconcilers.md), [pinsketch](decisions/pinsketch.md) | Which scheme reconciles a slice, and making it cheap |
 | [estimating](decisions/estimating.md), [failed-decodes](decisions/failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
+| [one-walk](decisions/one-walk.md) | One comparison for each link, in which a difference counts only once it has outlived the flood |
 | [second-design](decisions/second-design.md) | Why the first design was replaced |
 | [mesh](decisions/mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |
@@ -80,7 +81,6 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [custody](decisions/custody.md) | Do not infer delivery. Acknowledge it |
 | [flood](decisions/flood.md), [push](decisions/push.md) | Two upstream peers are enough; and a tree that pushes bodies is fast, but fragile |
 | [gaps-in-the-flood](decisions/gaps-in-the-flood.md) | One-way subscriptions fail in a network that grew node by node |
-| [one-walk](decisions/one-walk.md) | One comparison for each link, in which a difference counts only once it has outlived the flood |
 | [wrong-clocks](decisions/wrong-clocks.md), [stragglers](decisions/stragglers.md) | No waiting time makes a slice final |
 | [healing](decisions/healing.md) | Work that grows with a backlog feeds on itself |
 | [repair](decisions/repair.md) | Which end decodes, and which lists |
@@ -89,6 +89,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | The node | |
 |---|---|
 | [store-index](decisions/store-index.md), [store-recovery](decisions/store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
+| [large-pool](decisions/large-pool.md) | A pool of 170 million, and a warning before it fills |
 | [store-failed-reads](decisions/store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
 | [parents-after-damage](decisions/parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
 | [only-the-node-writes](decisions/only-the-node-writes.md) | Why the store stopped taking in files that are copied into its folder, and how they are kept off its own |
@@ -110,6 +111,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [reachability](decisions/reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
 | [live-page](decisions/live-page.md) | A read-only status page on every node, and measuring delivery time for 4 ns |
 | [client](decisions/client.md) | When to stamp a payment anew, and how a follower first moved from node to node |
+| [packages](decisions/packages.md) | Why the Python and TypeScript clients never wrap a payment anew |
 | [submit-in-batches](decisions/submit-in-batches.md) | One batch at a time in place of lanes, and sending a chain again |
 | [failover](decisions/failover.md) | A cursor that is good at any node, and what starting at a time would skip |
 | [shared-feed](decisions/shared-feed.md) | Shards, sets of keys, and a binary form that is read at twice Redis's rate |
@@ -135,6 +137,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [audit-of-promises](decisions/audit-of-promises.md) | An outsider's recorder, and what it found |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
 | [contradictions](decisions/contradictions.md) | Where the documents contradicted each other, and how each was settled |
+| [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
+| [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 cost together |
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script writes the page of results |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |

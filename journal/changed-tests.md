@@ -235,7 +235,7 @@ Since `6b4470a` a peer may finish the slices that its turn began. The story now 
 
 Finishing a slice also puts off the peer's next turn. I kept adding 10 to 200 transactions a second to that slice at both ends, and timed a payment in another. That story is not committed.
 In 8 of 11 settings the fix made no difference. In three, with 800 or 1,000 in the slice, the payment took one turn more: 8.4 s, where it took 5.3. None was held up for longer.
-The dialler is an inbound peer, for which [no bound is promised under siege](../docs/promises.md#attacks).
+The dialler is an inbound peer, for which [no bound is promised under siege](undefended.md#attacks).
 
 ## From `be02ab7` to `6b4470a`
 

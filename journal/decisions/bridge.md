@@ -77,3 +77,13 @@ This is `sim scenarios/peak.toml --duration 20s --seed 1`, with five nodes submi
 
 The slow deliveries were a fault of the protocol, which [has been fixed](overtaking.md). The extra bytes remain. Those stamps err both ways, and a bridge's only one way. Adding the legacy network's usual delay to every stamp would centre them, and keep the rule
 deterministic. That constant has to come from the real network, so the example has none.
+
+## What a bridge costs
+
+- **A bridge** carried 7,000 payments a second with 8% of a core, and added about 0.1 s. It keeps about 130 B for each payment
+  in the pool, which would be 7 GB after two hours of the peak. It keeps nothing on disk, so after any failure it reads both
+  pools again, while the other bridges do the work.
+- **A bridge's node** may be first with most payments, and sends each of its own about four times: 90 Mbit/s at the peak.
+- **Delay on Tidewire.** A payment that has spent seconds in the legacy network arrives with an old stamp, and the flood leaves old stamps
+  to the repair. In 120 simulated nodes, stamps up to 2 s out cost no time. Up to 5 s out, p99 went from 0.9 s to 8.5 s. That comes on top of
+  the legacy network's own delay, so link the bridges' legacy nodes well, and expect crossing payments to miss the 10 s at times.

@@ -19,7 +19,7 @@ floor. Whoever is slow, little waits on that link, so a wrong choice of peer is 
 | How much to ask of a peer | Fixed limits, and penalties | A window | [windows](windows.md) |
 | Bodies | Always announced, then requested | Pushed on credit where no duplicate can result | below |
 | A collision of short IDs | Left to the repair | Solved on the spot, by a checksum | below |
-| Finding a miss | Reconciliation sessions, with state at both ends | Compare fingerprints, split the range, and pull; the responder keeps nothing | [the protocol](../../docs/protocol.md#the-repair) |
+| Finding a miss | Reconciliation sessions, with state at both ends | Compare fingerprints, split the range, and pull; the responder keeps nothing | [the protocol](../../docs/protocol.md#reconciliation) |
 | Being late | Several notions | One: the lag behind the promptest upstream peer | [saying-busy](saying-busy.md) |
 | A thin uplink | Inferred from queues | Receipts from the first hop | [thin-uplinks](thin-uplinks.md) |
 

@@ -2,8 +2,8 @@
 
 - **State.** Open. None of these lost a transaction in the runs below.
 - **What you may still see.** Attackers can delay payments beyond 10 s, add to bytes, memory and processor time, and turn 404s into 503s until expiry. Without them, slow nodes delay the others a little, and an uneven heal costs more bytes than promised.
-- **How it showed.** They are the parts of [what is broken](../../../docs/promises.md#what-is-broken) that have no file of their own. [The threat model](../../../docs/threat-model.md#what-is-not-defended) lists more, which no attacker has played.
-- **Cause.** One for each part. Those pages give what is known.
+- **How it showed.** They are the parts of [what is broken](../../undefended.md#what-is-broken) that have no file of their own. [The same page](../../undefended.md#what-is-not-defended) lists more, which no attacker has played.
+- **Cause.** One for each part. That page gives what is known.
 - **Fix.** None.
 - **Test.** These, in `lab/sim/tests/known_issues.rs`, are expected to fail. The figures are of each one's first seed.
 
