@@ -7,20 +7,23 @@ import sys
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parent.parent / "crates/protocol/src"
-# Lowest first. Modules that are not named are plain types and the wire format, which lie beneath all of these.
+# Lowest first.
 LAYERS = [
-    {"clock"},
-    {"context", "work"},
-    {"links", "holdings", "uploads", "pace"},
-    {"intake", "flood", "pull", "reconcile", "readiness", "denial", "admission", "questions"},
+    {"types"},
+    {"wire"},
+    {"io", "measure"},
+    {"clock", "context"},
+    {"links", "holdings", "uploads"},
+    {"intake", "admission", "denial"},
+    {"flood", "reconcile", "pull"},
+    {"readiness"},
     {"repair"},
     {"relay"},
 ]
+LAYER = {module: number for number, modules in enumerate(LAYERS) for module in modules}
 TESTS_ONLY = {"lib", "testing", "specification"}
-
-
-def layer(module: str) -> int:
-    return next((number for number, modules in enumerate(LAYERS, 1) if module in modules), 0)
+# The pool also keeps each machine's state for the next run, and so names its type.
+EXEMPT = {"io/pool.rs", "io/memory_pool.rs"}
 
 
 def first_names(tree: str) -> list[str]:
@@ -34,7 +37,7 @@ def first_names(tree: str) -> list[str]:
 
 
 def main() -> str | None:
-    exports = re.findall(r"(?m)^pub(?:\(crate\))? use (\w+)::([^;]+);", (SOURCE / "lib.rs").read_text())
+    exports = re.findall(r"(?m)^pub(?:\(crate\))? use (\w+)::(?:\w+::)*([^;]+);", (SOURCE / "lib.rs").read_text())
     homes = {name: module for module, tree in exports for name in first_names(tree)}
     lines: collections.Counter[str] = collections.Counter()
     breaches = set()
@@ -42,13 +45,15 @@ def main() -> str | None:
         module, *rest = path.relative_to(SOURCE).with_suffix("").parts
         if module in TESTS_ONLY or "tests" in rest:
             continue
+        if module not in LAYER:
+            return f"{module} is in no layer"
         code = re.split(r"#\[cfg\(test\)\]\nmod \w+ \{", path.read_text())[0]
         lines[module] += code.count("\n")
         trees = re.findall(r"\bcrate::(\{[^;]+|\w+)", re.sub(r"//.*", "", code))
         for imported in {homes.get(name, name) for tree in trees for name in first_names(tree)} - {module}:
-            if layer(imported) >= max(layer(module), 1):
+            if LAYER[imported] >= LAYER[module] and str(path.relative_to(SOURCE)) not in EXEMPT:
                 breaches.add(f"{path.relative_to(SOURCE)} imports from {imported}")
-    print(*(f"{count:6} {module}" for module, count in lines.most_common(14)), f"{lines.total():6} in all", sep="\n")
+    print(*(f"{count:6} {module}" for module, count in lines.most_common()), f"{lines.total():6} in all", sep="\n")
     return "\n".join(sorted(breaches)) or None
 
 

@@ -12,9 +12,9 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, TransactionId};
 
 use super::middle_third;
-use crate::address::Netgroup;
 use crate::context::Context;
 use crate::links::{Links, Peer};
+use crate::types::address::Netgroup;
 use crate::wire::Gauge;
 use crate::{Instant, Key, LinkId, Message};
 

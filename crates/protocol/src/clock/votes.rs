@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::Offset;
 use super::tolerance::Own;
-use crate::address::Netgroup;
-use crate::link_map::LinkMap;
+use crate::types::address::Netgroup;
+use crate::types::link_map::LinkMap;
 use crate::{Instant, LinkId};
 
 /// Whose vote a peer's word goes into.

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::{WAIT, cost};
-use crate::link_map::LinkMap;
 use crate::links::Links;
 use crate::measure::TokenBucket;
+use crate::types::link_map::LinkMap;
 use crate::{Instant, LinkId};
 
 /// The bytes of questions that a peer may owe replies to: 5,000 IDs a second on a round trip of over a second.

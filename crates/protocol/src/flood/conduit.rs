@@ -15,9 +15,9 @@ use tidewire_transaction::TransactionId;
 
 use super::{Flood, Item, Sender};
 use crate::context::Context;
+use crate::context::pace::Pace;
 use crate::links::Links;
 use crate::measure::Rate;
-use crate::pace::Pace;
 use crate::wire::Backpressure;
 use crate::{Instant, LinkId, Message};
 

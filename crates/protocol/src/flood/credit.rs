@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::stream::QUIET_INTERVAL;
 use crate::context::{Context, Violation};
-use crate::link_map::LinkMap;
 use crate::links::Links;
+use crate::types::link_map::LinkMap;
 use crate::wire::Receipt;
 use crate::{Event, Instant, LinkId, Message};
 

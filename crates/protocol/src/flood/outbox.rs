@@ -7,8 +7,8 @@ use tidewire_transaction::{Entry, Slice};
 
 use super::SeenIndex;
 use crate::context::{Context, Violation};
-use crate::link_map::LinkMap;
 use crate::measure::Rate;
+use crate::types::link_map::LinkMap;
 use crate::uploads::{Purpose, Uploads};
 use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message, ShortId};

@@ -8,15 +8,14 @@ use hashbrown::HashTable;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
-use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::volume::Volume;
+use crate::types::SeenIndex;
+use crate::types::range::SEEN_FOR;
 use crate::wire::Naming;
 use crate::{Instant, LinkId, ShortId};
 
-/// A peer that announces something later than this after it came here makes the node fetch it again.
-pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
 /// 70 MB, or 8 s of 250,000 a second.
 const RECORDS_MAX: usize = 1 << 21;
 /// Whoever knows the salt can give many transactions one short ID, which would make the table as slow as a list. Those
@@ -27,11 +26,6 @@ const CROWDED_FROM: usize = 8192;
 /// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
 /// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
 const ROWS_PER_RECORD_MAX: usize = 8;
-
-/// One arrival of a transaction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[cfg_attr(test, derive(Default))]
-pub(crate) struct SeenIndex(u32);
 
 /// A peer's bit in each record. Only the flood's neighbours have one.
 #[derive(Debug, Clone, Copy, Default)]

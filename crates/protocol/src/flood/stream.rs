@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::outbox::{Batch, Item};
-use super::seen::SEEN_FOR;
 use crate::Instant;
 use crate::measure::Rate;
+use crate::types::range::SEEN_FOR;
 use crate::wire::SHORT_IDS_MAX;
 
 /// A downstream peer hears something at least this often, and no batch waits longer.

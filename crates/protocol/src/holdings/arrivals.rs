@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice};
 
-use crate::range::{BUCKET, FLIGHT_TIME};
+use crate::types::range::{BUCKET, FLIGHT_TIME};
 use crate::{Instant, Key, SliceRange};
 
 /// A [parity](super::parity) is judged a flight's time and a round trip after it was made, and looks as far back.

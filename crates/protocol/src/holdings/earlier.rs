@@ -13,9 +13,9 @@ use std::sync::{Arc, LazyLock};
 use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
 
 use super::{Holdings, fingerprint, tree};
-use crate::range::BUCKET;
+use crate::context::work::price;
+use crate::types::range::BUCKET;
 use crate::wire::{Fingerprint, Method, Query};
-use crate::work::price;
 use crate::{Key, Pool, Salt, SliceRange, Unreadable};
 
 /// So many on each side of the peer's count are doubtful.

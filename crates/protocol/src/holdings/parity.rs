@@ -14,9 +14,9 @@ use tidewire_transaction::Slice;
 use super::arrivals::Arrival;
 use super::tallies::Tally;
 use super::{Holdings, fingerprint};
-use crate::range::BUCKET;
+use crate::context::work::price;
+use crate::types::range::BUCKET;
 use crate::wire::{Fingerprint, Parity};
-use crate::work::price;
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
 
 /// The bits of a byte stand for what arrives within a flight's time before the answer, and as long after it.

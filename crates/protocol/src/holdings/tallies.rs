@@ -9,8 +9,8 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::Holdings;
 use super::parity::place;
-use crate::range::BUCKET;
-use crate::work::price;
+use crate::context::work::price;
+use crate::types::range::BUCKET;
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
 
 /// Longer than the pause between two comparisons of everything with one peer.

@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::bans::Bans;
-use super::remembered::{Remembered, Trust};
-use crate::address::Netgroup;
 use crate::context::Context;
+use crate::io::{Remembered, Trust};
+use crate::types::address::Netgroup;
 use crate::wire::ADDRESSES_MAX;
 use crate::{Address, Instant};
 

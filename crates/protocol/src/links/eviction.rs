@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Link;
-use crate::address::Netgroup;
 use crate::context::Context;
+use crate::types::address::Netgroup;
 use crate::{Instant, LinkId, NodeKey};
 
 const STRANGER_INTERVAL: Duration = Duration::from_secs(10);

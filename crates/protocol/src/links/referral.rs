@@ -12,9 +12,9 @@ use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 
 use super::book::Book;
-use super::remembered::Trust;
 use crate::Address;
-use crate::address::Netgroup;
+use crate::io::Trust;
+use crate::types::address::Netgroup;
 
 /// After so many in a row the slot goes back to the book, or hostile listeners could keep it empty for ever.
 const HOPS_MAX: u8 = 8;

@@ -21,9 +21,9 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::sketcher::Sketcher;
+use crate::context::work::price;
 use crate::holdings::{self, Holdings, STUFFED_FROM};
 use crate::wire::{Description, Outcome, Page, SliceFingerprint};
-use crate::work::price;
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
 pub(crate) use walk::{Has, Walk};
 

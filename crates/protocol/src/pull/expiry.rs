@@ -13,7 +13,7 @@ use tidewire_transaction::{Slice, Transaction};
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::range::BUCKET;
+use crate::types::range::BUCKET;
 use crate::{LinkId, Pool, SliceRange};
 
 /// Once the parents at the edge of expiry have gone here too, it takes this long to get clear of that edge.

@@ -43,12 +43,12 @@ use tidewire_transaction::Slice;
 
 use super::claim::Claim;
 use super::expiry::{expiring_end, expiry_margin};
+use crate::context::pace::Pace;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
-use crate::link_map::LinkMap;
 use crate::links::{Links, Peer};
-use crate::pace::Pace;
-use crate::range::{FLIGHT_TIME, live_at};
+use crate::types::link_map::LinkMap;
+use crate::types::range::{FLIGHT_TIME, live_at};
 use crate::wire::{Fingerprint, Outcome, Pull, Query, SliceFingerprint};
 use crate::{Event, Instant, LinkId, Message, Pool, SliceRange};
 use downlink::{Downlink, LastAnswer};

@@ -11,11 +11,11 @@ use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::sketcher::Sketcher;
 use super::spreading::Spreading;
 use crate::context::Context;
+use crate::context::work::price;
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::wire::{Description, Held, Outcome, Pull};
-use crate::work::price;
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
 
 /// What an answer may have for each transaction that was asked for, beyond twice what the peer has just been sent.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::gains::Gains;
 use crate::Instant;
-use crate::range::{FLOOD_TIME, LEAD_TIME};
+use crate::types::range::{FLOOD_TIME, LEAD_TIME};
 
 /// As long as a heal may take.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(30);

@@ -11,7 +11,7 @@ use tidewire_transaction::Slice;
 use super::absence::TIMEOUT;
 use super::record::OVERDUE;
 use crate::measure::Rate;
-use crate::range::{FLOOD_TIME, LEAD_TIME};
+use crate::types::range::{FLOOD_TIME, LEAD_TIME};
 use crate::{Instant, STATUS_LIFE};
 
 /// Of a delivery.

@@ -58,9 +58,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::{Lifetime, Slice};
 
-use crate::link_map::LinkMap;
 use crate::links::Peer;
-use crate::range::FLOOD_TIME;
+use crate::types::link_map::LinkMap;
+use crate::types::range::FLOOD_TIME;
 use crate::wire::Folder;
 use crate::{Instant, LinkId, Message, Now, SliceRange};
 use absence::Absence;

@@ -2,8 +2,8 @@
 
 use tidewire_transaction::Slice;
 
-use crate::range::intersection;
-use crate::range::touches;
+use crate::types::range::intersection;
+use crate::types::range::touches;
 use crate::{Instant, SliceRange};
 
 /// Beyond this, the last range takes in the rest.

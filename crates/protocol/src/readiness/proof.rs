@@ -9,7 +9,7 @@ use super::record::View;
 use super::witness::Witness;
 use super::{Lapse, Readiness};
 use crate::holdings::{Holdings, Latecomers};
-use crate::range::FLOOD_TIME;
+use crate::types::range::FLOOD_TIME;
 use crate::{Instant, LinkId, Pool, SliceRange};
 
 /// A node that takes longer to make up for a pause has been absent.

@@ -10,7 +10,7 @@ use crate::holdings::{Holdings, Known, Order, Pulled, Search};
 use crate::wire::{Fingerprint, Query};
 use crate::{Instant, Pool, Salt};
 
-/// The [work](crate::work) that a tick may spend on proving what peers that have gone had held.
+/// The [work](crate::context::work) that a tick may spend on proving what peers that have gone had held.
 const WORK_MAX: u64 = 2_000_000;
 /// Between the rounds, in each of which every order is tried. What the node lacks may still come from a peer that links later.
 const PAUSES: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(120)];

@@ -10,7 +10,7 @@ use tidewire_transaction::Slice;
 use super::unproven::hull;
 use super::{Counts, LEASE};
 use crate::holdings::Holdings;
-use crate::range::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME, touches};
+use crate::types::range::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME, touches};
 use crate::{Instant, Pool, Salt, SliceRange};
 
 /// What a peer shows has had the flood's time already, and its claim may have to wait for what is in flight.

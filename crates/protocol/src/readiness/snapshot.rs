@@ -18,7 +18,7 @@ use tidewire_transaction::Slice;
 use crate::holdings::sketcher::Sketcher;
 use crate::holdings::{Holdings, Known};
 use crate::measure::{Rate, TokenBucket};
-use crate::range::live_at;
+use crate::types::range::live_at;
 use crate::wire::{Description, Method, Query, Section, Snapshot};
 use crate::{Instant, Pool, Salt, SliceRange};
 

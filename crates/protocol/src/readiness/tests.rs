@@ -1,8 +1,8 @@
 use super::absence::{ANSWER_LIFE, GRACE, TIMEOUT};
 use super::*;
 use crate::holdings::Holdings;
-use crate::range::LEAD_TIME;
 use crate::testing::*;
+use crate::types::range::LEAD_TIME;
 use crate::{Config, MemoryPool, NodeKey, Room};
 
 const EVERYTHING: SliceRange = SliceRange { start: Slice(0), end: SliceRange::END_MAX };

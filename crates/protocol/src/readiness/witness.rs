@@ -18,7 +18,7 @@ use super::record::{Record, View};
 use super::unproven::Unproven;
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::range::FLOOD_TIME;
+use crate::types::range::FLOOD_TIME;
 use crate::wire::{Fingerprint, SliceFingerprint};
 use crate::{Instant, Pool, Salt, SliceRange};
 

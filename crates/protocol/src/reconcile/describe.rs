@@ -1,9 +1,9 @@
 //! Answering a peer's comparison. The end that answers keeps no state.
 
 use super::Zones;
+use crate::context::work::price;
 use crate::holdings::{Busy, Holdings};
 use crate::wire::{Method, Parity, Parts, Query};
-use crate::work::price;
 use crate::{Pool, Salt, SliceRange, Unreadable};
 
 /// What the node holds in each part of a range. A probe gives the hash of what its sender holds in the whole.

@@ -15,7 +15,7 @@ use tidewire_transaction::Slice;
 
 use super::View;
 use crate::links::Links;
-use crate::range::{BUCKET, intersection};
+use crate::types::range::{BUCKET, intersection};
 use crate::{HandoverProgress, Instant, LinkId, Pool, SliceRange};
 
 /// Between two comparisons with one peer.

@@ -33,9 +33,9 @@ mod walk;
 mod zones;
 
 use crate::context::Context;
+use crate::context::work::Work;
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::work::Work;
 use crate::{Instant, LinkId, SliceRange};
 pub(crate) use describe::describe;
 pub(crate) use handover::Handover;

@@ -6,7 +6,7 @@ use tidewire_transaction::Slice;
 
 use super::View;
 use crate::measure::weight;
-use crate::range::BUCKET;
+use crate::types::range::BUCKET;
 use crate::wire::{Fingerprint, Parts, Query};
 use crate::{Instant, Pool};
 

@@ -6,10 +6,10 @@ use tidewire_transaction::Slice;
 use super::pacing::BACKLOG_FROM;
 use super::{Scope, View};
 use crate::context::Violation;
+use crate::context::work::price;
 use crate::holdings::{self, Busy};
-use crate::range::live_at;
+use crate::types::range::live_at;
 use crate::wire::{Fingerprint, Method, Parity, Parts, Query, SliceFingerprint};
-use crate::work::price;
 use crate::{Instant, Pool, SliceRange, Unreadable};
 
 pub(super) const UNFITTING: Violation = Violation("an answer that does not fit its question");

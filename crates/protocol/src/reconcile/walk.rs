@@ -12,7 +12,7 @@ use super::{Findings, Look, Scope, View, handover};
 use crate::context::Violation;
 use crate::holdings::Busy;
 use crate::measure::weight;
-use crate::range::FLIGHT_TIME;
+use crate::types::range::FLIGHT_TIME;
 use crate::wire::{Method, OFFERED_MAX, Parts, Probe, Query};
 use crate::{Event, Instant, Message, Pool, SliceRange};
 

@@ -9,7 +9,7 @@ use tidewire_transaction::Slice;
 use super::Scope;
 use crate::SliceRange;
 use crate::holdings::Arrivals;
-use crate::range::{BUCKET, live_at};
+use crate::types::range::{BUCKET, live_at};
 use crate::wire::{Method, Query};
 
 /// The newest zone has so many slices, and up to a bucket more. A probe of each of 32 peers falls within it.
@@ -83,8 +83,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::range::FLIGHT_TIME;
     use crate::testing::*;
+    use crate::types::range::FLIGHT_TIME;
     use tidewire_transaction::Entry;
 
     fn arrivals(slices: &[Slice]) -> Arrivals {

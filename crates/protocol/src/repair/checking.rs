@@ -6,6 +6,7 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::barrier::{self, Standing};
 use super::naming::ID_SIZE;
 use super::{Parties, Repair, responder};
+use crate::context::work::price;
 use crate::context::{Context, Violation};
 use crate::denial::Knowledge;
 use crate::holdings::{Holdings, STUFFED_FROM};
@@ -13,7 +14,6 @@ use crate::links::Peer;
 use crate::readiness::Readiness;
 use crate::reconcile::{self, Reconciler};
 use crate::wire::{Check, Describe, Described, Features, Outcome, Parts, Pull, Query, SliceFingerprint};
-use crate::work::price;
 use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange, Ticket};
 
 /// How many of the IDs and slices that it is waiting for a node tells a peer that is about to give a digest.

@@ -4,10 +4,10 @@
 
 use tidewire_transaction::Slice;
 
+use crate::context::work::price;
 use crate::holdings::{self, Holdings};
-pub(super) use crate::range::touches;
+pub(super) use crate::types::range::touches;
 use crate::wire::{Method, Parts, Query, SliceFingerprint};
-use crate::work::price;
 use crate::{Pool, Salt, SliceRange};
 
 /// Of the ranges that are open with a peer.

@@ -15,10 +15,10 @@ use super::pulls::{self, Pulls};
 use super::sketcher::Sketcher;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
-use crate::link_map::LinkMap;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
-use crate::range::FLIGHT_TIME;
+use crate::types::link_map::LinkMap;
+use crate::types::range::FLIGHT_TIME;
 use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
 use crate::{Instant, Key, LinkId, Message, NodeKey, Pool, Salt, SliceRange};
 

@@ -7,8 +7,7 @@ use bytes::BytesMut;
 use std::collections::{BTreeMap, VecDeque};
 use tidewire_transaction::Entry;
 
-use crate::context::Context;
-use crate::uploads::Class;
+use crate::context::{Class, Context};
 use crate::wire::{Cell, Reason, Step};
 use crate::{BodyBatch, Instant, LinkId, Message, Output, Salt};
 

@@ -14,7 +14,7 @@ use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
 use crate::pull::claim::{Claim, Prospect};
-use crate::range::FLIGHT_TIME;
+use crate::types::range::FLIGHT_TIME;
 use crate::wire::{Description, Held, Outcome, Pull};
 use crate::{Event, Instant, LinkId, Pool, SliceRange};
 

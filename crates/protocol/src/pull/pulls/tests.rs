@@ -1,6 +1,6 @@
 use super::*;
-use crate::range::BUCKET;
 use crate::testing::*;
+use crate::types::range::BUCKET;
 use crate::wire::Fingerprint;
 
 const FLOOR: usize = 50;

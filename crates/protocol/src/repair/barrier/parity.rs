@@ -7,9 +7,9 @@
 //! A group takes at most [`RANK_MAX`] recent arrivals, which span at most 2^96 of the 2^128 vectors. So a peer that holds
 //! something else passes once in 2^32. The salt is new for each round, so nobody has the time to grind for that.
 
+use crate::context::work::price;
 use crate::holdings::Holdings;
 use crate::wire::ParityQuery;
-use crate::work::price;
 use crate::{Key, Pool, Salt, Unreadable};
 
 const RANK_MAX: usize = 96;

@@ -9,6 +9,10 @@ pub(crate) const FLOOD_TIME: Duration = Duration::from_secs(2);
 pub(crate) const LEAD_TIME: Duration = Duration::from_secs(1);
 /// How long after a transaction has reached one node it may still be on its way to another.
 pub(crate) const FLIGHT_TIME: Duration = Duration::from_millis(1500);
+/// An announcement that has not been asked for after this long is left to the repair.
+pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
+/// A peer that announces something later than this after it came here makes the node fetch it again.
+pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
 
 /// Each node of the tree over time has 2^4 children, so its levels span 64 ms, 1 s, 16 s, 4 min and 70 min.
 pub(crate) const LEVEL_BITS: u32 = 4;

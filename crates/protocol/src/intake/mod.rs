@@ -10,8 +10,8 @@ use tidewire_transaction::{Entry, Transaction, TransactionId};
 
 use crate::clock::Clock;
 use crate::context::{Context, Violation};
-use crate::flood::SEEN_FOR;
 use crate::holdings::{Child, Holdings, Source, Waiting};
+use crate::types::range::SEEN_FOR;
 use crate::{Arrival, Busy, Event, Instant, Output, Pool, Room, SliceRange, Ticket, Unreadable, Verdict, Way};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.

@@ -27,7 +27,6 @@
 //! unread, so the time for which it did not run is taken out of [`Clock::running`].
 
 mod bounds;
-mod evidence;
 mod memory;
 mod poll;
 #[cfg(test)]
@@ -39,9 +38,9 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
+use crate::io::{Evidence, Stance, Testimony, Told, Voters, Witness};
 use crate::{Busy, Instant, LinkId, Now};
 use bounds::Bounds;
-pub use evidence::{Evidence, Stance, Testimony, Told, Voters, Witness};
 use poll::Poll;
 use tolerance::{Own, Tolerance};
 pub(crate) use votes::Voter;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::flood::ANNOUNCEMENT_LIFE;
+use crate::types::range::ANNOUNCEMENT_LIFE;
 use crate::{Event, Instant};
 
 const LAGGING_FROM: Duration = Duration::from_millis(250);
@@ -41,6 +41,20 @@ pub(crate) enum Pace {
     /// The flood alone is too much. Taking part of it would leave holes in every slice and make orphans, so the node
     /// takes none, and pulls everything, oldest first, until it has caught up or may have room for the flood again.
     Behind,
+}
+
+/// How the node as a whole is doing.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    /// The node itself has to wait for a processor.
+    pub is_short_of_time: bool,
+    /// What the node asks for waits behind its own submissions, on a thin uplink.
+    pub are_requests_delayed: bool,
+    pub pace: Pace,
+    /// It has fallen behind the flood, and has yet to make that up.
+    pub is_recovering: bool,
+    /// Admissions a second.
+    pub rate: f64,
 }
 
 /// In transactions a second.

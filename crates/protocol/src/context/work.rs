@@ -14,8 +14,8 @@
 //! changed them, so that must not use up what it has for its other questions. They do not grow with the traffic,
 //! which the same peer could make. For the first reason they also pay for the node's probes of an inbound peer.
 
-use crate::link_map::LinkMap;
 use crate::measure::TokenBucket;
+use crate::types::link_map::LinkMap;
 use crate::{Instant, LinkId};
 
 const OWN_PER_SECOND: f64 = 1_000_000.0;

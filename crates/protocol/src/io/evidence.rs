@@ -90,7 +90,7 @@ pub struct Voters {
 
 impl Voters {
     /// Whether their word is as hard to outvote as the others'.
-    pub(super) fn outweigh(self, other: Self) -> bool {
+    pub(crate) fn outweigh(self, other: Self) -> bool {
         self.are_outbound == other.are_outbound && self.count >= other.count
     }
 }

@@ -4,12 +4,14 @@
 //! a peer that reads slowly ties up little memory and slows nobody else. On each link the flood goes before the repair.
 //! Under the operator's cap the links take turns, and the repair gets only what the flood leaves.
 
+pub mod questions;
+
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, Transaction};
 
-use crate::context::{Context, Violation};
+use crate::context::{Class, Context, Violation};
 use crate::measure::Window;
 use crate::wire::{Outcome, Reason, Receipt, TRANSACTIONS_MAX};
 use crate::{BodyBatch, Instant, LinkId, MESSAGE_SIZE_MAX, Message, Output};
@@ -46,13 +48,6 @@ const LARGE_FROM: u32 = 32 * 1024;
 
 const _: () =
     assert!(BODY_BATCH_SIZE * 11 / 10 + Transaction::SIZE_MAX < MESSAGE_SIZE_MAX, "a body batch must fit a message");
-
-/// A priority class.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Class {
-    Flood,
-    Repair,
-}
 
 /// What is to be sent, and why.
 pub(crate) enum Purpose {

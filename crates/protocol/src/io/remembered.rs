@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use crate::Address;
-use crate::address::Netgroup;
+use crate::types::address::Netgroup;
 
 /// One entry of the address book. As text it is a line like `192.0.2.1:7400 reached 5f3a09c1`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -13,14 +13,14 @@ pub struct Remembered {
     pub address: Address,
     /// It was one of the oldest outbound links, and is dialled first.
     pub is_anchor: bool,
-    pub(super) trust: Trust,
+    pub(crate) trust: Trust,
     /// Who told of it, so that a restart renews nobody's quota.
-    pub(super) source: Netgroup,
+    pub(crate) source: Netgroup,
 }
 
 /// How a node knows of an address, from the least reliable way up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Trust {
+pub(crate) enum Trust {
     /// A peer that dialled in gave it as its own.
     Introduced,
     /// A listener that this node chose to ask named it.

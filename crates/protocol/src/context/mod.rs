@@ -1,5 +1,8 @@
 //! What every machine may use while it handles an event.
 
+pub mod pace;
+pub mod work;
+
 use foldhash::SharedSeed;
 use foldhash::fast::SeedableRandomState;
 use rand::{Rng, SeedableRng};
@@ -8,7 +11,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::measure::TokenBucket;
-use crate::uploads::Class;
 use crate::{Config, Counters, Event, Instant, LinkId, Message, Output, Salt};
 
 /// The time, the settings, the dice and the way out.
@@ -24,7 +26,7 @@ pub(crate) struct Context {
 }
 
 /// The operator's limit on all that the node sends. Body batches are held back, and for a moment so are
-/// [comparisons](crate::questions). The rest is small, and keeps the links alive.
+/// [comparisons](crate::uploads::questions). The rest is small, and keeps the links alive.
 struct UploadCap {
     all: TokenBucket,
     /// How much of the rest still counts. Peers that wait for bodies keep comparing, and the answers could fill the cap for good.
@@ -62,6 +64,13 @@ impl UploadCap {
         self.answers.balance(now);
         self.answers.spend(size);
     }
+}
+
+/// The priority of what is uploaded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Flood,
+    Repair,
 }
 
 /// A peer did what no correct peer does, and its link must go.

@@ -3,7 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::{Address, Busy, LinkId};
+use crate::{Address, Busy, LinkId, Traffic};
+
+/// After a longer gap than this between two inputs, on either clock, the node may have missed something. So a [`Status`]
+/// that is older proves nothing.
+pub const STATUS_LIFE: Duration = Duration::from_millis(250);
 
 /// The state of a node at one moment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -82,67 +86,6 @@ pub struct PeerStatus {
     pub is_downstream: bool,
     /// It has yet to show that it holds nothing from before the node's return that the node lacks.
     pub is_unverified_peer: bool,
-}
-
-/// What received bytes were for. All but [`Traffic::Transactions`] is overhead.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Traffic {
-    /// The first copy of each transaction.
-    Transactions,
-    /// Transactions that were held already, or could not be kept.
-    Duplicates,
-    /// The lengths and headers around transactions.
-    Framing,
-    /// The flood's short IDs.
-    Announcements,
-    /// Requests for transactions.
-    Requests,
-    /// Probes and their echoes.
-    Probes,
-    /// Narrowing down where two pools differ.
-    Fingerprints,
-    /// Pulls, with their sketches and filters.
-    Sketches,
-    /// Greetings, subscriptions and credit.
-    Control,
-    /// Where listeners are.
-    Addresses,
-    /// Asking whether something is absent.
-    Questions,
-}
-
-impl Traffic {
-    /// Every kind, in the order that reports show them.
-    pub const ALL: [Self; 11] = [
-        Self::Transactions,
-        Self::Duplicates,
-        Self::Framing,
-        Self::Announcements,
-        Self::Requests,
-        Self::Probes,
-        Self::Fingerprints,
-        Self::Sketches,
-        Self::Control,
-        Self::Addresses,
-        Self::Questions,
-    ];
-
-    /// Its label in metrics and reports.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Transactions => "transactions",
-            Self::Duplicates => "duplicates",
-            Self::Framing => "framing",
-            Self::Announcements => "announcements",
-            Self::Requests => "requests",
-            Self::Probes => "probes",
-            Self::Fingerprints => "fingerprints",
-            Self::Sketches => "sketches",
-            Self::Control => "control",
-            Self::Addresses => "addresses",
-            Self::Questions => "questions",
-        }
-    }
 }
 
 /// Something worth counting.

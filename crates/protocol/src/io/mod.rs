@@ -1,11 +1,27 @@
 //! Everything that goes into a [`Relay`](crate::Relay), and everything that comes out.
 
+mod config;
+mod evidence;
+mod memory_pool;
+mod omissions;
+mod pool;
+mod remembered;
+mod status;
+
 use std::net::IpAddr;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, TransactionId};
 
 use crate::wire::{Cell, Message, Reason, Step};
-use crate::{Address, NetworkName, Policy, Remembered};
+use crate::{Address, LinkId, NetworkName, NodeKey, Policy, Ticket};
+pub use config::Config;
+pub use evidence::{Evidence, Stance, Testimony, Told, Voters, Witness};
+pub use memory_pool::MemoryPool;
+pub use omissions::Omissions;
+pub use pool::{Pool, Room, Unreadable};
+pub(crate) use remembered::Trust;
+pub use remembered::{MalformedEntry, Remembered};
+pub use status::{Counters, Event, HandoverProgress, PeerStatus, STATUS_LIFE, Status};
 
 /// Something that happened.
 #[derive(Debug, Clone)]
@@ -106,31 +122,6 @@ pub const DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// How often a message that is slow to arrive is [reported](Input::Receiving).
 pub const RECEIVING_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The driver's name for a link. It is never used for another, and is below 2^63.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u64);
-
-impl LinkId {
-    const FIRST_CIRCUIT: u64 = 1 << 63;
-
-    pub(crate) fn of_circuit(number: u64) -> Self {
-        Self(Self::FIRST_CIRCUIT + number)
-    }
-
-    /// Whether it leads through full nodes. Nothing that is said on such a link counts as a peer's word.
-    pub(crate) fn is_circuit(self) -> bool {
-        self.0 >= Self::FIRST_CIRCUIT
-    }
-}
-
-/// The driver's name for a submission or a question.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
-
-/// The public key that a node proves in its handshakes.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct NodeKey(pub [u8; 32]);
 
 /// What a handshake established.
 #[derive(Debug, Clone)]
