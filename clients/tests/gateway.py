@@ -1,11 +1,13 @@
-"""A user of the installed Python package: `gateway.py relayed|accepted|follow NODES ARGUMENT...`. See one_node_dies.py."""
+"""A user of the installed Python package: `gateway.py relayed|accepted|again|three|follow NODES ARGUMENT...`. See one_node_dies.py."""
 
+import os
 import sys
 import time
 
 import tidewire
 
-role, nodes, arguments = sys.argv[1], sys.argv[2].split(","), [int(it) for it in sys.argv[3:]]
+role, arguments = sys.argv[1], [int(it) for it in sys.argv[3:]]
+nodes = [tidewire.Node(address, os.environ.get("TOKEN")) for address in sys.argv[2].split(",")]
 if role in ("relayed", "accepted"):
     count, rate = arguments
     payments: list[tidewire.Submission] = []
@@ -18,8 +20,19 @@ if role in ("relayed", "accepted"):
             if number % 100 == 0:
                 time.sleep(max(0, began + number / rate - time.monotonic()))
     print(*(payment.result() for payment in payments), sep="\n")
-    (lookup,) = tidewire.Node(nodes[-1]).look_up([payments[1].id])
+    (lookup,) = nodes[-1].look_up([payments[1].id])
     assert lookup.state == "held", lookup
+elif role == "again":
+    with tidewire.Submitter(nodes) as submitter:
+        saved = submitter.wrap(b"an earlier run may have sent this").raw
+        submitter.submit_transaction(tidewire.Transaction(saved)).result()
+elif role == "three":
+    with tidewire.Submitter(nodes, patience=5) as submitter:
+        parent = submitter.submit(b"this goes alone")
+        time.sleep(0.5)
+        second = submitter.submit(b"this goes with the child")
+        submitter.submit(b"a child", [parent.id])
+    second.result()
 else:
     for page in tidewire.Follower(nodes, shard=(arguments[0], arguments[1])):
         print("".join(f"{it.id} {it.payload.decode().strip()}\n" for it in page.transactions), end="", flush=True)

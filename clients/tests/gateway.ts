@@ -1,11 +1,12 @@
-/** A user of the installed TypeScript package: `gateway.js relayed|accepted|follow NODES ARGUMENT...`. See one_node_dies.py. */
+/** A user of the installed TypeScript package: `gateway.js relayed|accepted|again|three|follow NODES ARGUMENT...`. See one_node_dies.py. */
 
-import { Follower, Node, type Submission, Submitter } from "tidewire";
+import { Follower, Node, type Submission, Submitter, Transaction } from "tidewire";
 
-declare const process: { argv: string[] };
+declare const process: { argv: string[]; env: { TOKEN?: string } };
 
 const [role, addresses = "", ...rest] = process.argv.slice(2);
-const [nodes, [first = 0, second = 1]] = [addresses.split(","), rest.map(Number)];
+const nodes = addresses.split(",").map((address) => new Node(address, process.env.TOKEN));
+const [first = 0, second = 1] = rest.map(Number);
 if (role === "relayed" || role === "accepted") {
   const [count, rate, began, submitter] = [first, second, performance.now(), new Submitter(nodes, { until: role })];
   const payments: Submission[] = [];
@@ -19,8 +20,18 @@ if (role === "relayed" || role === "accepted") {
   }
   const ids = await Promise.all(payments.map((payment) => payment.result));
   console.log(ids.join("\n"));
-  const [lookup] = await new Node(nodes.at(-1) ?? "").lookUp(ids.slice(1, 2));
+  const [lookup] = (await nodes.at(-1)?.lookUp(ids.slice(1, 2))) ?? [];
   if (lookup?.state !== "held") throw new Error(JSON.stringify(lookup));
+} else if (role === "again") {
+  const submitter = new Submitter(nodes);
+  const { raw, id } = await submitter.wrap(new TextEncoder().encode("an earlier run may have sent this"));
+  await (await submitter.submitTransaction(new Transaction(raw, id))).result;
+} else if (role === "three") {
+  const [submitter, encoder] = [new Submitter(nodes, { patienceMs: 5000 }), new TextEncoder()];
+  const parent = await submitter.submit(encoder.encode("this goes alone"));
+  const other = await submitter.submit(encoder.encode("this goes with the child"));
+  await submitter.submit(encoder.encode("a child"), [parent.id]);
+  await other.result;
 } else {
   const decoder = new TextDecoder();
   for await (const { transactions } of new Follower(nodes, { shard: [first, second] })) {

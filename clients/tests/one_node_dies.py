@@ -1,14 +1,19 @@
 """Runs a package's gateway against real nodes while one dies for good. Its arguments are the gateway's command."""
 
+import http.server
 import itertools
+import json
+import os
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
-from harness import ROOT, Node, Proxy, need, say, spawn, until
+from harness import ROOT, Node, Proxy, id_of, need, say, spawn, until
 
 COUNT, RATE = 12_000, 2_000
+TOKEN = "the-token-of-a-customer"
 _outputs = (ROOT / f"output-{number}" for number in itertools.count())
 
 
@@ -69,6 +74,69 @@ def a_wrong_token_is_rejected_at_once() -> None:
         check("Rejected: " in errors and "401" in errors, f"`{role}` without the token is rejected")
 
 
+def node_with_a_customer(setting: str) -> Node:
+    (ROOT / "customers").write_text(f'[shop]\ntoken = "{TOKEN}"\n{setting}\n')
+    return Node("shared", "--customers-file", ROOT / "customers").start()
+
+
+def as_a_customer(role: str, node: Node, *arguments: int) -> subprocess.CompletedProcess[str]:
+    command, environment = [*sys.argv[1:], role, node.api, *map(str, arguments)], {**os.environ, "TOKEN": TOKEN}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=90, check=False)
+
+
+def what_may_have_been_sent_before_is_not_rejected_for_a_token() -> None:
+    node, payment = node_with_a_customer('scopes = ["read"]'), "a payment that its token may not submit"
+    check("Rejected: " in as_a_customer("accepted", node, 1, RATE).stderr, f"{payment} is rejected if it is new")
+    check("Unconfirmed: " in as_a_customer("again", node).stderr, f"{payment} is unconfirmed if it was saved")
+
+
+class LosesItsToken(http.server.BaseHTTPRequestHandler):
+    """Relays a parent. It accepts the next payment without a receipt, lacks that parent for its child, and then says 401."""
+
+    parent = ""
+    has_accepted = False
+
+    def do_GET(self) -> None:
+        clock = {"time_ms": int(time.time() * 1000), "clock_ahead_ms": 0, "max_clock_error_ms": 120_000}
+        self.answer(200, {**clock, "caught_up": True, "busy": None})
+
+    def do_POST(self) -> None:
+        batch = self.rfile.read(int(self.headers["Content-Length"]))
+        if not self.parent:
+            LosesItsToken.parent = id_of(batch[4:])
+            time.sleep(2)
+            self.answer(200, {"results": [{"code": "accepted", "relayed": True}]})
+        elif not self.has_accepted:
+            LosesItsToken.has_accepted = True
+            orphan = {"code": "missing_parents", "missing": [self.parent]}
+            self.answer(200, {"results": [{"code": "accepted", "relayed": False}, orphan]})
+        else:
+            self.answer(401, {"detail": "the token is wrong"})
+
+    def answer(self, status: int, document: object) -> None:
+        self.send_response_only(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+
+def a_refusal_of_ancestors_rejects_nothing_that_was_accepted() -> None:
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), LosesItsToken)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    command = [*sys.argv[1:], "three", f"127.0.0.1:{server.server_port}"]
+    errors = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False).stderr
+    need(LosesItsToken.has_accepted, errors)
+    check("Unconfirmed: " in errors, "what was accepted before a token went is unconfirmed")
+
+
+def a_backlog_goes_at_the_customers_limit() -> None:
+    node, began = node_with_a_customer("transactions-per-second = 50"), time.monotonic()
+    check(as_a_customer("accepted", node, 500, RATE).returncode == 0, "ten seconds' worth gets through")
+    check(time.monotonic() - began < 30, "the rests do not grow meanwhile")
+
+
 what_is_reported_as_relayed_outlives_its_node()
 chains_that_died_with_their_node_are_sent_again()
 a_wrong_token_is_rejected_at_once()
+what_may_have_been_sent_before_is_not_rejected_for_a_token()
+a_refusal_of_ancestors_rejects_nothing_that_was_accepted()
+a_backlog_goes_at_the_customers_limit()

@@ -29,6 +29,7 @@ export interface Verdict {
   detail?: string;
   relayed?: boolean;
   missing?: string[];
+  limit?: { name: string; retry_after_ms: number };
 }
 
 export type Query = Record<string, string | number | boolean | undefined>;

@@ -16,6 +16,8 @@ const BATCH_BYTES_MAX = 512 << 10;
 const PENDING_MAX = 20_000;
 const PENDING_BYTES_MAX = 32 << 20;
 const REST_MAX_MS = 8000;
+/** A customer's allowance is saved up for one second at most, so a longer rest would waste it. */
+const REST_AT_A_LIMIT_MAX_MS = 600;
 const POLL_MS = 10;
 const UNRELAYED = "it was accepted, but no second node is known to have it and its parents";
 
@@ -47,6 +49,8 @@ class Pending {
     readonly transaction: Transaction,
     public parents: Pending[],
     readonly deadline: number,
+    /** Any other may have been sent before, so a refused request does not show that it will not spread. */
+    readonly isNew: boolean,
   ) {
     const result = new Promise<string>((resolve, reject) => {
       this.finish = (error) => (error ? reject(error) : resolve(transaction.id));
@@ -77,7 +81,7 @@ export class Submitter {
 
   /** Waits only to learn the time, and while 20,000 payments or 32 MiB are on their way. */
   async submit(payload: Uint8Array, parents: readonly string[] = []): Promise<Submission> {
-    return this.submitTransaction(await this.wrap(payload, parents));
+    return this.#enqueue(await this.wrap(payload, parents), { isNew: true });
   }
 
   /** For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it. */
@@ -85,12 +89,17 @@ export class Submitter {
     return Transaction.wrap(payload, parents, await this.#clock.nowMs(this.#nodes.all));
   }
 
-  async submitTransaction(transaction: Transaction): Promise<Submission> {
+  /** It may have been sent before, so it is `Rejected` only if it is invalid. */
+  submitTransaction(transaction: Transaction): Promise<Submission> {
+    return this.#enqueue(transaction, { isNew: false });
+  }
+
+  async #enqueue(transaction: Transaction, { isNew }: { isNew: boolean }): Promise<Submission> {
     while (this.#pending.size >= PENDING_MAX || this.#pendingBytes >= PENDING_BYTES_MAX) await sleep(POLL_MS);
     const repeated = this.#pending.get(transaction.id);
     if (repeated) return repeated.submission;
     const parents = transaction.parents.flatMap((id) => this.#pending.get(id) ?? []);
-    const pending = new Pending(transaction, parents, performance.now() + this.#patienceMs);
+    const pending = new Pending(transaction, parents, performance.now() + this.#patienceMs, isNew);
     this.#outbox.keep(transaction);
     this.#pending.set(transaction.id, pending);
     this.#pendingBytes += transaction.raw.length;
@@ -133,13 +142,18 @@ export class Submitter {
       const { code, detail = UNRELAYED, relayed = true } = verdicts[place] ?? { code: "busy", detail: "no answer" };
       if (code === "accepted" && relayed && pending.parents.every((it) => it.hasSucceeded)) this.#finish(pending);
       else if (code === "invalid") this.#finish(pending, new Rejected(detail));
-      else failures.push([pending, new NodeError(`${node.url}: ${detail}`)]);
+      else failures.push([pending, new NodeError(`${node.url}: ${detail}`, verdicts[place]?.limit && 429)]);
     }
+    this.#tryLater(failures);
     // A node names only the parents that it lacks, and not theirs. Link by link, the stamps would grow too old.
     const sent = new Set(transactions.map((it) => it.id));
     const missing = verdicts.flatMap((it) => it.missing ?? []).filter((id) => !sent.has(id));
-    for (const ancestors of batches(this.#outbox.chains(missing))) await node.submit(ancestors);
-    this.#tryLater(failures);
+    try {
+      for (const ancestors of batches(this.#outbox.chains(missing))) await node.submit(ancestors);
+    } catch {
+      // That is no refusal of the batch, some of which the node may have accepted.
+      return false;
+    }
     return failures.length === verdicts.filter((it) => it.code === "missing_parents").length;
   }
 
@@ -149,12 +163,14 @@ export class Submitter {
       pending.tries++;
       if (trouble.isFinal) pending.refusals++;
       const rounds = Math.floor(pending.tries / nodes);
-      if (rounds > 0 && pending.refusals === pending.tries) {
+      const isRefused = pending.refusals === pending.tries;
+      if (rounds > 0 && isRefused && pending.isNew) {
         this.#finish(pending, new Rejected(trouble.message));
-      } else if (rounds > 0 && now >= pending.deadline) {
+      } else if (rounds > 0 && (isRefused || now >= pending.deadline)) {
         this.#finish(pending, new Unconfirmed(`${pending.transaction.id} may still spread: ${trouble.message}`));
       } else if (pending.tries % nodes === 0) {
-        const restMs = Math.max(trouble.retryAfterMs, Math.min(50 * rounds ** 3, REST_MAX_MS)) * jitter;
+        const longestMs = trouble.status === 429 ? REST_AT_A_LIMIT_MAX_MS : REST_MAX_MS;
+        const restMs = Math.max(trouble.retryAfterMs, Math.min(50 * rounds ** 3, longestMs)) * jitter;
         pending.dueAt = Math.min(now + restMs, pending.deadline);
       }
     }

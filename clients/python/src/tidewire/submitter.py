@@ -24,6 +24,8 @@ BATCH_BYTES_MAX = 512 << 10
 PENDING_MAX = 20_000
 PENDING_BYTES_MAX = 32 << 20
 REST_MAX = 8.0
+# A customer's allowance is saved up for one second at most, so a longer rest would waste it.
+REST_AT_A_LIMIT_MAX = 0.6
 
 
 class Submission(Future[str]):
@@ -45,6 +47,8 @@ class _Pending:
     # A peer's receipt for a child says nothing of its parents, so these have to succeed first.
     parents: list[Submission]
     deadline: float
+    # Any other may have been sent before, so a refused request does not show that it will not spread.
+    is_new: bool
     due_at: float = 0
     tries: int = 0
     refusals: int = 0
@@ -84,13 +88,17 @@ class Submitter:
 
     def submit(self, payload: bytes, parents: Sequence[str] = ()) -> Submission:
         """Blocks only to learn the time, and while 20,000 payments or 32 MiB are on their way."""
-        return self.submit_transaction(self.wrap(payload, parents))
+        return self._enqueue(self.wrap(payload, parents), is_new=True)
 
     def wrap(self, payload: bytes, parents: Sequence[str] = ()) -> Transaction:
         """For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it."""
         return Transaction.wrap(payload, parents, self._clock.now_ms(self._nodes))
 
     def submit_transaction(self, transaction: Transaction) -> Submission:
+        """It may have been sent before, so it is `Rejected` only if it is invalid."""
+        return self._enqueue(transaction, is_new=False)
+
+    def _enqueue(self, transaction: Transaction, is_new: bool) -> Submission:
         self._outbox.keep(transaction)
         with self._changed:
             # A submission's callback runs on the thread that makes room.
@@ -103,7 +111,7 @@ class Submitter:
             if transaction.id not in self._pending:
                 parents = [self._pending[id].submission for id in transaction.parents if id in self._pending]
                 self._pending[transaction.id] = _Pending(
-                    Submission(transaction), parents, time.monotonic() + self._patience
+                    Submission(transaction), parents, time.monotonic() + self._patience, is_new
                 )
                 self._pending_bytes += len(transaction.raw)
                 self._changed.notify_all()
@@ -156,12 +164,15 @@ class Submitter:
         """Returns whether to stay with this node."""
         results = node.submit([it.submission.transaction for it in batch], until_relayed=self._until_relayed)
         unsettled = [(it, result) for it, result in zip(batch, results, strict=True) if not self._settle(it, result)]
+        self._try_later([(it, trouble_of(node, result)) for it, result in unsettled])
         # A node names only the parents that it lacks, and not theirs. Link by link, the stamps would grow too old.
         missing = {id for _, result in unsettled for id in result.get("missing", ())}
-        for ancestors in batches(self._outbox.chains(missing - {it.submission.id for it in batch})):
-            node.submit(ancestors)
-        unrelayed = "it was accepted, but no second node is known to have it and its parents"
-        self._try_later([(it, NodeError(f"{node.url}: {result.get('detail', unrelayed)}")) for it, result in unsettled])
+        try:
+            for ancestors in batches(self._outbox.chains(missing - {it.submission.id for it in batch})):
+                node.submit(ancestors)
+        except NodeError:
+            # That is no refusal of the batch, some of which the node may have accepted.
+            return False
         return all(result["code"] == "missing_parents" for _, result in unsettled)
 
     def _settle(self, pending: _Pending, result: Json) -> bool:
@@ -177,12 +188,14 @@ class Submitter:
             pending.tries += 1
             pending.refusals += trouble.is_final
             rounds, place = divmod(pending.tries, len(self._nodes))
-            if rounds and pending.refusals == pending.tries:
+            is_refused = pending.refusals == pending.tries
+            if rounds and is_refused and pending.is_new:
                 self._finish(pending, Rejected(str(trouble)))
-            elif rounds and now >= pending.deadline:
+            elif rounds and (is_refused or now >= pending.deadline):
                 self._finish(pending, Unconfirmed(f"{pending.submission.id} may still spread: {trouble}"))
             elif place == 0:
-                rest = max(trouble.retry_after, min(0.05 * rounds**3, REST_MAX)) * jitter
+                longest = REST_AT_A_LIMIT_MAX if trouble.status == 429 else REST_MAX
+                rest = max(trouble.retry_after, min(0.05 * rounds**3, longest)) * jitter
                 pending.due_at = min(now + rest, pending.deadline)
 
     def _finish(self, pending: _Pending, error: Exception | None) -> None:
@@ -194,6 +207,11 @@ class Submitter:
             pending.submission.set_exception(error)
         else:
             pending.submission.set_result(pending.submission.id)
+
+
+def trouble_of(node: Node, result: Json) -> NodeError:
+    unrelayed = "it was accepted, but no second node is known to have it and its parents"
+    return NodeError(f"{node.url}: {result.get('detail', unrelayed)}", 429 if "limit" in result else None)
 
 
 def batches(transactions: Iterable[Transaction]) -> Iterator[list[Transaction]]:

@@ -168,7 +168,7 @@ pub(super) async fn require(
         return Ok(next.run(request).await);
     }
     let room = api.tokens.get().are_shared().then(|| api.limiter.waiters_max());
-    let holding = customer.begin_read(room).map_err(Problem::into_response)?;
+    let holding = customer.begin_read(room).map_err(refuse)?;
     let response = next.run(request).await;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
