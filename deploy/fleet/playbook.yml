@@ -16,8 +16,8 @@
     data_dir: "{{ work_dir }}"
     # More flags of `tidewire-lab fleet run`, such as "--outbound 8".
     flags: ""
-    # From the first launch to the start of the load: time for Ansible to reach every host, and 8 s for the links.
-    head_start: "{{ 15 + groups.fleet | length // 5 }}"
+    # How long the hosts wait for each other, in seconds. Ansible needs some of that to reach them all.
+    wait: "{{ 60 + groups.fleet | length // 5 }}"
     # When to give up on a host, in seconds.
     patience: 900
   tasks:
@@ -41,16 +41,16 @@
         dest: "{{ work_dir }}/hosts"
         mode: "0644"
 
-    - name: Choose the start
-      ansible.builtin.set_fact: { start: "{{ now().timestamp() | int + head_start | int }}" }
+    - name: Number the run
+      ansible.builtin.set_fact: { run_number: "{{ now().timestamp() | int }}" }
       run_once: true
 
-    # In the background, or a host that waited for a free fork would miss the start.
+    # In the background, or a host that waited for a free fork would keep the others waiting.
     - name: Launch
       ansible.builtin.command:
         cmd: >-
           ./tidewire-lab fleet run scenario.toml --hosts hosts --index {{ groups.fleet.index(inventory_hostname) }}
-          --start {{ start }} --data-dir {{ data_dir | quote }} {{ flags }}
+          --run {{ run_number }} --patience {{ wait }}s --data-dir {{ data_dir | quote }} {{ flags }}
           {{ '--emulate' if fleet_emulate | default(false) | bool else '' }}
         chdir: "{{ work_dir }}"
       async: "{{ patience }}"
@@ -66,12 +66,12 @@
       delay: 10
 
     - name: Fetch it
-      ansible.builtin.fetch: { src: "{{ work_dir }}/{{ run.stdout }}", dest: "{{ results }}/{{ start }}/", flat: true }
+      ansible.builtin.fetch: { src: "{{ work_dir }}/{{ run.stdout }}", dest: "{{ results }}/{{ run_number }}/", flat: true }
 
     - name: Merge
       ansible.builtin.shell:
         cmd: "{{ programs | quote }}/tidewire-lab fleet merge --json report.json tidewire-*.json.gz"
-        chdir: "{{ results }}/{{ start }}"
+        chdir: "{{ results }}/{{ run_number }}"
       delegate_to: localhost
       run_once: true
       register: merged

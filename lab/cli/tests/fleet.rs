@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 const LAB: &str = env!("CARGO_BIN_EXE_tidewire-lab");
@@ -21,7 +21,9 @@ load = { rate = 100, skew = 0 }
 
 struct Fleet {
     folder: TempDir,
-    start: u64,
+    run: u64,
+    /// How long its machines wait for each other.
+    patience: &'static str,
     /// Whether the nodes dial each other directly.
     is_real: bool,
     /// Keeps other runs of these tests off its addresses.
@@ -35,7 +37,13 @@ impl Fleet {
         fs::write(folder.path().join("hosts"), [1, 2, 3].map(|last| format!("127.{high}.{low}.{last}\n")).concat())
             .unwrap();
         fs::write(folder.path().join("scenario.toml"), format!("{SCENARIO}fault = {faults}")).unwrap();
-        Self { folder, start: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4, is_real: false, _claim: claim }
+        Self {
+            folder,
+            run: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(),
+            patience: "60s",
+            is_real: false,
+            _claim: claim,
+        }
     }
 
     /// With no proxy, on a network that has no delays and that nobody cuts.
@@ -50,12 +58,12 @@ impl Fleet {
     }
 
     fn launch(&self, index: usize) -> Child {
-        self.launch_for(self.start, index)
+        self.launch_for(self.run, index)
     }
 
-    /// Launches a machine for the run that starts at this time.
-    fn launch_for(&self, start: u64, index: usize) -> Child {
-        let flags = [format!("--index={index}"), format!("--start={start}")];
+    /// Launches a machine for the run with this number.
+    fn launch_for(&self, run: u64, index: usize) -> Child {
+        let flags = [format!("--index={index}"), format!("--run={run}"), format!("--patience={}", self.patience)];
         // Each way of dialling a listener is tried.
         let network: &[_] = match index {
             _ if self.is_real => &["--set=network.latency=local"],
@@ -75,7 +83,7 @@ impl Fleet {
         let mut progress = BufReader::new(machine.stderr.take().unwrap()).lines().map(Result::unwrap);
         progress.find(|line| line.contains("measuring") && !line.contains(" 0 accepted")).unwrap();
         machine.kill().and_then(|()| machine.wait()).unwrap();
-        let nodes = self.folder.path().join(format!("tidewire-{}-{index}", self.start));
+        let nodes = self.folder.path().join(format!("tidewire-{}-{index}", self.run));
         // The nodes die after their harness, and one that is in a sync only after that.
         let pools = fs::read_dir(&nodes).unwrap().map(|entry| entry.unwrap().path().join("pool"));
         for pool in pools.filter_map(|pool| fs::File::open(pool).ok()) {
@@ -162,8 +170,8 @@ fn a_node_that_forgets_its_oks_in_a_crash_is_caught_though_its_peers_give_them_b
 
 #[test]
 fn a_machine_that_is_still_in_an_earlier_run_does_not_mix_with_this_one() {
-    let fleet = Fleet::new("[]");
-    let machines = [fleet.launch_for(fleet.start - 1, 2), fleet.launch(0), fleet.launch(1)];
+    let fleet = Fleet { patience: "3s", ..Fleet::new("[]") };
+    let machines = [fleet.launch_for(fleet.run - 1, 2), fleet.launch(0), fleet.launch(1)];
     let [earlier, first, second] = machines.map(finish);
     fleet.merge(&[first, second]).expect(true, &["complete", "order", "bodies", "alive"]);
     fleet.merge(&[earlier]).expect(true, &["order", "bodies", "alive"]);
@@ -202,4 +210,26 @@ fn a_real_network_that_nobody_cuts_is_no_pass_for_a_partition() {
     // The kernel's count is the nodes' own. If it missed links, or had them twice, it would be out by whole transactions.
     let unattributed = merged.report["costs"]["overhead_by_kind"]["unattributed"].as_f64().unwrap();
     assert!(unattributed.abs() < 50.0, "{}", merged.text);
+}
+
+#[test]
+fn the_load_waits_for_a_late_machine_and_a_gateway_fails_over_while_nodes_are_read() {
+    let fleet = Fleet::real("[]");
+    let scenario = "warm_up = '1s'\nduration = '8s'\ndrain = '15s'
+        network = { nodes = 9, listening = 0.6 }
+        load = { rate = 200, gateways = [0.5, 0.3], gateway_spacing = 3, reads_every = '1s' }
+        limits.end_to_end_p99 = '10s'
+        fault = [{ kind = 'outage', at = '3s', lasting = '5s', gateway = true, listeners = true }]";
+    fs::write(fleet.folder.path().join("scenario.toml"), scenario).unwrap();
+    let [first, second] = [0, 1].map(|index| fleet.launch(index));
+    std::thread::sleep(Duration::from_secs(10));
+    let results = [fleet.launch(2), first, second].map(finish);
+    let merged = fleet.merge(&results);
+    merged.expect(true, &["complete", "order", "durable", "accepted", "end-to-end", "machines"]);
+    let text = &merged.text;
+    assert!(text.contains("absent IDs were answered") && text.contains("digests were answered"), "{text}");
+    assert!(!text.contains("after the load") && !text.contains("before it was ready"), "{text}");
+
+    let chosen = fleet.command().args(["choose", "--hosts=hosts", "--keep=2"]).args(&results[1..]).output().unwrap();
+    assert_eq!(chosen.stdout, b"2\n");
 }

@@ -89,7 +89,7 @@ pub(crate) fn draw(scenario: &Scenario, topology: &Topology, random: &mut impl R
                     let exposed =
                         (0..scenario.network.nodes).filter(|&node| !fault.listeners || topology.listens(node));
                     let of_share = share.map(|share| (share * exposed.clone().count() as f64 - 1e-9).ceil() as usize);
-                    let others = exposed.filter(|&node| !fault.gateway || node >= scenario.load.gateways.len());
+                    let others = exposed.filter(|&node| !fault.gateway || !scenario.load.is_gateway(node));
                     others.filter(is_free).choose_multiple(random, of_share.or(fault.count).unwrap_or(1))
                 }
             };

@@ -173,7 +173,9 @@ impl Scenario {
         let shaped: f64 = shapes.iter().map(|(_, share)| share).sum();
         require("load.families", shaped <= 1.0 + 1e-9, "and the other shapes add up to more than 1")?;
         require("load.submitters", self.first_nodes(load.submitters) > 0, "leaves no node to submit to")?;
-        let are_few = load.gateways.len() < self.first_nodes(load.submitters);
+        require("load.gateway_spacing", load.gateway_spacing > 0, "must be at least 1")?;
+        load.reads_every.iter().try_for_each(|&every| lasts("load.reads_every", every, Duration::from_millis(10)))?;
+        let are_few = load.gateways.len().saturating_mul(load.gateway_spacing) < self.first_nodes(load.submitters);
         require("load.gateways", are_few, "must be fewer than the submitters")?;
         let refused = load.wrong_clocks > 0.0 && load.clock_error >= self.node.max_clock_error;
         require("load.clock_error", !refused, "must be less than `node.max_clock_error`, or nodes refuse the stamps")?;

@@ -1,11 +1,12 @@
 //! One run on many machines, none of which is in charge.
 //!
-//! The machines never talk about the run. Each works out the same plan and the same load from the seed, runs its own
+//! The machines agree only on when to begin. Each works out the same plan and the same load from the seed, runs its own
 //! nodes, and sends them their part of the load. So a transaction needs no name in a machine's [`Record`], only its place
 //! in the load, and [`merge`](crate::merge) makes the load once more to read the records by.
 
 mod holdings;
 mod record;
+mod strain;
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -18,7 +19,8 @@ use crate::topology::{REGIONS, ROUND_TRIPS_MS};
 use crate::{Episode, FaultKind, Latency, Plan, Scenario, ScenarioError};
 pub(crate) use holdings::Holding;
 pub use holdings::Holdings;
-pub use record::{Arrivals, Attempt, ClockReading, Ending, Mark, Note, Outage, Record, Second};
+pub use record::{Arrivals, Attempt, ClockReading, Ending, Mark, Note, Outage, Read, ReadKind, Record, Second};
+pub use strain::Strain;
 
 /// Delivery times are taken from at least this many transactions of the measured time, or from all.
 pub(crate) const SAMPLED_MIN: usize = 2000;

@@ -1,20 +1,22 @@
 //! One machine's part in a run on many.
 //!
-//! All that holds the machines together is the clock: each starts its nodes a little before the load begins, and looks
-//! at what they hold at the scenario's deadline. On a [real network](real) the nodes dial each other directly. On an
-//! emulated one, a link is carried by the proxy of the machine that dialled it, wherever it leads, so it is delayed,
-//! capped, cut and counted exactly once.
+//! The machines [wait for each other](barrier) to start their nodes, and again to begin the load. From then on only the
+//! clock holds them together: each looks at what its nodes hold at the scenario's deadline. On a [real network](real) the
+//! nodes dial each other directly. On an emulated one, a link is carried by the proxy of the machine that dialled it,
+//! wherever it leads, so it is delayed, capped, cut and counted exactly once.
 //!
 //! Watching costs little, so that the cores go to the nodes. While the load runs only a sample of admissions is read.
 //! Everything else is proved afterwards, by [digests](audit).
 
 mod audit;
+mod barrier;
 mod clock;
 mod cores;
 mod heals;
 mod journal;
 mod member;
 mod meters;
+mod reads;
 mod real;
 mod trial;
 mod watch;
@@ -32,7 +34,7 @@ use tidewire_scenario::fleet::{Ending, Fleet, Note, Record};
 use tidewire_scenario::{Checker, Clients, Plan};
 use tokio::runtime::Handle;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::node::{Node, Site};
 use crate::ports::{PORTS, Ports, bindable};
@@ -40,10 +42,11 @@ use crate::run::Run;
 use crate::setup::{self, Options};
 use crate::wan::Wan;
 use crate::{load, progress};
-use journal::Journal;
+use barrier::{Barrier, Stage};
 pub use journal::read_result;
+use journal::{Claim, Journal};
 use member::Member;
-use real::{Block, RealNetwork};
+use real::{Block, Prober, RealNetwork};
 pub use trial::Trial;
 
 /// A machine that has no nodes by this long after the load began has spoilt the run.
@@ -52,15 +55,19 @@ const LATENESS_MAX: Duration = Duration::from_secs(1);
 /// Which part of a run this machine has.
 #[derive(Debug, Clone)]
 pub struct Part {
-    /// The run.
+    /// The run, but for when it begins.
     pub fleet: Fleet,
+    /// Tells it from other runs on the same machines.
+    pub number: u32,
     /// This machine's place among its hosts.
     pub machine: usize,
-    /// Every machine answers at this UDP port and the next, and its nodes have the TCP ports from here up.
+    /// Every machine answers at this UDP port and the next two, and its nodes have the TCP ports from here up.
     pub port: u16,
-    /// How long before the load the nodes are started.
+    /// How long after all machines are ready the load begins.
     pub lead: Duration,
-    /// On a real network, whether the kernel holds the nodes to their caps.
+    /// How long the machines wait for one that is missing, and again for one that is not ready.
+    pub patience: Duration,
+    /// On a real network, whether the kernel holds the nodes to their caps, and makes the cuts.
     pub is_shaped: bool,
     /// On an emulated one, whether listeners are held to their cap over all machines' links together, which takes a second proxy.
     pub has_gates: bool,
@@ -72,29 +79,24 @@ pub struct Part {
 ///
 /// Only if it is killed, or the machine loses power, are the nodes' folders and the notes left to go on from.
 pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
-    let name = format!("tidewire-{}-{}", part.fleet.epoch_ms / 1000, part.machine);
+    let name = format!("tidewire-{}-{}", part.number, part.machine);
     let result = part.results.join(&name).with_extension("json.gz");
     if result.exists() {
         return Ok(Some(result));
     }
     let (folder, notes) = (options.data_dir.join(&name), part.results.join(name).with_extension("notes"));
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - part.fleet.epoch_ms as f64 / 1e3;
-    let offset = Duration::from_secs_f64(since_epoch.abs());
-    let began_at = if since_epoch > 0.0 { Instant::now() - offset } else { Instant::now() + offset };
     let hosts = resolve(part)?;
     if !notes.exists() {
-        ensure!(began_at.elapsed() < part.fleet.scenario.load_end(), "the load ended before this machine began");
         setup::check_room(&part.fleet.plan([]), part.fleet.nodes_of(part.machine).len(), &options.data_dir)?;
     }
     for folder in [&folder, &part.results] {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
     }
-    let (journal, earlier) = Journal::open(&notes, Record::new(part.fleet.clone(), part.machine), began_at.elapsed())?;
+    let claim = Claim::new(&notes)?;
 
-    let site = Site { programs: &options.programs, folder: &folder, network: Some(network_name(&part.fleet)) };
-    let setting = Setting { part, hosts, site, began_at };
-    let outcome =
-        setup::drive(async |wires| journal::write_result(&result, &setting.run(journal, earlier, wires).await?));
+    let site = Site { programs: &options.programs, folder: &folder, network: Some(network_name(part.number)) };
+    let setting = Setting { part, hosts, site };
+    let outcome = setup::drive(async |wires| journal::write_result(&result, &setting.run(claim, wires).await?));
     _ = fs::remove_file(notes);
     if !options.keep {
         _ = fs::remove_dir_all(folder);
@@ -104,8 +106,14 @@ pub fn run_part(part: &Part, options: &Options) -> Result<Option<PathBuf>> {
 
 /// A slow machine may still be in the last run, at the same ports, and its nodes would pour that run's transactions into
 /// this one. So each run is a network of its own, named by what a machine that restarts is told again.
-fn network_name(fleet: &Fleet) -> NetworkName {
-    format!("fleet-{}", fleet.epoch_ms / 1000).parse().expect("any number of seconds fits in a name")
+fn network_name(run: u32) -> NetworkName {
+    format!("fleet-{run}").parse().expect("any number fits in a name")
+}
+
+/// The moment at which this machine's clock shows a time.
+fn instant_of(unix_ms: u64) -> Result<Instant> {
+    let (now, then) = (SystemTime::UNIX_EPOCH.elapsed()?, Duration::from_millis(unix_ms));
+    Ok(if now > then { Instant::now() - (now - then) } else { Instant::now() + (then - now) })
 }
 
 /// Each host's address, at the first port.
@@ -130,15 +138,12 @@ struct Setting<'a> {
     part: &'a Part,
     hosts: Vec<SocketAddr>,
     site: Site<'a>,
-    began_at: Instant,
 }
 
 impl Setting<'_> {
-    async fn run(&self, journal: Journal, earlier: Vec<Note>, wires: &Handle) -> Result<Record> {
-        let Part { ref fleet, machine, lead, .. } = *self.part;
-        let nodes = fleet.nodes_of(machine);
-        let outages = journal.read(|record| record.outages.clone());
-        let plan = Arc::new(fleet.plan(outages.iter().map(|&outage| (machine, outage))));
+    async fn run(&self, claim: Claim, wires: &Handle) -> Result<Record> {
+        let Part { ref fleet, number, machine, lead, patience, .. } = *self.part;
+        let (nodes, plan) = (fleet.nodes_of(machine), Arc::new(fleet.plan([])));
         let clock = clock::Comparer::start(self.hosts[machine], self.hosts[0], fleet.round_trip(machine, 0)).await?;
         progress::say(&format!("{}\nThis is machine {machine}, with nodes {nodes:?}", plan.scenario));
 
@@ -149,15 +154,40 @@ impl Setting<'_> {
         } else {
             (None, self.emulate(&plan, &mut ports, wires)?)
         };
-        let checker = Arc::new(Checker::new(plan.clone(), fleet.epoch_ms));
-        let run = Arc::new(Run::new(plan, checker, wan, own, Vec::new(), self.began_at));
+        let barrier = Barrier::open(&self.hosts, machine, number, patience).await?;
+        let (epoch_ms, was_ready) = match claim.epoch_ms() {
+            Some(epoch_ms) => (epoch_ms, true),
+            None => {
+                barrier.pass(Stage::Present, async {}).await;
+                setup::start(&wan, &own).await?;
+                let passage = barrier.pass(Stage::Linked, watch::until_linked(&own)).await;
+                (passage.at_ms + lead.as_millis() as u64, passage.was_ready)
+            }
+        };
+        let (mut fleet, began_at) = (fleet.clone(), instant_of(epoch_ms)?);
+        fleet.epoch_ms = epoch_ms;
+        let is_back = claim.epoch_ms().is_some();
+        ensure!(is_back || began_at.elapsed() < fleet.scenario.load_end(), "the load ended before this machine began");
+        progress::say(&format!("The load begins at {:.3} s since 1970", epoch_ms as f64 / 1e3));
+
+        let (journal, earlier) = Journal::open(claim, Record::new(fleet.clone(), machine), began_at.elapsed())?;
+        let outages = journal.read(|record| record.outages.clone());
+        let plan = Arc::new(fleet.plan(outages.iter().map(|&outage| (machine, outage))));
+        let prober = if real.is_some() {
+            Some(Prober::start(fleet.clone(), machine, &self.hosts, began_at).await?)
+        } else {
+            None
+        };
+        let checker = Arc::new(Checker::new(plan.clone(), epoch_ms));
+        let run = Arc::new(Run::new(plan, checker, wan, own, Vec::new(), began_at));
         let seen = nodes.clone().map(|_| Mutex::default()).collect();
-        let member = Arc::new(Member { present_since: run.now(), run, fleet: fleet.clone(), journal, real, seen });
+        let member = Arc::new(Member { present_since: run.now(), run, fleet, journal, real, prober, seen });
         let run = &member.run;
 
-        sleep_until(self.began_at - lead).await;
         let mut clients = Clients::new(run.checker.clone()).only_of(nodes);
-        setup::start(&run.wan, &run.nodes).await?;
+        if is_back {
+            setup::start(&run.wan, &run.nodes).await?;
+        }
         let lateness = if outages.is_empty() { run.now() } else { Duration::ZERO };
         if !outages.is_empty() {
             clients = member.resume(clients, earlier).await?;
@@ -167,6 +197,7 @@ impl Setting<'_> {
         if lateness > LATENESS_MAX {
             ending.measurements.overloads.push(format!("its nodes started {lateness:.1?} after the load"));
         }
+        ending.measurements.overloads.extend((!was_ready).then(|| "the load began before it was ready".into()));
         Ok(member.journal.read(|record| record.clone().ended(ending)))
     }
 
@@ -220,11 +251,15 @@ impl Member {
         for node in &run.nodes {
             tasks.spawn(watch::follow(self.clone(), node.clone()));
             tasks.spawn(watch::strike(self.clone(), node.clone()));
+            if let Some(every) = self.fleet.scenario.load.reads_every {
+                tasks.spawn(reads::ask_throughout(self.clone(), node.clone(), every));
+            }
         }
-        let mut ending = meters::read_until_deadline(self, host, wires).await?;
+        let cuts = async { if let Some(real) = &self.real { real.make_cuts(&self.fleet, run).await } else { Ok(()) } };
+        let (mut ending, ()) = tokio::try_join!(meters::read_until_deadline(self, host, wires), cuts)?;
 
         progress::say("Taking digests");
-        ending.silence = self.real.as_ref().and_then(|real| real.prober.silence());
+        ending.silence = self.prober.as_ref().and_then(Prober::silence);
         (ending.holdings, ending.recovered) = audit::take_stock(self).await;
         ending.unhealed = heals::find_late(self).await;
         tasks.shutdown().await;
@@ -238,8 +273,11 @@ impl Member {
     }
 
     async fn send(self: Arc<Self>, mut clients: Clients) {
-        let note =
-            |now, submission: &_, answer| self.journal.note(Note::answered(&self.fleet, now, submission, answer));
+        let note = |now, answers: &[_]| {
+            let notes =
+                answers.iter().map(|(submission, answer)| Note::answered(&self.fleet, now, submission, *answer));
+            self.journal.note_all(notes.collect());
+        };
         tokio::select! {
             () = load::send_for(&self.run, &mut clients, note) => {}
             () = self.run.sleep_until(self.fleet.clients_leave_at()) => {}

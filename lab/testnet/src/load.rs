@@ -59,11 +59,15 @@ struct Exchange {
 
 /// Sends the whole load, and returns when the last client has had its last answer.
 pub(crate) async fn send(run: Arc<Run>) {
-    send_for(&run, &mut Clients::new(run.checker.clone()), |_, _, _| {}).await;
+    send_for(&run, &mut Clients::new(run.checker.clone()), |_, _| {}).await;
 }
 
-/// The same for the clients of this machine's nodes. It also shows each answer to `overhear`.
-pub(crate) async fn send_for(run: &Arc<Run>, clients: &mut Clients, overhear: impl Fn(Duration, &Submission, Answer)) {
+/// The same for the clients of this machine's nodes. It also shows the answers to each request to `overhear`.
+pub(crate) async fn send_for(
+    run: &Arc<Run>,
+    clients: &mut Clients,
+    overhear: impl Fn(Duration, &[(Submission, Answer)]),
+) {
     let mut lanes: Vec<_> = (0..2 * (run.nodes.len() + run.attackers.len())).map(|_| Lane::default()).collect();
     let mut requests = JoinSet::new();
     let mut ticks = interval(if run.plan.scenario.load.gateways.is_empty() { TICK } else { GATEWAY_TICK });
@@ -73,8 +77,8 @@ pub(crate) async fn send_for(run: &Arc<Run>, clients: &mut Clients, overhear: im
         while let Some(Ok(Exchange { lane, is_batch, ended_at, answers })) = requests.try_join_next() {
             let lane = &mut lanes[lane];
             *(if is_batch { &mut lane.batches } else { &mut lane.singles }) -= 1;
+            overhear(ended_at, &answers);
             for (submission, answer) in answers {
-                overhear(ended_at, &submission, answer);
                 clients.answered(ended_at, submission, answer);
             }
         }

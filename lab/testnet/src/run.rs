@@ -14,8 +14,8 @@ use crate::machine::Gauges;
 use crate::node::Node;
 use crate::wan::Wan;
 
-/// A reason may have a figure in it, and so be new each time.
-const REASONS_MAX: usize = 12;
+/// Further reasons are not counted.
+const REASONS_MAX: usize = 24;
 
 /// A run whose nodes are laid out.
 pub(crate) struct Run {
@@ -29,7 +29,7 @@ pub(crate) struct Run {
     pub attackers: Vec<Arc<Node>>,
     /// The nodes that a fault has stopped and that have not been ready since. The run waits for them.
     pub nodes_away: Mutex<BTreeSet<usize>>,
-    /// How often the nodes have given each reason for `busy`.
+    /// How often the nodes have given each reason for a refusal.
     refusals: Mutex<BTreeMap<String, u64>>,
     began_at: Instant,
 }
@@ -71,16 +71,24 @@ impl Run {
     }
 
     pub fn note_answer(&self, answer: &Answer) {
-        let Answer::Busy { detail } = answer else { return };
+        if let Answer::Busy { detail } = answer {
+            self.note_refusal("busy", detail);
+        }
+    }
+
+    /// Reasons that differ only in their figures count as one.
+    pub fn note_refusal(&self, what: &str, detail: &str) {
+        let words =
+            detail.split(' ').map(|word| if word.contains(|it: char| it.is_ascii_digit()) { "N" } else { word });
+        let reason = format!("{what}: {}", words.collect::<Vec<_>>().join(" "));
         let mut refusals = self.refusals.lock();
-        if refusals.len() < REASONS_MAX || refusals.contains_key(detail) {
-            *refusals.entry(detail.clone()).or_default() += 1;
+        if refusals.len() < REASONS_MAX || refusals.contains_key(&reason) {
+            *refusals.entry(reason).or_default() += 1;
         }
     }
 
     pub fn note_refusals(&self, measurements: &mut Measurements) {
-        let refusals = self.refusals.lock();
-        measurements.counters.extend(refusals.iter().map(|(reason, &count)| (format!("busy: {reason}"), count)));
+        measurements.counters.extend(self.refusals.lock().clone());
     }
 
     pub fn note_failed_dials(&self, measurements: &mut Measurements) {

@@ -7,6 +7,7 @@
 mod cut;
 mod figures;
 mod machines;
+mod reads;
 #[cfg(test)]
 mod tests;
 
@@ -57,6 +58,7 @@ pub fn merge(records: &[Record]) -> Result<Report, MergeError> {
     let apart = merge.replay_arrivals();
 
     let (mut report, measurements) = merge.figures();
+    report.verdicts.extend(merge.read_verdicts());
     report.verdicts.extend(apart.into_iter().chain(merge.healed()).chain([merge.attendance(&report)]));
     let mut report = merge.checker.judge(report, &measurements);
     if records.len() < merge.machines.len() {

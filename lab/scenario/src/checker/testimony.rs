@@ -88,7 +88,9 @@ impl Checker {
             for node in nodes.clone() {
                 let at = admitted_at(node, &entry.id).unwrap_or(Duration::MAX);
                 let faults = self.plan.episodes_ending_after(since).filter(|(_, it)| it.from <= at && it.strikes(node));
-                let group = latest.entry(faults.map(|(index, _)| index).collect::<Vec<_>>()).or_insert((at, node));
+                // A node that is yet to be stopped must not stand for the healthy ones, whose time is judged apart.
+                let treatment = (self.healthy.contains(node), faults.map(|(index, _)| index).collect::<Vec<_>>());
+                let group = latest.entry(treatment).or_insert((at, node));
                 *group = (at, node).max(*group);
             }
             let delay_ms = |at: Duration| at.saturating_sub(entry.made_at).as_millis().try_into().ok();

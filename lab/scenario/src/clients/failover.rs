@@ -48,7 +48,7 @@ impl Failover {
         }
         let reach = reach.unwrap_or(0..plan.topology.nodes());
         let mut others = (node..reach.end).chain(reach.start..node);
-        let standby = others.find(|&other| other >= load.gateways.len() && !plan.is_stopped(other, now, now))?;
+        let standby = others.find(|&other| !load.is_gateway(other) && !plan.is_stopped(other, now, now))?;
         self.standbys.insert(node, (noticed_at..outage.until, standby));
         Some(noticed_at.max(now)).filter(|&at| at < outage.until)
     }

@@ -32,6 +32,7 @@ pub struct Record {
     pub(crate) answers: Answers,
     /// Only those for transactions that are timed.
     pub(crate) attempts: Vec<Attempt>,
+    pub(crate) reads: Vec<Read>,
     /// For each of its nodes, the bytes that it has said OK to.
     #[serde(skip)]
     accepted_bytes: Vec<u64>,
@@ -63,6 +64,7 @@ pub enum Note {
         size: u64,
         is_sampled: bool,
     },
+    Read(Read),
     Second(Second),
     Readings(u64, Readings),
     Mark(Mark),
@@ -93,6 +95,32 @@ pub struct Attempt {
     pub(crate) sent_ms: u64,
     pub(crate) answered_ms: u64,
     pub(crate) answer: Answer,
+}
+
+/// A question to a node, and whether it got its answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Read {
+    pub kind: ReadKind,
+    pub node: usize,
+    pub asked_ms: u64,
+    pub ended_ms: u64,
+    pub is_answered: bool,
+}
+
+/// What a node is asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadKind {
+    /// A transaction that nobody has made. The answer is 404.
+    Absent,
+    /// The digest of a recent second.
+    Digest,
+}
+
+impl ReadKind {
+    /// Both.
+    pub const ALL: [Self; 2] = [Self::Absent, Self::Digest];
 }
 
 /// How many transactions a machine's nodes say that they hold. It is only drawn, and never judged.
@@ -165,6 +193,7 @@ impl Record {
             told: String::new(),
             answers: Answers::default(),
             attempts: Vec::new(),
+            reads: Vec::new(),
             accepted_before_restart: Vec::new(),
             marks: Vec::new(),
             seconds: Vec::new(),
@@ -191,6 +220,7 @@ impl Record {
                     self.accept(attempt, size);
                 }
             }
+            Note::Read(read) => self.reads.push(read),
             Note::Second(second) => {
                 self.last_seen_at = Duration::from_secs(second.second);
                 self.seconds.extend(self.keeps(second.second).then_some(second));
@@ -210,6 +240,11 @@ impl Record {
     /// Whether the client of this machine's submission with this number was ever told OK.
     pub(crate) fn was_accepted(&self, number: usize) -> bool {
         self.told.as_bytes().get(number) == Some(&ACCEPTED)
+    }
+
+    pub(crate) fn readings_under_load(&self) -> BTreeMap<u64, Readings> {
+        let seconds = self.readings.range(..=self.fleet.scenario.load_end().as_secs());
+        seconds.map(|(&second, readings)| (second, readings.clone())).collect()
     }
 
     fn keeps(&self, second: u64) -> bool {

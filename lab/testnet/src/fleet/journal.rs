@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use rustix::io::{FdFlags, fcntl_setfd};
 use std::fs::{self, File};
 use std::io::{BufReader, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewire_scenario::fleet::{Note, Record};
+use tidewire_scenario::fleet::{Fleet, Note, Record};
 
 const SYNC_EVERY: Duration = Duration::from_millis(50);
 /// How long the nodes of a harness that was killed may take to follow it.
@@ -31,14 +31,39 @@ struct State {
     has_failed: bool,
 }
 
+/// The file of notes, locked and read, before it is known when the run begins.
+pub(super) struct Claim {
+    path: PathBuf,
+    file: File,
+    bytes: Vec<u8>,
+}
+
+impl Claim {
+    pub fn new(path: &Path) -> Result<Self> {
+        let (context, mut bytes) = (|| format!("cannot keep notes in {}", path.display()), Vec::new());
+        let mut file = File::options().create(true).read(true).append(true).open(path).with_context(context)?;
+        lock(&file).context("this machine is doing its part of the run already")?;
+        file.read_to_end(&mut bytes).with_context(context)?;
+        Ok(Self { path: path.into(), file, bytes })
+    }
+
+    /// When the load began, if this machine was there for it.
+    pub fn epoch_ms(&self) -> Option<u64> {
+        let heading = self.bytes.split(|&byte| byte == b'\n').next()?;
+        serde_json::from_slice::<Fleet>(heading).ok().map(|fleet| fleet.epoch_ms)
+    }
+}
+
 impl Journal {
     /// Opens the file at `now`, and returns the notes that it had. If it had any, the machine has been down.
-    pub fn open(path: &Path, mut record: Record, now: Duration) -> Result<(Self, Vec<Note>)> {
+    pub fn open(
+        Claim { path, mut file, mut bytes }: Claim,
+        mut record: Record,
+        now: Duration,
+    ) -> Result<(Self, Vec<Note>)> {
         let context = || format!("cannot keep notes in {}", path.display());
-        let mut file = File::options().create(true).read(true).append(true).open(path).with_context(context)?;
-        claim(&file).context("this machine is doing its part of the run already")?;
-        let (heading, mut bytes) = (serde_json::to_string(&record.fleet)? + "\n", Vec::new());
-        if file.read_to_end(&mut bytes).with_context(context)? == 0 {
+        let heading = serde_json::to_string(&record.fleet)? + "\n";
+        if bytes.is_empty() {
             file.write_all(heading.as_bytes()).with_context(context)?;
             bytes = heading.clone().into();
         }
@@ -69,11 +94,19 @@ impl Journal {
     }
 
     pub fn note(&self, note: Note) {
-        let mut line = serde_json::to_vec(&note).expect("notes are plain data");
-        line.push(b'\n');
+        self.note_all(vec![note]);
+    }
+
+    /// With one write, since a gateway's clients get tens of thousands of answers a second.
+    pub fn note_all(&self, notes: Vec<Note>) {
+        let mut lines = Vec::new();
+        for note in &notes {
+            serde_json::to_writer(&mut lines, note).expect("notes are plain data");
+            lines.push(b'\n');
+        }
         let mut state = self.state.lock();
-        state.has_failed |= (&*self.file).write_all(&line).is_err();
-        state.record.note(note);
+        state.has_failed |= (&*self.file).write_all(&lines).is_err();
+        notes.into_iter().for_each(|note| state.record.note(note));
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Record) -> T) -> T {
@@ -88,7 +121,7 @@ impl Journal {
 }
 
 /// Locks the notes. The nodes inherit the lock, so whoever gets it next finds their folders and ports free.
-fn claim(file: &File) -> Result<()> {
+fn lock(file: &File) -> Result<()> {
     let began_at = Instant::now();
     while file.try_lock().is_err() && began_at.elapsed() < DYING_MAX {
         std::thread::sleep(SYNC_EVERY);
@@ -119,14 +152,18 @@ pub fn read_result(path: &Path) -> Result<Record> {
 mod tests {
     use super::*;
     use tidewire_scenario::Scenario;
-    use tidewire_scenario::fleet::{Fleet, Second};
+    use tidewire_scenario::fleet::Second;
 
     #[test]
     fn each_restart_is_an_outage_from_the_last_whole_note() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("notes");
         let fleet = Fleet::new(Scenario::default(), vec!["here".into()], 0, false).unwrap();
-        let open = |now| Journal::open(&path, Record::new(fleet.clone(), 0), Duration::from_secs(now)).unwrap().0;
+        let open = |now| {
+            Journal::open(Claim::new(&path).unwrap(), Record::new(fleet.clone(), 0), Duration::from_secs(now))
+                .unwrap()
+                .0
+        };
         for (start, second) in [(0, 3), (10, 12)] {
             let journal = open(start);
             journal.note(Note::Second(Second { second, held_sum: 0, held_least: 0 }));

@@ -9,7 +9,7 @@ use tidewire_scenario::fleet::{Fleet, Note};
 use tidewire_transaction::TransactionId;
 
 use super::journal::Journal;
-use super::real::RealNetwork;
+use super::real::{Prober, RealNetwork};
 use crate::run::Run;
 
 /// What the tasks of this machine share.
@@ -19,6 +19,8 @@ pub(super) struct Member {
     pub journal: Journal,
     /// Unless the network is emulated.
     pub real: Option<RealNetwork>,
+    /// Likewise.
+    pub prober: Option<Prober>,
     /// When this process began to watch.
     pub present_since: Duration,
     /// For each of its nodes.
@@ -46,7 +48,7 @@ impl Member {
 
     /// When a real partition ended, if it has.
     pub fn cut_end(&self) -> Option<Duration> {
-        self.real.as_ref()?.prober.cut_end()
+        self.prober.as_ref()?.cut_end()
     }
 
     pub fn note_findings(&self) {

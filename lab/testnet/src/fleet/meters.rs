@@ -29,7 +29,7 @@ const HEADER_SIZE: u64 = 52;
 
 /// Returns an ending that has the measurements and nothing else.
 pub(super) async fn read_until_deadline(member: &Arc<Member>, host: SocketAddr, wires: &Handle) -> Result<Ending> {
-    let Member { run, fleet, journal, real, .. } = &**member;
+    let Member { run, fleet, journal, real, prober, .. } = &**member;
     let (marks, scenario, clients) = (fleet.marks(), &fleet.scenario, Handle::current());
     let runtimes = [("clients", &clients)].into_iter().chain(real.is_none().then_some(("wires", wires)));
     let mut gauges = run.read(Gauges::new(run.nodes.len(), runtimes), false).await?;
@@ -75,9 +75,10 @@ pub(super) async fn read_until_deadline(member: &Arc<Member>, host: SocketAddr, 
     scrape_all(run.nodes.clone()).await.note_rise_since(&counters_before, &mut measurements);
     note_cap_used(member, caps.await??, &mut measurements);
     run.note_failed_dials(&mut measurements);
+    run.note_refusals(&mut measurements);
     if let Some(real) = real {
         measurements.driver.insert("links inside it, %".into(), 100.0 * real.share_inside(&at_load_end.census));
-        measurements.overloads.extend(real.prober.shortcuts());
+        measurements.overloads.extend(prober.iter().flat_map(|prober| prober.shortcuts()));
         measurements.overloads.extend(last.census.has_gaps.then(|| "some closed links were not counted".into()));
     }
     networks.refresh(true);
@@ -120,6 +121,7 @@ impl Look {
             (Gauge::Answer, 1e3 * slowest_answer.as_secs_f32()),
         ]);
         readings.extend(member.real.iter().flat_map(|real| real.readings(&earlier.census, &self.census, elapsed)));
+        readings.extend(member.prober.as_ref().and_then(|it| Some((Gauge::PathExcess, it.take_excess_ms()?))));
         // More digits would only make the result larger.
         let round = |value: f32| if value.abs() < 10.0 { (100.0 * value).round() / 100.0 } else { value.round() };
         readings

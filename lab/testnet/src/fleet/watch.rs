@@ -1,9 +1,9 @@
-//! What goes on beside the load: timing a sample of each node's admissions, and the faults.
+//! Watching a machine's nodes: for their links, and then for a sample of their admissions, through the faults.
 
 use anyhow::Context;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_client::{AdmissionsQuery, Error};
+use tidewire_client::{AdmissionsQuery, Error, Readiness};
 use tokio::time::sleep;
 
 use super::member::Member;
@@ -12,6 +12,30 @@ use crate::node::Node;
 use crate::run::Run;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// Nodes that have gained no outbound link in this long have all that they will get.
+const LINKING_PAUSE: Duration = Duration::from_secs(2);
+
+/// Returns once all the nodes say that they are ready, and have stopped gaining links.
+pub(super) async fn until_linked(nodes: &[Arc<Node>]) {
+    let mut most = None;
+    loop {
+        let links = outbound_if_ready(nodes).await;
+        if links.is_some() && links <= most {
+            return;
+        }
+        most = most.max(links);
+        sleep(if links.is_some() { LINKING_PAUSE } else { RECONNECT_PAUSE }).await;
+    }
+}
+
+async fn outbound_if_ready(nodes: &[Arc<Node>]) -> Option<u64> {
+    let mut links = 0;
+    for node in nodes {
+        node.client.readiness().await.ok().filter(|it| matches!(it, Readiness::Ready))?;
+        links += node.client.status().await.ok()?.peers.outbound as u64;
+    }
+    Some(links)
+}
 
 /// Notes when a node admits each transaction that is timed, and checks its body. Runs until it is dropped.
 pub(super) async fn follow(member: Arc<Member>, node: Arc<Node>) {

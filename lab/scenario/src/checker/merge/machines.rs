@@ -23,8 +23,7 @@ impl Merge<'_> {
             for (accepted, lag) in timed.iter().zip(&lags[place]).filter_map(|(it, lag)| it.accepted.get().zip(*lag)) {
                 by_second.entry(accepted.at.as_secs()).or_default().push(lag.as_millis() as f32);
             }
-            let mut seconds = record.readings.clone();
-            seconds.retain(|&second, _| second <= self.fleet.scenario.load_end().as_secs());
+            let mut seconds = record.readings_under_load();
             for (second, readings) in &mut seconds {
                 readings.extend(by_second.remove(second).map(|lags| (Gauge::Lag, median(lags))));
             }

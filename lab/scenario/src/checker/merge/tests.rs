@@ -4,7 +4,7 @@ mod real;
 
 use super::*;
 use crate::Scenario;
-use crate::fleet::{ClockReading, Ending, Holdings, Mark, Note, Second};
+use crate::fleet::{ClockReading, Ending, Holdings, Mark, Note, Read, ReadKind, Second};
 use tidewire_transaction::TransactionId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -169,6 +169,30 @@ fn one_slow_node_and_one_that_healed_late_fail() {
     let mut records = good_records();
     records[0].ending.unhealed = vec![vec![1]];
     expect(&records, Outcome::Fail, &["healed"]);
+}
+
+#[test]
+fn an_unanswered_read_counts_during_a_partition_and_not_during_its_heal() {
+    for (refused_ms, outcome, broken) in [(5000, Outcome::Fail, &["absent"][..]), (9000, Outcome::Pass, &[])] {
+        let mut records = good_records();
+        for (asked_ms, is_answered) in [(1000, true), (refused_ms, false)] {
+            let read = Read { kind: ReadKind::Absent, node: 0, asked_ms, ended_ms: asked_ms + 100, is_answered };
+            records[0].note(Note::Read(read));
+        }
+        let report = expect(&records, outcome, broken).to_string();
+        assert!(report.contains(&format!("{} of all 2,", crate::report::Unit::Percent.show(0.5))), "{report}");
+    }
+}
+
+#[test]
+fn a_slow_healthy_node_does_not_hide_behind_a_slower_one_that_is_killed_later() {
+    let mut fleet = fleet();
+    let kill = "fault = [{ kind = 'kill', at = '9s', lasting = '1s', share = 0.17 }]";
+    fleet.scenario.faults.extend(Scenario::parse(kill, &[]).unwrap().faults);
+    let (checker, mut clients) = clients(&fleet);
+    clients.resume(SECOND, &[]);
+    let arrivals = checker.arrivals(&fleet, 0..2, |node, _| Some(SECOND * (8 - node as u32)));
+    assert!(!arrivals.is_empty() && arrivals.iter().all(|groups| groups.iter().any(|&(node, _)| node == 1)));
 }
 
 #[test]

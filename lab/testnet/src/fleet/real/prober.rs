@@ -17,7 +17,6 @@ use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use crate::fleet::Setting;
 use crate::ports::bindable;
 
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -58,9 +57,8 @@ struct FarSide {
 }
 
 impl Prober {
-    pub async fn start(setting: &Setting<'_>) -> Result<Self> {
-        let (fleet, machine, began_at) = (setting.part.fleet.clone(), setting.part.machine, setting.began_at);
-        let hosts: Vec<_> = setting.hosts.iter().map(|host| SocketAddr::new(host.ip(), host.port() + 1)).collect();
+    pub async fn start(fleet: Fleet, machine: usize, hosts: &[SocketAddr], began_at: Instant) -> Result<Self> {
+        let hosts: Vec<_> = hosts.iter().map(|host| SocketAddr::new(host.ip(), host.port() + 1)).collect();
         let socket = UdpSocket::bind(bindable(hosts[machine])).await;
         let socket = socket.with_context(|| format!("cannot listen at {}", hosts[machine]))?;
         let cut = fleet.real_partition();
