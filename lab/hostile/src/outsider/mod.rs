@@ -3,6 +3,7 @@
 //! Each is also a black hole and a squatter. It volunteers as an upstream peer and passes nothing on; it requests what
 //! it is told of, late; and it takes a downstream peer's slots at every peer.
 
+mod checks;
 mod circuits;
 mod questions;
 mod repair;
@@ -74,6 +75,7 @@ impl Outsider {
                 }
             }
             Message::Inquiry(inquiry) if stage.role.way == Way::Questions => questions::react(stage, link, *inquiry),
+            Message::Check(check) if stage.role.way == Way::Checks => checks::react(stage, link, *check),
             Message::Circuit(cell) if stage.role.way == Way::Circuits => circuits::react(stage, link, *cell),
             Message::Announce(_) => self.request(stage, link),
             // On half of its links it stalls, and on the others it answers at once, with nothing.
@@ -160,7 +162,7 @@ impl Outsider {
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
         let count = match way {
             Way::Greedy | Way::Orphans => 1,
-            Way::UnaskedAnswers | Way::HeavyPulls | Way::DeafSplits | Way::Questions | Way::Circuits => {
+            Way::UnaskedAnswers | Way::HeavyPulls | Way::DeafSplits | Way::Questions | Way::Checks | Way::Circuits => {
                 stage.links.len()
             }
             _ => PEERS_AT_ONCE,
@@ -183,6 +185,7 @@ impl Outsider {
                 Way::HeavyPulls => repair::pull_heavily(stage, link),
                 Way::Circuits => circuits::open(stage, link),
                 Way::Questions => questions::flood(stage, link),
+                Way::Checks => checks::flood(stage, link),
                 Way::DeafSplits => (0..EMPTY_SPLITS).for_each(|_| stage.send(link, Message::Split(Vec::new()))),
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),

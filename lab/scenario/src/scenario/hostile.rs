@@ -106,6 +106,9 @@ pub enum Way {
     /// Floods its peers with the largest questions and fetches, and sends their own questions round to its other peers. To
     /// those it replies with a false "yes", with a promise of more that never comes, or not at all.
     Questions,
+    /// Floods its peers with the costliest questions for parities, names and snapshots. It claims more than it has, and answers
+    /// theirs with IDs that it has made up, and with sketches that never decode.
+    Checks,
     /// Says that it is full, and opens as many circuits as it can. Along each it lies, asks for work or sends orphans.
     Circuits,
 }
@@ -141,8 +144,8 @@ impl Way {
 
     /// Those that are only after a real node's processor or memory. They are in no mix unless they are named, since the
     /// simulator would pay for them and show nothing.
-    pub const COSTLY: [Self; 5] =
-        [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany, Self::Questions, Self::Circuits];
+    pub const COSTLY: [Self; 6] =
+        [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany, Self::Questions, Self::Checks, Self::Circuits];
 
     /// How many slices are stuffed by those who [rehash many](Self::RehashingMany).
     pub const REHASHED_SLICES: u64 = 256;
