@@ -2,6 +2,9 @@
 //!
 //! It has said "no" once its fingerprint is that of the node's own slice, or of a subset. Otherwise it is surveyed again, while the
 //! flood and the repair bring what differs. It forwards nothing, so what it has last said of itself stands for its word.
+//!
+//! One that is full refuses, and nothing gets past it. That may be all that shows it to be full, so one that is behind is surveyed
+//! before a digest too.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -19,6 +22,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// Returns the slices that it has asked about.
 pub(super) fn send(context: &mut Context, (link, peer): (LinkId, &Peer), ids: &[HalfId], leg: &mut Leg) -> Vec<Slice> {
     let mut slices = Vec::from_iter(ids.iter().map(surveyed_slice).filter(|slice| !leg.cleared.contains(slice)));
+    slices.extend(ids.is_empty().then_some(Slice(0)));
     slices.dedup();
     slices.truncate(Query::MAX);
     let queries = slices.iter().map(|&slice| Query { range: SliceRange::of_slice(slice), method: Method::Sum });
@@ -46,8 +50,9 @@ impl Denial {
         let (now, Some(wave)) = (node.context.now, self.waves.get_mut(&number)) else { return Ok(()) };
         let Some(leg) = wave.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Ok(()) };
         let role = node.knowledge.role(now, link);
-        // A peer that is full refuses, and one that is catching up may hold any subset. It has said that it is unsure anyway.
+        // A peer that is catching up may hold any subset. It has said that it is unsure anyway.
         let is_behind = role.word == Word::Unsure;
+        leg.is_dead_end |= is_behind && parts.contains(&Parts::Refused);
         leg.due_at = Some(now);
         for (slice, part) in slices.into_iter().zip(parts) {
             let is_cleared = match part {

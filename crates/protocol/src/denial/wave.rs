@@ -8,7 +8,8 @@
 //!    that has [used up its allowance](super::peers), if another has replied. An outbound one keeps that while it delivers.
 //! 4. An outbound peer that is sure overrules those that are unsure, or one node's doubt would be everybody's. Without one, it
 //!    takes a "no" from somebody, and no doubt from a peer that is [heeded](Role::is_heeded).
-//! 5. A peer that is known to have more than the node is neither excused nor overruled in those stamps.
+//! 5. A peer that is known to have more than the node is neither excused nor overruled in those stamps. Nor is an outbound one
+//!    overruled that is full, and [cannot forward](super::surveys).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,12 +62,23 @@ pub(super) struct Leg {
     claims: usize,
     /// If it is [surveyed](super::surveys), the slices in which it is known to hold nothing more.
     pub cleared: BTreeSet<Slice>,
+    /// It has refused that while it was behind.
+    pub is_dead_end: bool,
 }
 
 impl Leg {
     pub fn new(is_outbound: bool, role: Role) -> Self {
-        let (unsure, cleared) = Default::default();
-        Self { is_outbound, role, due_at: Some(Instant::default()), word: None, unsure, claims: 0, cleared }
+        let (unsure, cleared, is_dead_end) = Default::default();
+        Self {
+            is_outbound,
+            role,
+            due_at: Some(Instant::default()),
+            word: None,
+            unsure,
+            claims: 0,
+            cleared,
+            is_dead_end,
+        }
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
@@ -161,7 +173,8 @@ impl Wave {
     /// What the replies say of one range, or of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
     pub fn word_on(&self, index: u16) -> Word {
         let words = || self.legs.values().filter_map(move |leg| Some((leg, leg.word_on(index)?)));
-        if self.is_vouched() || words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {
+        let has_dead_end = self.legs.values().any(|leg| leg.is_outbound && leg.role.is_heeded && leg.is_dead_end);
+        if self.is_vouched() || !has_dead_end && words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {
             return Word::Sure;
         }
         let is_doubted = words().any(|(leg, word)| leg.role.is_heeded && word == Word::Unsure);

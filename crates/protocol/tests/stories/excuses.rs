@@ -146,6 +146,24 @@ fn but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most(
     }
 }
 
+/// A known issue: `journal/bugs/open/W187-ready-though-behind.md`. It is the last story, in which the peer is honest.
+#[test]
+#[should_panic(expected = "it is ready")]
+fn yet_it_should_not_be_ready_without_that_backlog() {
+    let (mut network, hers) = amid_a_slow_backlog();
+    network.run_for(seconds(30));
+    assert!(!network.is_ready(3) || network.holds_all(3, &hers), "it is ready");
+}
+
+/// W187 too.
+#[test]
+#[should_panic(expected = "it is ready")]
+fn nor_without_a_payment_that_hides_in_unproven_stamps() {
+    let (mut network, hers) = crate::unproven::described_by_a_holder_that_leaves();
+    network.run_for(seconds(40));
+    assert!(!network.is_ready(CAROL) || network.holds_all(CAROL, &hers), "it is ready");
+}
+
 /// A known issue: `journal/bugs/open/H82-dialler-is-known-by-its-place.md`.
 #[test]
 #[should_panic(expected = "it is known again")]

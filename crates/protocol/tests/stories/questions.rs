@@ -206,16 +206,43 @@ fn nor_is_it_denied_if_that_peer_is_of_the_last_release() {
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
 }
 
-/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`.
+/// W35. With over 33 peers, such a node names no sources, and so never says that it is full.
 #[test]
-#[should_panic(expected = "it is denied")]
-fn nor_should_it_be_if_that_peer_has_only_dialled_in() {
+fn nor_if_that_peer_has_too_many_others_to_name() {
+    let (mut network, hers) = beyond_a_full_peer(|config| config.features = config.features.without(Features::ASK));
+    network.intercept(BOB, |_, it| (!matches!(it, Message::Sources(_))).then_some(it));
+    network.forge(BOB, 3, Message::Sources(None));
+    network.excuse_the_status();
+    crate::unproven::run_without_404(&mut network, 3, &hers, 90);
+    network.pool(BOB).room = Room::Plenty;
+    network.run_for(seconds(15));
+    assert!(network.holds_all(3, &hers) && network.gives_404(3));
+}
+
+/// Bob is full and of the last release. He has dialled Alice and the last node, which has a sure outbound peer.
+fn dialled_by_an_older_full_node() -> Network {
     let older = Features::ALL.without(Features::ASK).without(Features::CIRCUITS);
     let mut network = Network::new(&[&[], &[ALICE, 3], &[], &[CAROL]], |node, config| {
         config.features = if node == BOB { older } else { Features::ALL };
     });
     network.pool(BOB).room = Room::Full;
     network.run_for(seconds(10));
+    network
+}
+
+/// Any stranger can say what he does.
+#[test]
+fn but_one_that_has_only_dialled_in_stops_no_404() {
+    let mut network = dialled_by_an_older_full_node();
+    network.run_for(seconds(11));
+    assert!(network.gives_404(3));
+}
+
+/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`. The node reads the same as in the last story.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn nor_should_it_be_if_that_peer_has_only_dialled_in() {
+    let mut network = dialled_by_an_older_full_node();
     let hers = network.load(&[ALICE], 1, seconds(1));
     network.run_for(seconds(10));
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
