@@ -2,12 +2,16 @@
 
 use sha2::{Digest, Sha256};
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use tidewire_protocol::wire::Place;
 
 /// `None` on a system that does not name its boots.
-pub(crate) fn of(data_dir: &Path) -> Option<Place> {
+///
+/// A node that hides behind a `proxy` tells nothing that it has in common with another node, or with itself in another boot or by
+/// another route.
+pub(crate) fn of(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<Place> {
     let read = |path| fs::read_to_string(path).ok();
     let hash = |text: String| {
         let digest = Sha256::digest(format!("tidewire place {text}"));
@@ -16,11 +20,12 @@ pub(crate) fn of(data_dir: &Path) -> Option<Place> {
     let (boot, path) = (read("/proc/sys/kernel/random/boot_id")?, data_dir.canonicalize().ok()?);
     // Containers on one machine have their own volumes under one path. The folder itself may be removed and made anew.
     let volume = fs::metadata(mount_point(&read("/proc/self/mountinfo")?, &path)?).ok()?;
-    Some(Place {
-        host: hash(format!("{:?} {:?}", read("/proc/sys/kernel/hostname"), read("/etc/machine-id"))),
-        path: hash(format!("{boot} {} {} {}", volume.dev(), volume.ino(), path.display())),
-        boot: hash(boot),
-    })
+    let path = hash(format!("{boot} {} {} {}", volume.dev(), volume.ino(), path.display()));
+    if let Some(hidden) = proxy.map(|proxy| hash(format!("{path} through {proxy}"))) {
+        return Some(Place { host: hidden, boot: hidden, path: hidden });
+    }
+    let host = hash(format!("{:?} {:?}", read("/proc/sys/kernel/hostname"), read("/etc/machine-id")));
+    Some(Place { host, boot: hash(boot), path })
 }
 
 /// The innermost one that a path lies in.
@@ -49,9 +54,17 @@ mod tests {
         let place = |name| {
             let folder = root.path().join(name);
             fs::create_dir(&folder).unwrap();
-            (of(&folder).unwrap(), fs::remove_dir(&folder).unwrap()).0
+            (of(&folder, None).unwrap(), fs::remove_dir(&folder).unwrap()).0
         };
         let [first, other, anew] = ["a", "b", "a"].map(place);
         assert!(first == anew && first.boot == other.boot && first.path != other.path);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn behind_a_proxy_it_has_nothing_of_the_machine() {
+        let (folder, proxy) = (std::env::temp_dir(), "127.0.0.1:9050".parse().ok());
+        let [open, hidden, again] = [None, proxy, proxy].map(|proxy| of(&folder, proxy).unwrap());
+        assert!(hidden == again && hidden.host != open.host && hidden.boot != open.boot && hidden.path != open.path);
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct Departed(VecDeque<(Identity, Instant)>);
 
 impl Departed {
     pub fn add(&mut self, now: Instant, peer: &Identity) {
-        self.0.retain(|(other, until)| now < *until && !other.is(peer));
+        self.0.retain(|(other, until)| now < *until && !other.may_be(peer));
         // Those that are left are still too many to name.
         if self.0.len() > SOURCES_MAX + 1 {
             self.0.pop_front();
@@ -69,7 +69,7 @@ impl Readiness {
     /// Those that have left lately, and are not back.
     pub(super) fn departed(&self, now: Instant) -> impl Iterator<Item = &Identity> {
         let lately = self.departed.0.iter().filter(move |(_, until)| now < *until).map(|(peer, _)| peer);
-        lately.filter(|peer| !self.witnesses.values().any(|it| it.identity.is(peer)))
+        lately.filter(|peer| !self.witnesses.values().any(|it| it.identity.may_be(peer)))
     }
 
     /// All others that a full node may lack something of, those that have gone included, unless it cannot name them all.

@@ -1,8 +1,8 @@
 //! What peers had shown when they left.
 //!
 //! Its counts keep the node from being whole until it holds as many. Its fingerprints leave their stamps
-//! [unproven](super::unproven). Both end by expiry, or when the same peer is back and has been covered: what it no longer has, it
-//! had not synced or has lost, and nobody can deliver that.
+//! [unproven](super::unproven). Both end by expiry, or when [the very same peer](super::identity) is back and has been covered:
+//! what it no longer has, it had not synced or has lost, and nobody can deliver that.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -13,10 +13,9 @@ use tidewire_transaction::Slice;
 
 use super::Counts;
 use super::absence::TIMEOUT;
-use super::identity::{Identity, Listener};
+use super::identity::{Identity, PLACE_WORD};
 use super::kept_snapshot::KeptSnapshot;
 use super::outvoted::Lead;
-use super::place::PLACE_WORD;
 use super::prover::{Attempts, Turn};
 use super::record::ENTRIES_MAX;
 use super::unproven::{self, Unproven, hull};
@@ -38,7 +37,7 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
-/// As text it is one line: the peer's key, its address and `@name@slice@is_shared` or `~pseudonym` or `-`, `delivered` or `claimed`,
+/// As text it is one line: the peer's key, its address or `~pseudonym` or `-`, `delivered` or `claimed`,
 /// the slice at which the stamps that it may hold end, and for each count `start:end:count`. Each range that is unproven is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
 /// `ahead:lead:lapse:gain` in place of `claimed`, and one that lapses has `until:slice`. Last come the numbers of the debtor's places.
@@ -68,7 +67,7 @@ struct Unheard {
 #[derive(Clone, Default)]
 pub(super) struct Debts {
     list: Vec<Debt>,
-    /// Those of which only what is unproven is left, oldest first.
+    /// Those that are no longer waited for, and only leave stamps unproven. Oldest first.
     met: Vec<Debt>,
     /// Oldest first.
     unheard: VecDeque<Unheard>,
@@ -135,7 +134,11 @@ impl Debt {
     }
 
     pub(super) fn unproven(&self) -> Option<SliceRange> {
-        hull(self.unproven.iter().map(|it| it.range.within(SliceRange { start: Slice(0), end: self.end })))
+        hull(self.ranges().map(|it| it.within(SliceRange { start: Slice(0), end: self.end })))
+    }
+
+    pub(super) fn ranges(&self) -> impl Iterator<Item = SliceRange> {
+        self.shown.iter().map(|(range, _)| *range).chain(self.unproven.iter().map(|it| it.range))
     }
 }
 
@@ -167,7 +170,7 @@ impl Debts {
     fn add_met(&mut self, debt: Debt) {
         match debt.unproven() {
             Some(range) if debt.is_brief() => self.add_brief(debt, range),
-            Some(_) => self.met.push(Debt { shown: Vec::new(), ..debt }),
+            Some(_) => self.met.push(debt),
             None => {}
         }
         let detailed = || self.met.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
@@ -222,6 +225,7 @@ impl Debts {
         let Self { list, met, .. } = std::mem::take(self);
         // The clock may have been wrong at the start, so only now is it known where the forgotten ones ended.
         let bounded = |debt: Debt| if debt.end == SliceRange::END_MAX { Debt { end, ..debt } } else { debt };
+        let list = list.into_iter().map(|debt| Debt { shown: Vec::new(), ..debt });
         met.into_iter().chain(list).for_each(|debt| self.add_met(bounded(debt)));
     }
 
@@ -253,25 +257,25 @@ impl Debts {
         is_vouched: bool,
     ) {
         for witness in covered {
-            let debtors =
-                self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness)).map(|debt| debt.debtor.key);
-            let unheard = self.unheard.iter().filter(|it| witness.identity.is(&it.peer)).map(|it| it.peer.key);
-            let keys: Vec<_> = debtors.chain(unheard).collect();
+            let debtors = self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness));
+            let keys = Vec::from_iter(debtors.map(|debt| debt.debtor.key));
             // One that cannot read a file leaves that out of its answers, and only says which stamps it has.
             let is_left = |debt: &Debt| !keys.contains(&debt.debtor.key) || witness.leaves_out_some_of(debt);
             self.list.retain(is_left);
             self.met.retain(is_left);
+            let unheard = self.unheard.iter().filter(|it| witness.identity.may_be(&it.peer));
+            let keys = Vec::from_iter(unheard.map(|it| it.peer.key).chain(keys));
             self.unheard.retain(|it| !keys.contains(&it.peer.key));
         }
         let alive_from = holdings.span().start;
-        let met = self.list.extract_if(.., |debt| {
+        for debt in self.iter_mut() {
             // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
             let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
                 range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
             };
             while debt.shown.pop_if(&mut is_met).is_some() {}
-            debt.is_empty() || debt.end <= alive_from
-        });
+        }
+        let met = self.list.extract_if(.., |debt| debt.is_empty() || debt.end <= alive_from);
         Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
         self.met
@@ -285,6 +289,13 @@ impl Debts {
         }
         turn.go_by(None);
         self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
+    }
+
+    /// This peer has had the time of a heal to deliver what those owe whom it resembles. It may be they, and have lost that.
+    /// So the node waits for it no longer, and it is only unproven.
+    pub fn stop_waiting(&mut self, peer: &Identity) {
+        let theirs = Vec::from_iter(self.list.extract_if(.., |debt| peer.resembles(&debt.debtor)));
+        theirs.into_iter().for_each(|debt| self.add_met(debt));
     }
 
     pub fn forget_lapsed(&mut self, present: Slice) {
@@ -376,6 +387,11 @@ impl Debts {
         self.list.iter().chain(&self.met).any(|debt| debt.is_of(witness))
     }
 
+    /// Such a peer is covered, since it is the likeliest to hold what is owed.
+    pub fn may_be_debtor(&self, witness: &Witness) -> bool {
+        self.list.iter().chain(&self.met).any(|debt| debt.is_of(witness) || witness.identity.resembles(&debt.debtor))
+    }
+
     pub fn into_list(self) -> Vec<Debt> {
         self.list.into_iter().chain(self.met).collect()
     }
@@ -388,9 +404,9 @@ pub struct MalformedDebt;
 
 impl fmt::Display for Debt {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Identity { key, dialled, listener, .. } = &self.debtor;
-        let pseudonym = self.debtor.own_pseudonym().map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
-        let name = dialled.as_ref().map_or(pseudonym, |address| format!("{address}{listener}"));
+        let Identity { key, dialled, pseudonym, .. } = &self.debtor;
+        let pseudonym = pseudonym.map_or("-".into(), |it| format!("~{}", const_hex::encode(it.0)));
+        let name = dialled.as_ref().map_or(pseudonym, Address::to_string);
         let kind = if self.is_borne_out { "delivered" } else { "claimed" };
         let kind = self.lapses.map_or(kind.into(), |at| format!("until:{}", at.0));
         let kind = self.lead.map_or(kind, |lead| lead.to_string());
@@ -413,11 +429,8 @@ impl FromStr for Debt {
         };
         let mut words = line.split_whitespace();
         let mut read = || {
-            let (key, name) = (words.next()?.parse().ok()?, words.next()?);
-            let (name, listener) = match name.split_once('@') {
-                Some((address, rest)) => (address, Listener::parse(rest)?),
-                None => (name, Listener::default()),
-            };
+            // The last release wrote a listener's folder after an `@`.
+            let (key, name) = (words.next()?.parse().ok()?, words.next()?.split('@').next()?);
             let (dialled, pseudonym) = match name.strip_prefix('~') {
                 Some(hex) => (None, Some(Pseudonym(const_hex::decode_to_array(hex).ok()?))),
                 None if name == "-" => (None, None),
@@ -438,7 +451,6 @@ impl FromStr for Debt {
             older.retain(|&range| unproven.iter().all(|it| it.range.within(range).width() == 0));
             unproven.extend(hull(older).map(Unproven::all_of));
             let mut debtor = Identity::new(key, dialled, pseudonym);
-            debtor.listener = listener;
             debtor.recall_places(&places);
             Some(Self {
                 debtor,

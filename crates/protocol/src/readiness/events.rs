@@ -56,7 +56,6 @@ impl Readiness {
             self.lease_until =
                 self.lease_until.max(asked_at + (LEASE + 2 * round_trip).min(LEASE_MAX + round_trip / 2));
         }
-        self.was_alive(now, link, asked_at);
     }
 
     /// An echo has waited so long, at either end.
@@ -227,7 +226,7 @@ impl Readiness {
         self.with(link, |it| it.is_outvoted = is_outvoted);
     }
 
-    fn with(&mut self, link: LinkId, change: impl FnOnce(&mut Witness)) {
+    pub(super) fn with(&mut self, link: LinkId, change: impl FnOnce(&mut Witness)) {
         self.witnesses.entry(link).and_modify(change);
     }
 }

@@ -84,7 +84,7 @@ impl Missed {
         let longest =
             longest.max((now < self.pause.1).then_some(self.pause.0)).max(has_foreign.then_some(Duration::MAX));
         let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
-        let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.own_pseudonym())));
+        let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.pseudonym)));
         let has_others = self.unknown.is_some() || has_foreign || all.len() > GONE_MAX;
         // They would all be waited for as long anyway, and the list would keep changing.
         all.retain(|_| !has_others);
@@ -129,7 +129,8 @@ impl Missed {
 
     /// Forgets those that are back, and returns whether this peer is one.
     pub fn is_back(&mut self, witness: &Witness) -> bool {
-        let is_it = |it: &mut Gone| witness.identity.is(&it.peer) && (witness.is_outbound() || !it.wait.is_outbound);
+        let is_it =
+            |it: &mut Gone| witness.identity.may_be(&it.peer) && (witness.is_outbound() || !it.wait.is_outbound);
         self.gone.extract_if(.., is_it).count() > 0
     }
 

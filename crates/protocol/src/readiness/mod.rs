@@ -40,7 +40,6 @@ mod missed;
 mod open;
 mod outvoted;
 mod owing;
-mod place;
 mod proof;
 mod prover;
 mod recognition;
@@ -187,8 +186,6 @@ impl Readiness {
         secret: Secret,
         folder: Folder,
     ) -> Self {
-        // The steady clock has begun anew.
-        debts.iter_mut().for_each(|debt| debt.debtor.recall(now));
         let outvoted = Outvoted::recall(&mut debts);
         // A client's clock may be ahead of its node's, and that of this one.
         let lead_max = (2 * (lifetime.max_clock_error_ms / Slice::MS)).min(SliceRange::END_MAX.0);
@@ -283,15 +280,14 @@ impl Readiness {
             self.lapse(now, self.present, Lapse::Pause);
         }
         let mut witness = Witness::new(peer, is_pinned);
-        witness.identity.link(self.moment(now));
         for twin in self.witnesses.values_mut().filter(|it| it.identity.key == peer.link.key) {
             witness.identity.share_address(&mut twin.identity);
             // Only its address may show that it is a debtor. Until now it may have passed for covered without being asked.
-            if self.debts.is_debtor(twin) && twin.is_covered() {
+            if self.debts.may_be_debtor(twin) && twin.is_covered() {
                 twin.reopen(now, self.end);
             }
         }
-        if self.absence.is_some() || self.debts.is_debtor(&witness) {
+        if self.absence.is_some() || self.debts.may_be_debtor(&witness) {
             witness.reopen(now, self.end);
         }
         if self.absence.is_none() && self.fading_until.is_some() && peer.is_outbound() {
@@ -364,9 +360,8 @@ impl Readiness {
     /// Takes what a peer at this address says of itself.
     pub fn receive(&mut self, now: Instant, link: LinkId, message: Message, ip: Option<IpAddr>) {
         match message {
-            Message::Folder(seconds, folder) => self.peer_folder(now, link, Duration::from_secs(seconds), folder),
             Message::Place(place) => self.peer_place(now, link, place),
-            Message::Pseudonym(pseudonym) => self.named(now, link, pseudonym, ip),
+            Message::Pseudonym(pseudonym) => self.with(link, |it| it.identity.name(pseudonym, ip)),
             Message::Unfed(unfed) => self.peer_unfed(now, link, unfed),
             Message::Caveat(caveat) => self.peer_caveat(now, link, *caveat),
             Message::Unread(stamps) => self.peer_unread(now, link, stamps),

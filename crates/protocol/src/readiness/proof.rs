@@ -58,6 +58,12 @@ impl Readiness {
             self.unpaid.look(now, self.debts.believed(is_vouched), alive);
             let turn = &mut self.prover.turn(now, is_filled || is_vouched);
             self.debts.settle((holdings, turn), covered, is_vouched);
+            if self.debts.has_any() && self.are_debts_stale(now) {
+                self.witnesses
+                    .values()
+                    .filter(|it| it.is_covered())
+                    .for_each(|it| self.debts.stop_waiting(&it.identity));
+            }
             if is_vouched && now - self.returned_at >= TIMEOUT {
                 self.debts.forget_strangers();
             }

@@ -1,13 +1,9 @@
-//! What peers say and show of [who they are](super::identity), which decides whose debts they can settle.
-
-use std::net::IpAddr;
-use std::time::Duration;
+//! What peers say of [who they are](super::identity), which decides whose debts they can settle.
 
 use super::Readiness;
-use super::identity::{Identity, Moment};
 use crate::context::Context;
 use crate::links::Peer;
-use crate::wire::{Folder, Place, Pseudonym};
+use crate::wire::{Folder, Place};
 use crate::{Instant, LinkId, Message};
 
 impl Readiness {
@@ -19,7 +15,7 @@ impl Readiness {
         if let Some(address) = &peer.link.dialled {
             context.send(link, Message::Pseudonym(self.secret.pseudonym_at(address)));
         }
-        // Those that a listener has dialled may have dialled it as well.
+        // Only peers of the last release go by that. Those that a listener has dialled may have dialled it as well.
         if context.config.listens {
             let uptime_s = (context.now - self.started_at).as_secs();
             let folder = Folder { age_s: self.folder.age_s + uptime_s, ..self.folder };
@@ -27,60 +23,20 @@ impl Readiness {
         }
     }
 
-    /// A peer has said what it calls itself. It may be one that owes something.
-    pub fn named(&mut self, now: Instant, link: LinkId, pseudonym: Pseudonym, ip: Option<IpAddr>) {
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        if witness.identity.name(pseudonym, ip) && self.debts.is_debtor(witness) && witness.is_covered() {
-            witness.reopen(now, self.end);
-        }
-    }
-
     /// A peer has said where it runs. Only the first counts that a link brings. It may be one that owes something.
     pub fn peer_place(&mut self, now: Instant, link: LinkId, place: Place) {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        if witness.is_outbound() {
-            let key = witness.identity.key;
-            let twins = self.witnesses.values_mut().filter(|it| it.identity.key == key);
-            twins.for_each(|it| _ = it.identity.place_dialled.get_or_insert(place));
-        } else if witness.identity.place_dialling.is_none() {
-            witness.identity.place_dialling = Some(place);
-            if self.debts.is_debtor(witness) && witness.is_covered() {
-                witness.reopen(now, self.end);
+        let (key, is_outbound) = (witness.identity.key, witness.is_outbound());
+        for (_, it) in
+            self.witnesses.iter_mut().filter(|(at, it)| **at == link || is_outbound && it.identity.key == key)
+        {
+            let was_debtor = self.debts.is_debtor(it);
+            if is_outbound { &mut it.identity.place_dialled } else { &mut it.identity.place_dialling }
+                .get_or_insert(place);
+            // Until now it may have passed for covered without being asked.
+            if !was_debtor && self.debts.is_debtor(it) && it.is_covered() {
+                it.reopen(now, self.end);
             }
         }
-    }
-
-    /// A listener has said for how long it has been running, and which folder it has. That may show that it is not one
-    /// that owes something, and so that its address leads to several.
-    pub fn peer_folder(&mut self, now: Instant, link: LinkId, uptime: Duration, folder: Folder) {
-        let moment = self.moment(now);
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        witness.identity.note_uptime(uptime);
-        if !witness.identity.note_folder(moment, folder) {
-            return;
-        }
-        let newcomer = witness.identity.clone();
-        let linked = self.witnesses.values_mut().map(|witness| &mut witness.identity);
-        let owing = self.debts.iter_mut().chain(&mut self.recalled).map(|debt| &mut debt.debtor);
-        newcomer.note_if_shared(linked.chain(owing));
-    }
-
-    /// A peer has answered a question that was sent then. That may show that another with its pseudonym is a clone.
-    pub fn was_alive(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
-        let moment = self.moment(now).back_to(asked_at);
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        witness.identity.note_alive(moment);
-        let peer = &self.witnesses[&link].identity;
-        if let Some(shared) =
-            peer.pseudonym.filter(|_| self.witnesses.values().any(|it| peer.is_clone_of(&it.identity)))
-        {
-            let linked = self.witnesses.values_mut().map(|witness| &mut witness.identity);
-            let owing = self.debts.iter_mut().chain(&mut self.recalled).map(|debt| &mut debt.debtor);
-            linked.chain(owing).filter(|it| it.pseudonym == Some(shared)).for_each(Identity::note_clone);
-        }
-    }
-
-    pub(super) fn moment(&self, now: Instant) -> Moment {
-        Moment { instant: now, slice: self.present }
     }
 }

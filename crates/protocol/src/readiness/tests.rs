@@ -3,8 +3,10 @@ use super::*;
 use crate::holdings::Holdings;
 use crate::testing::*;
 use crate::types::range::LEAD_TIME;
+use crate::wire::{Place, Pseudonym};
 use crate::{Config, MemoryPool, NodeKey, Room};
 
+const PLACE: Place = Place { host: 1, boot: 2, path: 3 };
 const EVERYTHING: SliceRange = SliceRange { start: Slice(0), end: SliceRange::END_MAX };
 
 /// When the stamps from before the start have left the flood's slices.
@@ -216,6 +218,8 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
         let debt: Debt = format!("{key} - claimed 900 {older}").parse().unwrap();
         assert_eq!(debt.to_string(), format!("{key} - claimed 900 {now}"));
     }
+    let debt: Debt = format!("{key} 192.0.2.1:7400@1f@800@0 claimed 900 1:2:3").parse().unwrap();
+    assert_eq!(debt.to_string(), format!("{key} 192.0.2.1:7400 claimed 900 1:2:3"));
     for rest in [
         "",
         "- claimed",
@@ -232,12 +236,13 @@ fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
 }
 
 #[test]
-fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_new_key() {
+fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_and_place_with_a_new_key() {
     // Alice dials the node too, on the link that is Bob's in other tests.
     let (mut bench, mut node) = (Bench::new(3), Node::with(&[ALICE]));
     let (key, dialled) = (bench.peer(ALICE).link.key, bench.peer(ALICE).link.dialled.clone());
     (bench.peer(BOB).link.key, bench.peer(BOB).link.dialled) = (key, None);
     node.readiness.link_up(at(0), BOB, bench.peer(BOB), false);
+    node.readiness.peer_place(at(0), ALICE, PLACE);
     node.gain(at(0), BOB);
     node.readiness.refused(BOB);
     [ALICE, BOB].into_iter().for_each(|link| node.readiness.link_down(at(0), link));
@@ -245,6 +250,7 @@ fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_n
 
     bench.peer(CAROL).link.dialled = dialled;
     node.readiness.link_up(at(1), CAROL, bench.peer(CAROL), false);
+    node.readiness.peer_place(at(1), CAROL, PLACE);
     assert!(!node.is_ready(at(1), &[]) && node.readiness.debts(at(5)).len() == 1);
     node.cover(at(2), CAROL);
     node.is_ready(at(2), &[]);
@@ -252,17 +258,17 @@ fn what_a_peer_owes_on_its_own_link_ends_when_it_is_back_at_its_address_with_a_n
 }
 
 #[test]
-fn a_dialler_settles_a_debt_under_a_new_key_unless_it_was_linked_while_the_debtor_still_answered() {
-    for (answered_at, is_settled) in [(at(1), true), (at(3), false)] {
+fn a_dialler_settles_a_debt_under_a_new_key_only_from_the_same_place() {
+    for (place, is_settled) in [(Some(PLACE), true), (Some(Place { boot: 9, ..PLACE }), false), (None, false)] {
         let (mut bench, mut node) = (Bench::new(3), Node::with(&[]));
-        for (link, now) in [(BOB, at(0)), (CAROL, at(2))] {
+        for (link, now, place) in [(BOB, at(0), Some(PLACE)), (CAROL, at(2), place)] {
             bench.peer(link).link.dialled = None;
             node.readiness.link_up(now, link, bench.peer(link), false);
-            node.readiness.named(now, link, crate::wire::Pseudonym([7; 16]), None);
+            place.into_iter().for_each(|place| node.readiness.peer_place(now, link, place));
+            node.readiness.receive(now, link, Message::Pseudonym(Pseudonym([7; 16])), None);
         }
         node.gain(at(3), BOB);
         node.readiness.refused(BOB);
-        node.readiness.was_alive(at(3), BOB, answered_at);
         node.readiness.link_down(at(4), BOB);
         node.cover(at(5), CAROL);
         node.is_ready(at(5), &[]);

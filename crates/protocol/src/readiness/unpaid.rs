@@ -25,8 +25,7 @@ impl Unpaid {
         self.owed_since = debts.peek().map(|_| self.owed_since.unwrap_or(now));
         let have_lasted = self.owed_since.is_some_and(|since| now - since >= RETURN_TIME);
         let has_expired = |debt: &Debt| {
-            let ranges = debt.shown.iter().map(|(range, _)| *range).chain(debt.unproven.iter().map(|it| it.range));
-            ranges.filter(|it| it.start < debt.end).any(|it| newly.contains(&it.end.min(debt.end)))
+            debt.ranges().filter(|it| it.start < debt.end).any(|it| newly.contains(&it.end.min(debt.end)))
         };
         // The end of its stamps tells the age of one from an earlier run.
         if debts.any(|debt| (have_lasted || debt.end <= alive.end) && has_expired(debt)) {

@@ -175,18 +175,14 @@ fn nor_one_with_a_new_folder_before_that() {
     assert_not_settled_by_a_new_folder(owed_with_places());
 }
 
-/// W47. Carol hears just what she does after a wipe, so only the names keep her right.
+/// W47. Carol hears just what she does after a wipe.
 #[test]
 fn nor_is_it_denied_if_the_listeners_do_not_say_where_they_run() {
-    let (mut network, hers) = owed();
-    network.excuse_the_status();
-    assert_not_settled_by_a_new_folder((network, hers));
+    assert_not_settled_by_a_new_folder(owed());
 }
 
-/// A known issue: `journal/bugs/open/W47-debt-settled-behind-a-balancer.md`.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_it_be_if_the_debtor_names_nothing() {
+fn nor_if_the_debtor_names_nothing() {
     let features = Features::ALL.without(Features::CHECK);
     assert_not_settled_by_a_new_folder(owed_among(|_, config| config.features = features));
 }
@@ -199,11 +195,26 @@ fn nor_one_whose_volume_has_got_the_number_of_the_debtors() {
     run_without_404(&mut network, CAROL, &hers, 60);
 }
 
-#[test]
-fn a_debtor_with_an_address_of_its_own_settles_it_in_a_new_container_with_a_new_volume() {
+fn back_in_a_new_container_with_a_new_volume() -> Network {
     let (mut network, _) = owed_with_places();
     network.restart_with(ALICE, |config| config.place = config.place.map(|it| Place { host: 9, path: 9, ..it }));
     replace_folder(&mut network, ALICE);
+    network
+}
+
+/// H69.
+#[test]
+fn a_debtor_that_is_back_elsewhere_with_nothing_is_waited_for_only_for_the_time_of_a_heal() {
+    let mut network = back_in_a_new_container_with_a_new_volume();
+    network.run_for(seconds(35));
+    assert!([ALICE, CAROL].into_iter().all(|node| network.is_ready(node) && network.gives_404(node)));
+}
+
+/// T33. Carol reads the same as if a load balancer had led her to a new listener.
+#[test]
+#[should_panic(expected = "network.is_whole(CAROL)")]
+fn and_should_settle_its_debt() {
+    let mut network = back_in_a_new_container_with_a_new_volume();
     network.run_for(seconds(15));
     assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
 }
@@ -232,7 +243,7 @@ fn nor_a_clone_of_the_debtor() {
 #[test]
 fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_has_restarted() {
     for restarts in [false, true] {
-        let (mut network, _) = owed();
+        let (mut network, _) = owed_with_places();
         network.restart(ALICE);
         replace_folder(&mut network, ALICE);
         network.cut_off([ALICE]);

@@ -59,16 +59,14 @@ fn a_clone_that_links_after_the_debtor_has_died_settles_nothing_on_another_machi
     assert_not_settled_by_a_clone_in(Place { path: 1, ..machine_of(BOB).unwrap() });
 }
 
-/// W98. That is just what a reboot looks like, so only the names keep Alice right.
+/// W98. That is just what a reboot looks like.
 #[test]
 fn nor_does_one_on_a_machine_of_the_same_name() {
     assert_not_settled_by_a_clone_in(Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() });
 }
 
-/// A known issue: `journal/bugs/open/W98-cloned-dialler.md`.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_it_if_the_debtor_names_nothing() {
+fn nor_if_the_debtor_names_nothing() {
     let place = Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() };
     assert_not_settled_by_a_clone(owed_by_one_with(Features::ALL.without(Features::CHECK)), place);
 }
@@ -81,10 +79,24 @@ fn the_debtor_itself_does_with_an_empty_folder() {
     assert_soon_settled(&mut network);
 }
 
-#[test]
-fn and_after_a_loss_of_power_that_has_taken_what_it_showed() {
+fn after_a_loss_of_power_that_has_taken_what_he_showed() -> Network {
     let (mut network, his) = owed_by_a_dialler();
     his.iter().for_each(|it| network.pool(BOB).remove(it.id()));
     restart_in(&mut network, BOB, Place { boot: 9, path: 9, ..machine_of(BOB).unwrap() });
-    assert_soon_settled(&mut network);
+    network.intercept(BOB, behave);
+    network
+}
+
+#[test]
+fn one_that_is_back_after_a_reboot_without_what_it_showed_is_waited_for_only_for_the_time_of_a_heal() {
+    let mut network = after_a_loss_of_power_that_has_taken_what_he_showed();
+    network.run_for(seconds(35));
+    assert!([ALICE, BOB].into_iter().all(|node| network.is_ready(node) && network.gives_404(node)));
+}
+
+/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`. Alice reads the same as beside a clone.
+#[test]
+#[should_panic(expected = "network.is_whole(ALICE)")]
+fn and_should_settle_its_debt() {
+    assert_soon_settled(&mut after_a_loss_of_power_that_has_taken_what_he_showed());
 }

@@ -214,6 +214,7 @@ fn nor_if_that_peer_has_too_many_others_to_name() {
     network.forge(BOB, 3, Message::Sources(None));
     network.excuse_the_status();
     crate::unproven::run_without_404(&mut network, 3, &hers, 90);
+    network.await_answers();
     network.pool(BOB).room = Room::Plenty;
     network.run_for(seconds(15));
     assert!(network.holds_all(3, &hers) && network.gives_404(3));

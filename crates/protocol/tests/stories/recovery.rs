@@ -5,7 +5,7 @@ use tidewire_protocol::{Config, MemoryPool, Message, Room};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::behave;
-use crate::network::Network;
+use crate::network::{Network, machine_of};
 use crate::*;
 
 pub fn refuse_to_compare(_to: usize, mut message: Message) -> Option<Message> {
@@ -40,7 +40,7 @@ fn lose_an_unreadable_holder(network: &mut Network) -> Vec<Transaction> {
 
 #[test]
 fn a_holder_that_left_unheard_is_waited_for_only_until_it_is_back() {
-    let mut network = Network::mesh(3, |_, _| {});
+    let mut network = Network::mesh(3, |node, config| config.place = machine_of(node));
     let history = lose_an_unreadable_holder(&mut network);
     let tenths = network.tenths_until_whole(&[ALICE, BOB, CAROL]);
     assert!(tenths <= 150, "{tenths} tenths of a second");
