@@ -14,6 +14,8 @@ use crate::*;
 
 const LISTENERS: usize = 4;
 const RATE: u32 = 300;
+/// A death before this is meant to fall within the catch-up. Later ones lie on both sides of its end.
+const CATCH_UP_MIN: Duration = Duration::from_secs(8);
 
 /// Each spends its last payment. Three in ten payments are the first wallet's, and 17 a second are up to a minute off.
 struct Wallets {
@@ -52,7 +54,7 @@ fn bereave(network: &mut Network, seed: u64, after: Duration, prepare: impl FnOn
     let newcomer = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
     network.limit_downlink(newcomer, 800_000);
     wallets.pay(network, after);
-    assert!(!network.is_whole(newcomer), "it has caught up too soon to tell");
+    assert!(after > CATCH_UP_MIN || !network.is_ready(newcomer), "it has caught up too soon to tell");
     network.restart(ALICE);
     network.cut_off([ALICE]);
     wallets.pay(network, seconds(45));
@@ -104,10 +106,9 @@ fn nor_does_one_that_dies_after_its_first_answer() {
     assert!(is_sure_after_restart(500), "it refuses though nothing is missing");
 }
 
-/// What is left of it: `journal/bugs/open/T33-unproven-for-a-lifetime.md`. She has shown some slices since her last snapshot.
+/// She may have shown some slices since her last snapshot.
 #[test]
-#[should_panic(expected = "nothing is missing")]
-fn nor_should_one_that_dies_as_the_catch_up_ends() {
+fn nor_does_one_that_dies_as_the_catch_up_ends() {
     (38..44).chain(32..38).for_each(|moment| assert_nothing_is_left_unproven(moment, Features::ALL));
 }
 
