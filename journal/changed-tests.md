@@ -822,7 +822,7 @@ A second reader found the last two as strict. The first had lost the check that 
 
 | Change | Why it is as strict |
 |---|---|
-| `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bugs/open/W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
+| `lose_power` leaves a file alone if all of it is synced | The same bytes are lost. Cutting a file to its own length gave it a new time, which no loss of power does, and so a listener's folder seemed new. That is [W47's open case](bugs/closed/W47-debt-settled-behind-a-balancer.md#still-open), and it broke "no other listener settles a debt" in one run of `balanced` in five. With both other listeners made to lose power, two runs of two failed before the change and none of two after it. This has had no second reader |
 
 ## With the undoing of T47's fix
 

@@ -1,10 +1,10 @@
 # Where a node runs
 
-**Status:** current.
+**Status:** superseded by [only proof of identity settles a debt](who-settles-a-debt.md), which keeps the first row of the table.
 
 A debt ends when its debtor is back and has been covered. Without a `key-file`, a node was known again by its folder and its address. That cannot tell
-a wiped listener from a new one behind the same load balancer ([W47](../bugs/open/W47-debt-settled-behind-a-balancer.md), [T47](../bugs/closed/T47-wiped-during-a-pause.md)),
-or a restarted dialler from its clone ([W98](../bugs/open/W98-cloned-dialler.md)). And a wiped dialler was never known again ([H66](../bugs/closed/H66-wiped-dialler.md)).
+a wiped listener from a new one behind the same load balancer ([W47](../bugs/closed/W47-debt-settled-behind-a-balancer.md), [T47](../bugs/closed/T47-wiped-during-a-pause.md)),
+or a restarted dialler from its clone ([W98](../bugs/closed/W98-cloned-dialler.md)). And a wiped dialler was never known again ([H66](../bugs/closed/H66-wiped-dialler.md)).
 
 So each end of a link now gives three hashes: of its host name and machine ID, of its boot, and of its folder's path and volume. Only one node at a time runs from one path in one boot.
 

@@ -6,4 +6,4 @@ A node said 404, or gave a digest, while a payment that it lacked was elsewhere.
 
 **What it taught.** A standing proof about all IDs fails both ways. Every rule that drops evidence is a wrong answer, and every rule that keeps it is a lasting refusal.
 
-**What ended it.** A node [asks its peers about the very ID](../decisions/asking-before-a-denial.md), keeps [only what it was shown itself](../decisions/spreading-doubt.md), and never denies [an ID that was named](../decisions/digests-and-names.md). That has narrowed the family, and not ended it: a holder can die before it has named anything ([W47](../bugs/open/W47-debt-settled-behind-a-balancer.md), [W98](../bugs/open/W98-cloned-dialler.md)).
+**What ended it.** A node [asks its peers about the very ID](../decisions/asking-before-a-denial.md), keeps [only what it was shown itself](../decisions/spreading-doubt.md), and never denies [an ID that was named](../decisions/digests-and-names.md). That has narrowed the family, and not ended it: a holder can die before it has named anything ([W47](../bugs/closed/W47-debt-settled-behind-a-balancer.md), [W98](../bugs/closed/W98-cloned-dialler.md)).

@@ -1,7 +1,7 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
 - **State:** fixed, [the last cases](#unproven-stamps) at a high price in availability, which is [T33](../open/T33-unproven-for-a-lifetime.md).
-  It has no row among the known issues, since each denial that is left has its own: [W35](../open/W35-denied-behind-a-full-peer.md), [W40](W40-backlog-among-shared-payments.md), [W47](../open/W47-debt-settled-behind-a-balancer.md) and [W48](W48-backlog-that-comes-by-other-peers.md).
+  It has no row among the known issues, since each denial that is left has its own: [W35](../open/W35-denied-behind-a-full-peer.md), [W40](W40-backlog-among-shared-payments.md), [W47](W47-debt-settled-behind-a-balancer.md) and [W48](W48-backlog-that-comes-by-other-peers.md).
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
 - **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs` and the folder beside it: a node denies, and says that it is ready, only while it has [present proof](../../../docs/promises.md#what-ready-means) that it is whole.

@@ -7,7 +7,7 @@
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
 - **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
 - **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
-- **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](W47-debt-settled-behind-a-balancer.md#after-a-restart).
+- **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](../closed/W47-debt-settled-behind-a-balancer.md#after-a-restart).
 - **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](T35-visits-to-a-liar.md).
   With real nodes and a debt written by hand, a visit settled it in under 0.1 s, and the node stayed ready. A debtor that hung up was dialled every 3 s.
 
@@ -103,3 +103,7 @@ It ended by itself, most likely in the search's second round, which begins 15 s 
 
 [That change](../../decisions/every-difference.md) cured seeds 17, 1914 and 2669, a peer that dies just after its first answer, and `nor_one_that_leaves_in_its_first_seconds`. Seeds 7101319 and 7103210 came to fail: a difference that used to be dropped is now owed, and no guess proves it.
 A whole node takes no snapshots, so that is where it is likeliest now. It also covers what is left of H32, and a name that a known peer never delivers (T115).
+
+## Since only proof of identity settles a debt
+
+A debtor without a `key-file` that is back after a reboot, or on a new volume, [counts as gone for good](../../decisions/who-settles-a-debt.md). `and_should_settle_its_debt` is expected to fail in `places.rs` and in `balanced_debts.rs`, and so is the case `new_volume_is_never_known_again`.

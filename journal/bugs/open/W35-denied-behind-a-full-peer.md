@@ -64,13 +64,19 @@
 - **Fix:** A node now [asks its peers](../../decisions/asking-before-a-denial.md) before a 404, and a full one forwards the question. A "yes" from beyond it stops the denial, whoever else is sure. The forms with peers of 0.1.0 have gone, since those are refused.
 - **Test:** `a_full_peer_forwards_the_question_however_many_more_are_in_the_way` has 11 full nodes that ferry nothing. `what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest` has one, and asks 10 s after the payment. Digests in the first seconds, or through several, were not tried.
 
+## A full peer of `c1710f9c` with over 33 peers
+
+- **How it showed:** It names no sources, so it passed for one that is catching up, and a sure peer overruled it.
+- **Fix:** It refuses surveys. An outbound peer that does so while it says that it is behind is not overruled, and such a peer is now surveyed before a digest too (`denial/surveys.rs`).
+- **Test:** `questions::nor_if_that_peer_has_too_many_others_to_name`. It has not been run against a real node of that release. A status asks nobody, so it does not say `partial` there.
+
 ## Still open
 
-Between releases only a direct link carries, and [a node doubts](../../decisions/circuits.md#between-releases) beside a full outbound peer that cannot carry for it. What is left is as if beyond a partition:
+Between releases only a direct link carries, and [a node doubts](../../decisions/circuits.md#between-releases) beside a full outbound peer that cannot carry for it.
+It does not if **the full node has only dialled in**, and it, the holder or the node that is asked is of `c1710f9c`. That lasts until it has room, is upgraded or is linked round.
 
-- **The full node has only dialled in**, and it, the holder or the node that is asked is of `c1710f9c`. Any stranger could say the same. `questions::nor_should_it_be_if_that_peer_has_only_dialled_in` is expected to fail.
-- **It is of `c1710f9c`, and has over 33 peers.** It then says nothing that shows it to be full.
-- **More than 32 full nodes in a row.** That is a chosen limit, which bounds how many nodes one stranger's circuit ties up.
-- A far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.
+**Two histories.** A peer of `c1710f9c` dials in, says that it is full and has another peer, and refuses surveys. In one history that other peer holds a payment. In the other it holds none, or does not exist.
+The full node cannot forward a question, and has not seen the payment, so it says the same in both. To refuse would let any stranger stop every 404 of every listener, for as long as it stays.
+`questions::but_one_that_has_only_dialled_in_stops_no_404` is the second history, and `nor_should_it_be_if_that_peer_has_only_dialled_in` the first, which is expected to fail.
 
-The first two now last until the node has room, is upgraded or is linked round. With the ferry they lasted until the payment had crossed.
+Nothing crosses more than 32 full nodes in a row, which bounds how many nodes one stranger's circuit ties up. And a far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.

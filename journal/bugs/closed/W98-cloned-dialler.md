@@ -1,6 +1,6 @@
 # W98: a dialler's clone settled its debt
 
-- **State:** fixed, unless the clone links only after the other's last answer, and cannot be told from it by where it runs, and the payment [has not been named](#since-ids-are-named).
+- **State:** fixed, since [only proof of identity settles a debt](../../decisions/who-settles-a-debt.md). `places::nor_if_the_debtor_names_nothing` is the last form's test. The rest of this page is the way there, and its "still open" is of that time.
 - **Found by:** the testing of answers.
 - **How it showed:** Two diallers ran from copies of one folder, behind one IP address. One was killed while a listener fetched its backlog, and the listener then denied some 500 of 600 payments.
 - **Cause:** They have one pseudonym, so the clone passed for the debtor, back under a new key and without those payments.

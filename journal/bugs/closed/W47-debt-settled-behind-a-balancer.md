@@ -1,12 +1,12 @@
 # W47: another listener behind a load balancer settled a debt
 
-- **State:** fixed, unless the listeners cannot be told apart by where they run and the payment [has not been named](#since-ids-are-named).
+- **State:** fixed, since [only proof of identity settles a debt](../../decisions/who-settles-a-debt.md). `balanced_debts::nor_if_the_debtor_names_nothing` is the last form's test. The rest of this page is the way there, and its "still open" is of that time.
 - **How it showed:** In a story. A new node's seed led to a listener that showed it payments and went away. The next dial led to another listener, and the node then denied them. A visit could do the same.
 - **Cause:** A listener draws a new key at each start, so a debtor was known again by its address.
 - **Fix:** A listener says for how long it has been running. One that was running when the debtor's link came up is not the debtor. The address is then visited, although it has a link, until the balancer leads to the debtor.
 - **Test:** `what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_leads_to_it`, and `visits_that_lead_to_yet_another_keep_their_pause`.
 - **Cost:** One message on each link, Uptime, behind feature 256. A peer learns when a listener started. A dial every 3 s while such a debt lasts.
-  If the balancer never leads to the debtor again, that is one that is [gone for good](T33-unproven-for-a-lifetime.md).
+  If the balancer never leads to the debtor again, that is one that is [gone for good](../open/T33-unproven-for-a-lifetime.md).
 - **Failed attempts:** A pseudonym for listeners and nothing more, on paper. A debtor that is back with an empty folder has a new one, so it could never settle what it has lost, and the node would not be whole until that expired.
 - **Attacked:** Both fuzzers now send Uptime, up to the greatest number. In 30 stories a listener restarted four times with a new key, among wrong clocks and starved nodes. There were as many dials as without the feature, and no debt was left.
 
@@ -17,11 +17,11 @@
   Once that has shown an address to lead to several, only the debtor's name or key settles the debt. A wrong clock cannot keep a debtor with its own folder from being known.
 - **Test:** `nor_does_one_that_has_restarted_since`, and the five after it, fail without it.
 - **Cost:** About 12 B on each link of a listener, by a message behind feature 1,024 that takes the place of Uptime, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
-  These debtors are no longer known again without a `key-file`, and count as [gone for good](T33-unproven-for-a-lifetime.md):
+  These debtors are no longer known again without a `key-file`, and count as [gone for good](../open/T33-unproven-for-a-lifetime.md):
   - One that is back with an empty folder, at an address that has led to several.
   - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
   - One that is back with an empty folder, if a step of either clock makes that seem older.
-- **Attacked:** In 140 stories a debtor with its own address was wiped. The debt stayed in 16 with a step of a clock, as above, and in 4 with a pause: [T47](../closed/T47-wiped-during-a-pause.md).
+- **Attacked:** In 140 stories a debtor with its own address was wiped. The debt stayed in 16 with a step of a clock, as above, and in 4 with a pause: [T47](T47-wiped-during-a-pause.md).
   A restored debtor settled its debt, and so did one that delivered as 0.1.0 or under another name. A running clone, the debtor's name from another address and a second Folder settled nothing.
   A liar at the debtor's own address does settle it, with that name, a new folder, or no Folder at all.
   In 256 more the node, the debtor and the other listener each had Uptime, Folder, both or neither. No link was closed for a breach, and no debt was left.
