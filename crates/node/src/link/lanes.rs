@@ -34,8 +34,8 @@ use gauge::Gauge;
 pub(crate) use joining::Junction;
 use joining::{Joined, Registration};
 
-/// With 1% of packets lost on a round trip of 200 ms, so many carry 7,000 tx/s without BBR.
-const LANES_MAX: usize = 32;
+/// With 1% of packets lost on a round trip of 300 ms, some 40 carry 7,000 tx/s without BBR.
+const LANES_MAX: usize = 64;
 const IDLE_AFTER: Duration = Duration::from_secs(15);
 /// The most that one link reads before the others get a turn. One of several lanes reads half, since it may have to keep that.
 pub(super) const READ_SIZE: usize = 128 << 10;
@@ -289,9 +289,8 @@ impl State {
     }
 
     fn find_remedy(&mut self, now: Instant) -> io::Result<()> {
-        let Some(remedy) = self.demand.remedy(now, self.lanes.len(), Gauge::of(&self.lanes[0].stream)) else {
-            return Ok(());
-        };
+        let gauges = Vec::from_iter(self.lanes.iter().map(Lane::gauge));
+        let Some(remedy) = self.demand.remedy(now, &gauges) else { return Ok(()) };
         debug!(?remedy, lanes = self.lanes.len(), "a link is short of room");
         match (remedy, &mut self.growth) {
             (Remedy::Bbr, _) => {

@@ -4,25 +4,23 @@
 //!
 //! 1. **Packets are lost at random,** and congestion control takes that for a full line. BBR does not, so it is asked
 //!    for. If the host refuses, more lanes each get a window of their own.
-//! 2. **The kernel's buffers hold less than a round trip's worth.** That takes a lane for each [`LANE_BYTES`] in flight.
+//! 2. **The kernel's buffers hold less than a round trip's worth.** More lanes each get buffers of their own.
 //! 3. **The line is full,** which shows as a queue. More lanes would only take other people's share of it.
 //! 4. **The peer reads slowly.**
 
 use std::time::{Duration, Instant};
 
 use super::LANES_MAX;
-use super::gauge::Gauge;
+use super::gauge::{BUFFERED_MAX, Gauge};
 
-/// A third of what a lane holds with Linux's defaults, so that their number can triple at each step.
-const LANE_BYTES: f64 = (1 << 20) as f64;
+/// A short link gets lanes for so many times what it has just carried. So their number can triple at each step.
+const HEADROOM: f64 = 3.0;
 /// Over a shorter path one connection carries all that a node can take.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 /// Rates are measured over a round trip, but no less than two batches of the flood.
 const PERIOD_MIN: Duration = Duration::from_millis(120);
 /// New lanes take so many periods to be asked for, to connect and to be felt.
 const STEP_PERIODS: u32 = 2;
-/// The first step. So many are enough where one packet in a thousand is lost.
-const LANES_FOR_LOSS: usize = 8;
 /// BBR is slow to raise its estimate, and new lanes start afresh. It leaves no queue on a full line, so it gets only a few.
 const LANES_FOR_BBR: usize = 3;
 /// After lanes that were asked for have not come.
@@ -66,8 +64,9 @@ impl Demand {
         std::mem::take(&mut self.blocked_for) > period / 2
     }
 
-    /// The link is short with so many lanes, of which this is the first and busiest.
-    pub fn remedy(&mut self, now: Instant, lanes: usize, first: Gauge) -> Option<Remedy> {
+    /// The link is short with these lanes, of which the first is the busiest.
+    pub fn remedy(&mut self, now: Instant, gauges: &[Gauge]) -> Option<Remedy> {
+        let (lanes, first) = (gauges.len(), gauges.first()?);
         let pause = |before| if lanes > before { STEP_PERIODS * self.period() } else { RETRY_AFTER };
         if self.round_trip < ROUND_TRIP_MIN || self.stepped.is_some_and(|(at, before)| now - at < pause(before)) {
             return None;
@@ -76,9 +75,14 @@ impl Demand {
             return Some(Remedy::Bbr);
         }
         let is_misled = first.is_held_back && !first.is_queueing;
-        let for_window = if self.has_bbr == Some(true) { LANES_FOR_BBR } else { (4 * lanes).max(LANES_FOR_LOSS) };
-        let for_buffers = 1 + (self.rate * self.round_trip.as_secs_f64() / LANE_BYTES) as usize;
-        let wanted = for_buffers.max(if is_misled { for_window } else { 0 }).min(LANES_MAX);
+        let mean_window = gauges.iter().map(|it| it.window).sum::<usize>() / lanes;
+        let (window, least) = match is_misled {
+            true if self.has_bbr == Some(true) => (BUFFERED_MAX, LANES_FOR_BBR),
+            true => (mean_window.clamp(1, BUFFERED_MAX), 1),
+            false => (BUFFERED_MAX, 1),
+        };
+        let in_flight = self.rate * self.round_trip.as_secs_f64();
+        let wanted = ((HEADROOM * in_flight / window as f64).ceil() as usize).clamp(least, LANES_MAX);
         (wanted > lanes).then(|| {
             self.stepped = Some((now, lanes));
             Remedy::Lanes(wanted)
@@ -95,18 +99,18 @@ mod tests {
     use super::*;
 
     const PATH: Duration = Duration::from_millis(200);
-    const LOSSY: Gauge = Gauge { is_held_back: true, has_retransmitted: true, ..Gauge::UNKNOWN };
+    const LOSSY: Gauge = Gauge { window: 14_000, is_held_back: true, has_retransmitted: true, ..Gauge::UNKNOWN };
 
     fn remedy(has_bbr: Option<bool>, bytes_per_round_trip: usize, gauge: Gauge) -> Option<Remedy> {
         let now = Instant::now();
         let mut demand = Demand { has_bbr, ..Demand::new(now, PATH, true) };
         demand.wrote(now + PATH, bytes_per_round_trip);
-        demand.remedy(now + PATH, 1, gauge)
+        demand.remedy(now + PATH, &[gauge])
     }
 
     #[test]
     fn loss_takes_bbr_and_many_lanes_only_without_that() {
-        let remedies = [None, Some(true), Some(false)].map(|has_bbr| remedy(has_bbr, 20_000, LOSSY));
+        let remedies = [None, Some(true), Some(false)].map(|has_bbr| remedy(has_bbr, 35_000, LOSSY));
         assert_eq!(remedies, [Some(Remedy::Bbr), Some(Remedy::Lanes(3)), Some(Remedy::Lanes(8))]);
     }
 
@@ -118,10 +122,19 @@ mod tests {
     }
 
     #[test]
+    fn one_large_message_on_an_idle_link_takes_no_lanes() {
+        let (now, idle) = (Instant::now(), Duration::from_secs(3));
+        let mut demand = Demand::new(now, PATH, false);
+        demand.wrote(now + idle, 60_000);
+        assert_eq!(demand.remedy(now + idle, &[LOSSY]), None);
+    }
+
+    #[test]
     fn lanes_that_did_not_come_are_not_asked_for_again_at_once() {
         let now = Instant::now();
         let mut demand = Demand::new(now, PATH, false);
-        let asks = (0..30).filter(|&step| demand.remedy(now + PATH * step, 1, LOSSY).is_some());
+        demand.wrote(now + PATH, 35_000);
+        let asks = (0..30).filter(|&step| demand.remedy(now + PATH * step, &[LOSSY]).is_some());
         assert_eq!(Vec::from_iter(asks), [0, 15]);
     }
 }

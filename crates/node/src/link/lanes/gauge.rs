@@ -4,7 +4,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 
 /// What fits in Linux's default send buffer of 4 MiB, with some to spare. Once that is full, a third must drain first.
-const BUFFERED_MAX: usize = 3 << 20;
+pub(super) const BUFFERED_MAX: usize = 3 << 20;
 /// Delayed acknowledgements lengthen the usual round trip by up to so much.
 const ACK_DELAY: Duration = Duration::from_millis(20);
 
