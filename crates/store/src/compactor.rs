@@ -68,6 +68,14 @@ pub(crate) enum BadSectors {
     GiveUpIn(u64),
 }
 
+/// Which of the finished segments to seal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sealing {
+    All,
+    /// That one has yet to have its [`SEALING_DELAY`].
+    AllButNewest,
+}
+
 /// A job that failed.
 pub(crate) struct Stall {
     segment: u64,
@@ -102,17 +110,18 @@ impl Compactor {
 
     pub fn run(&self) {
         let (mut stalled_on, mut files_checked_at) = (None::<(u64, Instant)>, Instant::now());
-        let mut scrub = Scrub::new();
+        let (mut scrub, mut sealing) = (Scrub::new(), Sealing::All);
         while !self.shared.is_closing() {
             let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
             if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
                 files_checked_at = Instant::now();
             }
-            let outcome = self.work(match stalled_on {
+            let bad_sectors = match stalled_on {
                 Some((segment, since)) if since.elapsed() >= Unreadable::TIMEOUT => BadSectors::GiveUpIn(segment),
                 _ => BadSectors::WaitFor,
-            });
+            };
+            let outcome = self.work(bad_sectors, std::mem::replace(&mut sealing, Sealing::All));
             if let (Err(Stall { error: error @ DiskError::Stalled(_), .. }), None) = (&outcome, stalled_on) {
                 tracing::warn!("cannot finish a segment for now: {error}");
             }
@@ -126,14 +135,14 @@ impl Compactor {
                 continue;
             }
             let idle = |catalog: &mut Catalog| {
-                !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config).is_none())
+                !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config, Sealing::All).is_none())
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
             let can_wait = |catalog: &mut Catalog| {
-                let unsealed = catalog.finished().filter(|filed| !filed.segment.is_sealed()).count();
-                unsealed == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
+                unsealed(catalog) == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
+            sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };
         }
         // This is the last chance, since only this run still knows the secret.
         let _ = self.folder.lock().expect(POISONED).restore_format(&self.shared.formats_lost);
@@ -216,7 +225,7 @@ impl Compactor {
     }
 
     /// Does jobs until there are none, or one fails.
-    pub fn work(&self, bad_sectors: BadSectors) -> Result<(), Stall> {
+    pub fn work(&self, bad_sectors: BadSectors, sealing: Sealing) -> Result<(), Stall> {
         let folder = self.folder.lock().expect(POISONED);
         while !self.shared.is_closing() {
             self.shared.tail().failure().map_or(Ok(()), |error| Err(Stall { segment: 0, error }))?;
@@ -224,7 +233,7 @@ impl Compactor {
             self.retry_failed_reads();
             let damage_found = self.shared.catalog().stats().damage_found;
             folder.record_later_tags(&self.shared.runs, damage_found);
-            let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config) else { break };
+            let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config, sealing) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 Job::Seal => self.seal(&folder, &segment),
@@ -329,16 +338,20 @@ impl Compactor {
 }
 
 /// Deleting comes first because it needs no room, and sealing next because it frees memory.
-fn next_job(catalog: &Catalog, config: &Config) -> Option<(Job, Arc<Segment>)> {
+fn next_job(catalog: &Catalog, config: &Config, sealing: Sealing) -> Option<(Job, Arc<Segment>)> {
+    let may_seal = sealing == Sealing::All || unsealed(catalog) > 1;
+    let is_to_seal = |segment: &Segment| may_seal && !segment.is_sealed() && !catalog.is_damaged(segment.number());
     let first = |job, wanted: &dyn Fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
     first(Job::Delete, &|filed| filed.usage.alive == 0)
-        .or_else(|| {
-            first(Job::Seal, &|filed| !filed.segment.is_sealed() && !catalog.is_damaged(filed.segment.number()))
-        })
+        .or_else(|| first(Job::Seal, &|filed| is_to_seal(&filed.segment)))
         .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_repair(filed.segment.number())))
-        .or_else(|| first(Job::Tag, &|filed| filed.segment.name().tag.is_none()))
+        .or_else(|| first(Job::Tag, &|filed| filed.segment.is_sealed() && filed.segment.name().tag.is_none()))
         .or_else(|| Some((Job::Rewrite, worth_compacting(catalog, config)?)))
         .map(|(job, filed)| (job, filed.segment.clone()))
+}
+
+fn unsealed(catalog: &Catalog) -> usize {
+    catalog.finished().filter(|filed| !filed.segment.is_sealed()).count()
 }
 
 /// The segment with the least to copy for the room it frees, if that room is needed.

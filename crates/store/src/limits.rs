@@ -18,9 +18,11 @@ const SEGMENTS_MIN: u64 = 32;
 const RESERVE_DIVISOR: u64 = 16;
 const OVERSHOOT: u64 = MIB / 4;
 /// Memory for transactions that wait for the writer. Peers are refused beyond it, and clients beyond half of it.
+/// It is twice what the owner [keeps in memory](crate::Store::keep_in_memory), if that is more.
 const UNWRITTEN_MAX: u64 = 24 * MIB;
 /// Rows in memory that wait for the compactor, at 80 B each. Clients are refused one segment earlier.
-const UNSEALED_ROWS_MAX: u64 = 3 * SEGMENT_ROWS_MAX;
+/// In a heavy flood one segment is being filled, one is still being looked into, and one is being sealed.
+const UNSEALED_ROWS_MAX: u64 = 4 * SEGMENT_ROWS_MAX;
 /// A [`BufferedStore`](crate::BufferedStore) flushes at either of these, and so overshoots a limit by no more.
 pub(crate) const BUFFERED_BYTES_MAX: u64 = 32 * 1024;
 pub(crate) const BUFFERED_ROWS_MAX: usize = 128;
@@ -126,10 +128,10 @@ impl Config {
 
 impl Room {
     /// The room left by the work that waits for the disk.
-    pub(crate) fn in_memory(unwritten: u64, unsealed_rows: u64) -> Self {
-        let slow = Shortage::DiskSlow;
+    pub(crate) fn in_memory(unwritten: u64, kept: u64, unsealed_rows: u64) -> Self {
+        let (slow, most) = (Shortage::DiskSlow, UNWRITTEN_MAX.max(2 * kept));
         let compactor = Self::below(unsealed_rows, UNSEALED_ROWS_MAX - SEGMENT_ROWS_MAX, UNSEALED_ROWS_MAX, slow);
-        Self::below(unwritten, UNWRITTEN_MAX / 2, UNWRITTEN_MAX, slow).least(compactor)
+        Self::below(unwritten, most / 2, most, slow).least(compactor)
     }
 
     pub(crate) fn least(self, other: Self) -> Self {

@@ -191,6 +191,10 @@ impl Tail {
         self.syncs
     }
 
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept_bytes
+    }
+
     pub fn keep(&mut self, bytes: u64) {
         self.kept_bytes = bytes.clamp(KEPT_BYTES, KEPT_BYTES_MAX);
     }

@@ -146,6 +146,22 @@ fn expiry_frees_a_full_disk_without_being_asked() {
     assert_holds(&store, &later);
 }
 
+/// At 100,000 a second, the usual room would be a quarter of a second, which one slow sync can take.
+#[test]
+fn a_store_that_keeps_more_in_memory_bears_a_longer_hang() {
+    let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
+    let mut store = Store::open_on(Box::new(disk.clone()), Config { max_size: 1 << 30, ..CONFIG }, START_MS).unwrap();
+    store.keep_in_memory(32 << 20);
+    disk.set_faults(Faults { frozen: true, ..Faults::default() });
+    fill(&mut store, START_MS + 1, 3000, 10_000);
+    let room = store.room();
+    fill_up(&mut store, &mut held, |_| START_MS, 10_000);
+    let unwritten = store.reader().stats().unwritten_bytes;
+    disk.set_faults(Faults::default());
+
+    assert_eq!((room, unwritten >> 20), (Room::Plenty, 64));
+}
+
 #[test]
 fn a_disk_that_hangs_blocks_nobody_and_bounds_what_waits_for_it() {
     let (disk, mut held) = (SimulatedDisk::default(), Vec::new());
