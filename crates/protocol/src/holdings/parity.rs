@@ -97,7 +97,10 @@ impl<P: Pool> Holdings<P> {
         let has_landed = |busy: &Busy| {
             let (_, arrivals) = &arrivals[place(busy.range.start)];
             self.work += price::RANGE + price::ARRIVAL * arrivals.len() as u64;
-            let explains = |tally: &Tally| explains(busy, salt, tally, described_at, arrivals);
+            let explains = |tally: &Tally| {
+                fingerprint(tally.count, tally.sum) == busy.theirs
+                    || explains(busy, salt, tally, described_at, arrivals)
+            };
             self.tally(busy.range, (salt, groups_in(busy.parity.0.len())), explains) == Ok(true)
         };
         all.iter().map(has_landed).collect()

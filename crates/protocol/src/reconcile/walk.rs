@@ -184,7 +184,7 @@ impl Reconciler {
         self.look.take_if(|_| findings.was_refused);
         let is_sure = findings.slices.iter().any(|it| it.is_sure) || findings.ranges.iter().any(Difference::is_surplus);
         // A circuit's answers wait at each carrier, and it may be the only way.
-        if is_of_pass && !is_sure && self.pass == Some(Scope::All) && !view.link.is_circuit() {
+        if is_of_pass && !is_sure && !self.is_handing_over() && !view.link.is_circuit() {
             findings.rest = self.pacing.queued(now, view.peer.round_trip().queued(now - findings.asked_at));
         }
         Ok(findings)
@@ -323,8 +323,12 @@ impl Reconciler {
             if has_landed {
                 findings.settle(busy.range, (true, false));
             } else if is_over {
-                let query = Query { range: busy.range, method: Method::Sum };
-                let counts = Some((busy.theirs, view.holdings.count(busy.range)));
+                let (query, ours) = (Query { range: busy.range, method: Method::Sum }, view.holdings.count(busy.range));
+                // Behind queues a flight takes longer, and a peer that had fewer is left to the pass.
+                if kind == Kind::Extra && busy.theirs.count < ours && view.peer.round_trip().has_standing_queue() {
+                    continue;
+                }
+                let counts = Some((busy.theirs, ours));
                 self.pending.keep(Part { query, kind, counts, said: (asked_at, answered_at), waited: now - asked_at });
             } else {
                 buckets.push(busy);
