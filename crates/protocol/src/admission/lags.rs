@@ -44,7 +44,7 @@ const SATURATED_FROM: Duration = Duration::from_secs(1);
 /// The slowest peer's lag counts with this weight, and up to so much.
 const STRAGGLER_WEIGHT: f64 = 0.7;
 const STRAGGLING_MAX: Duration = Duration::from_secs(3);
-/// So does half of the time for which one peer in so many has been saying that it is behind.
+/// So does the time for which one peer in so many has been saying that it is behind.
 const STRAGGLERS_ONE_IN: usize = 32;
 /// A peer that is silent for so long has been cut off or paused, which no refusal would help.
 pub(super) const CUT_FROM: Duration = Duration::from_millis(2500);
@@ -179,7 +179,7 @@ impl Lags {
         // One that takes the flood again may lack only what is older than any sample. It says that it is behind.
         let mut behind_since = Vec::from_iter(self.peers.values().filter_map(|it| it.behind_since));
         behind_since.sort_unstable();
-        let behind_for = behind_since.get(self.peers.len() / STRAGGLERS_ONE_IN).map(|&since| (now - since) / 2);
+        let behind_for = behind_since.get(self.peers.len() / STRAGGLERS_ONE_IN).map(|&since| now - since);
         let slowest = self.answers().map(|it| it.lag).chain(behind_for).max();
         slowest.unwrap_or_default().mul_f64(STRAGGLER_WEIGHT).min(STRAGGLING_MAX)
     }

@@ -2,7 +2,7 @@
 //!
 //! 1. It keeps a *reserve* of a little more than its usual rate. On top of that it gets the *fair rate*, which is the same for
 //!    all. So the origins that have added most are held back first, and a false alarm costs a steady load nothing.
-//! 2. While the network is late, each second of that divides the fair rate by e. The network's *capacity* is measured
+//! 2. While the network is late, each half second of that divides the fair rate by e. The network's *capacity* is measured
 //!    meanwhile: it is what the nodes admit that lag. An origin that has surged, and sees the lateness itself, cuts its reserve too.
 //! 3. Otherwise the fair rate is steered so that the flood is just under the capacity. That is taken to grow, ever faster,
 //!    until the network is late again or the limit holds nobody back.
@@ -31,7 +31,8 @@ const HICCUP_SECONDS: f64 = 2.0;
 const MEASURED_SECONDS: f64 = 2.0;
 /// The delay is falling once its excess is less than this part of its mean.
 const FALLING_BELOW: f64 = 0.97;
-/// Overloaded processors carry less and less, so a second of lateness counts for so many there.
+/// A second of lateness counts for so many. Overloaded processors carry less and less, so it counts for more there.
+const LATE_GAIN: f64 = 2.0;
 const STARVED_GAIN: f64 = 3.0;
 /// The flood is steered to this part of the capacity.
 const AIM: f64 = 0.95;
@@ -138,7 +139,7 @@ impl Limit {
         self.proven_rate = self.proven_rate.min(self.fair_rate);
         self.mean_excess += (it.excess - self.mean_excess) * it.elapsed / MEASURED_SECONDS;
         self.has_surged |= it.is_starved && it.has_surged;
-        let cut = (it.excess.max(0.0) * if it.is_starved { STARVED_GAIN } else { 1.0 }).exp();
+        let cut = (it.excess.max(0.0) * if it.is_starved { STARVED_GAIN } else { LATE_GAIN }).exp();
         let rate = self.fair_rate / cut + self.reserve(it, cut);
         self.balance = if it.is_cut_off { rate } else { (self.balance + rate * it.elapsed).min(SAVED_SECONDS * rate) };
         it.excess > 0.0 || self.is_confirmed() && self.fair_rate < self.capacity
@@ -167,8 +168,8 @@ impl Limit {
         }
         self.late_for += it.elapsed;
         let is_rising = it.excess >= FALLING_BELOW * self.mean_excess;
-        // The last of a backlog comes more slowly than it could.
-        if let Some(measured) = it.capacity().filter(|&measured| is_rising || measured > self.capacity) {
+        // A backlog's tail is no measure: it comes more slowly than it could, or by pulls, which nobody has to pass on.
+        if let Some(measured) = it.capacity().filter(|_| is_rising) {
             self.capacity += (measured - self.capacity) * it.elapsed / MEASURED_SECONDS;
         }
         // Until then, peers are working off what was accepted before.

@@ -218,10 +218,9 @@ impl Admission {
     }
 
     /// What a starved node accepts waits on its own links, where no peer can measure it. Each second of a surge then adds many of
-    /// work, so any lateness at all will do.
+    /// work, so a little lateness will do.
     fn delay_of_own(&self, signs: Signs) -> Duration {
-        let is_late = signs.is_lagging || !signs.receipts_late_by.is_zero();
-        let is_swamped = is_late && self.traffic.has_surged();
+        let is_swamped = signs.receipts_late_by > STARVED_PATIENCE / 2 && self.traffic.has_surged();
         (2 * signs.receipts_late_by).max(PRESUMED_LAG * u32::from(is_swamped))
     }
 
