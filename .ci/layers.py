@@ -19,11 +19,10 @@ LAYERS = [
     {"readiness"},
     {"repair"},
     {"relay"},
+    {"memory_pool"},
 ]
 LAYER = {module: number for number, modules in enumerate(LAYERS) for module in modules}
 TESTS_ONLY = {"lib", "testing", "specification"}
-# The pool also keeps each machine's state for the next run, and so names its type.
-EXEMPT = {"io/pool.rs", "io/memory_pool.rs"}
 
 
 def first_names(tree: str) -> list[str]:
@@ -51,7 +50,7 @@ def main() -> str | None:
         lines[module] += code.count("\n")
         trees = re.findall(r"\bcrate::(\{[^;]+|\w+)", re.sub(r"//.*", "", code))
         for imported in {homes.get(name, name) for tree in trees for name in first_names(tree)} - {module}:
-            if LAYER[imported] >= LAYER[module] and str(path.relative_to(SOURCE)) not in EXEMPT:
+            if LAYER[imported] >= LAYER[module]:
                 breaches.add(f"{path.relative_to(SOURCE)} imports from {imported}")
     print(*(f"{count:6} {module}" for module, count in lines.most_common()), f"{lines.total():6} in all", sep="\n")
     return "\n".join(sorted(breaches)) or None

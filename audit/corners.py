@@ -94,7 +94,7 @@ def is_paid_by(network, listener):
 
 
 def has_recorded_debt(node):
-    path = node.folder / "debts.txt"
+    path = node.folder / "state"
     return path.exists() and any(word in path.read_bytes() for word in (b" delivered ", b" claimed "))
 
 
@@ -241,7 +241,7 @@ def small_files(node):
     for path in node.files():
         with contextlib.suppress(FileNotFoundError):
             if path.suffix not in (".segment", ".new") and path.name not in ("format", "draft") and path.stat().st_size:
-                files[path.suffix if path.suffix in (".count", ".spare") else path.name] = path
+                files[path.suffix if path.suffix == ".count" else path.name] = path
     return files
 
 
@@ -254,8 +254,6 @@ def nick(network, node, kind, how, is_clean):
     if path := small_files(node).get(kind):
         content = path.read_bytes()
         path.write_bytes(NICKS[how](content))
-        if kind == "debts.txt":
-            expect_failure(UNPROVEN, "T33")
         log("nicked", node.number, kind, how)
     if not check("a node starts after damage to a small file", starts(node), (story, node.said()[-300:])):
         path.write_bytes(content)

@@ -1,4 +1,4 @@
-"""L35: One bit of the time in the file `clock` is flipped, and the node starts with its clock three hours ahead.
+"""L35: One bit of the time in the file `state` is flipped, and the node starts with its clock three hours ahead.
 
 It takes the damaged time for proof of that clock, and deletes what it had accepted.
 Control: the file is not damaged.
@@ -11,7 +11,7 @@ from harness import CONTROL, Node, make, say, until
 node = Node("node").set_clock_error()
 payments = node.start().accept([make() for _ in range(20)])
 node.stop()
-record = node.folder / "clock"
+record = node.folder / "state"
 digits = record.read_bytes()
 if not CONTROL:
     record.write_bytes(digits.replace(b"reckoned 1", b"reckoned 3"))

@@ -34,5 +34,5 @@ for _ in range(12):
         most = max(most, taken())
     full.stop()
     full.start()
-say(f"it took {most} bytes of {SIZE}; the list has {(full.folder / 'debts.txt').stat().st_size}")
+say(f"it took {most} bytes of {SIZE}; the record has {(full.folder / 'state').stat().st_size}")
 sys.exit(1 if most > SIZE else 0)

@@ -1,4 +1,4 @@
-"""T57: a node that is restarted after its disk was full has damaged its own `debts.txt`, and refuses digests until expiry.
+"""T57: a node that is restarted after its disk was full has damaged its own record of debts, and refuses digests until expiry.
 
 A node on a real 32 MiB tmpfs dials four listeners, which take 500 payments a second. Another file fills the disk for 20 s. The node
 is stopped with SIGTERM, the file is removed, and the node is started again. All its peers are there all the time, and it catches up.
@@ -45,8 +45,7 @@ try:
         filler.unlink()
         time.sleep(8)
     node.stop()
-    debts = (node.folder / "debts.txt").read_text() if (node.folder / "debts.txt").exists() else ""
-    say(f"debts.txt has {len(debts.splitlines())} lines, and {len(debts.rstrip())} bytes of {len(debts)}")
+    say(f"it has recorded {len(node.recorded('debt'))} debts")
     filler.unlink(missing_ok=True)
     is_paying = False
     node.start()

@@ -11,11 +11,6 @@ With --control there is only one such restart, or no such kill.
 from harness import *
 
 
-def debts(node):
-    file = node.folder / "debts.txt"
-    return file.read_text().splitlines()[1:] if file.exists() else []
-
-
 def holds(node):
     return node.status().get("transactions", 0)
 
@@ -34,7 +29,7 @@ if "--seed" in sys.argv:
         until(lambda: node.status()["peers"]["inbound"] >= 95, 15)
         time.sleep(0.3)
         node.kill()
-        say(f"killed, with {len(debts(node))} debts")
+        say(f"killed, with {len(node.recorded('debt'))} debts")
         node.start()
 else:
     peers = []
@@ -52,7 +47,7 @@ else:
         node.stop()
         node.start("--max-pool-size", "16MiB")
         time.sleep(8)
-        say(f"restarted, with {len(debts(node))} debts")
+        say(f"restarted, with {len(node.recorded('debt'))} debts")
     node.stop()
     node.start()
 
@@ -61,5 +56,5 @@ say("all nodes hold everything, and all peers are linked")
 is_kept = until(lambda: node.ask("/v1/digest")[0] == 200, 75, 0.5)
 say(f"ready: {node.is_ready()}, digest: {node.ask('/v1/digest')[0]}, a payment that nobody made: {node.get(make())}")
 say(f"peers that refuse a digest: {sum(it.ask('/v1/digest')[0] != 200 for it in peers)} of {len(peers)}")
-say("debts:", [it[:8] + it[64:120] for it in debts(node)[:3]])
+say("debts:", [it[:8] + it[64:120] for it in node.recorded("debt")[:3]])
 sys.exit(0 if is_kept else 1)

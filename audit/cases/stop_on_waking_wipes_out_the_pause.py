@@ -46,7 +46,7 @@ def story(at, listener, holder, other, line, state):
         else:
             listener.process.send_signal(signal.SIGTERM)
             listener.kill(signal.SIGCONT)
-    word = (listener.folder / "diallers.txt").read_text().split()[-1]
+    word = listener.recorded("diallers")[0].split()[-1]
     state["is_cut"] = False
     listener.start()
     other.start()

@@ -32,7 +32,7 @@ node.pay(make())
 time.sleep(0.5), node.set_clock_error(STEP_MS), time.sleep(1)
 node.stop()
 if "--show" in sys.argv:
-    print({it.name: it.read_bytes()[:300] for it in node.folder.iterdir() if it.is_file() and ("time" in it.name or "clock" in it.name)})
+    print((node.folder / "state").read_text()[:400])
 reboot()
 if "--busy" in sys.argv:
     node.set_clock_error(40_000).start(), time.sleep(2), node.set_clock_error(0), time.sleep(1)

@@ -1,6 +1,6 @@
 # One record of the time, bans that count down, and disks that cannot overwrite
 
-**Status:** current.
+**Status:** current for the bans. [One record](one-record.md) has superseded the other files.
 
 - **The problem.** What a node knew of the time lay in five files, which were saved at different moments so that 0.1.0 could still read one of them. That one had its checksum written in spaces and tabs.
   `bans.txt` could have none, so the node guessed whether a change was rot or an edit ([H36](../bugs/closed/H36-damaged-ban-is-lifted.md)), and each ban ended at a wall time ([H78](../bugs/closed/H78-ban-goes-by-a-present-peer.md)).

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use tidewire_protocol::{Address, PeerAddress};
 
 use crate::peering::Peering;
-use crate::{
-    ApiToken, CustomerConfig, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity, network_file,
-};
+use crate::state::network_file;
+use crate::{ApiToken, CustomerConfig, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity};
 
 /// The settings of one node.
 #[derive(Debug, Clone)]

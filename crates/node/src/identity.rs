@@ -12,7 +12,8 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{self, Path};
 use tidewire_protocol::NodeKey;
 
-use crate::{StartError, second_copy, small_file};
+use crate::StartError;
+use crate::state::{second_copy, small_file};
 
 /// An X25519 key pair.
 #[derive(Clone)]

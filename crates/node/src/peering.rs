@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tidewire_protocol::{Address, BanTarget, PeerAddress, Policy};
 use tracing::warn;
 
-use crate::ban_file::{self, Bans};
+use crate::state::ban_file::{self, Bans};
 use crate::{Config, StartError};
 
 /// Each is a link beyond the node's slots, and is looked at in every tick.

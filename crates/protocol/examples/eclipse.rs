@@ -115,7 +115,8 @@ impl Trial {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let config = Config { listens: true, outbound: world.outbound, upstream: 0, ..Config::default() };
         let now = Now { instant: Instant::default(), unix_ms: 1_800_000_000_000 };
-        let mut relay = Relay::new(config, NodeKey([0xff; 32]), random.random(), MemoryPool::default(), now);
+        let mut relay =
+            Relay::new(config, NodeKey([0xff; 32]), random.random(), MemoryPool::default(), Default::default(), now);
         (LISTENERS..LISTENERS + SEEDS).for_each(|seed| relay.handle(now, Input::Seed(world.address(seed))));
         book.iter().for_each(|entry| relay.handle(now, Input::Recalled(entry.clone())));
         let (dials, outbound, links_made, chores_at) = Default::default();

@@ -105,7 +105,7 @@ impl Protocol for Defective {
     }
 
     fn into_pool(self) -> LeanPool {
-        self.relay.into_pool()
+        Protocol::into_pool(self.relay)
     }
 
     fn link_counts(&self) -> LinkCounts {

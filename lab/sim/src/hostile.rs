@@ -57,7 +57,7 @@ impl Protocol for Either {
     }
 
     fn into_pool(self) -> LeanPool {
-        self.relay.into_pool()
+        Protocol::into_pool(self.relay)
     }
 
     fn link_counts(&self) -> LinkCounts {

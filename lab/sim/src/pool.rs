@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
-use tidewire_protocol::{Debt, Pool, Room, Unreadable};
+use tidewire_protocol::{Pool, Room, Saved, Unreadable};
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::annex::Annex;
@@ -31,8 +31,8 @@ pub(crate) struct LeanPool {
     synced: u32,
     size: u64,
     size_max: u64,
-    recorded_time_ms: Option<u64>,
-    debts: Vec<Debt>,
+    /// What the last run has left beside it.
+    pub saved: Saved,
     /// What the disk allows, whatever the pool's size.
     pub disk_room: Room,
     /// What has been admitted and the checker has yet to be told of, in order.
@@ -57,8 +57,7 @@ impl LeanPool {
             synced: 0,
             size: 0,
             size_max,
-            recorded_time_ms: None,
-            debts: Vec::new(),
+            saved: Saved::default(),
             disk_room: Room::Plenty,
             unreported: Vec::new(),
             scanned: 0,
@@ -216,22 +215,6 @@ impl Pool for LeanPool {
 
     fn has_room_to_spare(&mut self) -> bool {
         self.size < self.size_max / 5 * 4
-    }
-
-    fn record_time(&mut self, unix_ms: u64) {
-        self.recorded_time_ms = Some(unix_ms);
-    }
-
-    fn recorded_time_ms(&self) -> Option<u64> {
-        self.recorded_time_ms
-    }
-
-    fn record_debts(&mut self, debts: Vec<Debt>) {
-        self.debts = debts;
-    }
-
-    fn recorded_debts(&self) -> Vec<Debt> {
-        self.debts.clone()
     }
 
     fn room(&self) -> Room {

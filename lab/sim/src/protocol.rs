@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_hostile::Role;
 use tidewire_protocol::{
-    Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Remembered, Traffic,
+    Config, Event, Input, Instant, LinkId, Message, NodeKey, Now, Output, Relay, Remembered, Saved, Traffic,
 };
 
 use crate::linking::LinkCounts;
@@ -124,7 +124,8 @@ impl Protocol for Tidewire {
     }
 
     fn start((): &(), Boot { config, key, seed, pool, now, .. }: Boot) -> Self {
-        Relay::new(config, key, seed, pool, now)
+        let saved = pool.saved.clone();
+        Relay::new(config, key, seed, pool, saved, now)
     }
 
     fn handle(&mut self, now: Now, input: Input) {
@@ -148,7 +149,10 @@ impl Protocol for Tidewire {
     }
 
     fn into_pool(self) -> LeanPool {
-        Relay::into_pool(self)
+        let Saved { time_ms, went_down_ms, debts, .. } = self.saved();
+        let mut pool = Relay::into_pool(self);
+        pool.saved = Saved { time_ms, went_down_ms, debts, ..Saved::default() };
+        pool
     }
 
     fn link_counts(&self) -> LinkCounts {

@@ -1,7 +1,6 @@
 //! A node that may lack something does not say that it is absent.
 
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use std::time::Duration;
@@ -240,21 +239,19 @@ fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
     let (other, now_ms) = (TestNode::start(|_| {}), SystemClock.unix_ms());
     let (start, end) = (Slice::containing(now_ms - 1000).0, Slice::containing(now_ms + 100_000).0);
     let debt = format!("{} 192.0.2.1:7400 delivered {end} {start}:{end}:1\n", NodeKey([7; 32]));
-    let mut file = PathBuf::new();
     let node = TestNode::start(|_| {}).restart(|config| {
         config.seeds = vec![other.node.listen_address().unwrap().into()];
-        file = config.data_dir.join("debts.txt");
-        std::fs::write(&file, &debt).unwrap();
+        std::fs::write(config.data_dir.join("debts.txt"), &debt).unwrap();
     });
     eventually("it has a peer", || node.json("GET", "/v1/status", b"")["backlog"] == 0);
     // A node that had forgotten the debt would have emptied the file by then.
     sleep(Duration::from_secs(2));
     assert_eq!(node.json("GET", "/v1/digest", b"")["code"], "not_ready");
-    let node = node.restart(|_| assert_eq!(std::fs::read_to_string(&file).unwrap(), debt));
+    let node = node.restart(|config| assert_eq!(recorded(config, "debt "), [debt.trim_end()]));
 
     accept_one(&other);
     eventually("it is met", || node.request("GET", "/v1/digest", b"").0 == 200);
-    eventually("it is struck off", || std::fs::read_to_string(&file).unwrap().is_empty());
+    eventually("it is struck off", || recorded(&node.config, "debt ").is_empty());
 }
 
 #[test]
@@ -289,9 +286,9 @@ fn a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves() 
 
 #[test]
 fn what_no_peer_has_confirmed_is_listed_through_restarts_until_a_peer_holds_it() {
-    let mut file = PathBuf::new();
-    let node = TestNode::start(|config| file = config.data_dir.join("unbroadcast.txt"));
-    let listed = || std::fs::read_to_string(&file).unwrap_or_default().lines().count();
+    let node = TestNode::start(|_| {});
+    let config = node.config.clone();
+    let listed = || recorded(&config, "unbroadcast ").len();
     // The same bytes at each try, since one that gets `busy` for a slow sync is held and listed too.
     let first = payment(100);
     node.accept(&first);
@@ -304,4 +301,10 @@ fn what_no_peer_has_confirmed_is_listed_through_restarts_until_a_peer_holds_it()
     let _node = node.restart(|config| config.seeds = vec![other.node.listen_address().unwrap().into()]);
     other.wait_for(&first);
     eventually("they are struck off", || listed() == 0);
+}
+
+/// The lines of a node's record that have this key, without it.
+fn recorded(config: &Config, key: &str) -> Vec<String> {
+    let record = std::fs::read_to_string(config.data_dir.join("state")).unwrap();
+    record.lines().filter_map(|line| line.strip_prefix(key)).map(Into::into).collect()
 }

@@ -67,9 +67,7 @@ fn any_recorded_time_lets_a_node_run() {
     node.accept(&payment(100));
     for number in NUMBERS {
         node = node.restart(|config| {
-            for name in ["clock", "clock.tidewire-copy"] {
-                std::fs::remove_file(config.data_dir.join(name)).unwrap();
-            }
+            tidewire_node::forget(&config.data_dir, tidewire_node::Memory::Clock).unwrap();
             std::fs::write(config.data_dir.join("time"), format!("{number}\n")).unwrap();
         });
         let uptime = || node.json("GET", "/v1/status", b"")["uptime_ms"].as_u64().unwrap();

@@ -171,9 +171,9 @@ pub fn reboot(data_dir: &std::path::Path) {
 }
 
 fn edit_clock_record(data_dir: &std::path::Path, from: &str, to: &str) {
-    for name in ["clock", "clock.tidewire-copy"] {
+    for name in ["state", "state.tidewire-copy"] {
         let text = std::fs::read_to_string(data_dir.join(name)).unwrap();
-        let rest = text.split_once('\n').unwrap().1.replace(from, to);
+        let rest = text.split_once('\n').unwrap().1.trim_end_matches(' ').replace(from, to);
         std::fs::write(data_dir.join(name), format!("crc32 {:08x}\n{rest}", crc32fast::hash(rest.as_bytes()))).unwrap();
     }
 }

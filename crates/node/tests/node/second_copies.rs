@@ -260,9 +260,9 @@ fn verify_names_each_small_file_that_is_damaged() {
             flaws.filter(|(_, flaw)| flaw.is_damage()).map(|(name, _)| name).collect()
         };
         assert!(flawed().is_empty());
-        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy", "clock.tidewire-copy"];
+        let copies = ["network.tidewire-copy", "bans.txt.tidewire-copy", "state.tidewire-copy"];
         for name in
-            ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt", "clock"].iter().chain(&copies)
+            ["network", "bans.txt", "addresses.txt", "debts.txt", "unbroadcast.txt", "state"].iter().chain(&copies)
         {
             let path = config.data_dir.join(name);
             let sound = fs::read(&path);

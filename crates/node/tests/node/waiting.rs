@@ -168,9 +168,7 @@ fn restart_a_day_ahead(node: TestNode) -> TestNode {
     let faults = node.faults.clone();
     node.restart(|config| {
         faults.clock_ahead_ms.store(DAY_MS, SeqCst);
-        for name in ["clock", "clock.tidewire-copy"] {
-            std::fs::remove_file(config.data_dir.join(name)).unwrap();
-        }
+        tidewire_node::forget(&config.data_dir, tidewire_node::Memory::Clock).unwrap();
     })
 }
 
@@ -190,7 +188,7 @@ fn a_lone_node_whose_uptime_shows_that_its_clock_was_set_ahead_hides_nothing() {
 #[test]
 fn nor_if_that_came_before_the_time_of_its_first_payment_was_saved() {
     let (node, held) = (TestNode::start(|config| config.listen = None), payment(100));
-    let files = ["clock", "clock.tidewire-copy"].map(|name| node.config.data_dir.join(name));
+    let files = ["state", "state.tidewire-copy"].map(|name| node.config.data_dir.join(name));
     let before = files.each_ref().map(|path| std::fs::read(path).ok());
     node.accept(&held);
     let faults = node.faults.clone();

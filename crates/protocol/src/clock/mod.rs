@@ -226,8 +226,8 @@ impl Clock {
     }
 
     /// The node has made a promise. If it had nothing to reckon from, reckoning begins at the earliest time that it may be.
-    /// Returns the time to keep for the next run, and whether the promise is new [evidence](Self::evidence).
-    pub fn accepted(&mut self) -> (u64, bool) {
+    /// Returns whether the promise is new [evidence](Self::evidence).
+    pub fn accepted(&mut self) -> bool {
         let mut is_news = std::mem::replace(&mut self.accepted_as, self.told) != self.told || self.reckoned.is_none();
         let reckoned = *self.reckoned.get_or_insert(self.poll.earlier_than(self.wall).unwrap_or(self.wall));
         // After a step forward, it is the setting before that which the clock may return to, if no later one is promised.
@@ -242,7 +242,7 @@ impl Clock {
         if is_news {
             self.set_bounds();
         }
-        (self.read(reckoned), is_news)
+        is_news
     }
 
     /// The time for timers.

@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
@@ -27,6 +28,7 @@ pub(crate) struct Recalled {
     /// In order.
     strays: Vec<Stray>,
     record_at: Instant,
+    saved: Arc<[Stray]>,
 }
 
 impl Stray {
@@ -36,10 +38,10 @@ impl Stray {
 }
 
 impl Recalled {
-    pub fn new(now: Instant, mut strays: Vec<Stray>) -> Self {
-        strays.truncate(STRAYS_MAX);
+    pub fn new(now: Instant, saved: Arc<[Stray]>) -> Self {
+        let mut strays = Vec::from_iter(saved.iter().copied().take(STRAYS_MAX));
         strays.sort_unstable();
-        Self { strays, record_at: now }
+        Self { strays, record_at: now, saved }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -51,13 +53,17 @@ impl Recalled {
         self.strays.clear();
     }
 
-    /// Has the pool keep those of this run, and those of the last that are still left.
-    pub fn record(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, first_hop: &FirstHop) {
+    /// What the next run is to have.
+    pub fn saved(&self) -> Arc<[Stray]> {
+        self.saved.clone()
+    }
+
+    /// Brings that up to date: those of this run, and those of the last that are still left.
+    pub fn record(&mut self, now: Instant, alive_from: Slice, first_hop: &FirstHop) {
         if now >= self.record_at {
             let all = self.strays.iter().copied().chain(first_hop.overdue(now).map(Stray::of));
-            let strays: Vec<_> = all.filter(|it| it.slice >= holdings.span().start).take(STRAYS_MAX).collect();
-            self.record_at = now + RECORD_INTERVAL + RECORD_INTERVAL_EACH * strays.len() as u32;
-            holdings.pool.record_strays(strays);
+            self.saved = all.filter(|it| it.slice >= alive_from).take(STRAYS_MAX).collect();
+            self.record_at = now + RECORD_INTERVAL + RECORD_INTERVAL_EACH * self.saved.len() as u32;
         }
     }
 

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
@@ -24,7 +25,7 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(4);
 const STRANGERS_TIME: Duration = Duration::from_secs(30);
 /// A name stays in the file for so long after its transaction has come, since a crash could take that before it is synced.
 const SYNC_TIME: Duration = Duration::from_secs(5);
-/// The pause after the pool has been given the names to keep, and what each name adds to it.
+/// The pause after the names have been listed for the next run, and what each name adds to it.
 const RECORD_PAUSE: Duration = Duration::from_millis(100);
 const RECORD_PAUSE_EACH: Duration = Duration::from_micros(100);
 /// A pool also gains by salvage, so each review looks up so many of the names in turn.
@@ -57,6 +58,7 @@ pub(crate) struct Named {
     review_at: Instant,
     strangers_due_at: Instant,
     has_changed: bool,
+    saved: Arc<[NamedId]>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,10 +82,10 @@ impl Origin {
 }
 
 impl Named {
-    /// Those that the pool has kept from the last run, and still lacks.
-    pub fn recall(pool: &mut impl Pool) -> Self {
-        let mut named = Self { has_changed: true, ..Self::default() };
-        for NamedId { id, is_inbound, is_strangers } in pool.recorded_names() {
+    /// Those of the last run that the pool still lacks.
+    pub fn recall(saved: Arc<[NamedId]>, pool: &mut impl Pool) -> Self {
+        let mut named = Self { has_changed: true, saved: saved.clone(), ..Self::default() };
+        for &NamedId { id, is_inbound, is_strangers } in &*saved {
             if pool.contains(&id) != Ok(true) {
                 named.add(
                     id,
@@ -188,12 +190,17 @@ impl Named {
             .filter(move |id| range.contains(id.slice()) && self.lacking.get(id).is_some_and(&is_told))
     }
 
+    /// What the next run is to have, as of the last review.
+    pub fn saved(&self) -> Arc<[NamedId]> {
+        self.saved.clone()
+    }
+
     /// How many were overdue at the last review.
     pub fn overdue_count(&self) -> usize {
         self.overdue_count
     }
 
-    /// Forgets what has expired for certain, which is all before `floor`, and has the pool keep the rest.
+    /// Forgets what has expired for certain, which is all before `floor`, and lists the rest for the next run.
     pub fn review(&mut self, now: Instant, pool: &mut impl Pool, floor: Slice, alive: SliceRange) {
         if now < self.review_at {
             return;
@@ -216,7 +223,7 @@ impl Named {
         self.by_age = all.iter().map(|it| it.2).collect();
         self.overdue_count = self.awaited(now, alive).filter(|id| now >= self.lacking[id].overdue_at).count();
         if std::mem::take(&mut self.has_changed) {
-            pool.record_names(all.iter().map(name).chain(self.arrived.iter().map(|it| it.1)).collect());
+            self.saved = all.iter().map(name).chain(self.arrived.iter().map(|it| it.1)).collect();
         }
         self.review_at = now + RECORD_PAUSE + RECORD_PAUSE_EACH * (all.len() + self.arrived.len()) as u32;
     }

@@ -234,12 +234,8 @@ impl Intake {
         };
         let arrival = Arrival { way, link: source.map(|source| source.link), waited };
         gate.holdings.pool.note_arrival(&entry, gate.clock.unix_ms(), arrival);
-        if source.is_none() {
-            let (time_ms, is_news) = gate.clock.accepted();
-            gate.holdings.pool.record_time(time_ms);
-            if is_news {
-                gate.holdings.pool.record_evidence_at_once(gate.clock.evidence());
-            }
+        if source.is_none() && gate.clock.accepted() {
+            gate.context.output(Output::Save { before_next_ok: true });
         }
         self.due.extend(self.submissions.children_of(&entry.id));
         self.admitted.push(Admission { entry, source, is_imported });

@@ -2,7 +2,6 @@
 
 mod config;
 mod evidence;
-mod memory_pool;
 mod omissions;
 mod pool;
 mod remembered;
@@ -16,7 +15,6 @@ use crate::wire::{Cell, Message, Reason, Step};
 use crate::{Address, LinkId, NetworkName, NodeKey, Policy, Ticket};
 pub use config::Config;
 pub use evidence::{Evidence, Stance, Testimony, Told, Voters, Witness};
-pub use memory_pool::MemoryPool;
 pub use omissions::Omissions;
 pub use pool::{Pool, Room, Unreadable};
 pub(crate) use remembered::Trust;
@@ -86,6 +84,9 @@ pub enum Output {
     Serve { link: LinkId, body_batch: BodyBatch },
     /// Close a link, after a brief try at sending what is queued for it. The protocol has forgotten it already.
     Close { link: LinkId, reason: CloseReason },
+    /// Keep what is now [saved](crate::Relay::saved) for the next run. It comes at each tick, and mostly only time has passed,
+    /// which need not be written at once. If it is `before_next_ok`, clients are told of no success until it is on the disk.
+    Save { before_next_ok: bool },
 }
 
 /// What a client has asked for.

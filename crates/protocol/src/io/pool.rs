@@ -2,8 +2,8 @@
 
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
-use crate::wire::{Folder, HalfId};
-use crate::{Arrival, Debt, Diallers, Evidence, NamedId, SliceRange, Stray};
+use crate::wire::HalfId;
+use crate::{Arrival, SliceRange};
 
 /// The transactions that a node holds, indexed by slice.
 ///
@@ -63,77 +63,9 @@ pub trait Pool {
     /// Whether keeping what has expired is far from costing anyone room. Asked as often.
     fn has_room_to_spare(&mut self) -> bool;
 
-    /// Keeps the time for the next run. Called often. It need not be synced at once, since an earlier time is safe too.
-    fn record_time(&mut self, unix_ms: u64);
-
-    /// The last time that was kept, if any was. Asked once, at the start.
-    fn recorded_time_ms(&self) -> Option<u64>;
-
-    /// The same, but never with the downtime added. Asked once, at the start.
-    fn went_down_ms(&self) -> Option<u64> {
-        self.recorded_time_ms()
-    }
-
-    /// Keeps what else is known of the time. Called as often. A pool that has no next run need not.
-    fn record_evidence(&mut self, _evidence: Evidence) {}
-
-    /// The same, if an OK has just made the first record of its time. That OK should wait until both have been saved.
-    fn record_evidence_at_once(&mut self, evidence: Evidence) {
-        self.record_evidence(evidence);
-    }
-
-    /// The last that was kept, with its age if the pool can measure its downtime. Asked once, at the start.
-    fn recorded_evidence(&self) -> Evidence {
-        Evidence::default()
-    }
-
     /// The stamps of which it may hold some that it cannot read, and those between. Asked at each tick.
     fn in_doubt(&mut self) -> Option<SliceRange> {
         None
-    }
-
-    /// Keeps these for the next run, in place of the last. Called at each tick while there are none, else twice a
-    /// second, and at once for a new one.
-    fn record_debts(&mut self, debts: Vec<Debt>);
-
-    /// The last that were kept. Asked once, at the start.
-    fn recorded_debts(&self) -> Vec<Debt>;
-
-    /// Keeps these for the next run, in place of the last. Called twice a second at most, and nearly always with none.
-    /// A pool that has no next run need not.
-    fn record_strays(&mut self, _strays: Vec<Stray>) {}
-
-    /// The last that were kept. Asked once, at the start.
-    fn recorded_strays(&self) -> Vec<Stray> {
-        Vec::new()
-    }
-
-    /// Keeps these for the next run, in place of the last. Called when they have changed, ten times a second at most.
-    /// A pool that has no next run need not.
-    fn record_names(&mut self, _names: Vec<NamedId>) {}
-
-    /// The last that were kept. Asked once, at the start.
-    fn recorded_names(&self) -> Vec<NamedId> {
-        Vec::new()
-    }
-
-    /// Keeps these for the next run, or that they are not known. Called twice a second if the node listens.
-    fn record_diallers(&mut self, _diallers: Option<Diallers>) {}
-
-    /// The last that were kept. Asked once, at the start.
-    fn recorded_diallers(&self) -> Option<Diallers> {
-        None
-    }
-
-    /// The secret that an earlier run has kept. If there is none, it keeps this one. Asked once, at the start.
-    fn keep_secret(&mut self, fresh: [u8; 32]) -> [u8; 32] {
-        fresh
-    }
-
-    /// The name and age of the folder that an earlier run has used. If there is none, it keeps this name, from `now_ms` on.
-    /// Asked once, at the start.
-    fn keep_folder(&mut self, fresh_name: u64, _now_ms: u64) -> Folder {
-        Folder { name: fresh_name, age_s: 0 }
     }
 
     /// Whom the pool can take more from.

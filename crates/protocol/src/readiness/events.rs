@@ -130,7 +130,7 @@ impl Readiness {
             }
         }
         self.look_ahead(now, link, &more);
-        self.record_new_debt(now, &mut holdings.pool, link);
+        self.record_new_debt(now, link);
     }
 
     /// A peer had more in these slices when it answered a question that was sent then. If just that arrives, in whichever way, it

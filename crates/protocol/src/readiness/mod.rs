@@ -54,6 +54,7 @@ mod vouching;
 mod witness;
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::{Lifetime, Slice};
 
@@ -125,6 +126,8 @@ pub(crate) struct Readiness {
     recalled: Vec<Debt>,
     /// When the pool is next given them to keep.
     debts_due_at: Instant,
+    saved_debts: Arc<[Debt]>,
+    has_new_debt: bool,
     unpaid: Unpaid,
     prover: Prover,
     caveats: Caveats,
@@ -190,6 +193,8 @@ impl Readiness {
         // A client's clock may be ahead of its node's, and that of this one.
         let lead_max = (2 * (lifetime.max_clock_error_ms / Slice::MS)).min(SliceRange::END_MAX.0);
         Self {
+            saved_debts: debts.as_slice().into(),
+            has_new_debt: false,
             witnesses: LinkMap::default(),
             has_outbound: false,
             was_vouched: false,

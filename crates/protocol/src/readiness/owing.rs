@@ -1,5 +1,6 @@
 //! What a peer leaves [unproven](super::unproven) while it is linked, and what it would leave as a [debt](super::debts).
 
+use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -9,9 +10,9 @@ use super::record::OVERDUE;
 use super::unproven::{Unproven, hull};
 use super::witness::Witness;
 use super::{Debt, Readiness};
-use crate::{Address, Instant, LinkId, Pool, SliceRange};
+use crate::{Address, Instant, LinkId, SliceRange};
 
-/// How often the pool is given the debts to keep while there are any.
+/// How often the debts are listed for the next run while there are any.
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// A debt keeps so many counts. They only say when the node is whole again, and the fingerprints say what it may deny.
 const COUNTS_MAX: usize = 64;
@@ -26,22 +27,32 @@ impl Readiness {
         debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
     }
 
-    /// Has the pool keep that, unless it has just done so.
-    pub(super) fn record_debts(&mut self, now: Instant, pool: &mut impl Pool) {
+    /// What the next run is to have.
+    pub fn saved_debts(&self) -> Arc<[Debt]> {
+        self.saved_debts.clone()
+    }
+
+    /// Whether those have gained a debtor since the last call.
+    pub fn take_new_debt(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_debt)
+    }
+
+    /// Brings them up to date, unless it has just done so.
+    pub(super) fn record_debts(&mut self, now: Instant) {
         if now >= self.debts_due_at {
             let debts = self.debts(now);
             self.debts_due_at = if debts.is_empty() { now } else { now + RECORD_INTERVAL };
-            pool.record_debts(debts);
+            self.saved_debts = debts.into();
         }
     }
 
     /// It does so at once for a peer of which it keeps nothing yet. So no crash loses a debt but one that comes before the disk
     /// has had its time.
-    pub(super) fn record_new_debt(&mut self, now: Instant, pool: &mut impl Pool, link: LinkId) {
+    pub(super) fn record_new_debt(&mut self, now: Instant, link: LinkId) {
         if self.witnesses.get(&link).is_some_and(|it| !it.is_recorded && self.debts_of(now, it).next().is_some()) {
             self.witnesses.entry(link).and_modify(|witness| witness.is_recorded = true);
-            self.debts_due_at = now;
-            self.record_debts(now, pool);
+            (self.debts_due_at, self.has_new_debt) = (now, true);
+            self.record_debts(now);
         }
     }
 

@@ -94,7 +94,7 @@ impl Readiness {
             && self.absence.as_ref().is_none_or(|it| it.has_timed_out() && may_stop_waiting);
         self.review_if_behind(now);
         self.review_differences(now, holdings);
-        self.record_debts(now, &mut holdings.pool);
+        self.record_debts(now);
     }
 
     /// Finds what each linked peer leaves unproven.

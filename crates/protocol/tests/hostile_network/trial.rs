@@ -76,7 +76,8 @@ impl World {
             let share = self.pick([0, 500, 800, 990, 1000, 1000]);
             slice.iter().filter(|_| self.chance(share)).for_each(|it| _ = pool.insert(it, 0));
         }
-        let relay = Relay::new(config.clone(), key(node), self.random.random(), pool, self.clocks(0));
+        let relay =
+            Relay::new(config.clone(), key(node), self.random.random(), pool, Default::default(), self.clocks(0));
         self.nodes.push(Node { relay, config, clock_error_ms: 0, exits_at_ms: None, questions: BTreeSet::new() });
     }
 

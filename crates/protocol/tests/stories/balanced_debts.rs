@@ -1,7 +1,7 @@
 //! A listener that shares a debtor's address, behind a load balancer, does not settle its debt.
 
 use tidewire_protocol::wire::{Features, Place};
-use tidewire_protocol::{Config, Debt, MemoryPool, Pool};
+use tidewire_protocol::{Config, Debt, MemoryPool};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery};
@@ -48,8 +48,8 @@ fn replace_folder(network: &mut Network, node: usize) {
 
 /// Restarts Carol with her debts as a file would give them back.
 fn restart_from_text(network: &mut Network) {
-    let debts = network.pool(CAROL).recorded_debts().iter().map(|debt| debt.to_string().parse().unwrap()).collect();
-    network.pool(CAROL).record_debts(debts);
+    let debts = network.pool(CAROL).saved.debts.iter().map(|debt| debt.to_string().parse().unwrap()).collect();
+    network.pool(CAROL).saved.debts = debts;
     network.restart_with_new_key(CAROL);
 }
 
@@ -64,7 +64,7 @@ fn assert_fetched_when_led_to_her(network: &mut Network, hers: &[Transaction]) {
 
 #[track_caller]
 fn assert_settled(network: &mut Network) {
-    assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
+    assert!(network.is_whole(CAROL) && network.pool(CAROL).saved.debts.is_empty());
     assert_eq!(network.peers(CAROL, |_| true), [BOB].into());
 }
 
@@ -216,13 +216,13 @@ fn a_debtor_that_is_back_elsewhere_with_nothing_is_waited_for_only_for_the_time_
 fn and_should_settle_its_debt() {
     let mut network = back_in_a_new_container_with_a_new_volume();
     network.run_for(seconds(15));
-    assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
+    assert!(network.is_whole(CAROL) && network.pool(CAROL).saved.debts.is_empty());
 }
 
 #[test]
 fn places_are_kept_with_a_debt() {
     let (mut network, _) = owed_with_places();
-    let debt = network.pool(CAROL).recorded_debts()[0].to_string();
+    let debt = network.pool(CAROL).saved.debts[0].to_string();
     assert!(debt.contains(" claimed ") && debt.split(' ').rev().take(3).all(|it| it.starts_with("0/")), "{debt}");
     assert_eq!(debt.parse::<Debt>().unwrap().to_string(), debt);
 }
@@ -230,9 +230,9 @@ fn places_are_kept_with_a_debt() {
 #[test]
 fn nor_a_clone_of_the_debtor() {
     let (mut network, hers) = owed_with_places();
-    let (secret, folder) = (network.pool(ALICE).keep_secret([0; 32]), network.pool(ALICE).keep_folder(0, 0));
+    let (secret, folder) = (network.pool(ALICE).saved.secret, network.pool(ALICE).saved.folder);
     *network.pool(BOB) = MemoryPool::default();
-    (_, _) = (network.pool(BOB).keep_secret(secret), network.pool(BOB).keep_folder(folder.name, 0));
+    (network.pool(BOB).saved.secret, network.pool(BOB).saved.folder) = (secret, folder.map(|(name, _)| (name, 0)));
     lead_to_bob(&mut network);
     network.restart_with_new_key(BOB);
     restart_from_text(&mut network);
@@ -252,7 +252,7 @@ fn a_debtor_with_an_address_of_its_own_settles_it_with_an_empty_folder_whoever_h
         network.restart_with_new_key(ALICE);
         network.heal();
         network.run_for(seconds(30));
-        assert!(network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty());
+        assert!(network.is_whole(CAROL) && network.pool(CAROL).saved.debts.is_empty());
     }
 }
 
@@ -279,7 +279,7 @@ fn assert_settled_though_wiped_in_a_pause(owed: fn() -> (Network, Vec<Transactio
         network.resume(CAROL);
         network.run_for(seconds(30));
         assert!(
-            network.is_whole(CAROL) && network.pool(CAROL).recorded_debts().is_empty(),
+            network.is_whole(CAROL) && network.pool(CAROL).saved.debts.is_empty(),
             "it is not settled at {moment_ms} ms"
         );
     }

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 use tidewire_protocol::wire::{Check, Features};
-use tidewire_protocol::{Config, Message, Pool};
+use tidewire_protocol::{Config, Message};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{is_delivery, never_announce};
@@ -134,7 +134,7 @@ fn but_a_payment_that_only_she_held_is_not_denied() {
         });
         run_without_404(&mut network, newcomer, &hers, 30);
         // The other listeners are unsure too, which alone would stop its denials.
-        assert!(!network.pool(newcomer).recorded_debts().is_empty(), "her debt has ended: {lead_ms}");
+        assert!(!network.pool(newcomer).saved.debts.is_empty(), "her debt has ended: {lead_ms}");
         assert!(!network.holds(newcomer, &hers[0]), "it has come");
     }
 }

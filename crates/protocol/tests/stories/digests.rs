@@ -1,7 +1,7 @@
 //! A digest is given only once the node holds all that its peers did when it was asked for, and all that has been named to it.
 
 use tidewire_protocol::wire::{Check, Features};
-use tidewire_protocol::{Config, MemoryPool, Message, Pool, SliceRange, Traffic};
+use tidewire_protocol::{Config, MemoryPool, Message, SliceRange, Traffic};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, never_announce, withhold_bodies};
@@ -155,8 +155,8 @@ fn named_by_one_that_has_lost_it(dialler: usize) -> (Network, [Transaction; 1]) 
 #[test]
 fn a_name_outlasts_its_peer_and_a_restart_until_it_expires_and_stops_nothing_else() {
     let (mut network, hers) = named_by_one_that_has_lost_it(CAROL);
-    let lines = network.pool(CAROL).recorded_names().into_iter().map(|it| it.to_string().parse().unwrap()).collect();
-    network.pool(CAROL).record_names(lines);
+    let lines = network.pool(CAROL).saved.names.iter().map(|it| it.to_string().parse().unwrap()).collect();
+    network.pool(CAROL).saved.names = lines;
     network.restart_with_new_key(CAROL);
     run_without_404(&mut network, CAROL, &hers, 40);
     network.excuse_the_status();
@@ -170,7 +170,7 @@ fn a_name_outlasts_its_peer_and_a_restart_until_it_expires_and_stops_nothing_els
     assert_eq!([CAROL, DAVE].map(|node| network.status(node).missing), [1, 0], "only the first hand keeps it");
     network.run_for(milliseconds(stamp + 126_000 - network.now_ms()));
     assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
-    assert!(network.pool(CAROL).recorded_names().is_empty());
+    assert!(network.pool(CAROL).saved.names.is_empty());
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn or_until_it_arrives() {
     network.salvage(ALICE, &hers[0]);
     network.run_for(seconds(20));
     assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
-    assert!(network.holds(CAROL, &hers[0]) && network.pool(CAROL).recorded_names().is_empty());
+    assert!(network.holds(CAROL, &hers[0]) && network.pool(CAROL).saved.names.is_empty());
 }
 
 #[test]
@@ -198,9 +198,8 @@ fn nor_does_it_stop_that_nodes_own_for_long_though_it_is_never_denied() {
         network.run_for(seconds(20));
         assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied, "a stranger's word still stops it");
         assert_eq!(network.await_answer(CAROL, Question::Id(*hers[0].id())), Answer::NotReady);
-        let lines =
-            network.pool(CAROL).recorded_names().into_iter().map(|it| it.to_string().parse().unwrap()).collect();
-        network.pool(CAROL).record_names(lines);
+        let lines = network.pool(CAROL).saved.names.iter().map(|it| it.to_string().parse().unwrap()).collect();
+        network.pool(CAROL).saved.names = lines;
         network.restart(CAROL);
     }
 }

@@ -1,7 +1,7 @@
 //! A dialler is known again by where it runs, whatever its folder.
 
+use tidewire_protocol::MemoryPool;
 use tidewire_protocol::wire::{Features, Place};
-use tidewire_protocol::{MemoryPool, Pool};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, withhold_bodies};
@@ -35,7 +35,7 @@ fn restart_in(network: &mut Network, node: usize, place: Place) {
 fn assert_soon_settled(network: &mut Network) {
     network.intercept(BOB, behave);
     network.run_for(seconds(15));
-    assert!(network.is_whole(ALICE) && network.pool(ALICE).recorded_debts().is_empty());
+    assert!(network.is_whole(ALICE) && network.pool(ALICE).saved.debts.is_empty());
 }
 
 fn assert_not_settled_by_a_clone_in(place: Place) {

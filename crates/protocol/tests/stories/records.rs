@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tidewire_protocol::wire::{Fingerprint, Parts, Reason, SliceFingerprint};
-use tidewire_protocol::{Config, Input, Message, Policy, Pool, Room, SliceRange};
+use tidewire_protocol::{Config, Input, Message, Policy, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
@@ -233,13 +233,13 @@ fn a_listener_waits_for_those_that_had_dialled_it_though_they_have_backed_off() 
 fn and_though_it_has_had_a_false_start() {
     let mut network = Network::new(&[&[], &[ALICE]], |_, _| {});
     network.run_for(seconds(5));
-    let (pool, linked) = (network.pool(ALICE).clone(), network.pool(ALICE).recorded_diallers());
+    let (pool, linked) = (network.pool(ALICE).clone(), network.pool(ALICE).saved.diallers.clone());
     network.cut_off([ALICE]);
     network.run_for(seconds(400));
     *network.pool(ALICE) = pool;
     network.restart(ALICE);
     network.tell(ALICE, Input::Tick);
-    assert_ne!(network.pool(ALICE).recorded_diallers(), linked);
+    assert_ne!(network.pool(ALICE).saved.diallers.clone(), linked);
 }
 
 /// W171. It has yet to see that their links have ended.
@@ -252,7 +252,7 @@ fn and_though_it_is_stopped_just_as_it_wakes_from_a_pause() {
     network.run_for(seconds(400));
     network.resume(ALICE);
     network.tell(ALICE, Input::Tick);
-    assert!(network.pool(ALICE).recorded_diallers().unwrap().to_string().ends_with("earlier"));
+    assert!(network.pool(ALICE).saved.diallers.clone().unwrap().to_string().ends_with("earlier"));
 }
 
 /// After a blackout the diallers start first, and none of their four seeds answers.

@@ -128,7 +128,7 @@ fn after_a_restart_those_that_have_their_slices_to_themselves_are_skimmed() {
     let (mut network, payments) = full_beside_a_busier_peer();
     network.restart(BOB);
     // As if his list of them had not been saved.
-    network.pool(BOB).record_strays(Vec::new());
+    network.pool(BOB).saved.strays = [].into();
     network.restart(BOB);
     network.heal();
     let took = wait_for(&mut network, ALICE, &payments[1..], |_| {});
@@ -155,5 +155,5 @@ fn and_after_several_restarts_before_the_heal_after_which_nothing_is_left_to_rem
     network.heal();
     network.run_for(seconds(30));
     assert!(network.holds_all(ALICE, &payments));
-    assert_eq!(network.pool(BOB).recorded_strays(), []);
+    assert_eq!(*network.pool(BOB).saved.strays, []);
 }

@@ -4,7 +4,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::{Config, MemoryPool, Pool, Room};
+use tidewire_protocol::{Config, MemoryPool, Room};
 use tidewire_transaction::Transaction;
 
 use crate::network::{Answer, Network, Question, address_of, machine_of};
@@ -136,7 +136,7 @@ fn refusing_after_a_tumult(seed: u64) -> Vec<usize> {
             "seed {seed}: node {node} dials {outbound:?}, is dialled by {inbound:?}, is whole: {}",
             network.is_whole(node)
         );
-        network.pool(node).recorded_debts().iter().for_each(|debt| println!("    {:.250}", debt.to_string()));
+        network.pool(node).saved.debts.iter().for_each(|debt| println!("    {:.250}", debt.to_string()));
     }
     refusing
 }

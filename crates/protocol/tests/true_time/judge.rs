@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use tidewire_protocol::{Pool, Status};
+use tidewire_protocol::Status;
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::evidence::{AHEAD_MAX_MS, RIGHT_WITHIN_MS};
@@ -135,9 +135,9 @@ fn check(is_kept: bool, promise: &'static str, world: &World, node: usize) -> Re
         return Ok(());
     }
     let (machine, ahead_ms) = (&world.machines[node], |time_ms: u64| time_ms as i64 - world.true_ms);
-    let (pool, evidence) = (machine.relay.pool(), machine.relay.pool().recorded_evidence());
+    let (pool, evidence) = (machine.relay.pool(), machine.relay.pool().saved.evidence.clone());
     let times: Vec<_> = evidence.testimonies.iter().map(|it| (it.witness, ahead_ms(it.time_ms))).collect();
-    let (reckoning, deleting) = (pool.recorded_time_ms().map(ahead_ms), ahead_ms(evidence.certain_ms));
+    let (reckoning, deleting) = (pool.saved.time_ms.map(ahead_ms), ahead_ms(evidence.certain_ms));
     let state = format!("clock {}, reckoning {reckoning:?}, deleting {deleting}, {times:?}", machine.error_ms);
     Err(Breach { promise, node, elapsed_ms: world.elapsed_ms(), state })
 }

@@ -238,6 +238,7 @@ impl World {
         while let Some(output) = self.machines[node].relay.poll_output() {
             match output {
                 Output::Answer { verdict, .. } => answer = Some(verdict),
+                Output::Save { .. } => self.machines[node].relay.pool_mut().saved = self.machines[node].relay.saved(),
                 Output::Found { .. } => unreachable!("no client asks here"),
                 Output::Dial(address) => self.dial(node, address),
                 Output::Send { link, message } => self.transmit(link, node, Input::Received { link, message }),
@@ -301,13 +302,16 @@ impl World {
 
 /// What a real folder does with the machine's uptime, which tells nothing after a reboot.
 fn add_downtime(pool: &mut MemoryPool, age_ms: Option<u64>) {
-    pool.recorded_time_ms().into_iter().for_each(|time_ms| pool.record_time(time_ms + age_ms.unwrap_or(0)));
-    pool.record_evidence(Evidence { age_ms, ..pool.recorded_evidence() });
+    pool.saved.time_ms = pool.saved.time_ms.map(|time_ms| time_ms + age_ms.unwrap_or(0));
+    pool.saved.evidence.age_ms = age_ms;
 }
 
 fn new_relay(node: usize, seed: [u8; 32], pool: MemoryPool, now: Now) -> Relay<MemoryPool> {
     let config = Config { listens: true, discovers: false, lifetime: LIFETIME, ..Config::default() };
-    Relay::new(config, key_of(node), seed, pool, now)
+    let saved = pool.saved.clone();
+    let mut relay = Relay::new(config, key_of(node), seed, pool, saved, now);
+    relay.pool_mut().saved = relay.saved();
+    relay
 }
 
 fn key_of(node: usize) -> NodeKey {

@@ -20,9 +20,9 @@ fn blames_the_clock(answer: &Answer) -> bool {
 /// Stops it, and leaves it unable to tell a step of its clock from a downtime.
 fn reboot(node: &mut Node) {
     node.kill();
-    for name in ["clock", "clock.tidewire-copy"] {
+    for name in ["state", "state.tidewire-copy"] {
         let text = std::fs::read_to_string(node.folder().join(name)).unwrap();
-        let rest = text.split_once('\n').unwrap().1.replace("\nuptime ", "\nuptime another-");
+        let rest = text.split_once('\n').unwrap().1.trim_end_matches(' ').replace("\nuptime ", "\nuptime another-");
         std::fs::write(node.folder().join(name), format!("crc32 {:08x}\n{rest}", crc32fast::hash(rest.as_bytes())))
             .unwrap();
     }

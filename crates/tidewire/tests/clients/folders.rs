@@ -122,8 +122,9 @@ fn and_should_do_so_in_time() {
 #[should_panic(expected = "the stop is late")]
 async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {
     let mut listener = Node::start("--listen {ip}:17400");
-    let draft = listener.folder().join("has-had-peers.new");
-    assert_eq!(shell(&listener.api(), &format!("mkfifo {}", draft.display())).0, 0);
+    let record = listener.folder().join("state");
+    std::fs::remove_file(&record).unwrap();
+    assert_eq!(shell(&listener.api(), &format!("mkfifo {}", record.display())).0, 0);
     let _peer = Node::start(&format!("--seed {}", listener.address()));
     until_status(&listener, "peers", |peers| peers["inbound"] == 1).await;
     assert!(listener.stops_within(std::time::Duration::from_secs(6)), "the stop is late");

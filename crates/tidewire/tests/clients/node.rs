@@ -44,7 +44,7 @@ impl Node {
     pub fn once_told(mut self) -> Self {
         let peer = Self::start("--listen {ip}:17400");
         self.restart_as([self.arguments(), vec![format!("--seed={}", peer.address())]].concat(), Stdio::inherit());
-        let record = || std::fs::read_to_string(self.folder().join("clock.tidewire-copy")).unwrap_or_default();
+        let record = || std::fs::read_to_string(self.folder().join("state.tidewire-copy")).unwrap_or_default();
         until("it has been told the time", || record().contains("since-boot"));
         self.stop();
         self

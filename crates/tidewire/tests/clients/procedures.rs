@@ -28,9 +28,9 @@ fn beside_node(seed: &Node, script: &str) -> String {
     let (api, successor, seed) = (Node::absent("").api(), seed.api(), seed.address());
     // A peer has told it the time, so it accepts though its seed may be down.
     let told = Node::absent("").once_told();
-    let clock = told.folder().join("clock").display().to_string();
+    let state = told.folder().join("state").display().to_string();
     let set_up = format!(
-        "printf %064d 7 > token; mkdir data; cp {clock}* data
+        "printf %064d 7 > token; mkdir data; cp {state}* data
         printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'seed = [\"{seed}\"]' > node.toml
         successor={successor} successor_token=token
         start_node"

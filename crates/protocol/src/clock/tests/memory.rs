@@ -155,16 +155,16 @@ fn so_does_one_that_comes_with_a_later_reboot() {
 fn the_first_ok_after_each_reboot_has_to_wait_for_its_record_and_no_other() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
     for _ in 0..2 {
-        assert_eq!([bench.clock.accepted().1, bench.clock.accepted().1], [true, false]);
+        assert_eq!([bench.clock.accepted(), bench.clock.accepted()], [true, false]);
         bench.restart(30_000, true);
     }
     bench.clock.accepted();
     bench.set_peers(&[-15_000], &[]);
     bench.run(1);
-    assert!(bench.clock.accepted().1, "a crash must not forget that it has been told the time");
+    assert!(bench.clock.accepted(), "a crash must not forget that it has been told the time");
     for _ in 0..20 {
         bench.run(1);
-        assert!(!bench.clock.accepted().1);
+        assert!(!bench.clock.accepted());
     }
 }
 

@@ -82,7 +82,8 @@ impl Trial {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (config, now) = (config(&mut random), Now { instant: Instant::default(), unix_ms: START_MS });
         let (lifetime, naming) = (config.lifetime, Naming { salt: Salt([0; 2]), bits: config.short_id_bits });
-        let relay = Relay::new(config, NodeKey([0; 32]), random.random(), MemoryPool::default(), now);
+        let relay =
+            Relay::new(config, NodeKey([0; 32]), random.random(), MemoryPool::default(), Default::default(), now);
         let (peers, mood, serial, dials, unanswered, made) = Default::default();
         let mut trial = Self { relay, random, peers, lifetime, mood, now, serial, dials, unanswered, made, naming };
         trial.mood = Mood {
@@ -146,6 +147,7 @@ impl Trial {
         self.relay.handle(self.now, input);
         while let Some(output) = self.relay.poll_output() {
             match output {
+                Output::Save { .. } => drop(self.relay.saved()),
                 Output::Answer { ticket, .. } | Output::Found { ticket, .. } => {
                     assert!(self.unanswered.remove(&ticket), "a second answer")
                 }

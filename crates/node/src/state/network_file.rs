@@ -18,9 +18,9 @@ use tidewire_store::{Admission, Progress, Rule, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tracing::warn;
 
+use super::{Record, migrate, second_copy, small_file, time};
 use crate::error::{Change, Changes};
-use crate::time_file::TimeFile;
-use crate::{Config, StartError, migrate, second_copy, small_file};
+use crate::{Config, StartError};
 
 pub(crate) const NAME: &str = "network";
 const NO_RULE: &str = "(none)";
@@ -78,7 +78,8 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
     let store = &mut store.salvage_by(rule).map_err(|error| StartError::Pool(config.data_dir.clone(), error))?;
     let lifetime = config.relay.lifetime;
     let floor_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
-    let sure_ms = TimeFile::load(&config.data_dir, &lifetime, now_ms).earliest_ms().map(|time_ms| time_ms.min(now_ms));
+    let (Record { saved, .. }, _) = Record::load(&config.data_dir, &lifetime, now_ms);
+    let sure_ms = time::earliest_ms(&saved).map(|time_ms| time_ms.min(now_ms));
     let is_lifetime_new = changes.0.iter().any(|change| [TTL, MAX_CLOCK_ERROR].contains(&change.setting));
     // Peers whose clocks are behind can still pull what has just expired.
     store.hide_before(floor_at(sure_ms.unwrap_or(0).saturating_sub(lifetime.max_clock_error_ms)));

@@ -8,7 +8,7 @@ use std::path::Path;
 use tidewire_protocol::wire::Folder;
 use tracing::warn;
 
-use crate::small_file;
+use super::small_file;
 
 /// Makes the file if there is none. Without it the node is only not known again, so no trouble with it stops the node.
 ///

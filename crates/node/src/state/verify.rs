@@ -2,14 +2,11 @@
 
 use std::io;
 use std::path::Path;
-use tidewire_protocol::{Debt, Remembered, Stray};
+use tidewire_protocol::Remembered;
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
-use crate::list_file::{DEBTS_FILE, STRAYS_FILE};
-use crate::{
-    POOL_FOLDER, address_file, ban_file, diallers_file, evidence_file, list_file, migrate, network_file, second_copy,
-    small_file,
-};
+use super::{address_file, ban_file, copies, migrate, network_file, second_copy, small_file};
+use crate::POOL_FOLDER;
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
 pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
@@ -29,13 +26,10 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
         small_file::read(&data_dir.join(name)).is_ok_and(|text| text.is_none_or(|text| test(&text)))
     };
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
-    let mut verdicts = vec![
-        (address_file::NAME.into(), passes(address_file::NAME, &is_book)),
-        (DEBTS_FILE.into(), list_file::is_whole::<Debt>(&data_dir.join(DEBTS_FILE))),
-        (STRAYS_FILE.into(), list_file::is_whole::<Stray>(&data_dir.join(STRAYS_FILE))),
-        (diallers_file::NAME.into(), list_file::is_whole::<diallers_file::Dated>(&data_dir.join(diallers_file::NAME))),
-    ];
-    for name in [network_file::NAME, ban_file::NAME, evidence_file::NAME] {
+    let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
+    verdicts.extend(copies::NAMES.map(|name| (name.into(), passes(name, &copies::is_intact))));
+    verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
+    for name in [network_file::NAME, ban_file::NAME] {
         let copy = format!("{name}{}", second_copy::SUFFIX);
         verdicts.push((name.into(), passes(name, &second_copy::is_sealed) || migrate::is_pending(data_dir, name)));
         verdicts.push((copy.clone(), passes(&copy, &second_copy::is_sealed)));

@@ -1,4 +1,4 @@
-//! A second copy, with a checksum, of each small file that a node needs: its bans, its network, its clock and its key.
+//! A second copy, with a checksum, of each small file that a node needs: its bans, its network and its key.
 //!
 //! The files that only the node writes have a checksum too. A key file is the operator's, and is taken at its word unless
 //! it is plainly damaged.
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 use tracing::{debug, error};
 
-use crate::small_file;
+use super::small_file;
 
 /// No operator will have given a backup this name.
 pub(crate) const SUFFIX: &str = ".tidewire-copy";

@@ -34,8 +34,8 @@ impl Pending {
     }
 
     /// A save of all so far begins, and lasts until this is dropped.
-    pub fn take(&mut self) -> Arc<()> {
-        self.waiting.take().unwrap_or_else(|| self.count.clone())
+    pub fn take(&mut self) -> Option<Arc<()>> {
+        self.waiting.take()
     }
 
     pub fn watch(&self) -> Weak<()> {

@@ -10,8 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tracing::warn;
 
-use crate::small_file::{self, Mirror, Reserved};
-use crate::unsaved::Pending;
+use super::small_file;
 
 pub(crate) const NAME: &str = "addresses.txt";
 /// A new node learns most in its first moments, so the pause between saves begins short, and doubles.
@@ -19,7 +18,6 @@ const PAUSE_MIN: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_secs(10 * 60);
 /// More than a full book of the longest names.
 const SIZE_MAX: u64 = 8 << 20;
-const MARK: &str = "This node has had a peer, so it is not the first of its network.\n";
 
 /// It only saves time and keeps anchors, so no trouble with it stops the node.
 pub(crate) struct AddressFile {
@@ -31,18 +29,12 @@ pub(crate) struct AddressFile {
     unused: Vec<Remembered>,
     /// Whether this run has started without the book, since that could not be read.
     is_unread: bool,
-    /// The book has only listeners, so a file beside it says whether there has been a peer of any kind.
-    pub has_had_peers: bool,
-    mark: Mirror,
 }
 
 impl AddressFile {
     pub fn new(data_dir: &Path) -> Self {
-        let (path, mark_path) = (data_dir.join(NAME), data_dir.join("has-had-peers"));
-        let has_had_peers = mark_path.try_exists().unwrap_or(true);
-        let mark = Mirror::new(Reserved::new(mark_path, MARK.len()), mark_text(has_had_peers));
         let (saving, unused, is_unread) = Default::default();
-        Self { path, pause: PAUSE_MIN, saved_at: Instant::now(), saving, unused, is_unread, has_had_peers, mark }
+        Self { path: data_dir.join(NAME), pause: PAUSE_MIN, saved_at: Instant::now(), saving, unused, is_unread }
     }
 
     /// The entries for this run. One without discovery gets none, and keeps them for the next.
@@ -61,14 +53,8 @@ impl AddressFile {
         entries
     }
 
-    /// Whether the node has had peers bears on its answers. The book does not.
-    pub fn pending(&self) -> &Pending {
-        &self.mark.pending
-    }
-
     /// Saves in the background, if it is time.
     pub fn save_if_due(&mut self, entries: impl FnOnce() -> Vec<Remembered>) {
-        self.mark.save(mark_text(self.has_had_peers));
         if self.saved_at.elapsed() >= self.pause && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
             (self.saved_at, self.pause) = (Instant::now(), (2 * self.pause).min(PAUSE_MAX));
             let (path, entries, is_unread) = (self.path.clone(), self.with_unused(entries()), self.is_unread);
@@ -77,20 +63,13 @@ impl AddressFile {
     }
 
     /// Saves for the last time.
-    pub async fn close(mut self, entries: Vec<Remembered>) {
+    pub async fn close(self, entries: Vec<Remembered>) {
         let entries = self.with_unused(entries);
-        let book = async {
-            if let Some(saving) = self.saving {
-                let _ = saving.await;
-            }
-            let _ = tokio::task::spawn_blocking(move || save(&self.path, entries, self.is_unread)).await;
-        };
-        tokio::join!(book, self.mark.close(mark_text(self.has_had_peers)));
+        if let Some(saving) = self.saving {
+            let _ = saving.await;
+        }
+        let _ = tokio::task::spawn_blocking(move || save(&self.path, entries, self.is_unread)).await;
     }
-}
-
-fn mark_text(has_had_peers: bool) -> String {
-    if has_had_peers { MARK.into() } else { String::new() }
 }
 
 /// The entries that are undamaged.

@@ -1,24 +1,133 @@
-//! The small files of 0.1.0 and of the build `c1710f9c`. No other module knows their forms.
+//! The small files of 0.1.0 and of the builds `c1710f9c` and `9c74ffab`. No other module knows their forms.
 //!
-//! This only reads them. Each file's owner then saves what they said in today's form, so a start that is killed, or finds
+//! They are removed only once what they said has been saved in today's form. So a start that is killed, or finds
 //! the disk full, leaves the old files for the next.
 
 use std::path::Path;
+use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io};
-use tidewire_protocol::{Evidence, Stance, Testimony, Told, Witness};
+use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Stray, Testimony, Told, Witness};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
-use crate::ban_file::{self, Bans};
-use crate::downtime::Uptime;
-use crate::evidence_file::{self, Record};
-use crate::{network_file, second_copy, small_file};
+use super::ban_file::{self, Bans};
+use super::downtime::Uptime;
+use super::record::{Record, parse_testimony, union};
+use super::{copies, network_file, second_copy, small_file};
 
 const TIME_FILES: [&str; 5] = ["time", "uptime", "expiry", "expiry.tidewire-copy", "wrong-clock"];
+/// In the order of their removal. Each mark goes before its list, and each spare after, or the list would be missed.
+const OTHER_FILES: [&str; 13] = [
+    "clock",
+    "clock.tidewire-copy",
+    "debts.mark",
+    "debts.txt",
+    "missing.txt",
+    "unbroadcast.txt",
+    "diallers.txt",
+    "has-had-peers",
+    "debts.spare",
+    "missing.spare",
+    "unbroadcast.spare",
+    "diallers.spare",
+    "has-had-peers.spare",
+];
 
-/// What they knew of the time. 0.1.0 has only `time`.
-pub(crate) fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
+/// Adds all that they say to a record. Only of the time does it go by the record alone, if that has any.
+pub(super) fn add_old_files(record: &mut Record, data_dir: &Path, lifetime: &Lifetime) {
+    record.has_had_peers |= data_dir.join("has-had-peers").try_exists().unwrap_or(true);
+    let saved = &mut record.saved;
+    if (saved.time_ms, &saved.evidence) == (None, &Evidence::default())
+        && let Some(Record { saved: old, .. }) = time(data_dir, lifetime)
+    {
+        (saved.time_ms, saved.went_down_ms, saved.evidence) = (old.time_ms, old.time_ms, old.evidence);
+    }
+    let (debts, is_whole) = debts(data_dir);
+    if !is_whole {
+        warn!(path = %data_dir.join("debts.txt").display(), "the list of what peers have shown is damaged, or was not saved");
+    }
+    saved.debts = union(&saved.debts, debts.into_iter().chain((!is_whole).then(Debt::forgotten)));
+    saved.names = union(&saved.names, list(data_dir, "missing.txt").0);
+    saved.strays = union(&saved.strays, list(data_dir, "unbroadcast.txt").0);
+    let is_put_back = fs::metadata(data_dir.join("diallers.txt")).is_ok_and(|it| copies::is_put_back(&it));
+    if let Some(Dated(diallers, time_ms)) = list(data_dir, "diallers.txt").0.pop().filter(|_| !is_put_back) {
+        (saved.diallers, saved.went_down_ms) = (Some(diallers), saved.went_down_ms.into_iter().chain(time_ms).min());
+    }
+}
+
+/// Call it once such a record has been saved.
+pub(super) fn remove_old_files(data_dir: &Path) {
+    TIME_FILES.iter().chain(&OTHER_FILES).for_each(|name| _ = fs::remove_file(data_dir.join(name)));
+}
+
+/// For a disk that is full at the upgrade: the blanks that were set aside become the record's. Returns whether any have.
+pub(super) fn take_over_spares(data_dir: &Path) -> bool {
+    let take_over = |(name, spare): (&str, &str)| {
+        let is_free = !data_dir.join(name).exists() && copies::is_intact(&text(data_dir, spare));
+        is_free && fs::rename(data_dir.join(spare), data_dir.join(name)).is_ok()
+    };
+    copies::NAMES.into_iter().zip(["unbroadcast.spare", "diallers.spare"]).take_while(|&it| take_over(it)).count() > 0
+}
+
+/// No record can be saved at all, so the next run will read these files again. This leaves the signs that need no room.
+pub(super) fn declare_outdated(data_dir: &Path, are_debts_too: bool) {
+    let of_debts = if data_dir.join("debts.mark").exists() { "debts.txt" } else { "debts.spare" };
+    let names = ["diallers.txt", "clock.tidewire-copy"].into_iter().chain(are_debts_too.then_some(of_debts));
+    names.for_each(|name| _ = small_file::remove(&data_dir.join(name)));
+}
+
+pub(super) fn damaged_files(data_dir: &Path) -> impl Iterator<Item = &'static str> {
+    let verdicts = [
+        ("debts.txt", debts(data_dir).1),
+        ("unbroadcast.txt", list::<Stray>(data_dir, "unbroadcast.txt").1),
+        ("diallers.txt", list::<Dated>(data_dir, "diallers.txt").1),
+    ];
+    verdicts.into_iter().filter(|(_, is_sound)| !is_sound).map(|(name, _)| name)
+}
+
+/// With whether those are all. A mark without debts shows that some are lost, and so does an empty file without its spare.
+fn debts(data_dir: &Path) -> (Vec<Debt>, bool) {
+    let ((debts, is_intact), exists) = (list(data_dir, "debts.txt"), |name| data_dir.join(name).exists());
+    let is_voided = fs::metadata(data_dir.join("debts.txt")).is_ok_and(|it| it.len() == 0) && !exists("debts.spare");
+    let is_gone = debts.is_empty() && (exists("debts.mark") || is_voided);
+    (debts, is_intact && !is_gone)
+}
+
+/// The items that can be read, one a line, and whether those are all. The first line may be a checksum, and blanks may follow the last.
+fn list<T: FromStr>(data_dir: &Path, name: &str) -> (Vec<T>, bool) {
+    let Ok(text) = small_file::read(&data_dir.join(name)).map(Option::unwrap_or_default) else {
+        return (Vec::new(), false);
+    };
+    let sealed = copies::unpadded(&text).strip_prefix("# ");
+    let lines = sealed.map_or(copies::unpadded(&text), |it| it.split_once('\n').map_or("", |(_, lines)| lines));
+    let items = Vec::from_iter(lines.lines().filter_map(|line| line.parse().ok()));
+    let is_intact = items.len() >= lines.trim_end().lines().count() && sealed.is_none_or(second_copy::is_sealed);
+    (items, is_intact)
+}
+
+/// The diallers, with `at:MS` in front if the node had reckoned the time at which they were listed.
+struct Dated(Diallers, Option<u64>);
+
+impl FromStr for Dated {
+    type Err = <Diallers as FromStr>::Err;
+
+    fn from_str(line: &str) -> Result<Self, Self::Err> {
+        let dated = line.strip_prefix("at:").and_then(|rest| rest.split_once(' '));
+        let (time_ms, list) = dated.and_then(|(ms, list)| Some((Some(ms.parse().ok()?), list))).unwrap_or((None, line));
+        Ok(Self(list.parse()?, time_ms))
+    }
+}
+
+/// What they knew of the time. 0.1.0 has only `time`, and `clock` has the same lines as today's record.
+fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
+    if let Ok(Some(text)) = second_copy::read_sealed(&data_dir.join("clock")) {
+        let mut record = Record::parse(&text);
+        if !data_dir.join("clock.tidewire-copy").exists() {
+            record.doubt_recency();
+        }
+        return Some(record);
+    }
     let (reckoning, evidence) = (reckoning(data_dir), evidence(data_dir));
     let mut evidence = evidence.or_else(|| {
         let ((time_ms, age_ms), lasts_ms) =
@@ -42,12 +151,7 @@ pub(crate) fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
     let has_had_peers = data_dir.join("has-had-peers").exists() || !text(data_dir, "addresses.txt").is_empty();
     let at_least = if has_had_peers { Told::BeforeBoot } else { Told::Never };
     evidence.told = evidence.testimonies.iter().map(told).fold(at_least, Told::max);
-    Some(Record { reckoned_ms, evidence })
-}
-
-/// Call it once the file `clock` has been saved.
-pub(crate) fn remove_time_files(data_dir: &Path) {
-    TIME_FILES.into_iter().for_each(|name| _ = fs::remove_file(data_dir.join(name)));
+    Some(Record { saved: Saved { time_ms: reckoned_ms, evidence, ..Saved::default() }, has_had_peers })
 }
 
 /// The number in `time`, or else its copy in `uptime`, and how long ago it was saved. Its checksum, if it has one, is a
@@ -80,7 +184,7 @@ fn evidence(data_dir: &Path) -> Option<Evidence> {
         let [first, times, middle @ .., last] = &Vec::from_iter(intact_lines(&text))[..] else { return None };
         let [wall_ms, certain_ms, expiry_ms, count] = numbers(times)[..] else { return None };
         let [passed_over_ms, gained_ms] = numbers(last.strip_prefix("passed ")?)[..] else { return None };
-        let testimonies = middle.iter().map(|line| evidence_file::parse_testimony(line)).collect::<Option<Vec<_>>>()?;
+        let testimonies = middle.iter().map(|line| parse_testimony(line)).collect::<Option<Vec<_>>>()?;
         let (age_ms, told) = (reading(first).and_then(|(_, age_ms)| age_ms), Told::Never);
         (testimonies.len() as u64 == count).then_some(Evidence {
             wall_ms,
@@ -191,7 +295,7 @@ mod tests {
         let files = [("time", TIME), ("uptime", UPTIME), ("expiry", EXPIRY), ("expiry.tidewire-copy", EXPIRY)];
         let (folder, voters) = (folder(&files), Voters { are_outbound: true, count: 1, are_most: true });
         let assert_is_whole = || {
-            let Record { reckoned_ms, evidence } = time(folder.path(), &Lifetime::default()).unwrap();
+            let Saved { time_ms: reckoned_ms, evidence, .. } = time(folder.path(), &Lifetime::default()).unwrap().saved;
             assert!(reckoned_ms.is_some_and(|time_ms| time_ms.abs_diff(TIME_MS) < 1000));
             let witnesses = Vec::from_iter(evidence.testimonies.iter().map(|it| it.witness));
             assert_eq!(witnesses, [Witness::Own, Witness::Peers(voters, Stance::For)]);
@@ -201,7 +305,7 @@ mod tests {
             small_file::with_each_damage(&folder.path().join(name), assert_is_whole);
             fs::write(folder.path().join(name), sound).unwrap();
         }
-        remove_time_files(folder.path());
+        remove_old_files(folder.path());
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
     }
 
@@ -209,7 +313,7 @@ mod tests {
     fn the_first_release_has_been_told_the_time_only_if_it_has_had_peers() {
         for (book, told) in [("", Told::Never), ("192.0.2.1:7400 anchor 95ccb06f\n", Told::BeforeBoot)] {
             let folder = folder(&[("time", "1799410577397\n"), ("addresses.txt", book)]);
-            let Record { reckoned_ms, evidence } = time(folder.path(), &Lifetime::default()).unwrap();
+            let Saved { time_ms: reckoned_ms, evidence, .. } = time(folder.path(), &Lifetime::default()).unwrap().saved;
             assert_eq!((reckoned_ms, evidence.told, evidence.age_ms), (Some(TIME_MS), told, None));
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewire_protocol::BanTarget;
 use tracing::warn;
 
-use crate::{migrate, second_copy, small_file};
+use super::{migrate, second_copy, small_file};
 
 pub(crate) const NAME: &str = "bans.txt";
 pub(crate) const HEADING: &str =

@@ -1,0 +1,51 @@
+//! Taking one part out of a stopped node's [record](super::record), on its operator's word.
+
+use std::io;
+use std::path::Path;
+use tidewire_store::{Directory, OpenError};
+
+use super::copies::Copies;
+use super::downtime::Uptime;
+use super::record::{Lines, Record};
+use super::{address_file, migrate, small_file};
+use crate::POOL_FOLDER;
+
+/// What a node can be made to [`forget`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Memory {
+    /// What peers have shown and not sent.
+    Debts,
+    /// The IDs that peers have named and not sent.
+    Missing,
+    /// All that it knows of the time.
+    Clock,
+    /// That it has had peers, and who they were.
+    Peers,
+}
+
+/// The node must be stopped. All else in its record stays as it is.
+pub fn forget(data_dir: &Path, memory: Memory) -> Result<(), OpenError> {
+    let pool = data_dir.join(POOL_FOLDER);
+    // Locking would make the folder, and a node that runs has one.
+    let _lock = pool.try_exists()?.then(|| Directory::lock(&pool)).transpose()?;
+    let (mut copies, found) = Copies::read(data_dir);
+    let mut record = Record::of(&found, data_dir, &Default::default());
+    let saved = &mut record.saved;
+    match memory {
+        Memory::Debts => saved.debts = [].into(),
+        Memory::Missing => saved.names = [].into(),
+        // The diallers are dated by the time.
+        Memory::Clock => (saved.time_ms, saved.went_down_ms, saved.evidence, saved.diallers) = Default::default(),
+        Memory::Peers => {
+            (record.has_had_peers, saved.diallers) = (false, None);
+            match small_file::remove(&data_dir.join(address_file::NAME)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+    let uptime = record.saved.evidence.age_ms.and_then(|age_ms| Some(Uptime::now()?.before(age_ms)));
+    copies.save(&mut Lines::default().of(&record, uptime))?;
+    migrate::remove_old_files(data_dir);
+    Ok(())
+}

@@ -1,0 +1,221 @@
+//! The text of the file `state`: all that the protocol keeps across a restart, as of one moment.
+//!
+//! Each line is a key and a value. Where the record may be out of date or incomplete, reading it assumes the worst.
+
+use std::fmt::{Display, Write};
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+use tidewire_protocol::{Debt, Evidence, Saved, Stance, Testimony, Told, Voters, Witness};
+use tidewire_transaction::Lifetime;
+use tracing::warn;
+
+use super::copies::{Copies, Found, ROOM};
+use super::downtime::Uptime;
+use super::{migrate, time};
+
+/// What each list may take of a record that has to be abridged: hundreds of abridged debts, or 2,000 strays.
+const LIST_ROOM: usize = 64 << 10;
+const _: () = assert!(3 * LIST_ROOM + (8 << 10) <= ROOM, "the time and the diallers take the rest");
+const STANCES: [(Stance, &str); 4] =
+    [(Stance::Against, "against"), (Stance::For, "for"), (Stance::Left, "left"), (Stance::Floor, "floor")];
+const TOLD: [(Told, &str); 3] =
+    [(Told::Never, "never"), (Told::BeforeBoot, "before-boot"), (Told::SinceBoot, "since-boot")];
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Record {
+    /// Its secret and its folder are [kept apart](super::secret_file).
+    pub saved: Saved,
+    /// If so, the node is not the first of its network.
+    pub has_had_peers: bool,
+}
+
+impl Record {
+    /// What a run is to start with, whose wall clock shows `wall_ms`. It changes nothing.
+    pub fn load(data_dir: &Path, lifetime: &Lifetime, wall_ms: u64) -> (Self, Copies) {
+        let (copies, found) = Copies::read(data_dir);
+        let mut record = Self::of(&found, data_dir, lifetime);
+        time::add_downtime(&mut record.saved, lifetime, wall_ms);
+        (record, copies)
+    }
+
+    /// With whatever files of an earlier release lie beside it.
+    pub(super) fn of(found: &Found, data_dir: &Path, lifetime: &Lifetime) -> Self {
+        let mut record = Self::parse(&found.text);
+        if !found.is_latest {
+            record.doubt_recency();
+        }
+        if !found.is_complete {
+            warn!(path = %data_dir.display(), "the node's state is lost or could not be saved, so it may lack what peers have shown");
+            (record.saved.debts, record.has_had_peers) = (union(&record.saved.debts, [Debt::forgotten()]), true);
+        }
+        migrate::add_old_files(&mut record, data_dir, lifetime);
+        record
+    }
+
+    /// Its peers may have refuted its clock since, and others may have dialled it.
+    pub(super) fn doubt_recency(&mut self) {
+        (self.saved.evidence.told, self.saved.diallers) = (self.saved.evidence.told.min(Told::BeforeBoot), None);
+    }
+
+    pub(super) fn parse(text: &str) -> Self {
+        let time_ms = items(text, "reckoned").next();
+        let saved = Saved {
+            time_ms,
+            went_down_ms: items(text, "went-down").next().or(time_ms),
+            evidence: parse_evidence(text).unwrap_or_default(),
+            debts: values(text, "debt").map(|line| line.parse().unwrap_or_else(|_| Debt::forgotten())).collect(),
+            names: items(text, "missing").collect(),
+            strays: items(text, "unbroadcast").collect(),
+            diallers: items(text, "diallers").next(),
+            ..Saved::default()
+        };
+        Self { saved, has_had_peers: items(text, "has-had-peers").any(|it: bool| it) }
+    }
+}
+
+/// The lines of the debts that were last written out. In a heal they take megabytes, and few change between two saves.
+#[derive(Default)]
+pub(super) struct Lines {
+    debts: Arc<[Debt]>,
+    lines: Vec<String>,
+}
+
+impl Lines {
+    /// Gives a record's text in at most so many bytes. The uptime is that of the record's moment.
+    pub fn of<'a>(&'a mut self, record: &Record, uptime: Option<Uptime>) -> impl FnMut(usize) -> String + use<'a> {
+        let Saved { debts, names, strays, .. } = &record.saved;
+        let mut old = Vec::from_iter(self.debts.iter().zip(std::mem::take(&mut self.lines)));
+        let line_of = |debt| match old.iter().position(|(it, _)| *it == debt) {
+            Some(at) => old.swap_remove(at).1,
+            None => line("debt", debt),
+        };
+        (self.lines, self.debts) = (debts.iter().map(line_of).collect(), debts.clone());
+        let head = head_of(record, uptime);
+        let lists = [lines("missing", names.iter()), lines("unbroadcast", strays.iter())];
+        move |room| {
+            let whole = [&head].into_iter().chain(&self.lines).chain(&lists);
+            if whole.clone().map(String::len).sum::<usize>() <= room {
+                return whole.map(String::as_str).collect();
+            }
+            let left = |text: &str| room.saturating_sub(text.len());
+            let mut text = head.clone() + &self.debts_within(left(&head).min(LIST_ROOM));
+            text += first_lines(&lists[0], left(&text).min(LIST_ROOM));
+            let strays = first_lines(&lists[1], left(&text));
+            text + strays
+        }
+    }
+
+    /// Abridges debts, the last first, until all fit. One that is left out has no debtor, who could settle it.
+    fn debts_within(&self, room: usize) -> String {
+        let (mut size, mut whole) = (self.lines.iter().map(String::len).sum::<usize>(), self.lines.len());
+        let mut abridged = Vec::new();
+        while size > room && whole > 0 {
+            whole -= 1;
+            let short = line("debt", self.debts[whole].abridged());
+            size = size + short.len() - self.lines[whole].len();
+            abridged.push(short);
+        }
+        abridged.dedup();
+        let text = String::from_iter(self.lines[..whole].iter().chain(abridged.iter().rev()).map(String::as_str));
+        let stand_in = line("debt", Debt::forgotten());
+        if text.len() <= room {
+            text
+        } else {
+            first_lines(&text, room.saturating_sub(stand_in.len())).to_owned() + &stand_in
+        }
+    }
+}
+
+/// All but the lists.
+fn head_of(Record { saved, has_had_peers }: &Record, uptime: Option<Uptime>) -> String {
+    let Evidence { wall_ms, certain_ms, expiry_ms, passed_over_ms, gained_ms, testimonies, told, .. } = &saved.evidence;
+    let mut text = format!(
+        "wall {wall_ms}\ncertain {certain_ms}\nexpiry {expiry_ms}\npassed-over {passed_over_ms}\ngained {gained_ms}\ntold {}\n",
+        name_of(&TOLD, *told)
+    );
+    text += &lines("reckoned", saved.time_ms);
+    text += &lines("went-down", saved.went_down_ms.filter(|_| saved.went_down_ms != saved.time_ms));
+    text += &lines("uptime", uptime);
+    for Testimony { witness, time_ms, lasts_ms } in testimonies {
+        let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", witness_text(*witness));
+    }
+    text + &line("has-had-peers", has_had_peers) + &lines("diallers", &saved.diallers)
+}
+
+fn parse_evidence(text: &str) -> Option<Evidence> {
+    let number = |key| items(text, key).next();
+    Some(Evidence {
+        wall_ms: number("wall")?,
+        certain_ms: number("certain")?,
+        expiry_ms: number("expiry")?,
+        passed_over_ms: number("passed-over")?,
+        gained_ms: number("gained")?,
+        testimonies: values(text, "testimony").map(parse_testimony).collect::<Option<_>>()?,
+        told: named(&TOLD, values(text, "told").next()?)?,
+        age_ms: values(text, "uptime").next().and_then(Uptime::age_of),
+    })
+}
+
+/// A list, and then those of the others that are not in it.
+pub(super) fn union<T: Clone + PartialEq>(list: &[T], others: impl IntoIterator<Item = T>) -> Arc<[T]> {
+    list.iter().cloned().chain(others.into_iter().filter(|it| !list.contains(it))).collect()
+}
+
+fn line(key: &str, value: impl Display) -> String {
+    format!("{key} {value}\n")
+}
+
+fn lines(key: &str, values: impl IntoIterator<Item = impl Display>) -> String {
+    values.into_iter().map(|value| line(key, value)).collect()
+}
+
+/// As many as there is room for. Those that matter most come first in each list.
+fn first_lines(text: &str, room: usize) -> &str {
+    &text[..text.bytes().take(room).rposition(|byte| byte == b'\n').map_or(0, |at| at + 1)]
+}
+
+fn values<'a>(text: &'a str, key: &'a str) -> impl Iterator<Item = &'a str> {
+    text.lines().filter_map(move |line| line.strip_prefix(key)?.strip_prefix(' '))
+}
+
+fn items<T: FromStr>(text: &str, key: &'static str) -> impl Iterator<Item = T> {
+    values(text, key).filter_map(|value| value.parse().ok())
+}
+
+/// Such as `own`, `most/8/out/for` or `half/2/in/against`.
+fn witness_text(witness: Witness) -> String {
+    match witness {
+        Witness::Own => "own".into(),
+        Witness::Uptime => "uptime".into(),
+        Witness::Promise => "promise".into(),
+        Witness::Peers(Voters { are_outbound, count, are_most }, stance) => {
+            let (share, side) = (if are_most { "most" } else { "half" }, if are_outbound { "out" } else { "in" });
+            format!("{share}/{count}/{side}/{}", name_of(&STANCES, stance))
+        }
+    }
+}
+
+/// A witness, the time by it, and for how long that counts.
+pub(crate) fn parse_testimony(text: &str) -> Option<Testimony> {
+    let [witness, time_ms, lasts_ms] = text.split(' ').collect::<Vec<_>>()[..] else { return None };
+    let witness = match witness.split('/').collect::<Vec<_>>()[..] {
+        ["own"] => Witness::Own,
+        ["uptime"] => Witness::Uptime,
+        ["promise"] => Witness::Promise,
+        [share, count, side, stance] => {
+            let voters = Voters { are_outbound: side == "out", count: count.parse().ok()?, are_most: share == "most" };
+            Witness::Peers(voters, named(&STANCES, stance)?)
+        }
+        _ => return None,
+    };
+    Some(Testimony { witness, time_ms: time_ms.parse().ok()?, lasts_ms: lasts_ms.parse().ok()? })
+}
+
+fn name_of<T: PartialEq>(names: &[(T, &'static str)], value: T) -> &'static str {
+    names.iter().find(|(it, _)| *it == value).expect("each value has a name").1
+}
+
+fn named<T: Copy>(names: &[(T, &str)], name: &str) -> Option<T> {
+    names.iter().find(|(_, it)| *it == name).map(|(value, _)| *value)
+}

@@ -1,0 +1,219 @@
+//! When the [record](super::record) is saved. That is done in the background, and no trouble with it stops the node.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tidewire_protocol::Saved;
+use tidewire_transaction::Lifetime;
+use tokio::task::JoinHandle;
+use tracing::warn;
+
+use super::copies::Copies;
+use super::downtime::Uptime;
+use super::record::{Lines, Record};
+use super::unsaved::Pending;
+use super::{migrate, time};
+
+/// How often news about the time is saved, at most.
+const TIME_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for the diallers, and how often a save that has failed is tried again.
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Missing IDs and strays wait so long for each byte of the last save, or they would have a heal's debts written with each change.
+const PAUSE_PER_BYTE: Duration = Duration::from_micros(1);
+
+pub(crate) struct Saver {
+    lifetime: Lifetime,
+    /// What the node knows, and as of when. A stop may wait seconds for its peers before it saves.
+    latest: (Record, Instant),
+    /// The same of the last save that was begun.
+    given: (Record, Instant),
+    /// It is locked while a save is under way.
+    writer: Arc<Mutex<Writer>>,
+    saving: Option<JoinHandle<()>>,
+    /// The save that OKs wait for has yet to begin.
+    is_urgent: bool,
+    pub first_record: FirstRecord,
+    pub pending: Pending,
+}
+
+struct Writer {
+    data_dir: PathBuf,
+    copies: Copies,
+    lines: Lines,
+    /// What the disk has.
+    kept: Record,
+    /// Whether this run has saved anything.
+    has_saved: bool,
+    is_failing: bool,
+    /// Of the last text.
+    size: usize,
+}
+
+impl Saver {
+    /// It begins with what [`Record::load`] has given.
+    pub fn new(data_dir: &Path, lifetime: Lifetime, (kept, copies): (Record, Copies)) -> Self {
+        let (latest, lines) = ((kept.clone(), Instant::now()), Lines::default());
+        let writer =
+            Writer { data_dir: data_dir.into(), copies, lines, kept, has_saved: false, is_failing: false, size: 0 };
+        let (saving, is_urgent, first_record, pending) = Default::default();
+        Self {
+            lifetime,
+            given: latest.clone(),
+            latest,
+            writer: Arc::new(Mutex::new(writer)),
+            saving,
+            is_urgent,
+            first_record,
+            pending,
+        }
+    }
+
+    /// Saves a run's first state, and waits for that. The clock may be set ahead, or the node killed, before the next save.
+    pub fn begin(&mut self, saved: Saved, as_of: Instant) {
+        (self.latest.0.saved, self.latest.1) = (saved, as_of);
+        self.saver()();
+    }
+
+    /// Takes the protocol's state, and begins to save it if that is due. Call it at each tick.
+    ///
+    /// If it is `before_next_ok`, a crash just after that OK would otherwise leave nothing to show a clock that has been set back.
+    pub fn update(&mut self, saved: Saved, as_of: Instant, before_next_ok: bool) {
+        (self.latest.0.saved, self.latest.1) = (saved, as_of);
+        if before_next_ok {
+            self.first_record.0.lock().expect("panics abort").get_or_insert_default();
+            self.is_urgent = true;
+        }
+        let ((now, at), (then, given_at)) = (&self.latest, &self.given);
+        let are_lists_new =
+            differ(&now.saved.names, &then.saved.names) || differ(&now.saved.strays, &then.saved.strays);
+        let is_weighty = differ(&now.saved.debts, &then.saved.debts) || now.has_had_peers != then.has_had_peers;
+        if are_lists_new || is_weighty {
+            self.pending.note();
+        }
+        if self.saving.as_ref().is_some_and(|it| !it.is_finished()) {
+            return;
+        }
+        let Writer { is_failing, size, .. } = *self.writer.lock().expect("panics abort");
+        let age = *at - *given_at;
+        let is_due = self.is_urgent
+            || is_weighty
+            || now.saved.evidence.told != then.saved.evidence.told
+            || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
+            || age >= INTERVAL && (is_failing || now.saved.diallers != then.saved.diallers)
+            || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
+            || age > Duration::from_millis(time::lag_max_ms(&self.lifetime));
+        if is_due {
+            self.saving = Some(tokio::task::spawn_blocking(self.saver()));
+        }
+    }
+
+    pub fn has_had_peers(&self) -> bool {
+        self.latest.0.has_had_peers
+    }
+
+    /// It is saved with the next update.
+    pub fn note_peer(&mut self) {
+        self.latest.0.has_had_peers = true;
+    }
+
+    /// Saves for the last time.
+    pub async fn close(&mut self) {
+        let ((now, at), (then, given_at)) = (&self.latest, &self.given);
+        if now.has_had_peers != then.has_had_peers
+            || time::has_news(&now.saved, &then.saved, *at - *given_at, &self.lifetime)
+        {
+            self.pending.note();
+        }
+        self.finish().await;
+        self.saving = Some(tokio::task::spawn_blocking(self.saver()));
+        self.finish().await;
+    }
+
+    pub(super) async fn finish(&mut self) {
+        if let Some(saving) = self.saving.take() {
+            let _ = saving.await;
+        }
+    }
+
+    /// The OKs that wait already are given once it has succeeded.
+    fn saver(&mut self) -> impl FnOnce() + use<> {
+        (self.given, self.is_urgent) = (self.latest.clone(), false);
+        let ((record, at), writer, pending) = (self.latest.clone(), self.writer.clone(), self.pending.take());
+        let waiting = Some(self.first_record.clone()).filter(FirstRecord::is_awaited);
+        move || {
+            let uptime = Uptime::now().map(|uptime| uptime.before(at.elapsed().as_millis() as u64));
+            if writer.lock().expect("panics abort").save(record, uptime) {
+                waiting.iter().for_each(FirstRecord::release);
+            }
+            drop(pending);
+        }
+    }
+}
+
+impl Writer {
+    /// Returns whether it has succeeded.
+    fn save(&mut self, record: Record, uptime: Option<Uptime>) -> bool {
+        let (mut text_within, mut size) = (self.lines.of(&record, uptime), 0);
+        let mut measured = |room| {
+            let text = text_within(room);
+            size = size.max(text.len());
+            text
+        };
+        let mut outcome = self.copies.save(&mut measured);
+        if outcome.is_err() && !self.has_saved && migrate::take_over_spares(&self.data_dir) {
+            self.copies = Copies::read(&self.data_dir).0;
+            outcome = self.copies.save(&mut measured);
+        }
+        self.size = size;
+        let was_failing = std::mem::replace(&mut self.is_failing, outcome.is_err());
+        if let Err(error) = outcome {
+            if !was_failing {
+                warn!(path = %self.data_dir.display(), "cannot save the node's state: {error}");
+            }
+            let is_incomplete = record.has_had_peers != self.kept.has_had_peers
+                || record.saved.debts.iter().any(|debt| !self.kept.saved.debts.contains(debt));
+            if is_incomplete {
+                self.copies.declare_incomplete();
+            }
+            if !self.has_saved {
+                migrate::declare_outdated(&self.data_dir, is_incomplete);
+            }
+            return false;
+        }
+        if !std::mem::replace(&mut self.has_saved, true) {
+            migrate::remove_old_files(&self.data_dir);
+        }
+        self.kept = record;
+        true
+    }
+}
+
+/// A list may take megabytes, and is mostly the very same from one tick to the next.
+fn differ<T: PartialEq>(one: &Arc<[T]>, other: &Arc<[T]>) -> bool {
+    !Arc::ptr_eq(one, other) && one != other
+}
+
+/// The OKs that wait until the folder has its first record of the time by which they are given, if it lacks that.
+#[derive(Clone, Default)]
+pub(crate) struct FirstRecord(Arc<Mutex<Option<Vec<Answer>>>>);
+type Answer = Box<dyn FnOnce() + Send>;
+
+impl FirstRecord {
+    /// Mostly that is at once.
+    pub fn after(&self, answer: impl FnOnce() + Send + 'static) {
+        let mut waiting = self.0.lock().expect("panics abort");
+        match waiting.as_mut() {
+            Some(waiting) => waiting.push(Box::new(answer)),
+            None => answer(),
+        }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.0.lock().expect("panics abort").is_some()
+    }
+
+    fn release(&self) {
+        let waiting = self.0.lock().expect("panics abort").take();
+        waiting.into_iter().flatten().for_each(|answer| answer());
+    }
+}

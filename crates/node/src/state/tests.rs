@@ -1,0 +1,463 @@
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
+use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Testimony, Told, Voters, Witness};
+use tidewire_store::Store;
+use tidewire_transaction::{Lifetime, Transaction};
+
+use super::copies::{NAMES, ROOM, unpadded};
+use super::*;
+use crate::driver::DiskPool;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+const LIFETIME: Lifetime = Lifetime { ttl_ms: 60_000, max_clock_error_ms: 1_000 };
+
+struct Folder(tempfile::TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn with(saved: Saved) -> Self {
+        let folder = Self::new();
+        folder.run(saved);
+        folder
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.path().join(name)
+    }
+
+    fn load_at(&self, wall_ms: u64) -> Record {
+        Record::load(self.path(), &Lifetime::default(), wall_ms).0
+    }
+
+    /// What it holds, without the downtime.
+    fn kept(&self) -> Saved {
+        let mut saved = Record::of(&copies::Copies::read(self.path()).1, self.path(), &Lifetime::default()).saved;
+        saved.evidence.age_ms = None;
+        saved
+    }
+
+    fn saver(&self) -> Saver {
+        Saver::new(self.path(), Lifetime::default(), Record::load(self.path(), &Lifetime::default(), NOW_MS))
+    }
+
+    fn run(&self, saved: Saved) -> Saver {
+        let mut saver = self.saver();
+        saver.begin(saved, Instant::now());
+        saver
+    }
+
+    fn pool(&self, saver: &Saver, wall_ms: u64) -> DiskPool {
+        let config = tidewire_store::Config { max_size: tidewire_store::Config::SIZE_MIN, lifetime: LIFETIME };
+        let store = Store::open(&self.file("pool"), config, wall_ms).unwrap();
+        let (record, _) = Record::load(self.path(), &LIFETIME, wall_ms);
+        DiskPool::new(store, &record.saved, saver.first_record.clone(), Arc::default())
+    }
+
+    /// No draft can be made.
+    fn fill(&self) {
+        fs::create_dir(self.file("state.new")).unwrap();
+    }
+
+    /// Nor can a longer text take the place of the last.
+    fn fill_and_copy_on_write(&self) {
+        self.fill();
+        for path in NAMES.map(|name| self.file(name)) {
+            fs::write(&path, unpadded(&fs::read_to_string(&path).unwrap())).unwrap();
+        }
+    }
+
+    fn make_room(&self) {
+        fs::remove_dir(self.file("state.new")).unwrap();
+    }
+}
+
+fn at(time_ms: u64) -> Saved {
+    let evidence = Evidence { wall_ms: time_ms, certain_ms: time_ms, ..Evidence::default() };
+    Saved { time_ms: Some(time_ms), went_down_ms: Some(time_ms), evidence, ..Saved::default() }
+}
+
+fn debt(peer: u32, ranges: u64) -> Debt {
+    let shown: String = (100_000..100_000 + ranges).map(|at| format!(" {at}:{}:9", at + 1)).collect();
+    format!("{peer:064x} 192.0.2.1:7400 delivered 900000{shown}").parse().unwrap()
+}
+
+/// It has some of everything.
+fn sample() -> Saved {
+    let testimony = |(witness, time_ms)| Testimony { witness, time_ms, lasts_ms: 7 };
+    let peers =
+        |are_outbound, stance| Witness::Peers(Voters { are_outbound, count: 4, are_most: !are_outbound }, stance);
+    let own = [(Witness::Uptime, 2), (Witness::Own, 5), (Witness::Promise, 3)];
+    let said = [(peers(true, Stance::For), 6), (peers(false, Stance::Left), 8), (peers(true, Stance::Floor), 9)];
+    let evidence = Evidence {
+        wall_ms: NOW_MS,
+        certain_ms: 4,
+        expiry_ms: 9,
+        passed_over_ms: 3,
+        gained_ms: 2,
+        testimonies: own.into_iter().chain(said).map(testimony).collect(),
+        told: Told::SinceBoot,
+        age_ms: None,
+    };
+    Saved {
+        evidence,
+        debts: [debt(1, 2)].into(),
+        names: [format!("{} outbound", "07".repeat(40)).parse().unwrap()].into(),
+        strays: ["5 6".parse().unwrap()].into(),
+        diallers: "linked".parse().ok(),
+        ..at(NOW_MS)
+    }
+}
+
+#[test]
+fn no_damage_to_one_copy_loses_anything() {
+    let folder = Folder::new();
+    for path in NAMES.map(|name| folder.file(name)) {
+        folder.run(sample());
+        // That makes each reading quicker.
+        NAMES
+            .iter()
+            .for_each(|name| fs::File::options().write(true).open(folder.file(name)).unwrap().set_len(1000).unwrap());
+        small_file::with_each_damage(&path, || assert_eq!(folder.kept(), sample()));
+        fs::write(&path, "").unwrap();
+        assert_eq!(folder.kept(), sample());
+        assert!(folder.load_at(NOW_MS).saved.evidence.age_ms.is_some());
+    }
+}
+
+#[test]
+fn the_loss_of_both_is_noticed_until_the_node_has_saved_that() {
+    let losses: [fn(&Path); 4] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, &fs::read(path).unwrap()[..100]).unwrap(),
+        |path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap(),
+    ];
+    for lose in losses {
+        let folder = Folder::with(sample());
+        NAMES.iter().for_each(|name| lose(&folder.file(name)));
+        for _ in 0..2 {
+            let Record { saved, has_had_peers } = folder.load_at(NOW_MS);
+            assert_eq!((&*saved.debts, has_had_peers), (&[Debt::forgotten()][..], true));
+            folder.run(saved);
+        }
+    }
+}
+
+#[test]
+fn a_new_folder_misses_nothing_wherever_its_first_save_is_cut_off() {
+    let folder = Folder::new();
+    assert_eq!(folder.load_at(NOW_MS), Record::default());
+    for (name, text) in [("state", " ".repeat(ROOM)), ("state.complete", String::new()), ("state.new", "crc".into())] {
+        fs::write(folder.file(name), text).unwrap();
+        assert_eq!(folder.load_at(NOW_MS), Record::default());
+    }
+}
+
+#[test]
+fn it_is_saved_again_and_again_while_no_file_can_be_made() {
+    let folder = Folder::with(Saved::default());
+    folder.fill();
+    for saved in [sample(), at(NOW_MS), sample(), Saved::default()] {
+        folder.run(saved.clone());
+        assert_eq!(folder.kept(), saved);
+    }
+}
+
+#[test]
+fn debts_that_do_not_fit_on_a_full_disk_or_in_the_second_copy_keep_their_debtors() {
+    let saved = Saved { debts: (1..=64).map(|peer| debt(peer, 250)).collect(), ..sample() };
+    let (full, damaged) = (Folder::with(Saved::default()), Folder::with(saved.clone()));
+    full.fill();
+    full.run(saved.clone());
+    assert_eq!(damaged.kept(), saved);
+    fs::write(damaged.file("state"), "").unwrap();
+    for kept in [full.kept(), damaged.kept()] {
+        assert_eq!(
+            (kept.debts.len(), &kept.debts[0], &kept.debts[63]),
+            (64, &saved.debts[0], &saved.debts[63].abridged())
+        );
+        assert_eq!(Saved { debts: saved.debts.clone(), ..kept }, saved);
+    }
+}
+
+#[test]
+fn those_that_do_not_fit_even_so_are_missed() {
+    let folder = Folder::with(Saved::default());
+    folder.fill();
+    folder.run(Saved { debts: (1..3000).map(|peer| debt(peer, 1)).collect(), ..sample() });
+    assert_eq!((folder.kept().debts.last(), folder.kept().names), (Some(&Debt::forgotten()), sample().names));
+}
+
+#[test]
+fn the_record_shrinks_again_and_reuses_lines_only_for_the_same_debts() {
+    let folder = Folder::new();
+    let mut saver = folder.saver();
+    for peers in [Vec::from_iter(1..70), vec![3, 1, 4], vec![4, 4, 3], vec![5]] {
+        let saved = Saved { debts: peers.into_iter().map(|peer| debt(peer, 250)).collect(), ..sample() };
+        saver.begin(saved.clone(), Instant::now());
+        assert_eq!(folder.kept(), saved);
+    }
+    assert_eq!(folder.file("state").metadata().unwrap().size(), ROOM as u64);
+}
+
+#[test]
+fn a_record_that_cannot_be_brought_up_to_date_misleads_no_later_run() {
+    let mut longer = sample();
+    longer.evidence.testimonies = longer.evidence.testimonies.repeat(5);
+    for (earlier, later, expected) in [
+        (vec![], vec![], vec![]),
+        (vec![debt(1, 2)], vec![debt(1, 2)], vec![debt(1, 2)]),
+        (vec![], vec![debt(2, 2)], vec![Debt::forgotten()]),
+        (vec![debt(1, 2)], vec![debt(1, 3)], vec![debt(1, 2), Debt::forgotten()]),
+    ] {
+        let folder = Folder::with(Saved { debts: earlier.into(), ..sample() });
+        folder.fill_and_copy_on_write();
+        folder.run(Saved { debts: later.into(), ..longer.clone() });
+        let kept = folder.kept();
+        assert_eq!((kept.debts.to_vec(), kept.evidence.told, kept.diallers), (expected, Told::BeforeBoot, None));
+        assert_eq!((kept.names, kept.strays), (sample().names, sample().strays));
+        folder.make_room();
+        folder.run(sample());
+        assert_eq!(folder.kept(), sample());
+    }
+}
+
+#[tokio::test]
+async fn nor_does_it_hide_that_the_node_has_had_a_peer() {
+    let folder = Folder::with(Saved::default());
+    folder.fill_and_copy_on_write();
+    let mut saver = folder.run(at(NOW_MS));
+    assert!(!folder.load_at(NOW_MS).has_had_peers);
+    saver.note_peer();
+    saver.close().await;
+    assert!(folder.load_at(NOW_MS).has_had_peers);
+}
+
+#[test]
+fn the_diallers_do_not_count_once_the_record_has_been_put_back() {
+    let folder = Folder::with(sample());
+    let file = fs::File::options().write(true).open(folder.file("state")).unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    assert_eq!(folder.kept().diallers, None);
+}
+
+/// W172 and W202.
+#[test]
+fn after_a_run_that_kept_no_diallers_they_may_have_been_gone_for_any_time() {
+    let folder = Folder::new();
+    let diallers = |saved, knows_of_peers| {
+        crate::node::to_start_with(&crate::Config::local(folder.path()), saved, knows_of_peers, NOW_MS).diallers
+    };
+    assert_eq!(diallers(Saved::default(), false), None);
+    assert_eq!(diallers(at(NOW_MS), false), "others earlier".parse().ok());
+    assert_eq!(diallers(Saved::default(), true), Some(Diallers::unknown()));
+}
+
+#[test]
+fn the_downtime_is_added_as_far_as_the_wall_clock_bears_it_out_but_not_to_when_it_went_down() {
+    let folder = Folder::with(at(1000));
+    std::thread::sleep(Duration::from_millis(100));
+    let load = |wall_ms| folder.load_at(wall_ms).saved.time_ms.unwrap();
+    assert_eq!([load(0), load(1050)], [1000, 1050]);
+    assert!((1080..HOUR_MS).contains(&load(u64::MAX)));
+    assert_eq!(folder.load_at(5000).saved.went_down_ms, Some(1000));
+}
+
+#[tokio::test]
+async fn a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead() {
+    let (folder, began) = (Folder::new(), Instant::now());
+    let mut saver = folder.run(at(NOW_MS));
+    std::thread::sleep(Duration::from_secs(2));
+    saver.close().await;
+    let age_ms = folder.load_at(NOW_MS + 2000).saved.evidence.age_ms;
+    let passed_ms = began.elapsed().as_millis() as u64;
+    assert!(age_ms.is_some_and(|ms| (1950..passed_ms + 50).contains(&ms)), "{age_ms:?}");
+}
+
+#[test]
+fn what_has_surely_expired_goes_by_the_peers_word_if_the_reckoning_is_ahead() {
+    for (are_most, expected_ms) in [(true, NOW_MS - 600_000), (false, NOW_MS)] {
+        let (mut saved, voters) = (at(NOW_MS), Voters { are_outbound: false, count: 1, are_most });
+        let witness = Witness::Peers(voters, Stance::Against);
+        saved.evidence.testimonies = vec![Testimony { witness, time_ms: NOW_MS - 600_000, lasts_ms: 60_000 }];
+        assert_eq!(time::earliest_ms(&saved), Some(expected_ms));
+    }
+}
+
+#[tokio::test]
+async fn a_word_is_saved_within_a_second_and_leaves_the_folder_when_it_ends() {
+    let folder = Folder::new();
+    let voters = Voters { are_outbound: true, count: 1, are_most: true };
+    let word = Testimony { witness: Witness::Peers(voters, Stance::Against), time_ms: 5, lasts_ms: 7 };
+    let (mut saver, mut saved) = (folder.run(at(NOW_MS)), at(NOW_MS));
+    for (seconds, testimonies) in [(1, vec![word]), (2, Vec::new())] {
+        saved.evidence.testimonies = testimonies;
+        saver.update(saved.clone(), Instant::now() + Duration::from_secs(seconds), false);
+        saver.finish().await;
+        assert_eq!(folder.kept(), saved);
+    }
+}
+
+#[tokio::test]
+async fn a_new_debt_is_saved_at_once_and_the_passing_of_time_is_not() {
+    let folder = Folder::new();
+    let (mut saver, owed) = (folder.run(at(NOW_MS)), Saved { debts: [debt(1, 1)].into(), ..at(NOW_MS) });
+    saver.update(owed.clone(), Instant::now(), false);
+    saver.finish().await;
+    saver.update(
+        Saved { debts: owed.debts.clone(), ..at(NOW_MS + 5000) },
+        Instant::now() + Duration::from_secs(5),
+        false,
+    );
+    saver.finish().await;
+    assert_eq!(folder.kept(), owed);
+}
+
+/// L65. The second OK may come while that is being saved.
+#[tokio::test]
+async fn the_first_oks_wait_until_their_time_is_on_the_disk() {
+    let folder = Arc::new(Folder::new());
+    let mut saver = folder.run(Saved::default());
+    let mut pool = folder.pool(&saver, NOW_MS);
+    saver.update(at(NOW_MS), Instant::now(), true);
+    let (sender, mut times) = tokio::sync::mpsc::unbounded_channel();
+    for (sender, folder) in vec![(sender, folder.clone()); 2] {
+        pool.sync(move |_| sender.send(folder.kept().time_ms).unwrap());
+    }
+    assert_eq!([times.recv().await, times.recv().await], [Some(Some(NOW_MS)); 2]);
+}
+
+#[tokio::test]
+async fn and_for_as_long_as_that_cannot_be_saved() {
+    let (folder, is_given) = (Folder::new(), Arc::new(AtomicBool::new(false)));
+    folder.fill();
+    let (mut saver, flag) = (folder.run(Saved::default()), is_given.clone());
+    saver.update(at(NOW_MS), Instant::now(), true);
+    saver.first_record.after(move || flag.store(true, SeqCst));
+    saver.finish().await;
+    assert!(!is_given.load(SeqCst));
+    folder.make_room();
+    saver.update(at(NOW_MS + 1000), Instant::now() + Duration::from_secs(1), false);
+    saver.finish().await;
+    assert!(is_given.load(SeqCst));
+}
+
+/// W69. The first run's clock is ahead, and it takes a child whose parent has expired by that.
+#[test]
+fn a_parent_that_passed_for_expired_some_runs_ago_is_listed_ahead_of_its_child() {
+    let parent = Transaction::new(NOW_MS, &[], b"parent").unwrap();
+    let child = Transaction::new(NOW_MS + 30_000, &[*parent.id()], b"child").unwrap();
+    let folder = Folder::new();
+    for (wall_ms, arrival) in
+        [(NOW_MS + 70_000, Some(&child)), (NOW_MS + 31_000, None), (NOW_MS + 32_000, Some(&parent))]
+    {
+        let mut pool = folder.pool(&folder.saver(), wall_ms);
+        arrival.into_iter().for_each(|transaction| _ = pool.store.insert(transaction, wall_ms));
+        let evidence = Evidence { wall_ms, expiry_ms: wall_ms, ..Evidence::default() };
+        folder.run(pool.complete(Saved { evidence, ..Saved::default() }));
+        pool.store.close().unwrap();
+    }
+    let config = tidewire_store::Config { max_size: tidewire_store::Config::SIZE_MIN, lifetime: LIFETIME };
+    let store = Store::open(&folder.file("pool"), config, NOW_MS + 33_000).unwrap();
+    store.tidy().unwrap();
+    let (mut stream, mut listed) = (store.reader().admissions(None, std::num::NonZeroU64::MIN), Vec::new());
+    while stream.read(&mut listed) == tidewire_store::Progress::More {}
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.transaction)), [parent, child]);
+}
+
+#[test]
+fn forgetting_one_thing_leaves_the_rest() {
+    let (folder, mut expected) = (Folder::with(sample()), sample());
+    fs::write(folder.file("has-had-peers"), "").and_then(|()| fs::remove_file(folder.file("state.complete"))).unwrap();
+    for memory in [Memory::Missing, Memory::Debts, Memory::Clock, Memory::Peers] {
+        forget(folder.path(), memory).unwrap();
+        match memory {
+            Memory::Missing => (expected.names, expected.debts) = ([].into(), [debt(1, 2), Debt::forgotten()].into()),
+            Memory::Debts => expected.debts = [].into(),
+            Memory::Clock | Memory::Peers => expected = Saved { strays: expected.strays, ..Saved::default() },
+        }
+        assert_eq!((folder.kept(), folder.load_at(NOW_MS).has_had_peers), (expected.clone(), memory != Memory::Peers));
+    }
+}
+
+/// The lists are as `c1710f9c` and `9c74ffab` write them, and `clock` as the latter does.
+fn old_folder() -> Folder {
+    let clock = "wall 1800000000000\ncertain 4\nexpiry 9\npassed-over 3\ngained 2\ntold since-boot\nreckoned 1800000000000\n\
+        testimony uptime 2 7\ntestimony own 5 7\ntestimony promise 3 7\ntestimony half/4/out/for 6 7\n\
+        testimony most/4/in/left 8 7\ntestimony half/4/out/floor 9 7\n";
+    let (folder, clock) = (Folder::new(), second_copy::sealed(&format!("{clock:4000}")));
+    let files = [
+        ("clock", clock.clone()),
+        ("clock.tidewire-copy", clock),
+        ("debts.txt", format!("# {}", second_copy::sealed(&format!("{}\n", debt(1, 2))))),
+        ("debts.mark", String::new()),
+        ("missing.txt", format!("{} outbound\n", "07".repeat(40))),
+        ("unbroadcast.txt", "5 6\n   ".into()),
+        ("diallers.txt", "at:1800000000000 linked\n".into()),
+        ("has-had-peers", String::new()),
+    ];
+    let spares = ["debts.spare", "unbroadcast.spare", "diallers.spare"].map(|name| (name, " ".repeat(64 << 10)));
+    files.into_iter().chain(spares).for_each(|(name, text)| fs::write(folder.file(name), text).unwrap());
+    folder
+}
+
+#[test]
+fn an_old_folder_opens_whole_even_on_a_full_disk() {
+    for is_full in [false, true] {
+        let folder = old_folder();
+        is_full.then(|| folder.fill());
+        folder.run(folder.kept());
+        assert_eq!((folder.kept(), folder.load_at(NOW_MS).has_had_peers), (sample(), true));
+        assert!(
+            fs::read_dir(folder.path()).unwrap().all(|it| it
+                .unwrap()
+                .file_name()
+                .to_string_lossy()
+                .starts_with("state"))
+        );
+    }
+}
+
+#[test]
+fn one_that_can_take_no_record_at_all_shows_that_it_is_out_of_date() {
+    let folder = old_folder();
+    folder.fill();
+    fs::remove_file(folder.file("unbroadcast.spare")).unwrap();
+    folder.run(Saved { debts: [debt(2, 2)].into(), ..sample() });
+    let kept = folder.kept();
+    assert_eq!((&*kept.debts, kept.evidence.told, kept.diallers), (&[Debt::forgotten()][..], Told::BeforeBoot, None));
+}
+
+#[test]
+fn no_change_to_its_debts_goes_unnoticed() {
+    let folder = old_folder();
+    let (path, is_noticed) = (folder.file("debts.txt"), || folder.kept().debts.contains(&Debt::forgotten()));
+    let sound = fs::read(&path).unwrap();
+    small_file::with_each_damage(&path, || assert!(is_noticed()));
+    for length in 0..sound.len() {
+        fs::write(&path, &sound[..length]).unwrap();
+        assert!(is_noticed(), "{length}");
+    }
+    fs::remove_file(&path).unwrap();
+    assert!(is_noticed());
+}
+
+/// W159. Its last run was killed when it had saved the time, and nothing else.
+#[test]
+fn it_went_down_no_later_than_the_time_at_which_its_list_of_diallers_was_true() {
+    let folder = old_folder();
+    fs::write(folder.file("diallers.txt"), "at:1799999700000 linked\n").unwrap();
+    assert_eq!((folder.kept().went_down_ms, folder.kept().diallers), (Some(NOW_MS - 300_000), sample().diallers));
+}

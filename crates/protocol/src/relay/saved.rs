@@ -1,0 +1,47 @@
+//! What one run leaves for the next, beside its pool and its address book.
+
+use std::sync::Arc;
+
+use super::Relay;
+use crate::{Debt, Diallers, Evidence, NamedId, Pool, Stray};
+
+/// All that the protocol keeps across a restart, as of one moment. The default is that of a new node. It is cheap to clone.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Saved {
+    /// The latest time that the node had reason to believe. A driver that can measure the downtime adds that.
+    pub time_ms: Option<u64>,
+    /// The same, but never with the downtime.
+    pub went_down_ms: Option<u64>,
+    /// What else it knew of the time.
+    pub evidence: Evidence,
+    /// What peers had shown and not sent.
+    pub debts: Arc<[Debt]>,
+    /// The IDs that peers had named and not sent.
+    pub names: Arc<[NamedId]>,
+    /// The submissions that no peer had confirmed.
+    pub strays: Arc<[Stray]>,
+    /// Who had dialled it, if it listened.
+    pub diallers: Option<Diallers>,
+    /// What its pseudonyms are made from. Without one, it is drawn from the seed.
+    pub secret: Option<[u8; 32]>,
+    /// The name of its folder, and when that was made by the wall clock. Without them, the folder is new.
+    pub folder: Option<(u64, i64)>,
+}
+
+impl<P: Pool> Relay<P> {
+    /// What to start the next run with. See [`Output::Save`](crate::Output::Save).
+    pub fn saved(&self) -> Saved {
+        let (readiness, now) = (&self.repair.readiness, self.context.now);
+        Saved {
+            time_ms: self.clock.reckoned_ms(),
+            went_down_ms: self.clock.reckoned_ms(),
+            evidence: self.clock.evidence(),
+            debts: readiness.saved_debts(),
+            names: self.holdings.named.saved(),
+            strays: self.recalled.saved(),
+            diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),
+            secret: Some(self.secret),
+            folder: Some(self.folder),
+        }
+    }
+}
