@@ -77,6 +77,8 @@ pub(crate) struct Admission {
     witnessed_until: Instant,
     wary_until: Instant,
     limit: Option<Limit>,
+    /// A load that has never been carried in time must not become usual.
+    is_late_from_the_start: bool,
     /// It changes only with a tick, so that a batch is not torn apart.
     is_shut: bool,
     ticked_at: Instant,
@@ -144,7 +146,7 @@ impl Admission {
     pub fn tick(&mut self, context: &mut Context, links: &Links, signs: Signs) {
         let now = context.now;
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64().min(1.0);
-        self.traffic.tick(now, self.has_limit());
+        self.traffic.tick(now, self.has_limit() || self.is_late_from_the_start);
         let (flood, usual) = (self.traffic.flood(now), self.traffic.usual);
         let is_heavy = flood.max(usual.all) > HEAVY_FROM || self.has_limit();
         // A light flood rises with every batch, and full samples would add a fortieth to it.
@@ -168,6 +170,7 @@ impl Admission {
         let reported =
             Duration::from_millis(middle_third(reports().map(|it| it.delay_ms)).unwrap_or_default()[0].into());
         let delay = if is_starved { reported.max(outbound).max(self.delay_of_own(signs)) } else { reported };
+        self.is_late_from_the_start = self.traffic.is_new() && delay > FIRST_USUAL_DELAY;
         let bearable = self.usual_delay(now, delay) + patience;
         if delay > bearable {
             self.alarmed_until = now + WITNESSED_FOR;
