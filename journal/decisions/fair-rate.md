@@ -16,12 +16,19 @@ We kept its samples and its shared rate, and added two ideas:
 1. **A lag is a time to clear, and not an age.** An age grows by under a second a second however large the surge, and goes on growing after the load has been cut.
 2. **The fair rate comes on top of the usual rate.** A false alarm, such as a heal could raise, then costs a steady load nothing, and service resumes as soon as a surge ends.
 
-## Before and after
+## Results
 
-Simulated, on seeds 1 to 3, with `tidewire-lab sim scenarios/overload-NAME.toml --nodes 24 --outbound 8 --rate 250 --set load.mean_size=1600`. `cpu` also has `--set network.transaction_cost=144`.
-These seeds were used for tuning too. *Used* is what was accepted during the overload, over the nominal capacity. *Before* lacks the same day's changes to the flood and the comparison.
+Simulated, with `tidewire-lab sim scenarios/overload-NAME.toml --nodes 24 --outbound 8 --rate 250 --set load.mean_size=1600`, on seeds 21 to 23. The starts' p99 is also of seeds 24 to 26.
+*Used* is what was accepted during the overload, over the nominal capacity. The old rules were not run beside these.
 
-TABLE
+| `NAME` | p99 | Used | Resumed after |
+|---|---|---|---|
+| `mild-surge`, 1.5 times the capacity | 6.0 to 6.7 s | 85 to 92% | 4 to 7 s |
+| `mild-start` | 4.9 to 7.4 s | 82 to 91% | 3 to 10 s |
+| `fivefold-surge` | 10.6 to 11.7 s | 80 to 87% | 4 to 5 s |
+| `fivefold-start` | 13.2 to 14.0 s, and **16.1 s** once | **76** to 81% | 7 to 9 s |
+| `one-gateway` | 9.4 to 11.2 s | 97 to 105% | 3 s |
+| `small-origins`, without the flags, on seeds 1 and 2 | **26 and 28 s** | | Too late on one |
 
 The next figures are from some commits before the last.
 
@@ -51,8 +58,30 @@ Needless `busy` in `tenfold.toml` fell from up to 2.2% to none, and in `long-pat
 | Measuring the capacity only from nodes that lag, and not in a backlog's tail | Overloads from the start, resumed | 6 to 15 s | 4 to 10 s |
 | A starved node whose clients surge acts on any lateness of its own | Eight starved nodes, p99 | 14 to 18 s | 6 to 12 s |
 
+Joined with [the one walk](one-walk.md), `overload-cpu.toml` broke its limits at 30 nodes and 8 links. A trace showed the flood above the capacity for 6 s after the alarm, and later a second overload, in which one listener fell behind alone.
+Each variant of the first five rows ran on seeds 1 to 5 and 15, and the others on 1 to 11 and 15. Those are also the seeds of the choice.
+
+| Variant | p99 | Runs that broke a limit |
+|---|---|---|
+| The capacity never rises in a backlog's tail | 11.1 to 15.8 s | 2 of 6 |
+| Less patience while the flood is above the usual | 10.9 to 16.9 s | 3 of 6 |
+| Aiming at 88%, and probing half as fast | 11.2 to 13.3 s | None |
+| **Cutting twice as hard for each second of lateness** | 7.4 to 12.1 s | None |
+| That, the first row, and half the savings | 8.2 to 14.9 s | None |
+| The fourth row on twelve seeds, some commits later | 7.6 to 21.9 s | 3 of 12 |
+| **and a peer lags by all the time for which it has been behind,** not half | 7.3 to 16.1 s | 1 of 12 |
+| **and the first row** | 7.5 to 8.6 s, and 14.2 s once | None of 12 |
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A load that is late from its start never becomes usual | `mild-start`, seed 21, p99 | 16.9 s | 7.4 s |
+| A starved node's surge needs receipts that are 0.3 s late, and not just any lateness | 100 nodes that wait 80 ms for a processor, needless `busy` | 1,565 | 0 |
+| In its place: short patience only while the flood is above the usual. Left out | The same | 1,565 | 412 |
+| A node's own pause tells nothing against its uplink | Seed 18794 of the search, needless `busy` | 54% | 0 |
+
 ## Wrong guesses
 
+- **That six seeds were enough.** Cutting twice as hard passed all six, and then broke three of twelve.
 - **That delay alone would do for starved processors.** They accepted 57,000 payments before it showed, where the old rule let in 22,000, and they carry less the more they are offered. So one early rule is back, on the node's own evidence.
 - **That a starved node suffers from sparing its line.** "Keep a starved node from sparing a line that is not its limit" gave 5, 8 and 31 s against 7, 11 and 27 s, and was removed.
 - **That the slowest third stand for the rest.** Delivery is timed to the last node, and one that has fallen behind cannot catch up at a load that the others carry.
@@ -62,7 +91,6 @@ Needless `busy` in `tenfold.toml` fell from up to 2.2% to none, and in `long-pat
 
 - A mild overload takes about 6 s where it mostly took 5, since the lines are kept fuller.
 - Strangers can [slow a rise](../../docs/threat-model.md#what-is-not-defended) for longer than before, if they let their lag fall and rise.
-- `overload-small-origins.toml` took 35 s when last run, against 61 to 66 s, and so breaks its limit. Its flood is light, so nodes that only dial heed reports late.
-- `overload-one-gateway.toml` can miss its 15 s narrowly.
+- `overload-small-origins.toml` took 61 to 66 s under the old rules, and still breaks its limit. Three seconds pass before all 150 origins have shut, and by then they have accepted 13 s of the capacity. Heeding reports under a lighter flood gave 21.5 s, and resumed late.
 - **The uplink's ack clock was not rewritten,** and admission has more code than before. With its guards against cuts, cold links and slow peers, the trial's form would have saved about 100 lines, by reading. The uplink now closes no links while the node has a limit.
 - Two stories are marginal in their timing. `and_does_so_whenever_its_line_turns_thin` fails on 2 of 48 timings even without samples, neither among its own 15. The duplicates in `a_node_that_cannot_read_the_whole_load…` vary from 0 to 94 kB without them, where 120 are allowed.

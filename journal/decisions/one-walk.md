@@ -19,7 +19,21 @@ Behind that lay one flaw in four places. Comparisons, sweeps, glances and the ha
 
 It saved next to no code: 2,136 lines came and 2,208 went. Checks still have a comparison of their own.
 
-RESULTS
+## Behind queues, a flight takes longer
+
+The walk took a flight for 1.5 s everywhere. Among 100 simulated nodes that wait 80 ms for a processor, it made twice the exchanges of the three old walks, to repair half as much.
+
+| Variant, on seed 1 | Splits | Pulls |
+|---|---|---|
+| The old walks | 2,016 | 4,264 |
+| One walk | 7,957 | 4,542 |
+| The newest zone always by slices. Left out | 5,413 | 6,748 |
+| Late arrivals in the newest zone are no noise. Left out | 6,756 | 6,176 |
+| Any gap in a bucket that is gaining may be in flight | 7,744 | 4,236 |
+| and the wait does not come off a claim's timeout | 7,674 | 2,410 |
+| and a peer that had fewer is left to the pass, and proofs yield like passes | 5,121 | 2,624 |
+
+The last three apply only to a peer whose answers queue. Applied to all, the first of them let a pull race the flood after a heal, and two bodies came twice.
 
 ## Options that lost
 
