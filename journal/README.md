@@ -63,12 +63,14 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [unasked-answers](decisions/unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md), [one-record-for-each-peer](decisions/one-record-for-each-peer.md), [where-a-node-runs](decisions/where-a-node-runs.md) | When a node may say that it has caught up |
 | [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
+| [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place settles a debt |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](decisions/asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
 | [digests-and-names](decisions/digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |
 | [trusting-the-clock](decisions/trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [clock-rules](decisions/clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
+| [one-record](decisions/one-record.md) | One checksummed record in place of thirteen files |
 | [small-files](decisions/small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows |
 | [discovery](decisions/discovery.md), [referrals](decisions/referrals.md), [partitions](decisions/partitions.md) | Finding peers, finding the last free slots, and finding peers again |
 
@@ -142,6 +144,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script writes the page of results |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
+| [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |
 | [fleet-real-network](decisions/fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](decisions/fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
