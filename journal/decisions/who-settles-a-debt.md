@@ -15,7 +15,7 @@ Both files argued that no fix was possible, since a clone says all that the orig
 - **A peer at the same address, or with the same pseudonym, only ends the wait.** Once it has been covered, and nothing has come for 30 s, the node is ready. The debt's stamps stay unproven.
 - **A node behind a proxy now gives a place too.** It is one hash of the boot, the path and the proxy, so it has nothing of the machine.
 
-That deleted the rules for uptimes, folders' ages, shared addresses and clones: 170 lines. `Folder` is still sent, since `c1710f9c` goes by it.
+That deleted the rules for uptimes, folders' ages, shared addresses and clones: 200 lines. `Folder` is still sent, since `c1710f9c` goes by it.
 
 | | Guessing | Only proof |
 |---|---|---|
