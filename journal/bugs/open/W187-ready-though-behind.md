@@ -18,5 +18,6 @@ In each, two histories look the same to the node, and in one of them it lacks no
 | All its outbound peers are behind | They are fetching what it lacks too | They are copying its own pool, or say so falsely. Being unready here was tried, and failed eleven stories |
 | Stamps are unproven | The peer that left held one payment more | It had missed a few. No wait can tell, short of expiry |
 
-Each form has a test that is expected to fail: `yet_it_should_not_be_ready_without_that_backlog`, one seed of the oracle, and `nor_without_a_payment_that_hides_in_unproven_stamps`. In 5002177 a node's only outbound peer is capped, and is itself being filled over 5 kB/s, which is the second form.
+Each form has a test in `excuses.rs` that is expected to fail: `yet_it_should_not_be_ready_without_that_backlog`, and the two after it.
+The oracle's seed 5002177 was of the second form. It passes since a node that has only fallen behind takes no last look, which was not aimed at it.
 Seed 915752 passes since the flood's timing changed, with no fix aimed at it. There a peer ended a pull in Done though it had left the bodies out, and the node's own payments met the count. A real node [does not say Done there](../closed/W81-receipt-for-a-body-left-out.md), so that takes a liar, which could as well have shown nothing.

@@ -79,4 +79,4 @@ It does not if **the full node has only dialled in**, and it, the holder or the 
 The full node cannot forward a question, and has not seen the payment, so it says the same in both. To refuse would let any stranger stop every 404 of every listener, for as long as it stays.
 `questions::but_one_that_has_only_dialled_in_stops_no_404` is the second history, and `nor_should_it_be_if_that_peer_has_only_dialled_in` the first, which is expected to fail.
 
-Nothing crosses more than 32 full nodes in a row, which bounds how many nodes one stranger's circuit ties up. And a far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.
+Nothing crosses more than 32 full nodes in a row, so such a row is a partition. That is a chosen limit, which bounds how many nodes one stranger's circuit ties up. And a far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.

@@ -5,7 +5,7 @@
 //!    come, by a pull or by the flood, or is only announced, no answer is fresh until the rest has had time to spread.
 //!    Late stamps never stop coming. So once they have not for a while, and no backlog has come, one more look is *final*: the
 //!    node waits only for what that has shown. It is then no worse off than one that never left.
-//!    A node that only had no room, beside peers that stayed whole, has missed nothing that is new to them, and needs none.
+//!    Nor is one that has only fallen behind, as in a heal, and has been linked all along. That takes no last look.
 //! 2. **The timeout** ends that, and makes the node fit for use. It is the node's and not its peers', so coming back
 //!    under a new key renews nothing. Only a delivery of what is open does.
 
@@ -32,8 +32,8 @@ const QUIET_WAIT_MAX: Duration = Duration::from_secs(6);
 
 pub(super) struct Absence {
     returned_at: Instant,
-    /// The node fell behind for want of room, and all its outbound peers have been whole since.
-    pub is_own_fault: bool,
+    /// Otherwise it has only fallen behind.
+    pub was_away: bool,
     /// No look counts that began before what a pull brought, or what the flood did, has had time to spread.
     pulls_quiet_from: Instant,
     flood_quiet_from: Instant,
@@ -63,11 +63,11 @@ pub(crate) struct Look {
 }
 
 impl Absence {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, was_away: bool) -> Self {
         let times_out_at = now + TIMEOUT;
         Self {
             returned_at: now,
-            is_own_fault: false,
+            was_away,
             pulls_quiet_from: now,
             flood_quiet_from: now,
             covered_at: None,
@@ -110,18 +110,11 @@ impl Absence {
     }
 
     /// `has_claims` says whether something has yet to come that was claimed by some time.
-    pub fn tick(
-        &mut self,
-        now: Instant,
-        is_covered: bool,
-        has_claims: impl Fn(Instant) -> bool,
-        are_peers_whole: bool,
-    ) {
+    pub fn tick(&mut self, now: Instant, is_covered: bool, has_claims: impl Fn(Instant) -> bool) {
         self.restless_since.take_if(|_| now - self.arrived_at > FLOOD_TIME);
         self.has_claims = has_claims(now);
         self.has_old_claims =
             self.has_claims && self.patient_until().is_some_and(|until| has_claims(until - FLOOD_TIME));
-        self.is_own_fault &= are_peers_whole;
         self.covered_at = self.covered_at.or(Some(now)).filter(|_| is_covered);
         self.has_timed_out |= now >= self.pulls_quiet_from.clamp(self.times_out_at, self.times_out_at + GRACE);
     }

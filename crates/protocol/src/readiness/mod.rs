@@ -213,7 +213,7 @@ impl Readiness {
             started_at: now,
             returned_at: now,
             lease_until: now,
-            absence: Some(Absence::new(now)),
+            absence: Some(Absence::new(now, true)),
             paused_at: None,
             has_lagged: false,
             was_full: false,
@@ -253,7 +253,7 @@ impl Readiness {
             self.missed.returned(now);
         }
         if matches!(lapse, Lapse::Behind | Lapse::Absence) {
-            (self.absence, self.absent_until) = (Some(Absence::new(now)), present);
+            (self.absence, self.absent_until) = (Some(Absence::new(now, lapse == Lapse::Absence)), present);
             self.witnesses.values_mut().for_each(|witness| witness.reopen(counts_from, self.end));
             self.end_pause();
         } else {
@@ -449,10 +449,7 @@ impl Readiness {
         let open = self.witnesses.iter().filter(|(_, it)| is_due(it));
         let mut due: Vec<_> = open.map(|(&link, _)| link).collect();
         if let Some(absence) = self.absence.as_ref().filter(|absence| !absence.has_timed_out()) {
-            let is_nearly_over = absence.is_own_fault && self.is_vouched();
-            let is_due = |it: &Witness| {
-                it.is_due(now) || is_nearly_over && it.is_due_at_end(now) || absence.wants_look(now, it.last_look)
-            };
+            let is_due = |it: &Witness| it.is_due(now) || absence.wants_look(now, it.last_look);
             due.extend(self.sync_peers().filter(|(_, it)| is_due(it)).map(|(link, _)| link));
         }
         // While what a peer has shown is still coming, another comparison could not cover it.
@@ -460,6 +457,14 @@ impl Readiness {
         let is_futile = |it: &Witness| (is_fetching || it.lag.has_just_delivered(now)) && it.record.lacks_count(now);
         due.retain(|link| !self.witnesses[link].is_yielding(now) && !is_futile(&self.witnesses[link]));
         due
+    }
+
+    /// The peers with which only a few slices are left open, and those. Mostly they were in flight when the peer answered. They
+    /// agree a moment later, and asking for them alone costs little.
+    pub fn remainders(&mut self, now: Instant) -> impl Iterator<Item = (LinkId, &[SliceRange])> {
+        let is_waiting = self.absence.as_ref().is_some_and(|it| !it.has_timed_out());
+        let open = self.witnesses.iter_mut().take_while(move |_| is_waiting).filter(|(_, it)| !it.is_covered());
+        open.map(move |(&link, it)| (link, it.remainder(now)))
     }
 
     // What others may know.

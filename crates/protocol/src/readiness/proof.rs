@@ -78,9 +78,7 @@ impl Readiness {
         self.caveats.unadmitted_from = holdings.latecomers.as_ref().and_then(Latecomers::first_slice);
         self.review_own_caveat();
         if let Some(lapse) = self.find_lapse(now, holdings, signs) {
-            let is_own_fault = lapse == Lapse::Behind && self.was_full;
             self.lapse(now, self.present, lapse);
-            self.absence.iter_mut().for_each(|absence| absence.is_own_fault |= is_own_fault);
         }
         if self.is_whole() && !self.debts.has_any_met() && self.witnesses.values().all(|it| it.unproven.is_none()) {
             self.prover = Prover::default();
@@ -168,10 +166,9 @@ impl Readiness {
         let is_covered = is_proven && self.debts.is_empty(now) && self.sync_peers().all(|(_, it)| it.is_covered());
         let sync_peers = Vec::from_iter(self.sync_peers().map(|(link, _)| link));
         let has_claims = |made_by| sync_peers.iter().any(|&link| (signs.has_claims)(link, made_by));
-        let are_peers_whole = self.are_outbound_whole();
-        self.absence.iter_mut().for_each(|absence| absence.tick(now, is_covered, has_claims, are_peers_whole));
+        self.absence.iter_mut().for_each(|absence| absence.tick(now, is_covered, has_claims));
         let Some(absence) = &self.absence else { return };
-        let is_fresh = |witness: &Witness| absence.is_own_fault || absence.is_fresh(now, witness.last_look);
+        let is_fresh = |witness: &Witness| !absence.was_away || absence.is_fresh(now, witness.last_look);
         let is_final = |(link, it): (LinkId, &Witness)| {
             absence.is_final(it.last_look)
                 && !(signs.has_claims)(link, it.last_look.ended_at)

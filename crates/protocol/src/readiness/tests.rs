@@ -277,7 +277,7 @@ fn a_dialler_settles_a_debt_under_a_new_key_only_from_the_same_place() {
 }
 
 #[test]
-fn a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted() {
+fn falling_behind_needs_no_last_look() {
     for (room, doubt) in [(Room::Full, 0), (Room::Full, 1), (Room::Plenty, 0)] {
         let mut node = Node::covering(&[ALICE, BOB]);
         node.look(at(0), at(0), &[ALICE, BOB], true);
@@ -291,7 +291,7 @@ fn a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted() {
         assert!(!node.is_ready(at(4), &[]));
         node.readiness.doubted(at(5), BOB, 0);
         [ALICE, BOB].into_iter().for_each(|link| node.cover(at(5), link));
-        assert_eq!(node.is_ready(at(5), &[]), room == Room::Full && doubt == 0);
+        assert!(node.is_ready(at(5), &[]));
     }
 }
 

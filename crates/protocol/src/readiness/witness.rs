@@ -19,16 +19,16 @@ use super::unproven::Unproven;
 use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::types::range::FLOOD_TIME;
-use crate::wire::{Fingerprint, SliceFingerprint};
+use crate::wire::{Fingerprint, Query, SliceFingerprint};
 use crate::{Instant, Pool, Salt, SliceRange};
 
 /// The doubt of a node with something open. It is also the longest chain of nodes that can wait for one holder.
 pub(super) const DOUBT_MAX: u8 = 6;
 /// What a link starts with. It neither vouches nor holds anyone up.
 const DOUBT_UNSAID: u8 = 1;
-/// Between two comparisons, after an absence and after a pause.
+/// Between two comparisons, after an absence, and after a pause or of only a few slices.
 const INTERVAL: Duration = Duration::from_secs(1);
-const INTERVAL_AFTER_PAUSE: Duration = Duration::from_millis(200);
+const SHORT_INTERVAL: Duration = Duration::from_millis(200);
 /// Comparisons would crowd out the very backlog that fills a thin line. So for each moment that an echo has queued beyond
 /// the first, the next waits so many times as long.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(500);
@@ -64,6 +64,7 @@ pub(super) struct Witness {
     /// It lacks so much that no count could show a backlog of its own, and has just sent what may be the first of one.
     pub hiding_until: Option<Instant>,
     probed_at: Option<Instant>,
+    revisited_at: Instant,
     /// When it last left a claim unmet, if it has since it was last compared with.
     fell_short_at: Option<Instant>,
     yields_for: Duration,
@@ -303,13 +304,19 @@ impl Witness {
         self.open.awaits_question(now) && self.has_rested(now, INTERVAL)
     }
 
-    /// The same once the backlog has come, and only the proof is lacking.
-    pub fn is_due_at_end(&self, now: Instant) -> bool {
-        self.open.awaits_question(now) && self.has_rested(now, INTERVAL_AFTER_PAUSE)
+    /// The last few slices that are open, if it is time to ask for just those.
+    pub fn remainder(&mut self, now: Instant) -> &[SliceRange] {
+        let has_rested = self.probed_at.is_some_and(|at| now - at.max(self.revisited_at) >= SHORT_INTERVAL);
+        let is_prompt = self.fell_short_at.is_none() && !self.is_yielding(now) && !self.record.is_overdue(now);
+        if !has_rested || !is_prompt || self.open.ranges.iter().map(|it| it.width()).sum::<u64>() > Query::SLICES_MAX {
+            return &[];
+        }
+        self.revisited_at = now;
+        &self.open.ranges
     }
 
     pub fn is_due_for_pause(&self, now: Instant) -> bool {
-        self.open_since_pause.awaits_question(now) && self.has_rested(now, INTERVAL_AFTER_PAUSE)
+        self.open_since_pause.awaits_question(now) && self.has_rested(now, SHORT_INTERVAL)
     }
 
     /// An inbound peer is not probed otherwise, so nothing would show that its queue has gone.

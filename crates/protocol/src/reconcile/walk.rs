@@ -100,6 +100,15 @@ impl Reconciler {
         }
     }
 
+    /// Asks again for these few slices, unless other parts are waiting for their turn.
+    pub fn revisit(&mut self, ranges: &[SliceRange]) {
+        if self.split.is_none() && self.pending.is_empty() {
+            for &range in ranges {
+                self.pending.keep(Part::new(Query { range, method: Method::Sum }, Kind::Extra));
+            }
+        }
+    }
+
     fn begin_pass(&mut self, scope: Scope, began_at: Instant) {
         self.abandon();
         self.pacing.begin(began_at);

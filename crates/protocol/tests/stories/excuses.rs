@@ -155,6 +155,18 @@ fn yet_it_should_not_be_ready_without_that_backlog() {
     assert!(!network.is_ready(3) || network.holds_all(3, &hers), "it is ready");
 }
 
+/// W187 too. Carol's only peer is waiting for Alice's payments.
+#[test]
+#[should_panic(expected = "it is ready")]
+fn nor_without_what_all_its_outbound_peers_are_waiting_for() {
+    let mut network = Network::line(3);
+    network.intercept(ALICE, crate::interceptors::withhold_bodies);
+    let hers = network.load(&[ALICE], 10, seconds(1));
+    network.run_for(seconds(15));
+    network.assert_undenied(CAROL, &hers);
+    assert!(!network.is_ready(CAROL) || network.holds_all(CAROL, &hers), "it is ready");
+}
+
 /// W187 too.
 #[test]
 #[should_panic(expected = "it is ready")]

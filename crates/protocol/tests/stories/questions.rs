@@ -231,12 +231,22 @@ fn dialled_by_an_older_full_node() -> Network {
     network
 }
 
-/// Any stranger can say what he does.
+/// Any stranger can say what he does, which is the same whether or not Alice holds a payment.
 #[test]
 fn but_one_that_has_only_dialled_in_stops_no_404() {
-    let mut network = dialled_by_an_older_full_node();
-    network.run_for(seconds(11));
-    assert!(network.gives_404(3));
+    use Message::{Announce, Bodies, Caveat, Doubt, Offer, Sources, Unfed, Unread};
+    let [without, with] = [0, 1].map(|payments| {
+        let mut network = dialled_by_an_older_full_node();
+        let said = network.overhear(BOB, |to, it| {
+            let is_of_payments = matches!(it, Announce(_) | Bodies { .. } | Offer(_));
+            to == 3 && (is_of_payments || matches!(it, Caveat(_) | Doubt(_) | Sources(_) | Unfed(_) | Unread(_)))
+        });
+        network.load(&[ALICE], 1, seconds(payments));
+        network.run_for(seconds(11 - payments));
+        assert!(payments > 0 || network.gives_404(3));
+        said.take()
+    });
+    assert_eq!(without, with);
 }
 
 /// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`. The node reads the same as in the last story.

@@ -120,9 +120,7 @@ fn its_lie_should_not_outlast_it_by_minutes() {
     assert!(network.is_whole(ALICE), "she gives no 404");
 }
 
-/// T68.
-#[test]
-fn nor_does_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {
+fn beside_a_liar_that_has_delivered_one_old_payment() -> Network {
     let mut network = Network::new(&[&[], &[ALICE, CAROL, 3], &[], &[]], |_, _| {});
     network.load(&[CAROL], 10, seconds(2));
     network.restart(BOB);
@@ -132,7 +130,20 @@ fn nor_does_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_i
     network.lie(ALICE, 1);
     network.run_for(seconds(120));
     assert!(network.holds(BOB, &old) && network.is_ready(BOB), "she keeps him out of service");
-    assert!(network.gives_404(BOB), "he gives no 404");
+    network
+}
+
+#[test]
+fn nor_does_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays() {
+    assert!(beside_a_liar_that_has_delivered_one_old_payment().gives_404(BOB), "he gives no 404");
+}
+
+/// A known issue: `journal/bugs/open/T68-one-liar-of-two.md`.
+#[test]
+#[should_panic(expected = "he gives no digest")]
+fn nor_should_it_stop_digests() {
+    let answer = beside_a_liar_that_has_delivered_one_old_payment().await_answer(BOB, Question::Digest(0..u64::MAX));
+    assert_eq!(answer, Answer::Denied, "he gives no digest");
 }
 
 #[test]
