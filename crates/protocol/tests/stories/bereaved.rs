@@ -65,7 +65,7 @@ fn bereave(network: &mut Network, seed: u64, after: Duration, prepare: impl FnOn
 fn assert_nothing_is_left_unproven(seed: u64, features: Features) {
     let mut network = Network::mesh(LISTENERS, |_, config| config.features = features);
     let newcomer = bereave(&mut network, seed, milliseconds(300 + seed % 40 * 300), |_| {});
-    let is_sure = network.is_whole(newcomer) && network.status(newcomer).unproven_ms.is_empty();
+    let is_sure = !network.is_partial(newcomer);
     assert!(is_sure, "it refuses though nothing is missing: seed {seed}");
     let absent = [network.transaction()];
     assert!(network.denies(newcomer, &absent));
@@ -93,7 +93,7 @@ fn is_sure_after_restart(after_ms: u64) -> bool {
     network.restart(ALICE);
     network.cut_off([ALICE]);
     wallets.pay(&mut network, seconds(40));
-    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+    !network.is_partial(node)
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn listener() -> Config {
 }
 
 fn has_all_proven(network: &Network, node: usize) -> bool {
-    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+    !network.is_partial(node)
 }
 
 fn of_everything() -> Message {

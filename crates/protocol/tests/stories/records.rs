@@ -6,7 +6,7 @@ use tidewire_protocol::{Config, Input, Message, Policy, Room, SliceRange};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce, never_pull};
-use crate::network::{Network, ONE_WAY, address_of};
+use crate::network::{Answer, Network, ONE_WAY, Question, address_of};
 use crate::*;
 
 #[track_caller]
@@ -22,7 +22,7 @@ fn run_undenied(network: &mut Network, nodes: &[usize], accepted: &[Transaction]
 #[track_caller]
 fn assert_all_is_well(network: &Network, nodes: &[usize], accepted: &[Transaction]) {
     network.assert_everywhere(accepted);
-    assert!(nodes.iter().all(|&node| network.is_whole(node) && network.status(node).unproven_ms.is_empty()));
+    assert!(nodes.iter().all(|&node| !network.is_partial(node)));
 }
 
 /// As a node does whose uplink is too thin.
@@ -88,7 +88,7 @@ fn claimed_by_newcomers(count: usize, stay: Duration, prepare: impl Fn(&mut Netw
 
 /// A known issue: `journal/bugs/open/T72-one-word-of-a-stranger.md`.
 #[test]
-#[should_panic(expected = "network.is_whole(node)")]
+#[should_panic(expected = "!network.is_partial(node)")]
 fn strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole() {
     for (count, stay) in [(1, milliseconds(400)), (1, seconds(4)), (3, seconds(9))] {
         assert_all_is_well(&claimed_by_newcomers(count, stay, |_, _| {}), &[ALICE, BOB], &[]);
@@ -179,7 +179,7 @@ fn a_listener_is_not_ready_while_most_of_its_peers_deliver_a_backlog() {
     network.run_for(seconds(10));
     for _ in 0..100 {
         network.run_for(milliseconds(100));
-        assert!(!network.holds_all(ALICE, &theirs) && !network.status(ALICE).caught_up);
+        assert!(!network.holds_all(ALICE, &theirs) && !network.is_ready(ALICE));
     }
 }
 
@@ -480,12 +480,12 @@ fn a_slow_handshake_does_not_lengthen_the_lease() {
     network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
     network.run_for(seconds(1));
     network.path(ALICE, BOB).one_way = ONE_WAY / 50;
-    while !network.status(BOB).caught_up {
+    while !network.is_ready(BOB) {
         network.run_for(milliseconds(10));
     }
     network.cut_off([ALICE]);
     network.run_for(seconds(3));
-    assert!(!network.status(BOB).caught_up);
+    assert!(!network.is_ready(BOB));
 }
 
 /// Bob, who is one of three that dial Alice, has a child whose parent he withholds.

@@ -58,7 +58,7 @@ fn what_it_differs_in_is_not_denied_while_it_is_slow_to_say_how() {
     link_withholding(&mut network, is_answer_to_a_split);
     network.run_for(seconds(3));
     run_without_404(&mut network, CAROL, &hers, 6);
-    assert!(network.status(CAROL).caught_up);
+    assert!(network.is_ready(CAROL));
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn nor_while_it_restarts_and_no_longer_than_it_takes_to_answer_then() {
     network.heal();
     network.introduce(CAROL, ALICE);
     run_without_404(&mut network, CAROL, &hers, 12);
-    assert!(network.holds_all(CAROL, &hers) && network.status(CAROL).unproven_ms.is_empty());
+    assert!(network.holds_all(CAROL, &hers) && !network.is_partial(CAROL));
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn one_that_has_only_differed_and_is_gone_for_good_leaves_no_debt() {
     network.restart(ALICE);
     network.cut_off([ALICE]);
     network.run_for(seconds(31));
-    assert!(network.is_whole(CAROL) && network.status(CAROL).unproven_ms.is_empty());
+    assert!(!network.is_partial(CAROL));
 }
 
 #[test]

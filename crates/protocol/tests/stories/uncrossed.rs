@@ -16,7 +16,7 @@ const ERIN: usize = 4;
 const BESIDE_A_WHOLE_PEER: &[&[usize]] = &[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB]];
 
 fn denies_all(network: &Network, node: usize) -> bool {
-    network.is_whole(node) && network.status(node).unproven_ms.is_empty()
+    !network.is_partial(node)
 }
 
 #[test]

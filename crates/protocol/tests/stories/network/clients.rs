@@ -122,6 +122,11 @@ impl Network {
         is_ready(&self.status(node))
     }
 
+    /// What its status and its heartbeats say.
+    pub fn is_partial(&self, node: usize) -> bool {
+        is_partial(&self.status(node))
+    }
+
     /// Asks, and goes on. See [`answer`](Self::answer).
     pub fn ask(&mut self, node: usize, question: Question) -> Ticket {
         let is_open = question.is_open(&self.status(node));
@@ -198,7 +203,7 @@ impl Network {
         ids.sort_unstable_by_key(|id| (id.slice(), *id));
         for form in self.clients.forms.clone() {
             if form == Form::Status {
-                let denied = ids.iter().filter(|_| is_whole(&status, 0..u64::MAX) && status.missing == 0);
+                let denied = ids.iter().filter(|_| !is_partial(&status));
                 denied.for_each(|&id| self.note_denial(Denial { node, id, form, asked_at: self.now }, forbidden_at));
                 continue;
             }
@@ -295,6 +300,10 @@ impl Drop for Network {
 /// What `/readyz` says of catching up.
 pub fn is_ready(status: &Status) -> bool {
     status.caught_up && !status.is_behind
+}
+
+fn is_partial(status: &Status) -> bool {
+    !is_whole(status, 0..u64::MAX) || status.missing > 0
 }
 
 fn is_whole(status: &Status, stamps: Range<u64>) -> bool {

@@ -21,7 +21,7 @@ fn assert_nothing_stays_unproven(new_network: impl Fn() -> Network) {
         let mut network = retired_after_a_cut(new_network(), milliseconds(gap_ms));
         network.run_for(seconds(40));
         for node in [BOB, CAROL] {
-            assert!(network.status(node).unproven_ms.is_empty(), "node {node} refuses, after a gap of {gap_ms} ms");
+            assert!(!network.is_partial(node), "node {node} refuses, after a gap of {gap_ms} ms");
         }
     }
 }

@@ -21,5 +21,5 @@ fn nobody_denies_on_its_word_what_it_has_left_out() {
     }
     network.restart(BOB);
     run_without_404(&mut network, CAROL, &payment, 20);
-    assert!(network.holds(CAROL, &payment[0]) && network.status(CAROL).unproven_ms.is_empty());
+    assert!(network.holds(CAROL, &payment[0]) && !network.is_partial(CAROL));
 }
