@@ -153,9 +153,7 @@ impl Readiness {
         for (weight, theirs) in
             it.differences.unproven().filter(|&(weight, _)| owes_all || least.is_some_and(|it| weight >= it))
         {
-            if owes_all || weight > Weight::Any || it.is_outbound() { &mut lasting } else { &mut lapsing }
-                .unproven
-                .push(theirs);
+            if owes_all || weight > Weight::Any { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
         }
         // A catch-up has the peer's fingerprints to go by, unless it has had none.
         if !is_open || lasting.unproven.is_empty() {
