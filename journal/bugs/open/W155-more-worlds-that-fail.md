@@ -92,4 +92,8 @@ In one history it was merely behind, which is how every newcomer looks. In the o
 and then answers. To refuse until expiry would let each listener that dies in its catch-up stop its diallers' digests for two hours.
 If the peer had said that it was stopping, and its answers were prompt, the wait is 2.5 s.
 
+**That was tried,** in the commit "Try keeping every difference of a departed outbound peer until expiry". The story passes, and the oracle saw no cost in 1,000 worlds. But real nodes did.
+Among 30 at 600 tx/s, of which one crashed, restarted or left every 6 s for 270 s, healthy ones refused 39% of digests, against 9%. At the end 15 nodes were refusing, against 2. That is one run of each, with no wrong answer in either.
+`slow_peers::one_that_has_only_differed_and_is_gone_for_good_leaves_no_debt` fails with it too. So it was undone.
+
 Seed 7200864 was found later. A glance at the newest stamps dropped the older buckets of its answer unread. Glances are gone, and it passes.
