@@ -16,7 +16,7 @@ LAYERS = [
     {"links", "holdings", "uploads"},
     {"intake", "admission", "denial"},
     {"flood", "reconcile", "pull"},
-    {"readiness"},
+    {"readiness", "check"},
     {"repair"},
     {"relay"},
     {"memory_pool"},

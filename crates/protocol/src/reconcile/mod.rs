@@ -90,3 +90,12 @@ pub(crate) struct View<'a, P> {
     /// Whether a range is being copied from the peer as a whole, and needs no walk meanwhile.
     pub is_streaming: &'a dyn Fn(SliceRange) -> bool,
 }
+
+/// The two pools that an answer compares.
+pub(crate) struct Pair<'a, P> {
+    pub now: Instant,
+    pub holdings: &'a mut Holdings<P>,
+    pub link: LinkId,
+    pub peer: &'a Peer,
+    pub zones: Zones,
+}

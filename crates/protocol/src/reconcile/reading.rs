@@ -4,7 +4,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::pacing::BACKLOG_FROM;
-use super::{Scope, View};
+use super::{Pair, Scope};
 use crate::context::Violation;
 use crate::context::work::price;
 use crate::holdings::{self, Busy};
@@ -103,9 +103,9 @@ impl Findings {
     }
 
     /// Adds the answer to one query. It is unreadable if it was refused, or could not be compared.
-    pub(super) fn read(
+    pub fn read(
         &mut self,
-        view: &mut View<impl Pool>,
+        pair: &mut Pair<impl Pool>,
         query: Query,
         answer: Parts,
     ) -> Result<Result<(), Unreadable>, Violation> {
@@ -117,14 +117,14 @@ impl Findings {
                 Ok(())
             }
             Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
-                query.range.slices().zip(slices).try_for_each(|(slice, theirs)| self.read_slice(view, slice, theirs))
+                query.range.slices().zip(slices).try_for_each(|(slice, theirs)| self.read_slice(pair, slice, theirs))
             }
             Parts::Ranges(ranges) if is_wide(ranges.len()) => {
-                self.read_ranges(view, query, ranges.into_iter().map(|it| (it, Parity::default())));
+                self.read_ranges(pair, query, ranges.into_iter().map(|it| (it, Parity::default())));
                 Ok(())
             }
             Parts::Busy(ranges) if is_wide(ranges.len()) && query.method == Method::Sum => {
-                self.read_ranges(view, query, ranges.into_iter());
+                self.read_ranges(pair, query, ranges.into_iter());
                 Ok(())
             }
             _ => return Err(UNFITTING),
@@ -144,7 +144,7 @@ impl Findings {
 
     fn read_ranges(
         &mut self,
-        View { holdings, peer, .. }: &mut View<impl Pool>,
+        Pair { holdings, peer, .. }: &mut Pair<impl Pool>,
         whole: Query,
         answers: impl Iterator<Item = (Fingerprint, Parity)>,
     ) {
@@ -169,7 +169,7 @@ impl Findings {
 
     fn read_slice(
         &mut self,
-        View { context, holdings, link, peer, zones, .. }: &mut View<impl Pool>,
+        Pair { now, holdings, link, peer, zones }: &mut Pair<impl Pool>,
         slice: Slice,
         mut theirs: SliceFingerprint,
     ) -> Result<(), Unreadable> {
@@ -192,7 +192,7 @@ impl Findings {
         self.settle(range, (is_covered, is_confirmed));
         if !is_covered {
             // A peer flags nothing in its own flood's slices. If those are not the node's, pulls would race the flood there.
-            let present = peer.clock_at(context.now).map(live_at).filter(|it| it.within(zones.live()).width() == 0);
+            let present = peer.clock_at(*now).map(live_at).filter(|it| it.within(zones.live()).width() == 0);
             theirs.is_in_flight |= present.is_some_and(|it| it.contains(slice));
             self.slices.push(Shown { slice, theirs, ours: ours.whole.count, is_sure, is_owed: false });
         }

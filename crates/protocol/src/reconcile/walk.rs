@@ -8,7 +8,7 @@ use tidewire_transaction::Slice;
 use super::pacing::Pacing;
 use super::pending::{Kind, Part, Pending};
 use super::reading::{Difference, UNFITTING};
-use super::{Findings, Look, Scope, View, handover};
+use super::{Findings, Look, Pair, Scope, View, handover};
 use crate::context::Violation;
 use crate::holdings::Busy;
 use crate::measure::weight;
@@ -217,7 +217,8 @@ impl Reconciler {
             let is_free = answer == Parts::Same || is_echo && part.query.is_narrow();
             let answer = if is_free || view.work.allows(link, now) { answer } else { Parts::Refused };
             view.holdings.limit_work(view.work.budget(link, now).filter(|_| !is_echo));
-            let (before, read) = (findings.slices.len(), findings.read(view, part.query, answer));
+            let pair = &mut Pair { now, holdings: view.holdings, link, peer: view.peer, zones: view.zones };
+            let (before, read) = (findings.slices.len(), findings.read(pair, part.query, answer));
             view.work.charge(link, now, view.holdings.take_work());
             let (is_read, slices) = (read?.is_ok(), &mut findings.slices[before..]);
             kinds.resize(findings.ranges.len(), if part.kind == Kind::Extra { Kind::Extra } else { Kind::Owed });

@@ -1,10 +1,10 @@
-//! Hands questions about ranges to the repair, and its findings to the driver.
+//! Hands questions about ranges to the repair.
 
 use super::Relay;
 use crate::context::Violation;
 use crate::repair::Parties;
 use crate::wire::Check;
-use crate::{Finding, LinkId, Output, Pool};
+use crate::{LinkId, Pool};
 
 /// The bytes for an answer while the uplink is too thin for comparisons: enough for a few names.
 const THIN_ROOM: usize = 256;
@@ -20,17 +20,17 @@ impl<P: Pool> Relay<P> {
     }
 
     /// A range is compared once peers have said that they are sure of it.
-    pub(super) fn report_checks(&mut self) {
+    pub(super) fn pass_on_reads(&mut self) {
         let vouched = self.denial.take_vouched();
         if !vouched.is_empty() {
             let parties =
                 &mut Parties { context: &mut self.context, links: &mut self.links, holdings: &mut self.holdings };
-            self.repair.check(parties, vouched);
+            self.repair.with_checks(parties, |checks, node| checks.begin(node, vouched));
         }
-        self.repair.take_awaited().into_iter().for_each(|(link, id)| self.denial.fetch(self.context.now, link, id));
-        for (ticket, is_clear) in self.repair.take_checked() {
-            let finding = if is_clear { Finding::Absent } else { Finding::Unknown };
-            self.context.output(Output::Found { ticket, finding });
-        }
+        self.repair
+            .checks
+            .take_awaited()
+            .into_iter()
+            .for_each(|(link, id)| self.denial.fetch(self.context.now, link, id));
     }
 }

@@ -11,12 +11,12 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::pause::Pause;
-use super::pulls::{self, Pulls};
-use super::sketcher::Sketcher;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::holdings::sketcher::Sketcher;
 use crate::links::Peer;
 use crate::measure::TokenBucket;
+use crate::pull::pulls::{self, Pulls};
 use crate::types::link_map::LinkMap;
 use crate::types::range::FLIGHT_TIME;
 use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
@@ -55,7 +55,7 @@ pub(super) struct Naming {
 #[derive(Default)]
 struct Namer {
     /// Two listeners may have a link each way.
-    key: Option<NodeKey>,
+    key: NodeKey,
     linked_at: Option<Slice>,
     delivered_at: Option<Instant>,
     /// When each claim is to be named.
@@ -84,7 +84,7 @@ impl Naming {
         Self { peers: LinkMap::default(), rations: RATIONS.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)) }
     }
 
-    pub fn link_up(&mut self, link: LinkId, key: Option<NodeKey>, present: Slice) {
+    pub fn link_up(&mut self, link: LinkId, key: NodeKey, present: Slice) {
         self.peers.insert(link, Namer { key, linked_at: Some(present), ..Namer::default() });
     }
 

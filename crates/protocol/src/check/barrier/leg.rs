@@ -1,6 +1,6 @@
 //! One peer's part in a round: the stamps in which it may still hold something that the node lacks.
 //!
-//! A range closes only on [evidence](crate::repair::cover), on an explained [parity](super::parity), or once the peer has named
+//! A range closes only once an answer has [covered](Findings::covered) it, on an explained [parity](super::parity), or once the peer has named
 //! all that the node lacks there. Pools only grow, so a later answer covers what the peer held when the round began.
 
 use std::collections::BTreeMap;
@@ -8,10 +8,11 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::parity::{Residues, Verifier};
+use crate::context::Violation;
 use crate::holdings::Holdings;
-use crate::repair::cover::{Evidence, touches};
-use crate::wire::{Method, Parts, Query};
-use crate::{Instant, Pool, Salt, SliceRange};
+use crate::reconcile::{Findings, Pair};
+use crate::wire::{Features, Method, Parts, Query};
+use crate::{Instant, Pool, SliceRange};
 
 /// For so long a parity waits for what was in flight. Then the range is split like any other.
 pub(super) const PARITY_WAIT: Duration = Duration::from_millis(1500);
@@ -96,7 +97,7 @@ impl Leg {
         let (mut parts, is_wanted) = (0, matches!(self.parity, Parity::Wanted(_)) || !self.open.is_empty());
         let queries = self.open.iter().map(|(&range, &method)| Query { range, method }).take(BATCH_MAX);
         let fitting = queries.take_while(|&query| {
-            parts += parts_of(query).len();
+            parts += query.answers();
             parts <= Parts::ALL_MAX / 4
         });
         let may_ask = now >= self.paused_until && self.open.len() + self.unnamed.len() <= OPEN_MAX;
@@ -129,43 +130,32 @@ impl Leg {
         }
     }
 
-    /// Takes the answer to one query. Returns the slices that differ, which are to be named if the peer `can_name` IDs.
-    pub fn read(
-        &mut self,
-        now: Instant,
-        (holdings, salt): (&mut Holdings<impl Pool>, &Salt),
-        (query, answer): (Query, &Parts),
-        can_name: bool,
-    ) -> Vec<Slice> {
-        let counts: Vec<u64> = match answer {
-            Parts::Slices(slices) if query.is_narrow() => slices.iter().map(|it| it.whole.count).collect(),
-            Parts::Ranges(ranges) if !query.is_narrow() => ranges.iter().map(|it| it.count).collect(),
-            Parts::Same => vec![0; parts_of(query).len()],
-            _ => Vec::new(),
-        };
-        if counts.len() != parts_of(query).len() {
-            return Vec::new();
+    /// Takes the answer to one query. Returns the slices that differ, which are to be named if the peer can name IDs.
+    pub fn read(&mut self, pair: &mut Pair<impl Pool>, query: Query, answer: Parts) -> Result<Vec<Slice>, Violation> {
+        let mut found = Findings::default();
+        if found.read(pair, query, answer)?.is_err() {
+            return Ok(Vec::new());
         }
         self.open.remove(&query.range);
-        let Evidence { covered, lacking, .. } =
-            Evidence::of(holdings, salt, &[query.range], [(query, answer)].into_iter());
-        let mut slices = Vec::new();
-        for (range, theirs) in parts_of(query).into_iter().zip(counts).filter(|it| !touches(&covered, it.0)) {
-            let ours = holdings.count(range);
-            if theirs > ours || lacking.iter().any(|it| it.0 == range) {
-                self.shown.entry(range).or_insert(theirs.max(ours + 1));
+        for it in found.ranges.iter().filter(|it| it.theirs.count > 0) {
+            if it.is_surplus() {
+                self.shown.entry(it.query.range).or_insert(it.theirs.count);
             }
-            if query.is_narrow() && can_name {
-                self.unnamed.insert(range.start, theirs);
+            self.open.insert(it.query.range, query.method);
+        }
+        for it in &found.slices {
+            let (range, theirs) = (SliceRange::of_slice(it.slice), it.theirs.whole.count);
+            if it.is_sure {
+                self.shown.entry(range).or_insert(theirs.max(it.ours + 1));
+            }
+            if pair.peer.features.has(Features::CHECK) {
+                self.unnamed.insert(it.slice, theirs);
             } else {
                 self.open.insert(range, query.method);
+                self.paused_until = pair.now + RETRY_PAUSE;
             }
-            slices.extend(query.is_narrow().then_some(range.start));
         }
-        if !slices.is_empty() && !can_name {
-            self.paused_until = now + RETRY_PAUSE;
-        }
-        slices
+        Ok(found.slices.iter().map(|it| it.slice).collect())
     }
 
     /// The peer has named all that the node lacks in a slice.
@@ -177,8 +167,4 @@ impl Leg {
     pub fn unnamed(&self) -> impl Iterator<Item = (Slice, u64)> {
         self.unnamed.iter().map(|(&slice, &count)| (slice, count))
     }
-}
-
-pub(in crate::repair) fn parts_of(query: Query) -> Vec<SliceRange> {
-    if query.is_narrow() { query.range.slices().map(SliceRange::of_slice).collect() } else { query.parts().collect() }
 }

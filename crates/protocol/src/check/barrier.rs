@@ -18,13 +18,14 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::pause::Pause;
-use super::pulls;
+use super::{Node, Standing};
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
-use crate::links::{Links, Peer};
+use crate::links::Peer;
+use crate::pull::pulls;
+use crate::reconcile::Pair;
 use crate::wire::{Check, Describe, Described, Features, ParityQuery, Parts, Query};
-use crate::{Instant, Key, LinkId, Message, Pool, SliceRange, Ticket};
-pub(super) use leg::parts_of;
+use crate::{Finding, Instant, Key, LinkId, Message, Output, Pool, SliceRange, Ticket};
 use leg::{Leg, PARITY_WAIT, Parity};
 pub(super) use parity::parities;
 use parity::{ARRIVALS_PER_GROUP, Verifier};
@@ -63,10 +64,6 @@ pub(super) struct Barrier {
     pauses: BTreeMap<LinkId, Pause>,
     /// Since when each peer that has to finish has not.
     held_up_since: BTreeMap<LinkId, Instant>,
-    /// The reads that are decided, each with whether it may go ahead.
-    pub decided: Vec<(Ticket, bool)>,
-    /// What a read waits for among the stamps that pulls leave to the flood, each with the peer that has named it.
-    pub awaited: Vec<(LinkId, TransactionId)>,
 }
 
 type Reads = BTreeMap<SliceRange, Vec<Ticket>>;
@@ -91,21 +88,12 @@ struct Question {
     splits_ahead: Option<usize>,
 }
 
-/// What the rest of the repair knows of a link.
-pub(super) trait Standing {
-    /// Its peer says that it is catching up, or full.
-    fn is_behind(&self, link: LinkId) -> bool;
-    /// The node has nothing to go by but a full peer and its sources, and this is one of them.
-    fn is_part_of_bypass(&self, link: LinkId) -> bool;
-    fn open_splits(&self, link: LinkId) -> usize;
-}
-
 impl Barrier {
     /// A client wants to be told all that exists with these stamps.
-    pub fn ask(&mut self, now: Instant, holdings: &Holdings<impl Pool>, ticket: Ticket, stamps: SliceRange) {
+    pub fn ask(&mut self, context: &mut Context, holdings: &Holdings<impl Pool>, ticket: Ticket, stamps: SliceRange) {
         let alive = stamps.within(holdings.span());
-        if self.queued_count >= QUEUED_MAX || holdings.named.has_overdue(now, alive) {
-            return self.decided.push((ticket, false));
+        if self.queued_count >= QUEUED_MAX || holdings.named.has_overdue(context.now, alive) {
+            return context.output(Output::Found { ticket, finding: Finding::Unknown });
         }
         self.queued.entry(stamps).or_default().push(ticket);
         self.queued_count += 1;
@@ -134,20 +122,14 @@ impl Barrier {
         self.round.is_none() && self.queued.is_empty()
     }
 
-    /// Ends a round that is over, begins one that is due, and sends what the legs have to ask. `live` is the flood's slices.
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        (links, standing): (&Links, &impl Standing),
-        holdings: &mut Holdings<impl Pool>,
-        live: SliceRange,
-    ) {
-        self.review(context.now, (links, standing), holdings);
-        if self.round.is_none() && !self.queued.is_empty() && context.now >= self.next_round_at {
-            self.round = Some(self.begin(context, (links, standing), holdings, live));
-            self.review(context.now, (links, standing), holdings);
+    /// Ends a round that is over, begins one that is due, and sends what the legs have to ask.
+    pub fn advance(&mut self, node: &mut Node<impl Pool, impl Standing>) {
+        self.review(node);
+        if self.round.is_none() && !self.queued.is_empty() && node.context.now >= self.next_round_at {
+            self.round = Some(self.begin(node));
+            self.review(node);
         }
-        let Some(round) = &self.round else { return };
+        let (Some(round), Node { context, links, holdings, standing, .. }) = (&self.round, node) else { return };
         for (link, peer) in links.iter() {
             self.pauses.entry(link).and_modify(|it| it.review(peer));
             if !self.questions.contains_key(&link)
@@ -167,13 +149,8 @@ impl Barrier {
         holdings.take_work();
     }
 
-    fn begin(
-        &mut self,
-        context: &mut Context,
-        (links, standing): (&Links, &impl Standing),
-        holdings: &mut Holdings<impl Pool>,
-        live: SliceRange,
-    ) -> Round {
+    fn begin(&mut self, node: &mut Node<impl Pool, impl Standing>) -> Round {
+        let (live, Node { context, links, holdings, standing, .. }) = (node.zones.live(), node);
         let (now, reads) = (context.now, std::mem::take(&mut self.queued));
         self.queued_count = 0;
         let range = reads.keys().copied().reduce(hull).unwrap_or(live).within(holdings.span());
@@ -204,11 +181,10 @@ impl Barrier {
     /// Takes an answer of so many bytes. Returns the slices in which the peer differs.
     pub fn answered(
         &mut self,
-        now: Instant,
-        (link, peer): (LinkId, &Peer),
-        holdings: &mut Holdings<impl Pool>,
+        pair: &mut Pair<impl Pool>,
         (answer, bytes): (Described, usize),
     ) -> Result<Vec<Slice>, Violation> {
+        let Pair { now, link, peer, .. } = *pair;
         let question = self.questions.remove(&link).ok_or(Violation("an answer to no question"))?;
         if answer.parts.len() > question.queries.len() {
             return Err(Violation("an answer that does not fit its question"));
@@ -225,9 +201,11 @@ impl Barrier {
             (leg.missing, leg.claimed) = (answer.missing, answer.claimed);
         }
         round.verifier.iter().for_each(|verifier| leg.take_parities(now, verifier, &answer.parities));
-        let can_name = peer.features.has(Features::CHECK);
-        let answers = question.queries.into_iter().zip(&answer.parts);
-        Ok(answers.flat_map(|answer| leg.read(now, (holdings, &peer.salt), answer, can_name)).collect())
+        let mut slices = Vec::new();
+        for (query, parts) in question.queries.into_iter().zip(answer.parts) {
+            slices.extend(leg.read(pair, query, parts)?);
+        }
+        Ok(slices)
     }
 
     /// The slices for which the round waits for a peer's names.
@@ -244,12 +222,8 @@ impl Barrier {
     }
 
     /// Decides the reads once no peer is waited for any more.
-    fn review(
-        &mut self,
-        now: Instant,
-        (links, standing): (&Links, &impl Standing),
-        holdings: &mut Holdings<impl Pool>,
-    ) {
+    fn review(&mut self, node: &mut Node<impl Pool, impl Standing>) {
+        let (now, Node { context, links, holdings, standing, .. }) = (node.context.now, node);
         let Some(round) = &mut self.round else { return };
         if let Some(verifier) = &round.verifier {
             round.legs.values_mut().for_each(|leg| leg.explain(now, verifier));
@@ -278,7 +252,8 @@ impl Barrier {
                 && !needed.iter().any(|link| round.legs[link].is_open_in(alive))
                 && !round.legs.values().any(|leg| leg.shows_more(holdings, alive));
             if is_clear || now >= round.ends_at {
-                self.decided.extend(tickets.into_iter().map(|ticket| (ticket, is_clear)));
+                let finding = if is_clear { Finding::Absent } else { Finding::Unknown };
+                tickets.into_iter().for_each(|ticket| context.output(Output::Found { ticket, finding }));
             } else {
                 round.reads.insert(stamps, tickets);
             }

@@ -28,7 +28,7 @@ pub(super) struct Verifier {
 pub(super) type Residues = Vec<(usize, u128)>;
 
 /// The parity of each group of what the node has admitted.
-pub(in crate::repair) fn parities(
+pub(in crate::check) fn parities(
     holdings: &mut Holdings<impl Pool>,
     query: ParityQuery,
 ) -> Result<Vec<u128>, Unreadable> {
