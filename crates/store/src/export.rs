@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tidewire_transaction::Transaction;
 
 use crate::folder::{self, Identity};
+use crate::prepared::Filler;
 use crate::record::{Checksum, Position, Scanner};
 use crate::table::Table;
 use crate::unreadable::Unreadable;
@@ -117,7 +118,8 @@ impl Export {
             intact += 1;
             visit(record.transaction, offset)?;
         }
-        ControlFlow::Continue(match (table.map(|table| table.count().saturating_sub(intact)), records.take_skipped()) {
+        let skipped = records.take_skipped().saturating_sub(Filler::of(checksum).size_at_end(&*file, size));
+        ControlFlow::Continue(match (table.map(|table| table.count().saturating_sub(intact)), skipped) {
             (Some(lost @ 1..), _) => Some(Flaw::LostTransactions(lost.into())),
             (None, skipped @ 1..) => Some(Flaw::LostBytes(skipped.into())),
             _ => None,

@@ -66,7 +66,7 @@ impl Folder {
         if !has(WATERMARK) && !has_segments {
             // From the start there is one that is intact, so that no crash can look like damage to it.
             folder.sync()?;
-            let watermark = Watermark { segment: 0, offset: 0 };
+            let watermark = Watermark::at(0, 0);
             write_whole(folder.disk(), WATERMARK, &watermark.encode(identity.checksum(0)))?;
         }
         Ok(folder)
@@ -182,7 +182,7 @@ impl Folder {
         let file = self.disk.create(&name).map_err(DiskError::stalled)?;
         self.sync().map_err(DiskError::failed)?;
         // If there is no room for that, the first sync does it.
-        match self.set_watermark(Watermark { segment: number, offset: 0 }) {
+        match self.set_watermark(Watermark::at(number, 0)) {
             Err(failure @ DiskError::Failed(_)) => Err(failure),
             _ => Ok(file),
         }
@@ -270,11 +270,16 @@ impl Folder {
     }
 
     pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
+        self.write_watermark(watermark)?.sync().map_err(DiskError::failed)
+    }
+
+    /// The same without a sync, so it outlasts a kill but perhaps no loss of power.
+    pub fn write_watermark(&self, watermark: Watermark) -> Result<Arc<dyn File>, DiskError> {
         let mut kept = self.watermark_file.lock().expect(POISONED);
         let file = kept.take().map_or_else(|| open_or_create(&*self.disk, WATERMARK), Ok)?;
         let file = kept.insert(file);
         file.write(0, &watermark.encode(self.checksum(0))).map_err(DiskError::stalled)?;
-        file.sync().map_err(DiskError::failed)
+        Ok(file.clone())
     }
 }
 

@@ -17,7 +17,8 @@ use std::{fmt, io};
 use bytes::{Buf, BufMut};
 
 use crate::folder::{SegmentName, open_if_there};
-use crate::limits::SEGMENTS_UNWRITTEN_MAX;
+use crate::limits::{SEGMENT_SIZE_MAX, SEGMENTS_UNWRITTEN_MAX};
+use crate::prepared::{self, SECTOR};
 use crate::record::Checksum;
 use crate::runs::Runs;
 use crate::unreadable::Unreadable;
@@ -29,18 +30,25 @@ const EXPIRED: &str = "expired";
 /// How much of the newest segment is known to be synced.
 ///
 /// It tells damage from a torn tail. It is synced after the records that it covers and before they are
-/// acknowledged, so nothing beyond it was ever promised.
+/// acknowledged, so nothing beyond it was ever promised, except in the [prepared] space that it names.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Watermark {
     pub segment: u64,
     pub offset: u32,
+    /// Where the prepared space ends, at the end of a sector. Zero if there is none.
+    pub prepared: u32,
 }
 
 impl Watermark {
+    pub fn at(segment: u64, offset: u32) -> Self {
+        Self { segment, offset, prepared: 0 }
+    }
+
     pub fn encode(self, checksum: Checksum) -> Vec<u8> {
         let mut bytes = Vec::new();
         checksum.append(0, &mut bytes, |fields| {
-            fields.put_u64(self.segment);
+            fields.put_uint((self.prepared / SECTOR).into(), 3);
+            fields.put_uint(self.segment, 5);
             fields.put_u32(self.offset);
         });
         bytes
@@ -50,7 +58,8 @@ impl Watermark {
         let mut bytes = [0; 16];
         unreadable.read_around(file, 0, &mut bytes);
         let mut fields = checksum.verify(0, &bytes)?;
-        Some(Self { segment: fields.get_u64(), offset: fields.get_u32() })
+        let prepared = (fields.get_uint(3) * u64::from(SECTOR)).min(2 * SEGMENT_SIZE_MAX) as u32;
+        Some(Self { prepared, segment: fields.get_uint(5), offset: fields.get_u32() })
     }
 }
 
@@ -136,12 +145,22 @@ impl Manifest {
         self.entries.get(&segment).is_some_and(|entries| entries.len() > 1)
     }
 
+    /// The watermark, if it names this segment.
+    pub fn watermark_in(&self, segment: u64) -> Option<Watermark> {
+        self.watermark.filter(|watermark| watermark.segment == segment)
+    }
+
     /// If this is the segment that was being written, how much of its `size` must be intact. Only it can have a torn end,
     /// and only the watermark can show that it has.
-    pub fn synced(&self, segment: u64, size: u32) -> Option<u32> {
-        let own = self.watermark.filter(|watermark| watermark.segment == segment).map(|watermark| watermark.offset);
+    pub fn synced(&self, file: &dyn File, checksum: Checksum, size: u32) -> Option<u32> {
+        let (segment, own) = (checksum.segment(), self.watermark_in(checksum.segment()));
         let was_being_written = (own.is_some() || self.newest() == Some(segment)) && self.count(segment).is_none();
-        was_being_written.then(|| own.unwrap_or(if self.has_watermark() { 0 } else { size }))
+        was_being_written.then(|| match own {
+            Some(it) if it.prepared > it.offset => prepared::synced_until(file, checksum, it.offset..it.prepared),
+            Some(it) => it.offset,
+            None if self.has_watermark() => 0,
+            None => size,
+        })
     }
 
     /// Whether something with a checksum by the pool's secret speaks of this segment. If not, and nothing in its file is

@@ -34,6 +34,8 @@ pub(crate) struct Tail {
     /// The segment that the owner is appending to.
     active: u64,
     waiters: Vec<Waiter>,
+    /// One of them wants the file left without prepared space.
+    is_flushing: bool,
     trouble: Option<DiskError>,
     syncs: u64,
 }
@@ -52,6 +54,7 @@ impl Tail {
             last: before,
             active,
             waiters: Vec::new(),
+            is_flushing: false,
             trouble: None,
             syncs: 0,
         }
@@ -155,6 +158,7 @@ impl Tail {
 
     /// Queues a waiter whatever the state of the disk.
     pub fn insist(&mut self, waiter: Waiter) {
+        self.is_flushing = true;
         self.waiters.push(waiter);
     }
 
@@ -162,8 +166,9 @@ impl Tail {
         self.waiters.len()
     }
 
-    pub fn take_waiters(&mut self) -> Vec<Waiter> {
-        std::mem::take(&mut self.waiters)
+    /// With whether any has [insisted](Self::insist).
+    pub fn take_waiters(&mut self) -> (Vec<Waiter>, bool) {
+        (std::mem::take(&mut self.waiters), std::mem::take(&mut self.is_flushing))
     }
 
     pub fn trouble(&self) -> Option<&DiskError> {

@@ -110,7 +110,7 @@ impl Verification {
         manifest: &Manifest,
     ) -> std::io::Result<Rows> {
         let size = size_of(file)?;
-        let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(name.number, size));
+        let (mut rows, mut lost_bytes, synced) = (Rows::default(), 0, manifest.synced(file, checksum, size));
         for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()) {
             if offset > rows.records_end() && synced.is_some_and(|synced| offset > synced) {
                 break;

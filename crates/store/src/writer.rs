@@ -1,6 +1,7 @@
 //! The thread that appends the tail to the log, and syncs it.
 //!
-//! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end.
+//! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end. An OK takes a
+//! sync of the segment and then one of the watermark, or only the first within [prepared](crate::prepared) space.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,9 +11,11 @@ use crate::chunk::Chunk;
 use crate::error::POISONED;
 use crate::folder::Folder;
 use crate::manifest::{self, Watermark};
+use crate::prepared::{Demand, Filler, SECTOR, STRETCH};
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::tail::Tail;
+use crate::unreadable;
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
 const TICK: Duration = Duration::from_millis(250);
@@ -22,6 +25,8 @@ const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const LITTLE_BYTES: u64 = 6 << 10;
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
 const UNSYNCED_BYTES_MAX: u32 = 16 << 20;
+/// The system caches a large write in large pieces, and would then go through a whole one for each small sync.
+const FILLER_WRITE_BYTES: u32 = 64 << 10;
 
 pub(crate) struct Writer {
     shared: Arc<Shared>,
@@ -30,13 +35,17 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
+    /// Where its prepared space ends, or zero.
+    prepared: u32,
+    demand: Demand,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
-        Self { shared, folder, segment, written: 0, synced: 0, batch: Vec::new(), buffer: Vec::new() }
+        let (demand, batch, buffer) = (Demand::new(), Vec::new(), Vec::new());
+        Self { shared, folder, segment, written: 0, synced: 0, prepared: 0, demand, batch, buffer }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -83,12 +92,16 @@ impl Writer {
             // Only now, since a rest that is over before anyone asks again would cost a wake-up for nothing.
             std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
             let (closing, began) = (self.shared.is_closing(), Instant::now());
-            let waiters = self.shared.tail().take_waiters();
+            let (waiters, is_flush) = self.shared.tail().take_waiters();
             if waiters.len() > 1 && self.shared.tail().unwritten_bytes() < LITTLE_BYTES {
                 rested_at = began + SYNC_INTERVAL_MIN;
             }
 
-            let outcome = self.catch_up(!waiters.is_empty() || closing);
+            let outcome = self.catch_up().and_then(|()| match (closing || is_flush, waiters.is_empty()) {
+                (true, _) => self.finish(),
+                (false, false) => self.sync_for_clients(began),
+                (false, true) => self.sync_if_due(),
+            });
             self.shared.report_trouble(outcome.clone().err());
             waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
             if closing {
@@ -98,7 +111,7 @@ impl Writer {
     }
 
     /// Writes at least everything that has been appended by now.
-    fn catch_up(&mut self, sync: bool) -> Result<(), DiskError> {
+    fn catch_up(&mut self) -> Result<(), DiskError> {
         let (last, active) = {
             let tail = self.shared.tail();
             tail.failure().map_or(Ok((tail.last(), tail.active())), Err)?
@@ -106,7 +119,7 @@ impl Writer {
         self.folder.check_identity()?;
         self.begin()?;
         // The next write would hide that the file has been cut short, by leaving a hole.
-        if self.segment.file().size().is_ok_and(|size| size < self.written.into()) {
+        if self.segment.file().size().is_ok_and(|size| self.has_lost_its_end(size)) {
             self.shared.report_damage(&self.segment);
         }
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
@@ -114,40 +127,110 @@ impl Writer {
             self.batch.extend(self.shared.tail().batch(self.segment.number()).cloned());
             if self.batch.is_empty() { self.next_segment() } else { self.write_batch() }?;
         }
-        if sync || self.written - self.synced >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Whether the file has been cut short, or overwritten by an older copy of itself.
+    fn has_lost_its_end(&self, size: u64) -> bool {
+        const CHECKED: u32 = 8;
+        let is_filler = |offset| {
+            let bytes = unreadable::read(&**self.segment.file(), offset, CHECKED as usize);
+            bytes.is_ok_and(|bytes| Filler::of(self.segment.checksum()).matches(offset, &bytes))
+        };
+        size < self.written.max(self.prepared).into() || self.prepared > 0 && is_filler(self.written - CHECKED)
     }
 
     /// A write that fails is simply made again later: the records stay in the tail until one succeeds.
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.buffer.clear();
         self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
+        if self.written + self.buffer.len() as u32 + SECTOR > self.prepared {
+            self.give_up_prepared()?;
+        }
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
         Ok(())
     }
 
-    fn sync(&mut self) -> Result<(), DiskError> {
+    fn sync_for_clients(&mut self, began: Instant) -> Result<(), DiskError> {
+        let bytes @ 1.. = self.written - self.synced else { return Ok(()) };
+        self.demand.note_request(began, bytes);
+        let has_room = || self.shared.config.has_room_to_spare(self.shared.catalog().size());
+        let wants_more = self.prepared == 0 && self.demand.is_high() && has_room();
+        self.sync(if wants_more { self.write_filler().unwrap_or(0) } else { self.prepared })?;
+        self.demand.note_answer();
+        Ok(())
+    }
+
+    fn sync_if_due(&mut self) -> Result<(), DiskError> {
+        let is_idle = self.prepared > 0 && self.demand.pause() >= TICK;
+        if is_idle || self.written - self.synced >= UNSYNCED_BYTES_MAX { self.finish() } else { Ok(()) }
+    }
+
+    /// Syncs what is written, with any filler behind it, which ends at `prepared`.
+    fn sync(&mut self, prepared: u32) -> Result<(), DiskError> {
         if self.synced < self.written {
             self.segment.file().sync().map_err(DiskError::failed)?;
             self.folder.check_identity()?;
-            self.folder.set_watermark(Watermark { segment: self.segment.number(), offset: self.written })?;
+            let watermark = Watermark { segment: self.segment.number(), offset: self.written, prepared };
+            match self.prepared {
+                0 => self.folder.set_watermark(watermark)?,
+                _ => drop(self.folder.write_watermark(watermark)?),
+            }
+            (self.synced, self.prepared) = (self.written, prepared);
             self.check_name();
-            self.synced = self.written;
             self.shared.tail().mark_written_as_synced();
+        }
+        Ok(())
+    }
+
+    /// Returns where it ends, unless the disk has no room for it.
+    fn write_filler(&self) -> Option<u32> {
+        let stretch = STRETCH.min(self.shared.config.segment_size() as u32);
+        let (filler, end) = (Filler::of(self.segment.checksum()), (self.written + stretch).next_multiple_of(SECTOR));
+        let mut start = self.written;
+        while start < end {
+            let next = (start + 1).next_multiple_of(FILLER_WRITE_BYTES).min(end);
+            self.segment.file().write(start.into(), &filler.bytes(start..next)).ok()?;
+            start = next;
+        }
+        Some(end)
+    }
+
+    /// Has the watermark alone say again what is synced.
+    fn give_up_prepared(&mut self) -> Result<(), DiskError> {
+        if self.prepared > 0 {
+            self.folder.set_watermark(Watermark::at(self.segment.number(), self.synced))?;
+            self.prepared = 0;
+        }
+        Ok(())
+    }
+
+    /// Leaves the file synced, and ending with its last record.
+    fn finish(&mut self) -> Result<(), DiskError> {
+        self.sync(self.prepared)?;
+        self.give_up_prepared()?;
+        // Filler that cannot be cut off passes for a torn end, and sealing or the next start removes it.
+        let (file, filler) = (&**self.segment.file(), Filler::of(self.segment.checksum()));
+        let rest = file.size().map_or(0, |size| size.saturating_sub(self.written.into()).min(SECTOR.into())) as u32;
+        let expected = filler.bytes(self.written..self.written + rest);
+        let has_filler = rest > 0 && unreadable::read(file, self.written, rest as usize) == Ok(expected);
+        if has_filler && file.truncate(self.written.into()).is_ok() {
+            file.sync().map_err(DiskError::failed)?;
         }
         Ok(())
     }
 
     /// A file that has been removed or replaced takes writes and syncs as ever, but no restart would find them.
     fn check_name(&self) {
-        if self.folder.size_in_place(&self.segment).is_ok_and(|size| size < Some(self.written.into())) {
+        if self.folder.size_in_place(&self.segment).is_ok_and(|size| size.is_none_or(|it| self.has_lost_its_end(it))) {
             self.shared.report_damage(&self.segment);
         }
     }
 
     fn next_segment(&mut self) -> Result<(), DiskError> {
-        self.sync()?;
+        self.finish()?;
         let number = self.segment.number() + 1;
         self.segment.entry().set(self.folder.disk()).map_err(DiskError::stalled)?;
         self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;

@@ -13,6 +13,7 @@ mod memory;
 mod migrate;
 mod model;
 mod power;
+mod prepared;
 mod quarantine;
 mod real;
 mod room;
