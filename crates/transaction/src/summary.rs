@@ -4,6 +4,9 @@
 //! the client's to choose, so anyone can put a million transactions into one slice, and have every node read and hash
 //! them all again for each one more. So the digest of a larger slice is a [`SetHash`], to which one can be added.
 
+#[cfg(target_arch = "x86_64")]
+mod wide;
+
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 use sha2::{Digest, Sha256};
@@ -57,12 +60,12 @@ impl SetHash {
 
     /// Adds a transaction that is not yet a member.
     pub fn add(&mut self, hash: &[u8; 32]) {
-        let mut stretched = [0; 2 * LANES];
-        ChaCha20::new(hash.into(), &[0; 12].into()).apply_keystream(&mut stretched);
-        for (lane, bytes) in self.lanes.iter_mut().zip(stretched.as_chunks().0) {
-            *lane = lane.wrapping_add(u16::from_le_bytes(*bytes));
-        }
         self.count += 1;
+        #[cfg(target_arch = "x86_64")]
+        if wide::add_stream(hash, &mut self.lanes) {
+            return;
+        }
+        add_stream(hash, &mut self.lanes);
     }
 
     /// [`Summary::of_slice`] of its members, if they are more than [`Summary::ORDERED_MAX`].
@@ -73,9 +76,26 @@ impl SetHash {
     }
 }
 
+fn add_stream(key: &[u8; 32], lanes: &mut [u16; LANES]) {
+    let mut stretched = [0; 2 * LANES];
+    ChaCha20::new(key.into(), &[0; 12].into()).apply_keystream(&mut stretched);
+    for (lane, bytes) in lanes.iter_mut().zip(stretched.as_chunks().0) {
+        *lane = lane.wrapping_add(u16::from_le_bytes(*bytes));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn every_processor_comes_to_the_same_lanes(hashes: [[u8; 32]; 3]) {
+            let mut lanes = [0; LANES];
+            hashes.iter().for_each(|hash| add_stream(hash, &mut lanes));
+            assert_eq!(SetHash::of(&hashes).lanes, lanes);
+        }
+    }
 
     /// Peers compare these, so they are part of the wire format. They were worked out with Python and OpenSSL.
     #[test]
