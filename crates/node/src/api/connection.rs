@@ -308,7 +308,8 @@ impl AsyncWrite for Borrowed<'_> {
         let stream = self.connection.stream();
         loop {
             ready!(stream.poll_write_ready(context))?;
-            match stream.try_write_vectored(parts) {
+            // Unlike `writev`, this does not go through the layers for files.
+            match stream.try_io(Interest::WRITABLE, || SockRef::from(&*stream).send_vectored(parts)) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.was_full = true,
                 outcome => {
                     if std::mem::take(&mut self.was_full) {

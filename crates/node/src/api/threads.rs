@@ -65,7 +65,7 @@ pub(super) type Place = Option<usize>;
 impl Threads {
     pub fn beside(first: Handle, metronome: Metronome) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let helpers = (0..cores.saturating_sub(CORES_FOR_OTHERS).min(HELPERS_MAX)).map(|_| OnceLock::new()).collect();
+        let helpers = (0..helpers_for(cores)).map(|_| OnceLock::new()).collect();
         Self { first, metronome, helpers, width: 0.into(), history: (Instant::now(), Instant::now()).into() }
     }
 
@@ -117,6 +117,11 @@ impl Threads {
             let _ = thread.join();
         }
     }
+}
+
+/// One helper would take no more than the first thread does, so a small machine has two, which share their cores with the others.
+fn helpers_for(cores: usize) -> usize {
+    if cores > 1 { (cores - CORES_FOR_OTHERS).clamp(2, HELPERS_MAX) } else { 0 }
 }
 
 impl Helper {
