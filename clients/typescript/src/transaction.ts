@@ -4,6 +4,13 @@ const PARENTS_MAX = 64;
 const SIZE_MAX = 65_536;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
+interface Host {
+  process?: { getBuiltinModule?(name: string): { hash?(algorithm: string, bytes: Uint8Array): string } | undefined };
+}
+
+/** WebCrypto sends each hash to another thread and back, which costs more than all else that is done for a payment. */
+const nodeCrypto = (globalThis as Host).process?.getBuiltinModule?.("node:crypto");
+
 export type Bytes = Uint8Array<ArrayBuffer>;
 
 /** The bytes that nodes relay. The same bytes are the same transaction, however often they are sent. */
@@ -31,8 +38,8 @@ export class Transaction {
     if (raw.length > SIZE_MAX)
       throw new RangeError(`the transaction has ${raw.length} bytes, and the limit is ${SIZE_MAX}`);
     if (raw.length < payloadAt(raw)) throw new RangeError("the transaction ends before its payload begins");
-    const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", raw));
-    return new Transaction(raw, hex(raw.subarray(1, 9)) + hex(hash));
+    const hash = nodeCrypto?.hash?.("sha256", raw) ?? hex(new Uint8Array(await crypto.subtle.digest("SHA-256", raw)));
+    return new Transaction(raw, hex(raw.subarray(1, 9)) + hash);
   }
 
   get createdMs(): number {
@@ -67,5 +74,7 @@ function stampOf(id: string): number {
 }
 
 function hex(bytes: Uint8Array): string {
-  return Array.from(bytes, (byte) => HEX[byte]).join("");
+  let text = "";
+  for (const byte of bytes) text += HEX[byte];
+  return text;
 }
