@@ -1,11 +1,12 @@
 //! The transactions that have come in the last few seconds, by short ID, and which peers are known to have each.
 //!
-//! The slices take turns in a ring of small tables. The few that the flood is in stay in the processor's cache, and an old one
-//! is dropped whole. Stamps that are scattered over thousands of slices take no more tables than that.
+//! Each slice has a small table of its own. The few that the flood is in stay in the processor's cache, and an old one is
+//! dropped whole.
 
 use foldhash::fast::SeedableRandomState;
 use hashbrown::HashTable;
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use tidewire_transaction::{Slice, TransactionId};
 
@@ -24,11 +25,7 @@ const COLLISIONS_MAX: usize = 4;
 const CROWDED_FROM: usize = 8192;
 /// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
 /// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
-const ROWS_PER_RECORD_MAX: usize = 4;
-const TABLES: u64 = 256;
-
-const _: () =
-    assert!(Slice(TABLES).start_ms() > SEEN_FOR.as_millis() as u64, "the flood leaves a table before it returns");
+const ROWS_PER_RECORD_MAX: usize = 8;
 
 /// A peer's bit in each record. Only the flood's neighbours have one.
 #[derive(Debug, Clone, Copy, Default)]
@@ -59,7 +56,7 @@ pub(super) struct Seen {
     records: VecDeque<Record>,
     /// The index of the first record. The numbers wrap.
     first: u32,
-    tables: Vec<Table>,
+    tables: HashMap<Slice, Table, SeedableRandomState>,
     hasher: SeedableRandomState,
     /// When the records up to each index had come.
     marks: VecDeque<(Instant, u32)>,
@@ -68,9 +65,9 @@ pub(super) struct Seen {
 
 #[derive(Default)]
 struct Table {
-    /// The [row keys](row_key) and their indices. Some of those may have been forgotten.
+    /// Tags and their indices. Some of those may have been forgotten.
     rows: HashTable<(u32, u32)>,
-    /// How many of the records are in its slices.
+    /// How many of the records are in this slice.
     count: usize,
 }
 
@@ -83,8 +80,7 @@ struct Record {
 impl Seen {
     pub fn new(naming: Naming, hasher: SeedableRandomState) -> Self {
         let (records, marks, holders) = Default::default();
-        let tables = (0..TABLES).map(|_| Table::default()).collect();
-        Self { naming, records, first: 0, tables, hasher, marks, holders }
+        Self { naming, records, first: 0, tables: HashMap::with_hasher(hasher.clone()), hasher, marks, holders }
     }
 
     /// A repeat makes no second record.
@@ -104,11 +100,10 @@ impl Seen {
         }
         let number = self.first.wrapping_add(self.records.len() as u32);
         self.records.push_back(Record { slice, long_id, holders: holder.0 });
-        let Table { rows, count } = &mut self.tables[table_of(slice)];
+        let Table { rows, count } = self.tables.entry(slice).or_default();
         *count += 1;
         if collisions < COLLISIONS_MAX {
-            let key = row_key(slice, tag);
-            rows.insert_unique(self.hasher.hash_one(key), (key, number), |(key, _)| self.hasher.hash_one(key));
+            rows.insert_unique(self.hasher.hash_one(tag), (tag, number), |(tag, _)| self.hasher.hash_one(tag));
         }
         SeenIndex(number)
     }
@@ -120,8 +115,8 @@ impl Seen {
         let Some(at) = self.collisions(ShortId { slice, tag }).find(|&at| self.records[at].long_id == long_id) else {
             return;
         };
-        let (hash, number) = (self.hasher.hash_one(row_key(slice, tag)), self.first.wrapping_add(at as u32));
-        let row = self.tables[table_of(slice)].rows.find_entry(hash, |row| row.1 == number);
+        let (hash, number) = (self.hasher.hash_one(tag), self.first.wrapping_add(at as u32));
+        let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
         row.into_iter().for_each(|row| _ = row.remove());
     }
 
@@ -149,7 +144,7 @@ impl Seen {
 
     /// Whether so many have just come in a slice that peers, who have seen the same, need wide tags to tell them apart.
     pub fn is_crowded(&self, slice: Slice, volume: &Volume) -> bool {
-        self.tables[table_of(slice)].count > CROWDED_FROM.max(volume.scale(CROWDED_FROM / 4))
+        self.tables.get(&slice).is_some_and(|table| table.count > CROWDED_FROM.max(volume.scale(CROWDED_FROM / 4)))
     }
 
     pub fn is_held_by(&self, seen_index: SeenIndex, holder: Holder) -> bool {
@@ -197,11 +192,11 @@ impl Seen {
     }
 
     fn collisions(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
-        let key = row_key(slice, self.naming.narrow(tag));
-        let rows = self.tables[table_of(slice)].rows.iter_hash(self.hasher.hash_one(key));
-        let is_meant = move |record: &Record| record.slice == slice && self.naming.is_tag_of(tag, record.long_id);
-        let indices = rows.filter(move |row| row.0 == key).map(|&(_, number)| self.index_of(number));
-        indices.filter(move |&at| self.records.get(at).is_some_and(is_meant))
+        let narrow = self.naming.narrow(tag);
+        let rows = self.tables.get(&slice).map(|table| table.rows.iter_hash(self.hasher.hash_one(narrow)));
+        let indices =
+            rows.unwrap_or_default().filter(move |row| row.0 == narrow).map(|&(_, number)| self.index_of(number));
+        indices.filter(move |&at| self.records.get(at).is_some_and(|record| self.naming.is_tag_of(tag, record.long_id)))
     }
 
     fn index_of(&self, number: u32) -> usize {
@@ -211,24 +206,16 @@ impl Seen {
     fn forget_oldest(&mut self) {
         let Some(oldest) = self.records.pop_front() else { return };
         self.first = self.first.wrapping_add(1);
-        let Table { rows, count } = &mut self.tables[table_of(oldest.slice)];
+        let Entry::Occupied(mut entry) = self.tables.entry(oldest.slice) else { return };
+        let Table { rows, count } = entry.get_mut();
         *count -= 1;
         if *count == 0 {
-            *rows = HashTable::new();
+            entry.remove();
         } else if rows.len() > (ROWS_PER_RECORD_MAX * *count).min(CROWDED_FROM + *count * 3 / 2) {
             rows.retain(|(_, number)| (number.wrapping_sub(self.first) as usize) < self.records.len());
-            rows.shrink_to_fit(|(key, _)| self.hasher.hash_one(key));
+            rows.shrink_to_fit(|(tag, _)| self.hasher.hash_one(tag));
         }
     }
-}
-
-fn table_of(slice: Slice) -> usize {
-    (slice.0 % TABLES) as usize
-}
-
-/// One tag has another in each of the slices that share a table.
-fn row_key(slice: Slice, tag: u32) -> u32 {
-    tag ^ ((slice.0 / TABLES) as u32).reverse_bits()
 }
 
 #[cfg(test)]

@@ -9,9 +9,13 @@
 //! tried nearest first, as many as there are bits and [`GUESSED_MAX`] more. So a peer that held something else passes at most
 //! once in 2^24, and no third party knows the salt.
 
+use tidewire_transaction::Slice;
+
+use super::arrivals::Arrival;
 use super::tallies::Tally;
 use super::{Holdings, fingerprint};
 use crate::context::work::price;
+use crate::types::range::BUCKET;
 use crate::wire::{Fingerprint, Parity};
 use crate::{Instant, Key, Pool, Salt, SliceRange, Unreadable};
 
@@ -77,9 +81,21 @@ impl<P: Pool> Holdings<P> {
     }
 
     /// For each range that a peer described at that time, whether the node has now admitted all that the peer held there.
+    /// They are in order.
     pub fn have_landed(&mut self, salt: &Salt, described_at: Instant, all: &[Busy]) -> Vec<bool> {
+        let (Some(first), Some(last)) = (all.first(), all.last()) else { return Vec::new() };
+        let hull = SliceRange { start: first.range.start, end: last.range.end };
+        let place = |slice: Slice| (slice.0 / BUCKET - hull.start.0 / BUCKET) as usize;
+        let mut arrivals = vec![(SliceRange { end: hull.start, ..hull }, Vec::new()); place(last.range.start) + 1];
+        all.iter().for_each(|it| {
+            arrivals[place(it.range.start)] = (it.range, Vec::with_capacity(reach(&it.parity) as usize))
+        });
+        for &Arrival { at, slice, key, .. } in self.arrivals.nearest_to(described_at, hull) {
+            let (range, arrivals) = &mut arrivals[place(slice)];
+            arrivals.extend(range.contains(slice).then_some((at, key)));
+        }
         let has_landed = |busy: &Busy| {
-            let arrivals = &self.arrivals.nearest_to(described_at, busy.range);
+            let (_, arrivals) = &arrivals[place(busy.range.start)];
             self.work += price::RANGE + price::ARRIVAL * arrivals.len() as u64;
             let explains = |tally: &Tally| {
                 fingerprint(tally.count, tally.sum) == busy.theirs
@@ -162,7 +178,6 @@ mod tests {
 
     use super::*;
     use crate::testing::*;
-    use crate::types::range::BUCKET;
 
     /// So many arrive within 3 s, each up to 400 ms sooner or later at the peer, which speaks half way through. Returns
     /// whether the node finds that all has landed, and the size of the parity.

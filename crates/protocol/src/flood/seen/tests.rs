@@ -36,11 +36,11 @@ fn which_of_several_is_meant_does_not_depend_on_the_hasher() {
 fn neither_repeats_nor_collisions_pile_up_under_one_short_id() {
     let (mut seen, first) = (empty(), collisions(NARROW).next().unwrap());
     (0..100).for_each(|_| _ = seen.add(first.id(), Holder::default()));
-    assert_eq!(seen.tables[table_of(first.id().slice())].rows.len(), 1);
+    assert_eq!(seen.tables[&first.id().slice()].rows.len(), 1);
     collisions(NARROW).take(100).for_each(|collision| _ = seen.add(collision.id(), Holder::default()));
-    assert_eq!(seen.tables[table_of(first.id().slice())].rows.len(), COLLISIONS_MAX);
+    assert_eq!(seen.tables[&first.id().slice()].rows.len(), COLLISIONS_MAX);
     [at(0), at(1) + SEEN_FOR].into_iter().for_each(|now| seen.tick(now));
-    assert!(seen.tables.iter().all(|it| it.rows.capacity() == 0) && seen.records.is_empty());
+    assert!(seen.tables.is_empty() && seen.records.is_empty());
 }
 
 #[test]
@@ -115,6 +115,6 @@ fn the_table_of_a_slice_that_is_stuffed_without_end_stays_small() {
         if number % per_second == 0 {
             seen.tick(at(1000 * number / per_second));
         }
-        assert!(seen.tables[table_of(Slice(0))].rows.len() <= CROWDED_FROM + 2 * seen.records.len());
+        assert!(seen.tables[&Slice(0)].rows.len() <= CROWDED_FROM + 2 * seen.records.len());
     }
 }
