@@ -33,7 +33,7 @@ The walk took a flight for 1.5 s everywhere. Among 100 simulated nodes that wait
 | and the wait does not come off a claim's timeout | 7,674 | 2,410 |
 | and a peer that had fewer is left to the pass, and proofs yield like passes | 5,121 | 2,624 |
 
-The last three apply only to a peer whose answers queue. Applied to all, the first of them let a pull race the flood after a heal, and two bodies came twice.
+The last three apply only while most peers' answers queue. Applied to any one whose answers do, they made a siege take 10.9 s, where 9.3 are allowed. Applied always, the first of them let a pull race the flood after a heal, and two bodies came twice.
 
 ## Options that lost
 
@@ -44,6 +44,7 @@ The last three apply only to a peer whose answers queue. Applied to all, the fir
 | Sums without a salt, shared by all links | Anyone could forge a collision. Not built |
 | No passes by listeners on inbound links | It weakens the bound on repair |
 | In the store, a filter of each second's IDs, and no summaries of slices that are still gaining | Built, and left out. Leaving out the summaries broke two tests of how much a reopened store reads. The gain was not measured |
+| A ring of 256 tables for what was seen, and arrivals kept by bucket ("Keep scattered stamps in fewer tables, and arrivals by their bucket") | These were the two largest items of the profile. With wrong clocks, 18 real nodes took 16.3 µs in place of 15.7, in one run each. The misses of the cache only moved |
 
 ## What is left
 

@@ -22,12 +22,14 @@ pub(crate) struct RoundTrip {
     shortest: Duration,
     /// What nearly all peers take. If this node's own line or processor has a queue, every answer waits in it.
     pub common: Duration,
+    /// The answers of most peers queue, so the network is short of time or room, and the flood takes longer.
+    pub are_queues_common: bool,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
         let (smoothed, common) = (first.min(SMOOTHED_MAX), Duration::ZERO);
-        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, common }
+        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, common, are_queues_common: false }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {

@@ -160,8 +160,8 @@ impl Findings {
             if !is_same {
                 let is_in_reach = ours.abs_diff(theirs.count) <= holdings::reach(&parity);
                 let is_gaining = holdings.arrivals.by_bucket(range).next().is_some();
-                let may_be_in_flight = query.method == Method::Sum
-                    && (is_in_reach || is_gaining && peer.round_trip().has_standing_queue());
+                let may_be_in_flight =
+                    query.method == Method::Sum && (is_in_reach || is_gaining && peer.round_trip().are_queues_common);
                 self.ranges.push(Difference { query, theirs, ours, may_be_in_flight, parity });
             }
         }

@@ -335,7 +335,7 @@ impl Reconciler {
             } else if is_over {
                 let (query, ours) = (Query { range: busy.range, method: Method::Sum }, view.holdings.count(busy.range));
                 // Behind queues a flight takes longer, and a peer that had fewer is left to the pass.
-                if kind == Kind::Extra && busy.theirs.count < ours && view.peer.round_trip().has_standing_queue() {
+                if kind == Kind::Extra && busy.theirs.count < ours && view.peer.round_trip().are_queues_common {
                     continue;
                 }
                 let counts = Some((busy.theirs, ours));
