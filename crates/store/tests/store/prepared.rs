@@ -59,7 +59,7 @@ impl Busy {
         self.disk.bytes(&self.newest()).len() > self.end()
     }
 
-    /// Groups of every size, through the ends of several stretches and segments.
+    /// Groups of every size, through the ends of several segments.
     fn live(&mut self) -> Result<(), DiskError> {
         let mut random = seeded(0);
         for round in 0..60 {
@@ -244,4 +244,21 @@ fn the_filler_in_a_copy_of_the_segment_is_no_loss_to_an_import() {
         ControlFlow::Continue(())
     });
     assert!(flaws.is_empty() && !read.is_empty() && busy.inserted.ends_with(&read), "{flaws:?}");
+}
+
+#[test]
+fn a_torn_write_across_the_end_of_the_stretch_is_no_damage() {
+    let mut busy = Busy::new();
+    while busy.end() < 110_000 {
+        busy.confirm(&[4_002]).unwrap();
+    }
+    let (first, name) = (busy.disk.moment(), busy.newest());
+    busy.confirm(&[65_002]).unwrap();
+    for (moment, image) in busy.disk.history().iter().enumerate().skip(first) {
+        // All that was overwritten has arrived, and the file has not grown.
+        let disk = without_power(image);
+        let cached = SimulatedDisk::holding(image.clone()).try_tamper(&name, |_| ()).unwrap_or_default();
+        disk.try_tamper(&name, |bytes| bytes.iter_mut().zip(cached).for_each(|(byte, cached)| *byte = cached));
+        busy.check(moment, &open(&disk, START_MS));
+    }
 }
