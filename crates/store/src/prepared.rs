@@ -67,7 +67,7 @@ impl Filler {
 ///
 /// That is all up to the first record that never arrived whole. If the stretch cannot be read, it is all of it.
 pub(crate) fn synced_until(file: &dyn File, checksum: Checksum, stretch: Range<u32>) -> u32 {
-    let find = || {
+    let find = || -> Result<u32, ReadError> {
         let (mut records, mut end) = (Scanner::new(file, checksum, stretch.clone()), stretch.start);
         for (offset, record) in &mut records {
             if offset > end && damage_within(file, checksum, end..offset)?.is_none() {
@@ -78,7 +78,7 @@ pub(crate) fn synced_until(file: &dyn File, checksum: Checksum, stretch: Range<u
         records.check()?;
         Ok(damage_within(file, checksum, end..stretch.end)?.unwrap_or(end))
     };
-    find().unwrap_or_else(|_: ReadError| stretch.end)
+    find().unwrap_or(stretch.end)
 }
 
 /// Where the damage in a gap between records ends, or `None` if the gap begins with a torn write or with none.
