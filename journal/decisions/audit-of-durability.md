@@ -1,6 +1,6 @@
 # Never delete data because of a fault that may be temporary
 
-**Status:** current. [One sync](one-sync.md) was tried again, and lost again.
+**Status:** current. In prepared space an OK now takes [one sync](one-sync.md).
 
 - **The problem.** Our tests covered kills, pauses, partitions and losses of power. Someone who had written none of the code gave real nodes wrong clocks and failing reads, and found seven faults, three of which lost accepted data.
 - **The choice.** A clock that jumps ahead hides transactions and does not delete them. A read that fails is not taken for damage. And the record of how far the log is synced is itself synced.

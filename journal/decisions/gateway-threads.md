@@ -1,6 +1,6 @@
 # A gateway that takes 100,000 single submissions a second
 
-**Status:** current. It replaces the API's one thread in [node-threads](node-threads.md), and adds an exception to [allocator](allocator.md).
+**Status:** current. It replaces the API's one thread in [node-threads](node-threads.md), and adds an exception to [allocator](allocator.md). [Later figures](edge-measured.md) are of release builds.
 
 - **The problem.** The API had one thread, which took about 13,000 single submissions a second. Offered 50,000, `c1710f9c` accepted 921 to 14,642, hung up on thousands of clients, and lost its follower. Cores were idle.
 - **The choice.** Connections that submit move to further threads while the first runs hot, and readers stay. Those threads have their own runtimes and their own heap.

@@ -1,32 +1,43 @@
-# One sync for an OK was tried, and a receipt takes one round trip
+# An OK takes one sync, and a receipt one round trip
 
 **Status:** current. It replaces the waits in [relayed](relayed.md).
 
 - **The problem.** A trial as a user got 140 OKs a second on one connection, where Redis, also syncing, gave 340. Each took two syncs and a rest of 2 ms. `until=relayed` took 200 ms on idle loopback.
-- **The choice.** An OK still takes two syncs, since the design with one [could destroy confirmed payments](#why-it-was-taken-out). The rest is gone for a lone client. A batch whose clients wait for its receipt leaves at once, behind a message that asks for the receipt at once.
-- **The number.** With one sync of 2.7 ms, one connection got 91% of the disk's. With two it can get half at most. `until=relayed` takes 2 to 5 ms more than an OK.
+- **The choice.** A busy writer syncs a stretch of secret filler ahead of its records, and within that an OK takes one sync. The rest is gone for a lone client. A batch whose clients wait for its receipt leaves at once, behind a message that asks for the receipt at once.
+- **The number.** One connection gets 1,630 to 1,790 OKs a second, against 330 to 350 from `c1710f9c`. `until=relayed` takes 4.5 ms more than an OK. [All figures, and each change's own gain](edge-measured.md).
 
 ## What the second sync was for
 
-It told a torn write from damage. With one sync, that cannot be known of the last write in every case, so this gives something up.
+After a crash, a gap in the log is either a torn write or damage. Behind a torn write nothing was confirmed, and a record there may be the child of one that never arrived, so it must go. Behind damage all may have been confirmed, so it must stay, and the loss must be reported.
+
+**With one sync at the end of a file, no start can tell them apart.** A write of which one sector never arrived, and a confirmed write of which that sector was later zeroed, leave the same bytes in every file. So do a write that never arrived and a confirmed one that was cut off. The watermark's sync, after that of the records, made the two differ.
 
 | Option | |
 |---|---|
 | Both syncs at once, with the watermark ahead | Reasoned only. Every torn write would be reported as damage |
-| A mark in each write for how much was synced before it | Reasoned only. It changes the format, and never covers the last write |
-| **Sync the watermark later, and look at the gap** | A write that never arrived leaves zeros up to the end of a sector, or a short file. Anything else is damage, and the records behind it are kept |
+| A mark in each write for how much was synced before it | Reasoned only. It never covers the last write |
+| Sync the watermark later, and take zeros for a torn write | Built in `5267e816`, and removed in `15f07531`. One zeroed sector took every intact, confirmed record behind it: 90 of 100 in its own test, where two syncs lose one or two |
+| The same, but keep every intact record beyond a gap | Tried by taking the cut out of the start. The test of losses of power fails at once, since a plain crash leaves a gap in the log. Damage to the last record would still go unreported |
+| A ring in a second file, replayed at a start | Reasoned only. A confirmed payment would for a while lie outside its segment, which `verify`, `import` and every copy would have to know |
+| **Make "never written" look unlike anything else** | Below |
 
-What is given up: if power fails within 0.1 s of an OK, *and* the disk then zeroes or cuts off that synced part, the log is cut there without a report. A kill changes nothing, since the watermark has been written.
-A file system that shows stale bytes after a loss of power now gets a report of damage where there was a torn write. Every test of losses of power passes unchanged. Two others had to change: one took a flipped bit for a torn write, and one expected the watermark's failed sync to fail the OK.
+## Prepared space
 
-## Why it was taken out
+The missing principle was that zeros had two meanings. So the writer first syncs up to 1 MiB of filler, and a watermark that says where it ends. A sector that never arrives then still has filler. Zeros, noise and a short file are damage, as before the watermark.
+Overwriting also spares the file system a write of the file's size: this disk gave 4,200 to 5,400 such syncs a second, 3,000 to 3,800 that append, and 1,700 to 2,000 pairs with the watermark's.
 
-That design is `5267e816`, with `8cf07eb0`. It gave up more than a report. A start cuts the log at a torn write, so one zeroed sector took every intact, confirmed record behind it: 90 of 100 in its own test, where two syncs lose one or two.
-A sector that goes bad just as power fails is no rare pair of faults. So the second sync is back, and both changed tests are as they were.
+| Cost or limit | |
+|---|---|
+| Prepared bytes are written twice | So it begins only after 16 syncs in a row that were each asked for within 5 ms of the last, and that carry 128 KiB at most on average. Other OKs take two syncs |
+| The file is up to 1 MiB longer than the pool's size says | None is prepared beyond four fifths of `--max-pool-size`. It is cut off after 250 ms without a client |
+| A torn record that begins in the last three bytes of a sector may be reported as damage | So few bytes can match the filler by chance, and that mistake would discard confirmed records |
+| A disk that undoes a *completed* sync as power fails brings the filler back | That passes for a torn write, so the rest of the stretch goes too, unreported. Two syncs caught it if the disk kept the later write, the watermark's, while it lost the earlier. No OK is safe on such a disk |
 
-**Left to try:** one sync, with a start that keeps every intact record beyond a torn gap and checks their parents, as it does after damage. Only the report would then be lost.
+No existing test was changed. `tests/store/prepared.rs` cuts the power after every write and during the start that follows, fails each sync, and damages confirmed records in every sector and header byte.
+Of six planted defects it caught five, and a further test catches the sixth, a write across the stretch's end.
 
-**All figures below were taken with one sync.** On a real disk, those for single submissions are now lower.
+The older tests seldom sync often enough to prepare anything, so they were also run with preparing forced on from the first sync. Six of 198 failed. Five found filler that `tidy` had left.
+The other found a bug: a start on a full disk cut the filler off though it could not move the watermark, and the next start reported damage. Both are mended, and all pass either way.
 
 ## The rest after a sync
 
@@ -36,22 +47,6 @@ A sector that goes bad just as power fails is no rare pair of faults. So the sec
 | Shared syncs begin 0.5 ms apart | 103 to 112 µs, and 1.2 ms. Release builds on a quiet machine, in turn with the first row |
 | 1 ms, if they carried under 32 kB | As much CPU as `c1710f9c`, but 64 connections were held to 45,000 a second |
 | **1 ms, if under 6 kB** | 46,000 to 57,000 there, and 1.5 ms at 7,000 |
-
-## Beside Redis and NATS
-
-400 B each, all syncing before each answer, two cores for the server and one for the client. Tidewire is a development build, on a shared machine whose disk gave 4,900 to 8,100 syncs a second.
-
-| A second | Tidewire | Redis | NATS 2.14 |
-|---|---|---|---|
-| 1 connection | 2,800 | 4,200 | 3,500 |
-| 64, three runs | 46,000, 50,000, 57,000 | 52,000, 63,000, 71,000 | 4,700 (once) |
-| 512, three runs | 64,000, 79,000, 89,000 | 89,000, 111,000, 108,000 | 5,700 (once) |
-| Batches of 100 | 305,000 | 239,000 | 5,700 |
-| Of 1,000 | 478,000 | 305,000 | 5,200 |
-
-**The aims were to match Redis with 64 and 512 connections, and to double it with batches. Both are missed.** One earlier run with 512 was level, at 88,000 against 84,000.
-The roofline for one connection is the disk's rate. Three wake-ups between threads add about 0.15 ms, so on this disk it gets 39 to 55%. With 2.5 ms added to each sync it got 334, 325 and 332 of 369, 359 and 367.
-With batches, half of the relay's thread goes to the set hash of [stuffed slices](stuffed-slices.md), which every slice is beyond 128,000 a second.
 
 ## The receipt
 

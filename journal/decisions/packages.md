@@ -14,9 +14,9 @@ A gateway that went by `accepted` lost 150 payments with a node that died at 7,0
 | Batches in flight | One, with `wait_for_parents=false` | Several. A child would race its parent, and each lost race sends the chain again |
 | The feed | Pages | The binary stream is faster. But pages pass every proxy, and their rules for moving had been through those 31 cases. A large set of keys is sent with each page, so use the stream for that |
 | Sharing code with the examples | A link, `examples/tidewire` | Requiring an install would break the commands of the last release's guide |
-| SHA-256 in TypeScript | WebCrypto | A synchronous library would be the only dependency, and `submit` has to wait for room anyway |
+| SHA-256 in TypeScript | Node's own where there is one, and else WebCrypto | A library would be the only dependency. WebCrypto alone came first, and gave 5,000 payments a second in one run on a shared core, where Python gave 32,000: each hash goes to another thread. [It now does 37,000 to 46,000](edge-measured.md) |
 
-The other options were judged by reading, and not built.
+But for that, the other options were judged by reading, and not built.
 
 **Test.** `clients/tests/run` builds and installs each package. A gateway submits 12,000 payments, half of them in chains, while two sharded followers read. Their node is cut off for a second, and then killed for good.
 
