@@ -35,7 +35,9 @@ impl Strain {
         for records in runs.into_values() {
             strains.extend(records[0].fleet.hosts.iter().map(|host| (host.clone(), Self::Missing)));
             let machine = |record: &Record| {
-                Some(Machine::new(record.fleet.hosts.get(record.machine)?.clone(), 0.0, record.readings_under_load()))
+                // One that lost power was busy catching up, which says nothing about the machine.
+                let seconds = if record.outages.is_empty() { record.readings_under_load() } else { BTreeMap::new() };
+                Some(Machine::new(record.fleet.hosts.get(record.machine)?.clone(), 0.0, seconds))
             };
             let Machines { median, each } = Machines::new(records.into_iter().filter_map(machine).collect());
             for Machine { name, means, .. } in each {

@@ -141,7 +141,8 @@ impl RealNetwork {
     /// The network's gauges for the time between two censuses.
     pub fn readings(&self, before: &Census, now: &Census, elapsed: Duration) -> Readings {
         let rate = |before: u64, now: u64| (now - before) as f32 / elapsed.as_secs_f32();
-        let live = || now.links.iter().filter_map(|link| Some((link.round_trip?, *self.intended.get(&link.peer)?)));
+        let live =
+            || now.links.iter().filter_map(|link| Some((link.round_trip?, *self.intended.get(&link.peer.ip())?)));
         let mean_ms = |sum: Duration| Some(1e3 * sum.checked_div(live().count() as u32)?.as_secs_f32());
         let readings = [
             (Gauge::Unread, Some(now.unread as f32 / 1e3)),
@@ -155,7 +156,7 @@ impl RealNetwork {
 
     /// The share of the links that do not leave this machine, and so are neither delayed nor capped.
     pub fn share_inside(&self, census: &Census) -> f64 {
-        census.links.iter().filter(|link| link.peer == self.hosts[self.machine].ip()).count() as f64
+        census.links.iter().filter(|link| link.peer.ip() == self.hosts[self.machine].ip()).count() as f64
             / census.links.len().max(1) as f64
     }
 }

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::member::Member;
 use crate::faults::hold_down;
 use crate::node::Node;
+use crate::progress;
 use crate::run::Run;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -24,6 +25,7 @@ pub(super) async fn until_linked(nodes: &[Arc<Node>]) {
             return;
         }
         most = most.max(links);
+        links.into_iter().for_each(|links| progress::say(&format!("Its nodes are ready, with {links} outbound links")));
         sleep(if links.is_some() { LINKING_PAUSE } else { RECONNECT_PAUSE }).await;
     }
 }

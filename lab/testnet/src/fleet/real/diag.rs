@@ -116,7 +116,7 @@ fn connection(InetResponse { header, nlas }: &InetResponse) -> Option<Connection
     Some(Connection {
         cookie: u64::from_ne_bytes(id.cookie),
         local: (id.source_address, id.source_port).into(),
-        peer: id.destination_address,
+        peer: (id.destination_address, id.destination_port).into(),
         is_established: header.state == TCP_ESTABLISHED,
         counts: Counts {
             traffic: Traffic {

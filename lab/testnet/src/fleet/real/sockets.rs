@@ -6,8 +6,8 @@
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_scenario::Traffic;
@@ -22,7 +22,7 @@ pub(super) struct Connection {
     /// No other socket ever has the same.
     pub cookie: u64,
     pub local: SocketAddr,
-    pub peer: IpAddr,
+    pub peer: SocketAddr,
     pub is_established: bool,
     pub counts: Counts,
     pub unread: u64,
@@ -54,15 +54,16 @@ pub(in crate::fleet) struct Census {
 /// An open connection on which the peer has spoken.
 #[derive(Clone)]
 pub(super) struct Link {
-    pub peer: IpAddr,
+    pub peer: SocketAddr,
     pub round_trip: Option<Duration>,
-    is_outbound: bool,
+    /// The node here that dialled it, if one did.
+    dialler: Option<usize>,
 }
 
 impl Census {
-    /// The links that this machine's nodes have dialled and hold.
+    /// The links that this machine's nodes have dialled and hold. A busy one has several connections.
     pub fn links_held(&self) -> usize {
-        self.links.iter().filter(|link| link.is_outbound).count()
+        self.links.iter().filter_map(|link| Some((link.dialler?, link.peer))).collect::<HashSet<_>>().len()
     }
 }
 
@@ -109,7 +110,7 @@ impl Sockets {
             ledger.count(node, &connection);
             if connection.is_established && connection.counts.traffic.received > 0 {
                 let round_trip = (connection.silent_for < SILENCE_MAX).then_some(connection.round_trip);
-                links.push(Link { peer: connection.peer, round_trip, is_outbound });
+                links.push(Link { peer: connection.peer, round_trip, dialler: is_outbound.then_some(node) });
                 unread += connection.unread;
             }
         })?;
@@ -179,7 +180,9 @@ mod tests {
         let _earlier = link(1, 50_000);
         let sockets = Sockets::watch(host, 2).unwrap();
         let (_lasting, mut seen_once) = (link(2, 100), link(3, 1000));
-        assert_eq!(sockets.census().unwrap().links_held(), 3);
+        let dialled = |census: &Census| census.links.iter().filter(|link| link.dialler.is_some()).count();
+        let census = sockets.census().unwrap();
+        assert_eq!((dialled(&census), census.links_held()), (3, 1));
         seen_once.0.read_exact(&mut [0; 10]).unwrap();
         seen_once.0.write_all(&[0; 1000]).unwrap();
         seen_once.1.read_exact(&mut [0; 1000]).unwrap();
@@ -192,6 +195,6 @@ mod tests {
             std::thread::sleep(Duration::from_millis(10));
         }
         let census = sockets.census().unwrap();
-        assert_eq!((census.traffic[0].received / 10, census.links_held()), (1210, 2));
+        assert_eq!((census.traffic[0].received / 10, dialled(&census)), (1210, 2));
     }
 }
