@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::bans::Bans;
-use super::{Link, Links};
+use super::{Link, Links, Purpose};
 use crate::context::Context;
 use crate::{Address, CloseReason, LinkId, Mismatch, NodeKey, Policy};
 
@@ -60,21 +60,21 @@ impl Links {
         } else if self.required_key(dialled?).is_some_and(|key| key != link.key) {
             Some(CloseReason::Incompatible(Mismatch::Key(link.key)))
         } else {
-            (link.is_for_pin && !self.pins.contains(dialled?)).then_some(CloseReason::Dropped)
+            (link.purpose == Purpose::Pin && !self.pins.contains(dialled?)).then_some(CloseReason::Dropped)
         }
     }
 
     /// The same for one that has just come about. Its dial may have been for a seed that has been taken back since.
     pub(super) fn objection_to_new(&self, link: &Link) -> Option<CloseReason> {
         let is_withdrawn =
-            !link.is_for_pin && link.dialled.as_ref().is_some_and(|it| self.dialer.book.is_withdrawn(it));
+            link.purpose != Purpose::Pin && link.dialled.as_ref().is_some_and(|it| self.dialer.book.is_withdrawn(it));
         self.objection(link).or(is_withdrawn.then_some(CloseReason::Dropped))
     }
 
     pub(super) fn dial_pins(&mut self, context: &mut Context) {
         let greeted = self.peers.values().map(|peer| (&peer.link, true));
         let all = greeted.chain(self.greeting.values().map(|link| (link, false)));
-        let outbound = all.filter(|(link, _)| link.dialled.is_some() && !link.is_feeler);
+        let outbound = all.filter(|(link, _)| link.dialled.is_some() && link.purpose != Purpose::Feeler);
         // A list of pins may be shared by all the nodes in it.
         self.pins.tick(context, outbound, |address, key| {
             !self.bans.has_address(address) && key.is_none_or(|key| key != self.key && !self.bans.has_key(key))

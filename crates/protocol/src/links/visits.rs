@@ -8,9 +8,9 @@
 
 use std::time::Duration;
 
-use super::Links;
+use super::{LastDial, Links, Purpose};
 use crate::context::Context;
-use crate::{Address, Instant, LinkId, Output};
+use crate::{Address, Instant, LinkId};
 
 /// After a visit that settled nothing, and before the first, which leaves the dialer its turn.
 const PAUSE: Duration = Duration::from_secs(3);
@@ -21,24 +21,12 @@ const STAY_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Visits {
-    /// The address that was dialled last, and whether that is under way.
-    last: Option<(Address, bool)>,
+    pub dial: LastDial,
     due_at: Instant,
     held_until: Instant,
 }
 
 impl Visits {
-    pub fn is_dialling_at(&self, address: &Address) -> bool {
-        self.last.as_ref().is_some_and(|(last, is_under_way)| *is_under_way && last == address)
-    }
-
-    /// Whether the dial that has just succeeded or failed was for a visit.
-    pub fn take(&mut self, address: &Address) -> bool {
-        let was_dialling = self.is_dialling_at(address);
-        self.last.iter_mut().for_each(|(_, is_under_way)| *is_under_way &= !was_dialling);
-        was_dialling
-    }
-
     pub fn hold_off(&mut self, now: Instant) {
         self.held_until = now + PAUSE_AFTER_TROUBLE;
     }
@@ -54,20 +42,19 @@ impl Links {
         is_debtor: impl Fn(LinkId) -> bool,
     ) -> Option<LinkId> {
         let now = context.now;
-        let visit = self.all().find(|(_, link)| link.is_visit).map(|(id, link)| (id, link.seniority));
+        let visit = self.all().find(|(_, link)| link.purpose == Purpose::Visit).map(|(id, link)| (id, link.seniority));
         if let Some((id, began_at)) = visit {
             let is_settled = is_settled(id);
             // A load balancer may have led to another listener.
-            let is_still_owed = self.visits.last.as_ref().is_some_and(|(address, _)| debtors.contains(&address));
+            let is_still_owed = self.visits.dial.address.as_ref().is_some_and(|address| debtors.contains(&address));
             self.visits.due_at = if is_settled && !is_still_owed { now } else { now + PAUSE };
             return (is_settled || now - began_at > STAY_MAX).then_some(id);
         }
-        let (last, is_under_way) = self.visits.last.as_ref().map_or((None, false), |(last, is)| (Some(last), *is));
         let wanted = debtors.iter().copied().filter(|address| self.may_visit(context, address, &is_debtor));
-        match wanted.min_by_key(|&it| (Some(it) <= last, it)).filter(|_| !is_under_way) {
+        match self.visits.dial.next(wanted).filter(|_| !self.visits.dial.is_under_way) {
             Some(address) if now >= self.visits.due_at.max(self.visits.held_until) => {
-                (self.visits.last, self.visits.due_at) = (Some((address.clone(), true)), now + PAUSE);
-                context.output(Output::Dial(address.clone()));
+                self.visits.due_at = now + PAUSE;
+                self.visits.dial.begin(context, address);
             }
             Some(_) => {}
             None => self.visits.due_at = now + PAUSE,
