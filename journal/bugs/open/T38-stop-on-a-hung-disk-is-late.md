@@ -4,7 +4,7 @@
 - **What you may still see:** With a disk or a log that is only slow, a stop can take up to as long as with one that hangs.
 - **How it showed:** A node whose last save cannot end is still running 6 s after SIGTERM, and exits with status 0 after 16. A stop is to take 5 s.
 - **Cause:** Handing on may take all of those 5 s, and the last saves come after it. Nothing tells a disk that hangs from one that is slow, so the node waited 10 s more, and 1 s for its log, whatever was left to do.
-- **Fix:** From 5.25 s on it ends as soon as its clients have had their last call, all that it has admitted is written, and no change to `debts.txt`, `unbroadcast.txt`, `has-had-peers` or `wrong-clock` is unsaved (`node/src/unsaved.rs`).
+- **Fix:** From 5.25 s on it ends as soon as its clients have had their last call, all that it has admitted is written, and no change to `state` that bears on an answer is unsaved (`node/src/state/unsaved.rs`).
   Those are saved as they change, also during the handover. So it no longer waits for the address book, the time, a read or a sync.
 - **Test:** `and_should_do_so_in_time`, in the clients' `folders.rs`.
 - **Cost:** Such a stop can leave an older address book and time, and what was never confirmed may be written but not synced. A crash leaves the same.

@@ -65,7 +65,7 @@ impl Networks {
         }
         // One that is killed before it has saved that would accept nothing until it had a peer again.
         for n in (0..2).filter(|_| nodes_are_linked) {
-            let record = async || std::fs::read_to_string(networks.folder.path().join(format!("{n}/clock"))).ok();
+            let record = async || std::fs::read_to_string(networks.folder.path().join(format!("{n}/state"))).ok();
             until("it has been told the time", async || record().await.filter(|it| it.contains("since-boot"))).await;
         }
         networks

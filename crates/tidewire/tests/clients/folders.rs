@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use crate::node::{Node, network, until_status};
+use crate::node::{Node, network, until, until_status};
 use crate::pipes::shell;
 use crate::submitting::holds;
 
@@ -122,9 +122,11 @@ fn and_should_do_so_in_time() {
 #[should_panic(expected = "the stop is late")]
 async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {
     let mut listener = Node::start("--listen {ip}:17400");
-    let record = listener.folder().join("state");
-    std::fs::remove_file(&record).unwrap();
-    assert_eq!(shell(&listener.api(), &format!("mkfifo {}", record.display())).0, 0);
+    until("its first save is over", || listener.folder().join("state.tidewire-copy").exists());
+    // With no record to overwrite, it has to make a draft.
+    fs::remove_file(listener.folder().join("state")).unwrap();
+    let draft = listener.folder().join("state.new");
+    assert_eq!(shell(&listener.api(), &format!("mkfifo {}", draft.display())).0, 0);
     let _peer = Node::start(&format!("--seed {}", listener.address()));
     until_status(&listener, "peers", |peers| peers["inbound"] == 1).await;
     assert!(listener.stops_within(std::time::Duration::from_secs(6)), "the stop is late");
