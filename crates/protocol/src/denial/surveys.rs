@@ -37,6 +37,11 @@ fn surveyed_slice(id: &HalfId) -> Slice {
 }
 
 impl Denial {
+    /// Whether a peer has one of these to answer.
+    pub fn awaits_survey(&self, link: LinkId) -> bool {
+        self.peers.owes_survey(link)
+    }
+
     pub fn surveyed(&mut self, node: &mut Node<impl Pool>, link: LinkId, parts: &[Parts]) -> Result<(), Violation> {
         if !self.peers.owes_survey(link) {
             return Err(Violation("an answer to no question"));

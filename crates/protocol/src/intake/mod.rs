@@ -12,7 +12,7 @@ use crate::clock::Clock;
 use crate::context::{Context, Violation};
 use crate::holdings::{Child, Holdings, Source, Waiting};
 use crate::types::range::SEEN_FOR;
-use crate::{Arrival, Busy, Event, Instant, Output, Pool, Room, SliceRange, Ticket, Unreadable, Verdict, Way};
+use crate::{Arrival, Busy, Event, Instant, LinkId, Output, Pool, Room, SliceRange, Ticket, Unreadable, Verdict, Way};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
 const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
@@ -143,20 +143,22 @@ impl Intake {
         self.release(gate);
     }
 
-    /// Takes a transaction from a peer. Returns whether it was new and could be kept, if only as an orphan.
+    /// Takes a transaction from a peer. Returns whether it was new and could be kept, if only as an orphan. Unless it
+    /// `may_be_orphan`, one that lacks a parent is not taken, and gives `None`.
     pub fn receive(
         &mut self,
         gate: &mut Gate<impl Pool>,
         transaction: &Transaction,
         source: Source,
-    ) -> Result<bool, Violation> {
+        may_be_orphan: bool,
+    ) -> Result<Option<bool>, Violation> {
         let id = transaction.id();
         gate.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
         if !gate.is_alive(id) || gate.holdings.is_full() || gate.holdings.pool.contains(id) != Ok(false) {
-            return Ok(false);
+            return Ok(Some(false));
         }
         if let Some(latecomers) = &mut gate.holdings.latecomers {
-            return Ok(latecomers.note(source.link, *id));
+            return Ok(Some(latecomers.note(source.link, *id)));
         }
         match gate.awaited_parent(transaction, gate.oldest_awaited_ms(), &mut 0) {
             Ok(None) => {
@@ -165,14 +167,50 @@ impl Intake {
                 self.admit(gate, transaction, Some(source), false, Duration::ZERO);
                 self.release_descendants(gate, *id);
             }
-            Ok(Some(_)) if gate.holdings.orphans.contains(id) => return Ok(false),
+            Ok(Some(_)) if gate.holdings.orphans.contains(id) => return Ok(Some(false)),
+            Ok(Some(_)) if !may_be_orphan => return Ok(None),
             Ok(Some(parent)) => {
                 gate.context.count(Event::Orphaned, 1);
-                return Ok(gate.holdings.orphans.add(transaction, parent, source, gate.context.now));
+                return Ok(Some(gate.holdings.orphans.add(transaction, parent, source, gate.context.now)));
             }
-            Err(Unreadable) => return Ok(false),
+            Err(Unreadable) => return Ok(Some(false)),
         }
-        Ok(true)
+        Ok(Some(true))
+    }
+
+    /// Admits those of a batch of history that are new and lack no parent, and puts the other new ones into `early`. Nothing here is
+    /// told of them, so it gives `None`, and does nothing, if there are orphans among those stamps or children that wait for any.
+    pub fn receive_history(
+        &self,
+        gate: &mut Gate<impl Pool>,
+        (link, stamps): (LinkId, SliceRange),
+        bodies: &[Transaction],
+        early: &mut Vec<Transaction>,
+    ) -> Result<Option<Vec<Entry>>, Violation> {
+        let Holdings { orphans, latecomers, .. } = &*gate.holdings;
+        let mut awaited = orphans.awaited_in(stamps).chain(self.submissions.awaited_in(stamps));
+        if awaited.next().is_some() || orphans.count(stamps) > 0 || latecomers.is_some() {
+            return Ok(None);
+        }
+        drop(awaited);
+        let (lifetime, unix_ms) = (gate.context.config.lifetime, gate.clock.unix_ms());
+        bodies.iter().try_for_each(|body| lifetime.check(body)).or(Err(Violation("an invalid transaction")))?;
+        let (alive_ms, awaited_ms) = (gate.oldest_alive_ms(), gate.oldest_awaited_ms());
+        let (holdings, mut entries) = (&mut *gate.holdings, Vec::with_capacity(bodies.len()));
+        let arrival = Arrival { way: Way::Repaired, link: Some(link), waited: Duration::ZERO };
+        for body in bodies.iter().filter(|body| body.id().created_ms >= alive_ms) {
+            if holdings.is_full() || holdings.pool.contains(body.id()) != Ok(false) {
+                continue;
+            }
+            if body.parents().all(|it| it.created_ms < awaited_ms || holdings.pool.contains(&it) == Ok(true)) {
+                let entry = holdings.admit(body, unix_ms);
+                holdings.pool.note_arrival(&entry, unix_ms, arrival);
+                entries.push(entry);
+            } else {
+                early.push(body.clone());
+            }
+        }
+        Ok(Some(entries))
     }
 
     /// Answers the clients that have waited long enough, and frees the orphans whose parent has expired.

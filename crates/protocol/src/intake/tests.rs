@@ -22,7 +22,7 @@ impl Node {
     fn receive(&mut self, link: LinkId, body: &Transaction) {
         let Bench { context, holdings, .. } = &mut self.bench;
         let source = Source { link, is_pulled: true, is_fetched: false, is_flooded: false, seen_index: None };
-        self.intake.receive(&mut Gate { context, clock: &mut self.clock, holdings }, body, source).unwrap();
+        self.intake.receive(&mut Gate { context, clock: &mut self.clock, holdings }, body, source, true).unwrap();
     }
 
     fn holdings(&mut self) -> &mut Holdings<MemoryPool> {

@@ -40,11 +40,6 @@ impl RoundTrip {
         }
     }
 
-    /// Answers are known to be waiting in a queue, which must not come to pass for the path.
-    pub fn keep_least(&mut self, now: Instant) {
-        self.least_at = now;
-    }
-
     /// The length of the path, for choosing peers.
     pub fn least(&self) -> Duration {
         self.least

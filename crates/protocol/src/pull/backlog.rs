@@ -40,9 +40,9 @@ impl Backlog {
         self.pulled_total += first_copies as u64;
     }
 
-    /// Something that was pulled has been admitted.
-    pub fn admitted(&mut self, now: Instant) {
-        self.admitted_lately.add(now, 1);
+    /// So many that were pulled have been admitted.
+    pub fn admitted(&mut self, now: Instant, count: usize) {
+        self.admitted_lately.add(now, count);
     }
 
     pub fn link_down(&mut self, link: LinkId) {

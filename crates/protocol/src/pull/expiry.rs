@@ -29,6 +29,15 @@ pub(crate) fn expiry_margin(context: &Context, holdings: &Holdings<impl Pool>, p
     expired_at(context, peer).saturating_sub(grace_ms / Slice::MS) + round_trip.min(BUCKET)
 }
 
+/// The last slice that is pulled from a peer, which its orphans may limit. What an outbound one is about to lose cannot wait.
+pub(crate) fn last_to_pull(context: &Context, holdings: &Holdings<impl Pool>, (link, peer): (LinkId, &Peer)) -> Slice {
+    let cannot_wait = if peer.is_outbound() { expiring_end(context, holdings, peer) } else { Slice(0) };
+    match holdings.orphans.pull_limit_of(link, peer.round_trip().least()) {
+        Some(last) if holdings.orphans.has_overflowed(link) => last,
+        last => last.map_or(SliceRange::END_MAX, |last| last.max(cannot_wait)),
+    }
+}
+
 /// Where the slices end that will have expired at a peer, or nearly, by the time that its oldest have expired here.
 pub(crate) fn expiring_end(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
     Slice(holdings.span().start.0 + 2 * expired_at(context, peer) + 4 * BUCKET)

@@ -4,6 +4,7 @@
 //! |-------------|----------------------------------------------------------|
 //! | `claim`     | what a differing slice is worth, and how it is asked for |
 //! | `pulls`     | which of those are pulled when, and from whom            |
+//! | `stream`    | which ranges of a backlog are fetched from whom          |
 //! | `expiry`    | how close to expiry the node compares and pulls          |
 //! | `responder` | what a peer's pulls are answered with                    |
 //! | `spreading` | which peer is sent a slice that many want                |
@@ -15,5 +16,6 @@ pub(crate) mod expiry;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;
+pub(crate) mod stream;
 
 pub(crate) use crate::holdings::sketcher;

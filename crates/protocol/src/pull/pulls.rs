@@ -13,11 +13,7 @@
 //! 5. **Speculative pulls have a budget.** A peer that has fewer is mostly about to catch up by itself. Finding out
 //!    whether it also has something new may cost a kilobyte a second. But in a catch-up, a peer whose orphans wait
 //!    surely has something. So while it delivers, what could hold their ancestors is pulled like any other claim.
-//! 6. **A catch-up yields to queues.** Many small pulls cost a busy processor more than they bring, and delay the flood,
-//!    which makes more to pull. So a peer whose answers wait is asked on speculation only once in [`HEDGE_AFTER`],
-//!    and no more often at all while [`SUPPLIERS_MAX`] that deliver more are being pulled from. Inbound peers all count
-//!    as such. A turn lasts while its pulls are prompt and get somewhere, and what a pass has found is kept for the next.
-//!    Others cannot make a peer's answers wait, short of overloading the node.
+//! 6. **A large backlog is left to the [stream](super::stream),** and so are the claims that lie in it.
 //! 7. **All together owe only so many bytes,** or a thin [downlink] would carry a little of everything and finish nothing.
 //!
 //! **The bound.** Let one outbound peer be honest, with a round trip of R, and able to send twice the load. It is probed
@@ -42,7 +38,8 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::claim::Claim;
-use super::expiry::{expiring_end, expiry_margin};
+use super::expiry::{expiry_margin, last_to_pull};
+use super::stream::{Stream, Surroundings};
 use crate::context::pace::Pace;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
@@ -55,13 +52,12 @@ use downlink::{Downlink, LastAnswer};
 use source::{Open, Source};
 use unmet::Unmet;
 
-pub(crate) const SUPPLIERS_MAX: usize = 4;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const HEDGE_NEWEST_AFTER: Duration = Duration::from_secs(1);
 /// A window is made to be worked off in this time.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
-/// A turn ends with a pull that has queued for longer.
+/// An answer that has queued for no longer is prompt.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(50);
 /// A claim that has not been made again for so long is out of date.
 const CLAIM_LIFE: Duration = Duration::from_secs(10);
@@ -72,7 +68,7 @@ const AGEING_INTERVAL: Duration = Duration::from_millis(200);
 const CLAIMS_MIN: usize = 256;
 const CLAIMS_MAX: usize = 4096;
 /// How long others are given to get a slice that its holder would not send.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
+pub(super) const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
 /// No longer than a rotation of the probes, so it adds nothing to the bound.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 
@@ -81,6 +77,7 @@ pub(crate) struct Pulls {
     sources: LinkMap<Source>,
     /// For each slice that is being pulled, by how many pulls.
     busy: BTreeMap<Slice, u32>,
+    pub stream: Stream,
     pub unmet: Unmet,
     downlink: Downlink,
     ticked_at: Instant,
@@ -93,9 +90,7 @@ pub(crate) struct Terms<F> {
     pub floor: usize,
     /// Pulls are bringing more than a liar could make up for nothing.
     pub is_catching_up: bool,
-    /// In such a catch-up, this peer's answers wait in a queue, at either end, and it has had a turn lately.
-    pub must_yield: bool,
-    /// It says that it is catching up itself, and its answers wait. It then has part of most slices, and nothing new.
+    /// Its answers wait while either end is catching up. Most slices then differ, though it has nothing new there.
     pub is_struggling: bool,
     /// Late stamps keep the probes to the newest zone, so none will look at these slices again.
     pub is_last_look: bool,
@@ -192,12 +187,9 @@ impl Pulls {
         self.unmet.look(holdings, peer, source, edge);
         source.claims = source.claims.split_off(&edge);
         source.pass_over_forgotten(holdings, link);
-        let cannot_wait = if peer.is_outbound() { expiring_end(context, holdings, peer) } else { Slice(0) };
-        let last = match holdings.orphans.pull_limit_of(link, peer.round_trip().least()) {
-            Some(last) if holdings.orphans.has_overflowed(link) => last,
-            last => last.map_or(SliceRange::END_MAX, |last| last.max(cannot_wait)),
-        };
-        let is_busy = |slice| self.busy.contains_key(&slice) || (terms.is_owed_in)(slice);
+        let last = last_to_pull(context, holdings, (link, peer));
+        let is_busy =
+            |slice| self.busy.contains_key(&slice) || self.stream.is_bringing(slice) || (terms.is_owed_in)(slice);
         let is_overdue = |slice, claim: &Claim| {
             let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
             // A node that is behind is slow itself, and an early hedge would only add to what it has to read.
@@ -206,7 +198,11 @@ impl Pulls {
         };
         let takes_newest = terms.pace != Pace::Behind && holdings.orphans.takes_newest(link);
         let passes_limit = takes_newest && !holdings.orphans.has_overflowed(link);
-        let is_wanted = |slice, claim: &Claim| slice <= last || passes_limit && claim.is_urgent();
+        let is_streamed = |slice| self.stream.covers(now, link, SliceRange::of_slice(slice));
+        let is_wanted = |slice, claim: &Claim| match claim.is_urgent() {
+            true => slice <= last || passes_limit,
+            false => slice <= last && !is_streamed(slice),
+        };
         let mut candidates = self.sources[&link].candidates(context, terms.live, is_wanted, is_overdue, is_busy);
         let left = self.left_to_others(now, link);
         candidates.retain(|slice| left.binary_search(slice).is_err());
@@ -217,7 +213,7 @@ impl Pulls {
         let Some((pull, open)) = source.compose(context, holdings, (link, peer), candidates, (room, terms)) else {
             return;
         };
-        (source.pulled_at, source.keeps_turn) = (context.now, false);
+        source.was_prompt = false;
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);
@@ -225,6 +221,35 @@ impl Pulls {
         source.was_insisted_with |= pull.insists;
         let insists = pull.insists || terms.is_only_peer && source.was_insisted_with;
         context.send(link, Message::Pull(Pull { insists, ..pull }));
+    }
+
+    /// Lets the stream go on. It keeps out of the slices that are being pulled by claims.
+    pub fn advance_stream(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        holdings: &mut Holdings<impl Pool>,
+        around: &Surroundings,
+    ) {
+        let is_owed_in = &|slice| self.busy.contains_key(&slice) || (around.is_owed_in)(slice);
+        let pulls_of = &|link| self.sources.get(&link).map_or(0, |source| source.open.len());
+        self.stream.advance(context, links, holdings, &Surroundings { is_owed_in, ..*around }, pulls_of);
+    }
+
+    /// A peer's oldest chunk of the stream has ended. Claims to its slices would bring less now.
+    pub fn chunk_ended(
+        &mut self,
+        now: Instant,
+        holdings: &mut Holdings<impl Pool>,
+        link: LinkId,
+        outcomes: &[Outcome],
+    ) -> Result<(), Violation> {
+        for run in self.stream.ended(now, holdings, link, outcomes)? {
+            for (&slice, claim) in self.sources.values_mut().flat_map(|source| source.claims.range_mut(run.clone())) {
+                claim.gain = claim.theirs.whole.count.saturating_sub(holdings.pool.count(slice));
+            }
+        }
+        Ok(())
     }
 
     /// So many bodies have come for a peer's oldest open pull. Returns when that was sent.
@@ -272,6 +297,14 @@ impl Pulls {
         release(&mut self.busy, &mut open);
         // What it had more may all be in flight.
         open.is_promising &= !outcomes.contains(&Outcome::Landed);
+        self.stream.other_pull_ended(link);
+        let history =
+            open.claims.iter().zip(outcomes).filter(|((_, it), end)| !it.is_urgent() && **end == Outcome::Done);
+        let (slices, counts): (Vec<_>, Vec<_>) =
+            history.map(|((slice, claim), _)| (slice, claim.theirs.whole.count)).unzip();
+        if !slices.is_empty() && 16 * open.received() as u64 > counts.into_iter().fold(0, u64::saturating_add) {
+            self.stream.pulled(now, link, &slices, open.received());
+        }
         source.learn(&open, outcomes);
         source.last_answer = LastAnswer::new(now, peer, open.asked_at, open.bytes);
         let (mut has_more, mut is_unmet) = (false, false);
@@ -290,7 +323,7 @@ impl Pulls {
                 is_unmet |= open.is_promising || !matches!(outcome, Outcome::Done | Outcome::Landed);
             }
         }
-        source.keeps_turn = queued(peer, now - open.asked_at).is_zero() && (open.has_delivered || has_more);
+        source.was_prompt = queued(peer, now - open.asked_at).is_zero() && (open.has_delivered || has_more);
         if open.is_promising && !has_more {
             source.failed_at = Some(now);
         }
@@ -332,7 +365,7 @@ impl Pulls {
         let elapsed = now - std::mem::replace(&mut self.aged_at, now);
         let coming: Vec<_> = self.busy.keys().copied().filter(|&slice| self.is_bringing(slice)).collect();
         let age = |&slice: &Slice, claim: &mut Claim| {
-            if self.busy.contains_key(&slice) || is_owed_in(slice) {
+            if self.busy.contains_key(&slice) || self.stream.is_bringing(slice) || is_owed_in(slice) {
                 claim.waited += elapsed;
                 claim.held_up += if coming.binary_search(&slice).is_ok() { Duration::ZERO } else { elapsed };
             }
@@ -341,19 +374,8 @@ impl Pulls {
         self.sources.values_mut().for_each(|source| source.claims.retain(age));
     }
 
-    /// Whether a peer has yielded for long enough, or its turn is not over. A few strangers could otherwise feed a catch-up
-    /// for ever, and keep all that it alone holds from the node.
-    pub fn has_turn(&self, link: LinkId, now: Instant) -> bool {
-        self.sources.get(&link).is_some_and(|source| source.keeps_turn || now - source.pulled_at >= HEDGE_AFTER)
-    }
-
-    /// For a peer whose turn will not come before others have brought most of that. Returns whether any was forgotten.
-    pub fn forget_claims(&mut self, link: LinkId) -> bool {
-        let can_go = |_: &Slice, claim: &mut Claim| !claim.is_owed && !claim.has_place();
-        self.sources.get_mut(&link).is_some_and(|it| it.claims.extract_if(.., can_go).count() > 0)
-    }
-
     pub fn link_down(&mut self, link: LinkId) {
+        self.stream.link_down(link);
         let open = self.sources.remove(&link).into_iter().flat_map(|source| source.open);
         open.for_each(|mut open| release(&mut self.busy, &mut open));
     }
@@ -362,6 +384,7 @@ impl Pulls {
     /// so it gets the time for one answer, and none once it has failed. It can bring no more duplicates than its floor.
     pub fn is_pulling(&self, slice: Slice) -> bool {
         self.busy.contains_key(&slice) && self.trusted_pulls(slice).next().is_some()
+            || self.stream.is_flowing(self.ticked_at) && self.stream.is_bringing(slice)
     }
 
     /// Whether such a pull is also prompt, so that another would only bring duplicates.
@@ -382,18 +405,20 @@ impl Pulls {
 
     /// Whether a peer's claim to a slice has yet to be pulled to its end.
     pub fn has_claim(&self, link: LinkId, slice: Slice) -> bool {
-        self.sources.get(&link).is_some_and(|source| {
-            let is_in = |open: &Open| open.claims.binary_search_by_key(&slice, |it| it.0).is_ok();
-            source.claims.contains_key(&slice) || source.open.iter().any(is_in)
-        })
+        self.stream.rest_of(link).is_some_and(|(rest, _)| rest.contains(slice))
+            || self.sources.get(&link).is_some_and(|source| {
+                let is_in = |open: &Open| open.claims.binary_search_by_key(&slice, |it| it.0).is_ok();
+                source.claims.contains_key(&slice) || source.open.iter().any(is_in)
+            })
     }
 
     /// Whether a peer had claimed something before this slice by that time, which has yet to come.
     pub fn has_claim_before(&self, link: LinkId, end: Slice, made_by: Instant) -> bool {
-        self.sources.get(&link).is_some_and(|source| {
-            let open = source.open.iter().flat_map(|open| &open.claims).map(|(slice, claim)| (slice, claim));
-            source.claims.range(..end).chain(open).any(|(&slice, claim)| slice < end && claim.made_at <= made_by)
-        })
+        self.stream.rest_of(link).is_some_and(|(rest, since)| rest.start < end && since <= made_by)
+            || self.sources.get(&link).is_some_and(|source| {
+                let open = source.open.iter().flat_map(|open| &open.claims).map(|(slice, claim)| (slice, claim));
+                source.claims.range(..end).chain(open).any(|(&slice, claim)| slice < end && claim.made_at <= made_by)
+            })
     }
 
     /// A peer's oldest open pull has brought something in this slice. Returns whether that was [tardy](tardiness).
@@ -406,6 +431,13 @@ impl Pulls {
 
     /// If a peer has yet to end some pull, the stamps of all that it has claimed, which wait for its oldest, and when that was sent.
     pub fn oldest_open(&self, link: LinkId) -> Option<(SliceRange, Instant)> {
+        let both = self.oldest_open_pull(link).into_iter().chain(self.stream.rest_of(link));
+        both.reduce(|(one, since), (other, then)| {
+            (SliceRange { start: one.start.min(other.start), end: one.end.max(other.end) }, since.min(then))
+        })
+    }
+
+    fn oldest_open_pull(&self, link: LinkId) -> Option<(SliceRange, Instant)> {
         let Source { open, claims, .. } = self.sources.get(&link)?;
         let asked = open.iter().flat_map(|it| [it.claims.first(), it.claims.last()]).flatten().map(|it| it.0);
         let ends =
@@ -420,7 +452,8 @@ impl Pulls {
 
     /// At least how many a peer has claimed and not been asked for.
     pub fn claimed_by(&self, link: LinkId) -> u64 {
-        self.sources.get(&link).map_or(0, |source| source.claims.values().map(|claim| claim.gain).sum())
+        let claimed = self.sources.get(&link).map_or(0, |source| source.claims.values().map(|claim| claim.gain).sum());
+        self.stream.expected_of(link).max(claimed)
     }
 }
 

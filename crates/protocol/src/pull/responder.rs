@@ -13,7 +13,6 @@ use super::spreading::Spreading;
 use crate::context::Context;
 use crate::context::work::price;
 use crate::holdings::Holdings;
-use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::wire::{Description, Held, Outcome, Pull};
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
@@ -24,8 +23,6 @@ const BYTES_PER_TRANSACTION: usize = 1024;
 const WINDOW_MEMORY: Duration = Duration::from_millis(250);
 /// So many bytes of that hold up what is sent after them on a thin line.
 const BACKLOG_FROM: f64 = 2000.0;
-/// Two seconds of what pulls bring, within these bounds, are divided among all links. So that matters only to a node with few.
-const MUTUAL_FLOORS: [f64; 2] = [64.0, 256.0];
 
 #[derive(Default)]
 pub(crate) struct Responder {
@@ -68,12 +65,9 @@ impl Responder {
         self.served.remove(&link);
     }
 
-    /// What a peer may owe that is delivering a backlog, and pulling one too. The node's pulls wait behind its own answers
-    /// then, so the peer's window would not open. Pulls are bringing `rate` a second.
-    pub fn mutual_floor(&self, now: Instant, links: &Links, (link, peer): (LinkId, &Peer), rate: f64) -> usize {
-        let floors = (2.0 * rate).clamp(MUTUAL_FLOORS[0], MUTUAL_FLOORS[1]) as usize;
-        let is_sending = self.served.get(&link).is_some_and(|served| served.count(now) > BACKLOG_FROM);
-        if is_sending && peer.repair.earned(now) > 0 { floors / links.iter().count() } else { 0 }
+    /// Whether a peer is being sent a backlog.
+    pub fn is_sending(&self, now: Instant, link: LinkId) -> bool {
+        self.served.get(&link).is_some_and(|served| served.count(now) > BACKLOG_FROM)
     }
 
     /// An empty answer, for at most `limit` transactions.
@@ -144,6 +138,9 @@ pub(crate) fn lacking(
         Description::Filter(page, held) => {
             let is_lacking = |element| page.contains(element) && held.binary_search(&element).is_err();
             earliest(holdings, slice, count, |entry| is_lacking(element(entry))).map(Some)
+        }
+        Description::Only(wanted) => {
+            earliest(holdings, slice, count, |entry| wanted.binary_search(&element(entry)).is_ok()).map(Some)
         }
         &Description::First(held) if held >= holdings.pool.count(slice) => Ok(Some(Vec::new())),
         &Description::First(held) => {

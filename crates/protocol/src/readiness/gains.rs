@@ -34,8 +34,8 @@ pub(super) struct Gains {
 
 impl Gains {
     /// One whose stamp `is_recent` is most likely a miss of the flood, but may have been accepted long before its time.
-    fn add(&mut self, now: Instant, link: LinkId, slice: Slice, is_recent: bool) {
-        self.rate.add(now, usize::from(!is_recent));
+    fn add(&mut self, now: Instant, link: LinkId, (slice, count): (Slice, usize), is_recent: bool) {
+        self.rate.add(now, if is_recent { 0 } else { count });
         if !self.are_many(now) {
             self.slices.entry(slice).or_insert(Some(link)).take_if(|first| *first != link);
         }
@@ -49,11 +49,18 @@ impl Gains {
 impl Readiness {
     /// Something that was pulled from a peer has been admitted. Orphans are free to forge, so nothing less counts.
     /// `is_backlog` says whether many have, and `is_missed` whether its stamp is from before the node's return.
-    pub fn delivered(&mut self, now: Instant, link: LinkId, slice: Slice, is_missed: bool, is_backlog: bool) {
+    pub fn delivered(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        (slice, count): (Slice, usize),
+        is_missed: bool,
+        is_backlog: bool,
+    ) {
         let has_waited_for_room = self.was_full && self.are_outbound_whole();
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         let Some(absence) = &mut self.absence else { return };
-        absence.gains.add(now, link, slice, !is_missed && !lag::is_old(slice, self.present));
+        absence.gains.add(now, link, (slice, count), !is_missed && !lag::is_old(slice, self.present));
         // The flood's misses never stop coming, so only more than those may make the node begin again.
         let is_much = absence.gains.are_many(now) || witness.record.lacks_count(now);
         if is_missed {

@@ -43,7 +43,7 @@ impl Witness {
     pub(super) fn flooded_late(&mut self, now: Instant) {
         self.lag.flooded_late(now);
         if self.delay.do_submissions_queue {
-            self.lag.supplied(now);
+            self.lag.supplied(now, 1);
         }
     }
 

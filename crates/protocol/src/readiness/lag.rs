@@ -73,17 +73,17 @@ impl Default for Lag {
 
 impl Lag {
     /// The flood's slices end at `present`.
-    pub fn delivered(&mut self, now: Instant, slice: Slice, present: Slice) {
+    pub fn delivered(&mut self, now: Instant, (slice, count): (Slice, usize), present: Slice) {
         if is_old(slice, present) {
             self.delivering_until = now + LIFE;
-            self.delivered.add(now, 1);
-            self.supplied(now);
+            self.delivered.add(now, count);
+            self.supplied(now, count);
         }
     }
 
     /// It has brought part of a backlog, by a pull or by the flood.
-    pub fn supplied(&mut self, now: Instant) {
-        let earned = (self.supply.earned_until - now + EARNED_BY_EACH).min(LIFE);
+    pub fn supplied(&mut self, now: Instant, count: usize) {
+        let earned = (self.supply.earned_until - now + EARNED_BY_EACH * count as u32).min(LIFE);
         let counts = self.is_supplying(now) || earned >= SUPPLYING_FROM;
         self.supply = Supply { earned_until: now + earned, counts, last_at: now };
     }

@@ -393,12 +393,12 @@ impl Readiness {
     }
 
     /// That came from the peer's own pool, so it bears out what the peer has shown.
-    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice) {
+    pub fn pulled(&mut self, now: Instant, link: LinkId, (slice, count): (Slice, usize)) {
         let may_hide = !self.has_lapsed() && lag::is_old(slice, self.present) && self.is_trusted(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         witness.is_known = true;
         witness.differences.delivered(now, slice);
-        witness.lag.delivered(now, slice, self.present);
+        witness.lag.delivered(now, (slice, count), self.present);
         if may_hide && witness.doubt > 0 {
             witness.hiding_until = Some(now + HIDDEN_FOR);
         }

@@ -56,8 +56,8 @@ impl Node {
     }
 
     fn gain(&mut self, now: Instant, link: LinkId) {
-        self.readiness.pulled(now, link, slice_before(1000));
-        self.readiness.delivered(now, link, slice_before(1000), true, false);
+        self.readiness.pulled(now, link, (slice_before(1000), 1));
+        self.readiness.delivered(now, link, (slice_before(1000), 1), true, false);
     }
 
     /// Whether it is, if only these peers have claims that are unmet.

@@ -48,7 +48,7 @@ impl<P: Pool> Relay<P> {
         is_last: bool,
     ) -> Result<(), Violation> {
         let ready = self.with_denial(|denial, node, _| denial.fetched(node, link, bodies, is_last))?;
-        let taken = self.take(link, Reason::Fetched { is_last }, &ready);
+        let taken = self.take(link, Reason::Fetched { is_last }, &ready, None);
         self.spread_admissions();
         self.context.count(Event::Repaired, taken?);
         Ok(())

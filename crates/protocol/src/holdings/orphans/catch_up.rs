@@ -16,8 +16,8 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn admitted(&mut self, now: Instant, slice: Slice) {
-        self.admitted.add(now, 1);
+    pub fn admitted(&mut self, now: Instant, slice: Slice, count: usize) {
+        self.admitted.add(now, count);
         self.oldest = Some(self.oldest.map_or(slice, |oldest| oldest.min(slice)));
     }
 

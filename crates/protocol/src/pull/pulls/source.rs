@@ -44,9 +44,8 @@ pub(super) struct Source {
     scrutiny: TokenBucket,
     /// When its last pull ended or stalled, if that should have brought something and did not.
     pub failed_at: Option<Instant>,
-    pub pulled_at: Instant,
     /// Its last pull was answered promptly, and got somewhere.
-    pub keeps_turn: bool,
+    pub was_prompt: bool,
     /// It has refused something that the node then had to insist on.
     pub was_insisted_with: bool,
     pub last_answer: LastAnswer,
@@ -71,11 +70,17 @@ pub(super) struct Open {
     pub keeps_flood_out_until: Instant,
 }
 
+impl Open {
+    pub fn received(&self) -> usize {
+        self.limit - self.unanswered
+    }
+}
+
 impl Source {
     pub fn new(now: Instant) -> Self {
         let speculation = TokenBucket::full(2.0 * SPECULATION_BYTES_PER_SECOND, SPECULATION_BYTES_PER_SECOND, now);
         let scrutiny = TokenBucket::full(3.0 * SCRUTINY_BYTES_PER_SECOND, SCRUTINY_BYTES_PER_SECOND, now);
-        let (claims, open, failed_at, keeps_turn, last_answer) = Default::default();
+        let (claims, open, failed_at, was_prompt, last_answer) = Default::default();
         Self {
             claims,
             open,
@@ -83,8 +88,7 @@ impl Source {
             speculation,
             scrutiny,
             failed_at,
-            pulled_at: now,
-            keeps_turn,
+            was_prompt,
             was_insisted_with: false,
             last_answer,
             tardiness: Tardiness::default(),
@@ -174,7 +178,7 @@ impl Source {
             }
             let is_scrutiny = is_speculative && claim.is_owed;
             claim.gain = if is_scrutiny { 0 } else { prospect.size() as u64 };
-            if is_scrutiny && (terms.must_yield || self.scrutiny.level(now) <= 0.0) {
+            if is_scrutiny && self.scrutiny.level(now) <= 0.0 {
                 claim.ripe_at = now + FLIGHT_TIME / 2;
                 self.claims.insert(slice, claim);
                 continue;
@@ -209,7 +213,7 @@ impl Source {
             is_promising |= !is_speculative && !claim.is_proven;
             draft.add(Held { slice, description }, claim, is_stuffed);
         }
-        let earned = Some(peer.repair.earned(now)).filter(|&it| self.keeps_turn && it >= WORTHWHILE_FROM).unwrap_or(0);
+        let earned = Some(peer.repair.earned(now)).filter(|&it| self.was_prompt && it >= WORTHWHILE_FROM).unwrap_or(0);
         draft.worthwhile = draft.worthwhile.min(WORTHWHILE_PER_EARNED * earned);
         self.open(now, peer, draft, room, is_promising)
     }
@@ -258,7 +262,7 @@ impl Source {
         let is_premature = claim.is_newest && claim.theirs.is_in_flight;
         // Where clocks differ, each comparison with each peer shows a second of those.
         let is_stale = claim.is_of_present && claim.theirs.is_in_flight;
-        if terms.must_yield || terms.is_struggling || is_stale || is_premature && !terms.is_last_look {
+        if terms.is_struggling || is_stale || is_premature && !terms.is_last_look {
             return false;
         }
         self.speculation.level(context.now) > 0.0

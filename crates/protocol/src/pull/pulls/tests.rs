@@ -35,7 +35,6 @@ impl Node {
         let terms = Terms {
             floor: FLOOR,
             is_catching_up: false,
-            must_yield: false,
             is_struggling: false,
             is_last_look: false,
             sharers: 32,

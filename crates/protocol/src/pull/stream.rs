@@ -1,0 +1,380 @@
+//! A backlog, fetched as a stream of ranges. Nothing in it is split, fingerprinted or claimed.
+//!
+//! 1. **Counts start it.** A peer that differs widely is [surveyed](survey), and becomes a *supplier* of the parts in which it
+//!    may have much that the node lacks.
+//! 2. **Oldest first, one peer at a time.** A *chunk* is an ordinary pull with a filter for each slice, so any release serves it,
+//!    and no body comes twice. The few best suppliers share the slices that nobody has delivered yet. Those that only dial go
+//!    first, since listeners carry the flood.
+//! 3. **Each supplier is also tried behind the others,** and goes on there while that pays for its filters. So a partition with
+//!    many sides heals in one go, and a stranger that sends part of each slice keeps nothing from the node.
+//! 4. **[Windows](window) count bytes,** and follow whatever is slowest: a line, a disk or a processor.
+//! 5. **No orphans.** A parent is never newer than its child. So a child waits in a [plain list](early) until its sender has
+//!    nothing older to send.
+//! 6. **Of a long history, the [last half minute](recent) comes first,** with its ancestors.
+//! 7. **Comparisons leave it alone,** but only with a peer that answers its chunks, only where that counts very differently, and only
+//!    while transactions are being admitted. They find whatever the stream has left, so it need not be exact.
+
+mod early;
+mod recent;
+mod supplier;
+mod survey;
+mod window;
+
+use rangemap::RangeSet;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+use tidewire_transaction::{Slice, Transaction};
+
+use super::expiry::{expiry_margin, last_to_pull};
+use crate::context::{Context, Violation};
+use crate::holdings::Holdings;
+use crate::links::{Links, Peer};
+use crate::wire::{Features, Outcome, Parts, Pull};
+use crate::{Event, Instant, LinkId, Message, Pool, Room, SliceRange};
+pub(crate) use early::Children;
+use early::Early;
+use recent::Recent;
+use supplier::{Bounds, Pass, Supplier};
+
+/// How many peers are asked at a time for slices that nobody has delivered yet.
+const SUPPLIERS_MAX: usize = 4;
+/// The bytes that may be asked for or waiting for parents, give or take a chunk for each supplier.
+const OUTSTANDING_MAX: usize = 12 << 20;
+/// The stream is *flowing* for so long after it has had something admitted, and ends after the second.
+const FLOWING_FOR: Duration = Duration::from_secs(2);
+const IDLE_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    suppliers: BTreeMap<LinkId, Supplier>,
+    /// Where some peer has delivered all that it had, and where one is being asked.
+    fetched: RangeSet<Slice>,
+    busy: RangeSet<Slice>,
+    early: Early,
+    recent: Option<Recent>,
+    flows_until: Instant,
+    ends_at: Option<Instant>,
+}
+
+/// What the stream has to know of the rest of the node.
+pub(crate) struct Surroundings<'a> {
+    /// The slices that are the flood's.
+    pub live: SliceRange,
+    pub is_flood_late: bool,
+    pub has_one_peer: bool,
+    pub carries_flood: &'a dyn Fn(LinkId) -> bool,
+    /// Whether a peer is being sent a backlog itself.
+    pub is_served: &'a dyn Fn(LinkId) -> bool,
+    /// Whether something in a slice has been asked for in another way.
+    pub is_owed_in: &'a dyn Fn(Slice) -> bool,
+    /// Whether a peer has a survey to answer that is not the stream's.
+    pub is_surveyed: &'a dyn Fn(LinkId) -> bool,
+}
+
+impl Stream {
+    // Finding suppliers.
+
+    /// A peer differs in these wide ranges. Each comes with how many it holds there, and how many the node does.
+    pub fn differs(&mut self, link: LinkId, ranges: impl Iterator<Item = (SliceRange, u64, u64)>) {
+        if survey::is_called_for(ranges) {
+            self.suppliers.entry(link).or_default().survey.is_wanted = true;
+        }
+    }
+
+    /// A pull by claims has brought so many, for a good part of what the peer has in these slices, which are now done. If that goes
+    /// on, it is a backlog that counts have missed: the two sides of a partition may have just as many.
+    pub fn pulled(&mut self, now: Instant, link: LinkId, slices: &[Slice], count: usize) {
+        let runs = supplier::runs(slices.iter().copied());
+        // One large slice is no sign of more.
+        self.suppliers.entry(link).or_default().pulled(now, &runs, count.min(slices.len() * 64));
+        self.note_fetched(&runs);
+        self.ends_at.get_or_insert(now + IDLE_MAX);
+    }
+
+    fn note_fetched(&mut self, runs: &[Range<Slice>]) {
+        for run in runs {
+            self.suppliers.values_mut().for_each(|other| other.leave_to_others(run));
+            self.fetched.insert(run.clone());
+        }
+    }
+
+    /// Whether a peer's next answer to a survey is for the stream.
+    pub fn awaits_survey(&self, link: LinkId) -> bool {
+        self.suppliers.get(&link).is_some_and(|it| it.survey.is_open())
+    }
+
+    /// Takes that answer.
+    pub fn surveyed(
+        &mut self,
+        now: Instant,
+        holdings: &mut Holdings<impl Pool>,
+        (link, peer): (LinkId, &Peer),
+        (answers, live): (&[Parts], SliceRange),
+    ) -> Result<(), Violation> {
+        // If the last pass is over, what this shows begins a new one.
+        let is_first = self.suppliers.values().all(|it| it.cursor().is_none());
+        if is_first {
+            self.fetched.clear();
+            self.suppliers.values_mut().for_each(|it| it.is_alike = false);
+        }
+        let Some(supplier) = self.suppliers.get_mut(&link) else { return Ok(()) };
+        supplier.surveyed(now, holdings, link, (answers, &self.fetched))?;
+        if is_first {
+            let first = supplier.cursor().filter(|_| peer.features.has(Features::CHECK));
+            self.recent = first.and_then(|first| Recent::of(holdings, first, live));
+        }
+        self.ends_at.get_or_insert(now + IDLE_MAX);
+        Ok(())
+    }
+
+    // Asking.
+
+    /// Sends the surveys that are due, and fills the windows. `pulls_of` counts the other pulls that a peer has to answer.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        holdings: &mut Holdings<impl Pool>,
+        around: &Surroundings,
+        pulls_of: &dyn Fn(LinkId) -> usize,
+    ) {
+        let now = context.now;
+        self.take_back_stalled(context, links);
+        // Only claims can [race expiry](super::expiry), since that takes the orphanage.
+        let is_racing = now < holdings.orphans.races_expiry_until;
+        if self.ends_at.take_if(|at| now >= *at && self.busy.is_empty() || is_racing).is_some() {
+            self.suppliers.values_mut().for_each(Supplier::retire);
+            self.fetched.clear();
+        }
+        // A disk that falls behind turns clients away first, so the stream waits for it.
+        if holdings.pool.room() != Room::Plenty || holdings.latecomers.is_some() || is_racing {
+            return;
+        }
+        self.recent.take_if(|recent| recent.has_too_many_ancestors(&holdings.orphans));
+        let mut ranked = Vec::new();
+        for (&link, supplier) in &mut self.suppliers {
+            let Some(peer) = links.get(link) else { continue };
+            if supplier.survey.is_due(now, now < self.flows_until) && !(around.is_surveyed)(link) {
+                let span = SliceRange { start: edge(context, holdings, peer), ..holdings.span() };
+                let (salt, queries) = (context.new_salt(), supplier.survey.ask(now, span, around.live));
+                queries.into_iter().for_each(|queries| context.send(link, Message::Survey { salt, queries }));
+            }
+            if supplier.cursor().is_some() && !supplier.is_overdue(now) {
+                ranked.push((Reverse(supplier.window.worth() * weight(peer, (around.carries_flood)(link))), link));
+            }
+        }
+        ranked.sort_unstable();
+        // TCP shares a line by connections, so the flood gets the less of it the more suppliers there are.
+        let places = if around.is_flood_late { 1 } else { SUPPLIERS_MAX };
+        let mut placed = Vec::new();
+        for (link, peer) in ranked.into_iter().filter_map(|(_, link)| Some((link, links.get(link)?))) {
+            self.ask_for_parents(context, holdings, (link, peer), pulls_of(link));
+            let has_place = self.has_place(&self.suppliers[&link], &placed, places);
+            while self.ask(context, holdings, (link, peer), (has_place, pulls_of(link)), around) {}
+            placed.extend((has_place && self.suppliers[&link].is_in(Pass::First)).then_some(link));
+        }
+    }
+
+    /// Whether a supplier is asked for what nobody has delivered yet, beside those that rank higher. One that has far less than
+    /// they do is most likely fetching the same backlog, and has holes.
+    fn has_place(&self, supplier: &Supplier, placed: &[LinkId], places: usize) -> bool {
+        let Some(next) = supplier.next_new(&self.fetched, &self.busy) else { return false };
+        let is_fuller = |it: &Supplier| {
+            it.is_in(Pass::First) && it.is_proven() && it.wants(next) && it.slices_left() > 2 * supplier.slices_left()
+        };
+        placed.iter().filter(|link| self.suppliers[link].wants(next)).count() < places
+            && !self.suppliers.values().any(is_fuller)
+    }
+
+    /// Returns whether there was room and cause for one more chunk.
+    fn ask(
+        &mut self,
+        context: &mut Context,
+        holdings: &mut Holdings<impl Pool>,
+        (link, peer): (LinkId, &Peer),
+        (has_place, pulls): (bool, usize),
+        around: &Surroundings,
+    ) -> bool {
+        let supplier = &self.suppliers[&link];
+        if !supplier.may_ask() || supplier.is_alike && !has_place {
+            return false;
+        }
+        let holders = self.suppliers.values().filter(|it| 2 * it.slices_left() > supplier.slices_left()).count();
+        let outstanding = self.early.size() + self.suppliers.values().map(Supplier::owed).sum::<usize>();
+        let (start, last) = (edge(context, holdings, peer), last_to_pull(context, holdings, (link, peer)));
+        let bounds = Bounds {
+            range: SliceRange { start, end: last.next() },
+            first_from: self.recent.as_ref().map_or(Slice(0), |recent| recent.start),
+            fetched: &self.fetched,
+            busy: &self.busy,
+            early: &self.early,
+            is_owed_in: around.is_owed_in,
+            may_skip: outstanding < OUTSTANDING_MAX,
+            has_place,
+            insists: holders > SUPPLIERS_MAX || around.has_one_peer && supplier.was_insisted_with(),
+            queue: window::queue((around.carries_flood)(link), (around.is_served)(link)),
+            pulls,
+        };
+        let supplier = self.suppliers.get_mut(&link).expect("it is ranked");
+        supplier.ask(context, holdings, link, &bounds).map(|pull| self.send(context, link, pull)).is_some()
+    }
+
+    /// One supplier at a time is asked for those that orphans wait for.
+    fn ask_for_parents(
+        &mut self,
+        context: &mut Context,
+        holdings: &Holdings<impl Pool>,
+        (link, peer): (LinkId, &Peer),
+        pulls: usize,
+    ) {
+        let Some(recent) = self.recent.as_mut().filter(|_| peer.features.has(Features::CHECK)) else { return };
+        let is_asked = |it: &Supplier| it.is_in(Pass::Parents) && !it.is_overdue(context.now);
+        let is_free = holdings.orphans.size() > 0 && !self.suppliers.values().any(is_asked);
+        let Some(supplier) = self.suppliers.get_mut(&link).filter(|it| is_free && it.is_proven()) else { return };
+        let is_wanted = |slice| supplier.wants(slice) && !self.busy.contains(&slice);
+        let parents = recent.next_parents(context.now, &holdings.orphans, supplier.capacity(), is_wanted);
+        supplier.ask_for(context, &parents, pulls).into_iter().for_each(|pull| self.send(context, link, pull));
+    }
+
+    fn send(&mut self, context: &mut Context, link: LinkId, pull: Pull) {
+        self.busy.extend(supplier::runs(pull.slices.iter().map(|held| held.slice)));
+        context.count(Event::Pull, 1);
+        context.count(Event::FilterSent, pull.slices.len());
+        context.send(link, Message::Pull(pull));
+    }
+
+    fn take_back_stalled(&mut self, context: &mut Context, links: &Links) {
+        for (&link, supplier) in self.suppliers.iter_mut().filter(|(_, it)| it.owed() > 0) {
+            let has_stalled = |asked_at| links.get(link).is_none_or(|peer| peer.has_stalled(asked_at, context.now));
+            let stalled = supplier.release(&mut self.busy, has_stalled);
+            context.count(Event::RequestStalled, stalled);
+        }
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.suppliers.remove(&link).into_iter().for_each(|mut it| _ = it.release(&mut self.busy, |_| true));
+    }
+
+    // What comes.
+
+    /// Whether what a peer sends next for a pull is for a chunk.
+    pub fn is_next_on(&self, link: LinkId) -> bool {
+        self.suppliers.get(&link).is_some_and(Supplier::is_next)
+    }
+
+    /// A pull of a peer has ended that was no chunk.
+    pub fn other_pull_ended(&mut self, link: LinkId) {
+        self.suppliers.entry(link).and_modify(Supplier::move_up);
+    }
+
+    /// Bodies have come for a peer's oldest chunk. Returns when that was asked for.
+    pub fn received(&mut self, link: LinkId, bodies: &[Transaction]) -> Result<Instant, Violation> {
+        self.suppliers
+            .get_mut(&link)
+            .and_then(|it| it.received(bodies))
+            .ok_or(Violation("transactions that were not pulled"))
+    }
+
+    /// Whether those go ahead of older slices, so that a child among them cannot wait for the stream to bring its parent.
+    pub fn are_ahead(&self, link: LinkId, bodies: &[Transaction]) -> bool {
+        let is_recent = |recent: &Recent| bodies.iter().any(|body| body.id().slice() >= recent.start);
+        self.recent.as_ref().is_some_and(is_recent)
+            || self.suppliers.get(&link).is_some_and(Supplier::is_sending_parents)
+    }
+
+    /// So many such have come, and so many have been admitted because of that.
+    pub fn came_ahead(&mut self, received: usize, admitted: usize) {
+        self.recent.iter_mut().for_each(|recent| recent.note(received, admitted));
+    }
+
+    /// Some of the others lack a parent.
+    pub fn put_off(&mut self, now: Instant, link: LinkId, children: &[Transaction]) {
+        self.early.add(now, link, children);
+    }
+
+    /// Something that the stream has brought has been admitted.
+    pub fn admitted(&mut self, now: Instant) {
+        (self.flows_until, self.ends_at) = (now + FLOWING_FOR, Some(now + IDLE_MAX));
+    }
+
+    /// A peer's oldest chunk has ended. Returns the slices that it has delivered.
+    pub fn ended(
+        &mut self,
+        now: Instant,
+        holdings: &mut Holdings<impl Pool>,
+        link: LinkId,
+        outcomes: &[Outcome],
+    ) -> Result<Vec<Range<Slice>>, Violation> {
+        let unasked = Violation("the end of a pull that was not made");
+        let supplier = self.suppliers.get_mut(&link).ok_or(unasked)?;
+        let delivered = supplier.ended(now, holdings, outcomes, (&mut self.busy, &self.fetched)).ok_or(unasked)?;
+        self.note_fetched(&delivered);
+        Ok(delivered)
+    }
+
+    /// Whether some children have nothing left to wait for.
+    pub fn has_ripe(&self, now: Instant) -> bool {
+        self.early.ripe(now, |link| self.suppliers.get(&link)?.cursor()).is_some()
+    }
+
+    /// Takes the oldest of those, at most so many.
+    pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<Children> {
+        self.early.take(self.early.ripe(now, |link| self.suppliers.get(&link)?.cursor())?, count)
+    }
+
+    /// Some of those still lack a parent, the oldest in this slice. Returns them if they are to become orphans.
+    pub fn put_back(&mut self, now: Instant, children: Children, from: Slice) -> Option<Children> {
+        let (link, range) = (children.link, SliceRange { start: from, end: children.slice.next() });
+        let is_sought = self.early.put_back(now, children);
+        // Their sender holds the parents.
+        if let (Ok(true), Some(supplier)) = (&is_sought, self.suppliers.get_mut(&link)) {
+            supplier.go_back(range);
+            self.ends_at.get_or_insert(now + IDLE_MAX);
+        }
+        is_sought.err()
+    }
+
+    // What others may know.
+
+    pub fn is_flowing(&self, now: Instant) -> bool {
+        now < self.flows_until
+    }
+
+    /// Whether a range in which a peer differs is left to the stream for now.
+    pub fn covers(&self, now: Instant, link: LinkId, range: SliceRange) -> bool {
+        self.is_flowing(now)
+            && !self.busy.is_empty()
+            && self.suppliers.get(&link).is_some_and(|it| it.covers(now, range))
+    }
+
+    /// Whether a pull of this slice would bring again what is coming, or waits for a parent.
+    pub fn is_bringing(&self, slice: Slice) -> bool {
+        self.busy.contains(&slice) || self.early.ids_in(slice).next().is_some()
+    }
+
+    /// The stamps that a peer has yet to send, and since when it has been a supplier of those.
+    pub fn rest_of(&self, link: LinkId) -> Option<(SliceRange, Instant)> {
+        self.suppliers.get(&link)?.rest()
+    }
+
+    /// About how many transactions that is.
+    pub fn expected_of(&self, link: LinkId) -> u64 {
+        self.suppliers.get(&link).map_or(0, Supplier::expected)
+    }
+}
+
+/// What would expire on the way is not asked for.
+fn edge(context: &Context, holdings: &Holdings<impl Pool>, peer: &Peer) -> Slice {
+    Slice(holdings.span().start.0 + expiry_margin(context, holdings, peer))
+}
+
+/// Listeners have the most to do, and the flood would wait behind a chunk on its own link.
+fn weight(peer: &Peer, carries_flood: bool) -> usize {
+    match (carries_flood, peer.listens) {
+        (true, _) => 1,
+        (false, true) => 8,
+        (false, false) => 64,
+    }
+}
