@@ -365,6 +365,11 @@ impl Catalog {
         numbers.filter(|&number| !self.filters.rule_out(id, number)).filter_map(|number| self.segment(number)).collect()
     }
 
+    /// Whether no other segment has any of a slice.
+    pub fn lies_only_in(&self, slice: Slice, segment: u64) -> bool {
+        self.slices.get(&slice).is_none_or(|contents| contents.shares.iter().all(|(number, _)| *number == segment))
+    }
+
     /// Counts indexes that a look-up reads in vain. Once that pays for a shortcut, says what to build.
     pub fn waste_reads(&mut self, slice: Slice, reads: u64) -> Option<Shortcut> {
         let contents = self.slices.get(&slice)?;

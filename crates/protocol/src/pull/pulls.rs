@@ -236,6 +236,12 @@ impl Pulls {
         self.stream.advance(context, links, holdings, &Surroundings { is_owed_in, ..*around }, pulls_of);
     }
 
+    /// Drops the claims that nothing waits for. Comparisons will make them again, if the stream leaves anything.
+    pub fn leave_history_to_stream(&mut self) {
+        let is_awaited = |claim: &Claim| claim.is_urgent() || claim.is_known || claim.offered_at.is_some();
+        self.sources.values_mut().for_each(|source| source.claims.retain(|_, claim| is_awaited(claim)));
+    }
+
     /// A peer's oldest chunk of the stream has ended. Claims to its slices would bring less now.
     pub fn chunk_ended(
         &mut self,

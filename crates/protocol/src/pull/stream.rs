@@ -8,11 +8,14 @@
 //! 3. **Each supplier is also tried behind the others,** and goes on there while that pays for its filters. So a partition with
 //!    many sides heals in one go, and a stranger that sends part of each slice keeps nothing from the node.
 //! 4. **[Windows](window) count bytes,** and follow whatever is slowest: a line, a disk or a processor.
-//! 5. **No orphans.** A parent is never newer than its child. So a child waits in a [plain list](early) until its sender has
-//!    nothing older to send.
+//! 5. **Few orphans.** A parent is never newer than its child. So a child waits in a [plain list](early) until nothing older
+//!    is on its way. If it lacks a parent even then, it becomes an orphan, and its sender is asked for that parent's slice.
 //! 6. **Of a long history, the [last half minute](recent) comes first,** with its ancestors.
 //! 7. **Comparisons leave it alone,** but only with a peer that answers its chunks, only where that counts very differently, and only
 //!    while transactions are being admitted. They find whatever the stream has left, so it need not be exact.
+//! 8. **While it is *heavy*, they are also [rare](crate::reconcile::Phase::Streaming),** and all peers are surveyed in turn. Each then
+//!    differs nearly everywhere, so comparisons would take all the time that the flood leaves. It is heavy while it brings 2,000 a
+//!    second, or while the node is *congested*: it waits for a processor, or the answers of half its outbound peers queue.
 
 mod early;
 mod recent;
@@ -33,7 +36,6 @@ use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::wire::{Features, Outcome, Parts, Pull};
 use crate::{Event, Instant, LinkId, Message, Pool, Room, SliceRange};
-pub(crate) use early::Children;
 use early::Early;
 use recent::Recent;
 use supplier::{Bounds, Pass, Supplier};
@@ -45,6 +47,16 @@ const OUTSTANDING_MAX: usize = 12 << 20;
 /// The stream is *flowing* for so long after it has had something admitted, and ends after the second.
 const FLOWING_FOR: Duration = Duration::from_secs(2);
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// Each transaction that it has had admitted keeps it *heavy* for so much longer, up to the second.
+const HEAVY_FOR_EACH: Duration = Duration::from_micros(500);
+const HEAVY_FOR_MAX: Duration = Duration::from_secs(4);
+/// As long as a heal may take.
+const AFTERMATH_MAX: Duration = Duration::from_secs(30);
+/// The pause between two surveys of a heavy stream, and the same once it has suppliers to spare.
+const SURVEY_GAP: Duration = Duration::from_millis(60);
+const SPARE_SURVEY_GAP: Duration = Duration::from_secs(1);
+/// A congested node reads its chunks late. So it gives them so much longer, before others are asked for the same.
+const OWN_DELAY_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub(crate) struct Stream {
@@ -55,6 +67,10 @@ pub(crate) struct Stream {
     early: Early,
     recent: Option<Recent>,
     flows_until: Instant,
+    heavy_until: Instant,
+    congested_until: Instant,
+    aftermath_until: Instant,
+    surveyed_at: Instant,
     ends_at: Option<Instant>,
 }
 
@@ -63,6 +79,7 @@ pub(crate) struct Surroundings<'a> {
     /// The slices that are the flood's.
     pub live: SliceRange,
     pub is_flood_late: bool,
+    pub is_congested: bool,
     pub has_one_peer: bool,
     pub carries_flood: &'a dyn Fn(LinkId) -> bool,
     /// Whether a peer is being sent a backlog itself.
@@ -120,7 +137,7 @@ impl Stream {
             self.suppliers.values_mut().for_each(|it| it.is_alike = false);
         }
         let Some(supplier) = self.suppliers.get_mut(&link) else { return Ok(()) };
-        supplier.surveyed(now, holdings, link, (answers, &self.fetched))?;
+        supplier.surveyed(now, holdings, link, (answers, &self.fetched, &self.early))?;
         if is_first {
             let first = supplier.cursor().filter(|_| peer.features.has(Features::CHECK));
             self.recent = first.and_then(|first| Recent::of(holdings, first, live));
@@ -141,6 +158,12 @@ impl Stream {
         pulls_of: &dyn Fn(LinkId) -> usize,
     ) {
         let now = context.now;
+        if around.is_congested {
+            self.congested_until = now + HEAVY_FOR_MAX;
+        }
+        if self.is_heavy(now) {
+            self.aftermath_until = now + AFTERMATH_MAX;
+        }
         self.take_back_stalled(context, links);
         // Only claims can [race expiry](super::expiry), since that takes the orphanage.
         let is_racing = now < holdings.orphans.races_expiry_until;
@@ -153,15 +176,18 @@ impl Stream {
             return;
         }
         self.recent.take_if(|recent| recent.has_too_many_ancestors(&holdings.orphans));
-        let mut ranked = Vec::new();
-        for (&link, supplier) in &mut self.suppliers {
-            let Some(peer) = links.get(link) else { continue };
-            if supplier.survey.is_due(now, now < self.flows_until) && !(around.is_surveyed)(link) {
-                let span = SliceRange { start: edge(context, holdings, peer), ..holdings.span() };
-                let (salt, queries) = (context.new_salt(), supplier.survey.ask(now, span, around.live));
-                queries.into_iter().for_each(|queries| context.send(link, Message::Survey { salt, queries }));
+        for (link, peer) in self.next_to_survey(now, links, around) {
+            let span = SliceRange { start: edge(context, holdings, peer), ..holdings.span() };
+            if let Some(queries) = self.suppliers.entry(link).or_default().survey.ask(now, span, around.live) {
+                let salt = context.new_salt();
+                context.send(link, Message::Survey { salt, queries });
             }
-            if supplier.cursor().is_some() && !supplier.is_overdue(now) {
+            self.surveyed_at = now;
+        }
+        let mut ranked = Vec::new();
+        for (&link, supplier) in &self.suppliers {
+            let Some(peer) = links.get(link) else { continue };
+            if supplier.cursor().is_some() && !supplier.is_overdue(now - self.grace(now) / 4) {
                 ranked.push((Reverse(supplier.window.worth() * weight(peer, (around.carries_flood)(link))), link));
             }
         }
@@ -175,6 +201,33 @@ impl Stream {
             while self.ask(context, holdings, (link, peer), (has_place, pulls_of(link)), around) {}
             placed.extend((has_place && self.suppliers[&link].is_in(Pass::First)).then_some(link));
         }
+    }
+
+    /// All for which there is cause. A heavy stream takes one at a time, and seldom once it has suppliers to choose from.
+    fn next_to_survey<'a>(&mut self, now: Instant, links: &'a Links, around: &Surroundings) -> Vec<(LinkId, &'a Peer)> {
+        let is_heavy = self.is_heavy(now) || self.is_fast(now);
+        if is_heavy {
+            if now - self.surveyed_at < SURVEY_GAP {
+                return Vec::new();
+            }
+            links.iter().for_each(|(link, _)| self.suppliers.entry(link).or_default().survey.is_wanted = true);
+        }
+        let due = self.suppliers.iter().filter(|(_, it)| it.survey.is_due(now, self.is_flowing(now)));
+        let due = due.filter_map(|(&link, _)| Some((link, links.get(link).filter(|_| !(around.is_surveyed)(link))?)));
+        if !is_heavy {
+            return due.collect();
+        }
+        let weight = |link| links.get(link).map(|peer| weight(peer, (around.carries_flood)(link)));
+        let is_needed = |link| {
+            let as_good = self
+                .suppliers
+                .iter()
+                .filter(|&(&it, supplier)| supplier.cursor().is_some() && weight(it) >= weight(link));
+            as_good.count() <= SUPPLIERS_MAX || now - self.surveyed_at >= SPARE_SURVEY_GAP
+        };
+        // The newest links are those across a cut.
+        let next = due.max_by_key(|&(link, _)| (self.suppliers[&link].survey.urgency(), weight(link), link));
+        next.filter(|&(link, _)| is_needed(link)).into_iter().collect()
     }
 
     /// Whether a supplier is asked for what nobody has delivered yet, beside those that rank higher. One that has far less than
@@ -246,11 +299,17 @@ impl Stream {
     }
 
     fn take_back_stalled(&mut self, context: &mut Context, links: &Links) {
+        let grace = self.grace(context.now);
         for (&link, supplier) in self.suppliers.iter_mut().filter(|(_, it)| it.owed() > 0) {
-            let has_stalled = |asked_at| links.get(link).is_none_or(|peer| peer.has_stalled(asked_at, context.now));
+            let has_stalled =
+                |asked_at| links.get(link).is_none_or(|peer| peer.has_stalled(asked_at + grace, context.now));
             let stalled = supplier.release(&mut self.busy, has_stalled);
             context.count(Event::RequestStalled, stalled);
         }
+    }
+
+    fn grace(&self, now: Instant) -> Duration {
+        if now < self.congested_until { OWN_DELAY_MAX } else { Duration::ZERO }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -294,8 +353,9 @@ impl Stream {
         self.early.add(now, link, children);
     }
 
-    /// Something that the stream has brought has been admitted.
-    pub fn admitted(&mut self, now: Instant) {
+    /// So many have been admitted because of what the stream has brought.
+    pub fn admitted(&mut self, now: Instant, count: usize) {
+        self.heavy_until = now + (self.heavy_until - now + HEAVY_FOR_EACH * count as u32).min(HEAVY_FOR_MAX);
         (self.flows_until, self.ends_at) = (now + FLOWING_FOR, Some(now + IDLE_MAX));
     }
 
@@ -310,36 +370,59 @@ impl Stream {
         let unasked = Violation("the end of a pull that was not made");
         let supplier = self.suppliers.get_mut(&link).ok_or(unasked)?;
         let delivered = supplier.ended(now, holdings, outcomes, (&mut self.busy, &self.fetched)).ok_or(unasked)?;
+        if now < self.congested_until {
+            supplier.window.spare_processor();
+        }
         self.note_fetched(&delivered);
         Ok(delivered)
     }
 
     /// Whether some children have nothing left to wait for.
     pub fn has_ripe(&self, now: Instant) -> bool {
-        self.early.ripe(now, |link| self.suppliers.get(&link)?.cursor()).is_some()
+        let oldest_coming = || self.busy.iter().find_map(|busy| self.fetched.gaps(busy).next()).map(|it| it.start);
+        self.early.has_ripe(now, oldest_coming)
     }
 
-    /// Takes the oldest of those, at most so many.
-    pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<Children> {
-        self.early.take(self.early.ripe(now, |link| self.suppliers.get(&link)?.cursor())?, count)
+    /// Takes the oldest of those, at most so many. Returns their sender too.
+    pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
+        self.has_ripe(now).then(|| self.early.take(count))?
     }
 
-    /// Some of those still lack a parent, the oldest in this slice. Returns them if they are to become orphans.
-    pub fn put_back(&mut self, now: Instant, children: Children, from: Slice) -> Option<Children> {
-        let (link, range) = (children.link, SliceRange { start: from, end: children.slice.next() });
-        let is_sought = self.early.put_back(now, children);
-        // Their sender holds the parents.
-        if let (Ok(true), Some(supplier)) = (&is_sought, self.suppliers.get_mut(&link)) {
-            supplier.go_back(range);
-            self.ends_at.get_or_insert(now + IDLE_MAX);
-        }
-        is_sought.err()
+    /// They still lack parents in these slices, which their sender must hold. Returns whether it is to be asked for any.
+    pub fn go_back(&mut self, now: Instant, link: LinkId, slices: impl Iterator<Item = Slice>) -> bool {
+        let Some(supplier) = self.suppliers.get_mut(&link) else { return false };
+        let sought = slices.filter(|&slice| !self.busy.contains(&slice) && supplier.go_back(slice));
+        let count = sought.map(|slice| self.fetched.remove(slice..slice.next())).count();
+        self.ends_at.get_or_insert(now + IDLE_MAX);
+        count > 0
     }
 
     // What others may know.
 
     pub fn is_flowing(&self, now: Instant) -> bool {
         now < self.flows_until
+    }
+
+    pub fn is_heavy(&self, now: Instant) -> bool {
+        (self.is_fast(now) || now < self.congested_until) && self.has_more()
+    }
+
+    /// Whether it has much left to fetch while the node is congested.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        now < self.congested_until && self.has_more()
+    }
+
+    /// Whether it was heavy a short while ago, and the node is still congested. Its peers are most likely still catching up.
+    pub fn is_in_aftermath(&self, now: Instant) -> bool {
+        self.aftermath_until.min(self.congested_until - HEAVY_FOR_MAX * 3 / 4) > now
+    }
+
+    fn is_fast(&self, now: Instant) -> bool {
+        self.heavy_until - now > HEAVY_FOR_MAX / 8
+    }
+
+    fn has_more(&self) -> bool {
+        self.suppliers.values().any(|it| it.expected() > 0)
     }
 
     /// Whether a range in which a peer differs is left to the stream for now.

@@ -5,6 +5,8 @@
 //!
 //! Those probes cover all of history while that is calm. Otherwise they keep to the newest zone, and a slower rotation covers
 //! the rest. A link that has had no such probe for a round gets a pass without one.
+//!
+//! Beside a heavy [stream](crate::pull::stream) they are only signs of life, and every kind of comparison has a slow pace of its own.
 
 use std::time::Duration;
 
@@ -27,6 +29,10 @@ const INBOUND_ROTATION_MIN: Duration = Duration::from_millis(800);
 /// The pause between two probes of everything while late stamps are in flight, and in a catch-up.
 const DEEP_INTERVAL_IN_NOISE: Duration = Duration::from_secs(3);
 const DEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// The pauses beside a heavy stream: between two probes of the newest zone, two passes, and two proofs.
+const STREAMING_INTERVAL: Duration = Duration::from_millis(500);
+const STREAMING_PASS_GAP: Duration = Duration::from_secs(2);
+const STREAMING_PROOF_GAP: Duration = Duration::from_secs(2);
 /// Passes that are due together begin so far apart at most.
 const PASS_GAP_MAX: Duration = Duration::from_millis(250);
 /// A node with a thin uplink answers the splits of one peer at a time, for so long each.
@@ -41,9 +47,18 @@ pub(crate) enum Phase {
     Noisy,
     /// A backlog is being pulled.
     CatchingUp,
+    /// It is coming so fast that the node may have little time for anything else.
+    Streaming,
+}
+
+impl Phase {
+    pub fn is_catching_up(self) -> bool {
+        matches!(self, Self::CatchingUp | Self::Streaming)
+    }
 }
 
 pub(crate) struct Prober {
+    pub phase: Phase,
     /// Such a node keeps the quiet pace, whatever the traffic.
     pub is_uplink_thin: bool,
     due_at: Instant,
@@ -51,6 +66,9 @@ pub(crate) struct Prober {
     usual: Rotation,
     deep: Rotation,
     pass_at: Instant,
+    proved_at: Instant,
+    /// The link whose pass began last.
+    passing: Option<LinkId>,
 }
 
 /// Whom its last probe went to, and when.
@@ -60,7 +78,18 @@ struct Rotation(LinkId, Instant);
 impl Prober {
     pub fn new(now: Instant) -> Self {
         let [usual, deep] = [Rotation(LinkId(0), now); 2];
-        Self { is_uplink_thin: false, due_at: now, busy_at: now, usual, deep, pass_at: now }
+        let [due_at, busy_at, pass_at, proved_at] = [now; 4];
+        Self {
+            phase: Phase::Calm,
+            is_uplink_thin: false,
+            due_at,
+            busy_at,
+            usual,
+            deep,
+            pass_at,
+            proved_at,
+            passing: None,
+        }
     }
 
     /// The next peer to probe, if it is time. It passes over those that are not `idle`.
@@ -71,7 +100,8 @@ impl Prober {
         if now < self.due_at {
             return None;
         }
-        let interval = if self.is_uplink_thin || now - self.busy_at > QUIET_AFTER { QUIET_INTERVAL } else { INTERVAL };
+        let is_slow = self.is_uplink_thin || self.phase == Phase::Streaming || now - self.busy_at > QUIET_AFTER;
+        let interval = if is_slow { QUIET_INTERVAL } else { INTERVAL };
         let interval = interval.min(ROTATION_MAX / links.outbound_count().max(1) as u32);
         let interval = match (links.outbound_count(), links.iter().count()) {
             (0, inbound @ 1..) => interval.max(INBOUND_ROTATION_MIN / inbound as u32),
@@ -81,16 +111,26 @@ impl Prober {
         self.usual.turn(now, Duration::ZERO, links.trusted(), is_idle)
     }
 
-    /// The next for the probes that go beyond the newest zone, in a phase in which the usual ones do not.
-    pub fn next_deep(
-        &mut self,
-        now: Instant,
-        links: &Links,
-        phase: Phase,
-        is_idle: impl Fn(LinkId) -> bool,
-    ) -> Option<LinkId> {
-        let interval = if phase == Phase::CatchingUp { DEEP_INTERVAL } else { DEEP_INTERVAL_IN_NOISE };
-        self.deep.turn(now, interval, links.trusted().filter(|_| phase != Phase::Calm), is_idle)
+    /// The next for the probes that go further than the usual ones of this phase.
+    pub fn next_deep(&mut self, now: Instant, links: &Links, is_idle: impl Fn(LinkId) -> bool) -> Option<LinkId> {
+        let interval = match self.phase {
+            Phase::Calm => return None,
+            Phase::Noisy => DEEP_INTERVAL_IN_NOISE,
+            Phase::CatchingUp => DEEP_INTERVAL,
+            Phase::Streaming => STREAMING_INTERVAL,
+        };
+        self.deep.turn(now, interval, links.trusted(), is_idle)
+    }
+
+    /// Whether a probe that readiness waits for may be sent now. In a catch-up each has all that has come hashed anew.
+    pub fn take_turn_for_proof(&mut self, now: Instant) -> bool {
+        let is_due = match self.phase {
+            Phase::Calm | Phase::Noisy => true,
+            Phase::CatchingUp => now > self.proved_at,
+            Phase::Streaming => now - self.proved_at >= STREAMING_PROOF_GAP,
+        };
+        self.proved_at = if is_due { now } else { self.proved_at };
+        is_due
     }
 
     /// The link whose pass has been due for longest. They begin one at a time, and each has its turn within a round.
@@ -100,12 +140,19 @@ impl Prober {
         links: &Links,
         reconcilers: impl Iterator<Item = (&'a LinkId, &'a Reconciler)>,
     ) -> Option<LinkId> {
-        let round = (now >= self.pass_at).then(|| pacing::round(links))?;
+        let gap = if self.phase == Phase::Streaming { STREAMING_PASS_GAP } else { Duration::ZERO };
+        let round = (now >= self.pass_at + gap).then(|| pacing::round(links))?;
         let due = reconcilers.filter_map(|(&link, it)| Some((it.due_at(round).filter(|&at| at <= now)?, link)));
         let (_, link) = due.min()?;
         self.pass_at =
             self.pass_at.max(now - INTERVAL) + (round * 2 / 3 / links.iter().count().max(1) as u32).min(PASS_GAP_MAX);
-        Some(link)
+        self.passing = Some(link);
+        self.passing
+    }
+
+    /// Whether a link's walk may go into history. Beside a heavy stream only one at a time may.
+    pub fn may_walk(&self, link: LinkId) -> bool {
+        self.phase != Phase::Streaming || self.passing == Some(link)
     }
 }
 

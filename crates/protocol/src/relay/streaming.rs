@@ -6,7 +6,7 @@ use super::Relay;
 use super::bodies::SIGHTED_AGE_MAX_MS;
 use crate::context::Violation;
 use crate::context::pace::Pace;
-use crate::holdings::{Holdings, Source};
+use crate::holdings::Source;
 use crate::intake::Gate;
 use crate::pull::expiry::expiring_end;
 use crate::pull::stream::Surroundings;
@@ -20,9 +20,12 @@ const RELEASED_MAX: usize = 512;
 impl<P: Pool> Relay<P> {
     pub(super) fn advance_stream(&mut self) {
         let now = self.context.now;
+        let queueing = self.links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
             is_flood_late: self.pace.pace == Pace::Lagging,
+            is_congested: self.conditions().is_short_of_time
+                || queueing >= 2.max(self.links.outbound_count().div_ceil(2)),
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
             is_served: &|link| self.repair.responder.is_sending(now, link),
@@ -55,8 +58,8 @@ impl<P: Pool> Relay<P> {
 
     pub(super) fn chunk_ended(&mut self, link: LinkId, outcomes: &[Outcome]) -> Result<(), Violation> {
         self.repair.pulls.chunk_ended(self.context.now, &mut self.holdings, link, outcomes)?;
-        self.release_children();
         self.advance_stream();
+        self.release_children();
         Ok(())
     }
 
@@ -69,26 +72,30 @@ impl<P: Pool> Relay<P> {
         let (now, mut left) = (self.context.now, RELEASED_MAX);
         while left > 0
             && !self.holdings.is_full()
-            && let Some(mut children) = self.repair.pulls.stream.take_ripe(now, left)
+            && let Some((link, bodies)) = self.repair.pulls.stream.take_ripe(now, left)
         {
-            let (link, bodies) = (children.link, std::mem::take(&mut children.bodies));
             left -= bodies.len();
             // They have been checked.
-            let _ = self.take_streamed(link, &bodies, Some(&mut children.bodies));
-            let orphans = match self.oldest_missing_parent(&children.bodies) {
-                Some(from) => self.repair.pulls.stream.put_back(now, children, from),
-                None => Some(children).filter(|it| !it.bodies.is_empty()),
-            };
-            orphans.into_iter().for_each(|orphans| _ = self.take_streamed(link, &orphans.bodies, None));
+            let mut orphans = Vec::new();
+            let _ = self.take_streamed(link, &bodies, Some(&mut orphans));
+            if !orphans.is_empty() {
+                let _ = self.take_streamed(link, &orphans, None);
+                self.seek_parents(link, &orphans);
+            }
         }
     }
 
-    /// Its slice, unless it is likely to be an orphan itself.
-    fn oldest_missing_parent(&mut self, children: &[Transaction]) -> Option<Slice> {
-        let (span, Holdings { pool, orphans, .. }) = (self.holdings.span(), &mut self.holdings);
+    /// A supplier that was fetching the same backlog has left a hole.
+    fn seek_parents(&mut self, link: LinkId, children: &[Transaction]) {
+        if self.holdings.orphans.is_given_up(link) {
+            return;
+        }
+        let span = self.holdings.span();
         let alive = children.iter().flat_map(Transaction::parents).filter(|parent| span.contains(parent.slice()));
-        let oldest = alive.filter(|parent| pool.contains(parent) == Ok(false)).map(|parent| parent.slice()).min();
-        oldest.filter(|&slice| orphans.count(SliceRange::of_slice(slice)) == 0)
+        let missing = alive.filter(|parent| self.holdings.has(parent) == Ok(false)).map(|parent| parent.slice());
+        if self.repair.pulls.stream.go_back(self.context.now, link, missing) {
+            self.advance_stream();
+        }
     }
 
     /// Children that lack a parent go into `early`, or else become orphans. Returns how many of the others were first copies.
@@ -109,7 +116,7 @@ impl<P: Pool> Relay<P> {
         }
         self.settle_orphans(link, bodies, true, false);
         if !self.intake.admitted.is_empty() {
-            self.repair.pulls.stream.admitted(self.context.now);
+            self.repair.pulls.stream.admitted(self.context.now, self.intake.admitted.len());
         }
         self.spread_admissions();
         self.context.count(Event::Repaired, taken?);
@@ -150,7 +157,7 @@ impl<P: Pool> Relay<P> {
             self.repair.hand_over_again(now);
             self.repair.pull_admitted(now, &self.links, source, slice, count);
             self.repair.gained(now, link, count);
-            self.repair.pulls.stream.admitted(now);
+            self.repair.pulls.stream.admitted(now, count);
         }
         Ok(Some(count))
     }

@@ -1,54 +1,31 @@
 //! Children that have come in a chunk before a parent has in an earlier one.
 //!
-//! The orphanage would file each under its parent, and account for it. Here a slice's children stay in the order in which they
-//! came, which has parents first, and are looked at again once their sender has nothing older to send. If a parent is missing
-//! even then, they wait for other senders' older children, and then for their sender to be asked again. The rest become orphans.
+//! The orphanage would file each under its parent, and account for it. Here they stay in the order of their slices, and within one
+//! as they came, which has parents first. They are looked at once more, when nothing older is on its way.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, SliceRange};
 
-/// Beyond this memory, the oldest are handed on as they are. Only a peer that sends more than it was expected to gets it there.
+/// Beyond this memory, the oldest wait no longer. Only a peer that sends more than it was expected to gets it there.
 const SIZE_MAX: usize = 32 << 20;
 /// What a child takes beside its bytes.
-const OVERHEAD: usize = size_of::<Transaction>() + 24;
-/// For how long children wait for other senders' older ones.
-const PATIENCE: Duration = Duration::from_secs(3);
+const OVERHEAD: usize = size_of::<(LinkId, Transaction)>() + 24;
+/// Peers could take turns at owing something older.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Early {
-    senders: BTreeMap<LinkId, Sender>,
+    slices: BTreeMap<Slice, List>,
     size: usize,
 }
 
 /// It has at least one child.
-#[derive(Default)]
-struct Sender {
-    /// Each with when the first came.
-    slices: BTreeMap<Slice, (Instant, VecDeque<Transaction>)>,
-    stage: Stage,
-}
-
-/// How far a sender's oldest children have come.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Stage {
-    #[default]
-    New,
-    /// They wait for older ones, until then at the latest.
-    Yielding(Instant),
-    /// It has been asked again for their parents.
-    Sought,
-}
-
-/// Some of those in one slice.
-pub(crate) struct Children {
-    pub link: LinkId,
-    pub bodies: Vec<Transaction>,
-    pub(super) slice: Slice,
-    came_at: Instant,
-    stage: Stage,
+struct List {
+    since: Instant,
+    children: VecDeque<(LinkId, Transaction)>,
 }
 
 fn size(bodies: &[Transaction]) -> usize {
@@ -63,75 +40,56 @@ impl Early {
     pub fn add(&mut self, now: Instant, link: LinkId, bodies: &[Transaction]) {
         self.size += size(bodies);
         for body in bodies {
-            let list = self.senders.entry(link).or_default().slices.entry(body.id().slice());
+            let list = self.slices.entry(body.id().slice()).or_insert(List { since: now, children: VecDeque::new() });
             // It would otherwise keep its whole message in memory.
-            list.or_insert((now, VecDeque::new())).1.push_back(body.detached());
+            list.children.push_back((link, body.detached()));
         }
     }
 
-    /// The sender of the oldest that have nothing left to wait for. `cursor` gives the oldest slice that a peer has yet to send.
-    pub fn ripe(&self, now: Instant, cursor: impl Fn(LinkId) -> Option<Slice>) -> Option<LinkId> {
-        let (_, _, oldest) = self.firsts().min()?;
-        let is_ripe = |&(slice, _, link): &(Slice, Instant, LinkId)| match self.senders[&link].stage {
-            _ if self.size > SIZE_MAX => true,
-            Stage::Yielding(until) => link == oldest || now >= until,
-            Stage::New | Stage::Sought => cursor(link).is_none_or(|cursor| cursor >= slice),
-        };
-        self.firsts().filter(is_ripe).min().map(|(_, _, link)| link)
+    /// Whether the oldest have nothing left to wait for. `oldest_coming` gives the first slice that is on its way.
+    pub fn has_ripe(&self, now: Instant, oldest_coming: impl FnOnce() -> Option<Slice>) -> bool {
+        self.slices.first_key_value().is_some_and(|(&slice, list)| {
+            self.size > SIZE_MAX || now - list.since >= PATIENCE || oldest_coming().is_none_or(|it| it >= slice)
+        })
     }
 
-    /// Takes at most so many of a sender's oldest.
-    pub fn take(&mut self, link: LinkId, count: usize) -> Option<Children> {
-        let sender = self.senders.get_mut(&link)?;
-        let mut list = sender.slices.first_entry()?;
-        let (slice, (came_at, bodies)) = (*list.key(), list.get_mut());
-        let stage = std::mem::take(&mut sender.stage);
-        let stage = if self.size > SIZE_MAX { Stage::Sought } else { stage };
-        let children = Children {
-            link,
-            bodies: bodies.drain(..count.min(bodies.len())).collect(),
-            slice,
-            came_at: *came_at,
-            stage,
-        };
-        if bodies.is_empty() {
+    /// Takes at most so many of the oldest, as far as one peer has sent them.
+    pub fn take(&mut self, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
+        let mut list = self.slices.first_entry()?;
+        let children = &mut list.get_mut().children;
+        let &(link, _) = children.front()?;
+        let its_own = std::iter::from_fn(|| children.pop_front_if(|(sender, _)| *sender == link));
+        let bodies = Vec::from_iter(its_own.take(count).map(|(_, body)| body));
+        if children.is_empty() {
             list.remove();
         }
-        self.senders.retain(|_, sender| !sender.slices.is_empty());
-        self.size -= size(&children.bodies);
-        Some(children)
-    }
-
-    /// These still lack a parent. Returns whether their sender is to be asked again, or else them, if it has been.
-    pub fn put_back(&mut self, now: Instant, children: Children) -> Result<bool, Children> {
-        let Children { link, slice, came_at, .. } = children;
-        let stage = match children.stage {
-            Stage::New if self.firsts().any(|first| first < (slice, came_at, link)) => Stage::Yielding(now + PATIENCE),
-            Stage::New | Stage::Yielding(_) => Stage::Sought,
-            Stage::Sought => {
-                // Most likely the next descend from these.
-                self.senders.entry(link).and_modify(|sender| sender.stage = Stage::Sought);
-                return Err(children);
-            }
-        };
-        self.size += size(&children.bodies);
-        let sender = self.senders.entry(link).or_default();
-        let (_, list) = sender.slices.entry(slice).or_insert((came_at, VecDeque::new()));
-        children.bodies.into_iter().rev().for_each(|body| list.push_front(body));
-        sender.stage = stage;
-        Ok(stage == Stage::Sought)
+        self.size -= size(&bodies);
+        Some((link, bodies))
     }
 
     pub fn ids_in(&self, slice: Slice) -> impl Iterator<Item = &TransactionId> {
-        let lists = self.senders.values().filter_map(move |sender| sender.slices.get(&slice));
-        lists.flat_map(|(_, bodies)| bodies).map(Transaction::id)
+        self.slices.get(&slice).into_iter().flat_map(|list| &list.children).map(|(_, body)| body.id())
     }
 
-    /// Each sender's oldest slice, and when its first child came.
-    fn firsts(&self) -> impl Iterator<Item = (Slice, Instant, LinkId)> {
-        let first = |(&link, sender): (&LinkId, &Sender)| {
-            sender.slices.first_key_value().map(|(&slice, &(came_at, _))| (slice, came_at, link))
-        };
-        self.senders.iter().filter_map(first)
+    pub fn count(&self, range: SliceRange) -> u64 {
+        self.slices.range(range.start..range.end).map(|(_, list)| list.children.len() as u64).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn children_leave_oldest_first_once_nothing_older_is_coming_or_they_have_waited_long() {
+        let (mut early, [parents, older, newer]) = (Early::default(), [300, 200, 100].map(slice_before));
+        let [first, second] = [older, newer].map(|slice| transactions(slice, 3));
+        early.add(at(0), ALICE, &second);
+        early.add(at(0), BOB, &first);
+        assert!(!early.has_ripe(at(0), || Some(parents)));
+        assert!(early.has_ripe(at(0) + PATIENCE, || Some(parents)) && early.has_ripe(at(0), || Some(newer)));
+        assert_eq!([(); 3].map(|()| early.take(9)), [Some((BOB, first)), Some((ALICE, second)), None]);
+        assert_eq!(early.size(), 0);
     }
 }

@@ -23,6 +23,8 @@ use crate::{Instant, Key, LinkId, Pool, Salt, SliceRange};
 /// The allowance for a trial, and at most.
 const ALLOWANCE_FIRST: u64 = 768;
 const ALLOWANCE_MAX: u64 = 48_000;
+/// For going on where that brings nothing: a bucket and a half at the peak.
+const ALLOWANCE_IN_VAIN: u64 = 12_000;
 /// What a chunk costs beside its members, and the most of those, which fill half a message.
 const CHUNK_COST: u64 = 64;
 const CHUNK_MEMBERS_MAX: u64 = 24_000;
@@ -34,6 +36,12 @@ const WHOLE_MAX: usize = 1024;
 const SLICE_MEMBERS_MAX: u64 = Description::ELEMENTS_MAX as u64 / 2;
 /// A thin backlog takes many chunks to fill a line, since each has only so many slices.
 const CHUNKS_MAX: usize = 48;
+/// It has fewer than so many in each.
+const THIN_BELOW: f64 = 8.0;
+/// The runs of slices in which one stream asks it for parents. They are free to make up.
+const SOUGHT_MAX: usize = 256;
+/// After a chunk that brought nothing, so many of the next parts are dropped if the node now counts what the peer did.
+const PARTS_RECOUNTED: usize = 32;
 /// Within what a peer will queue.
 const OWED_MAX: usize = 24_000;
 /// So many in about a second make a lead for a survey.
@@ -63,6 +71,8 @@ pub(super) struct Supplier {
     shelved: RangeSet<Slice>,
     /// All that has ever been wanted.
     tried: RangeSet<Slice>,
+    /// Where it has been asked for its children's parents.
+    sought: RangeSet<Slice>,
     /// What it has told the node to look for elsewhere, and since when.
     refused: RangeSet<Slice>,
     refused_at: Instant,
@@ -144,24 +154,26 @@ impl Supplier {
         now: Instant,
         holdings: &mut Holdings<impl Pool>,
         link: LinkId,
-        (answers, fetched): (&[Parts], &RangeSet<Slice>),
+        (answers, fetched, early): (&[Parts], &RangeSet<Slice>, &Early),
     ) -> Result<(), Violation> {
         if self.survey.parts.is_empty() {
             self.since = now;
         }
-        self.window.note_round_trip(self.survey.answered(now, holdings, link, answers)?);
+        let held_in = |part: Part| survey::held_in(holdings, link, part) + early.count(part.range);
+        self.window.note_round_trip(self.survey.answered(now, answers, held_in)?);
         // It has been through what lies before its cursor. What is not sure is tried only once.
         let cursor = self.cursor();
         for &Part { range, is_sure, .. } in self.survey.parts_from(cursor.unwrap_or_default()) {
             let range = range.start.max(cursor.unwrap_or_default())..range.end;
-            self.wanted.extend(if is_sure { vec![range.clone()] } else { self.tried.gaps(&range).collect() });
+            let untried = self
+                .tried
+                .gaps(&range)
+                .flat_map(|it| if self.is_alike { of_pass(Pass::First, fetched, it) } else { vec![it] });
+            self.wanted.extend(if is_sure { vec![range.clone()] } else { untried.collect() });
             self.tried.insert(range);
         }
         self.tried.remove(Slice(0)..holdings.span().start.next());
-        self.refused
-            .iter()
-            .chain(fetched.iter().filter(|_| self.is_alike))
-            .for_each(|range| self.wanted.remove(range.clone()));
+        self.refused.iter().for_each(|range| self.wanted.remove(range.clone()));
         if cursor.is_none() {
             let per_slice = self.survey.parts.first().map_or(0.0, |it| it.theirs as f64 / it.range.width() as f64);
             self.passes = [(); 2].map(|()| Yield { per_slice, ..Yield::default() });
@@ -182,15 +194,14 @@ impl Supplier {
         self.tried.extend(runs.iter().cloned());
     }
 
-    /// It has sent a child of something in this range that the node lacks.
-    pub fn go_back(&mut self, SliceRange { start, end }: SliceRange) {
-        // The parent may have parents of its own.
-        self.wanted.insert(Slice(start.0.saturating_sub(BUCKET))..end);
-        let allowance = self.passes[0].allowance.max(self.passes[1].allowance);
-        self.passes
-            .iter_mut()
-            .for_each(|pass| (pass.allowance, pass.is_proven) = (allowance.min(ALLOWANCE_MAX / 4), true));
-        self.is_alike = false;
+    /// It has sent a child of something in this slice that the node lacks. Returns whether that is news.
+    pub fn go_back(&mut self, slice: Slice) -> bool {
+        let is_new = !self.sought.contains(&slice) && self.sought.len() < SOUGHT_MAX;
+        if is_new {
+            self.sought.insert(slice..slice.next());
+            self.wanted.insert(slice..slice.next());
+        }
+        is_new
     }
 
     /// Another peer has delivered these slices.
@@ -206,7 +217,7 @@ impl Supplier {
     pub fn retire(&mut self) {
         (self.wanted, self.refused, self.insists_before, self.survey.parts, self.window, self.is_alike) =
             Default::default();
-        (self.shelved, self.has_answered) = Default::default();
+        (self.shelved, self.sought, self.has_answered) = Default::default();
     }
 
     // Asking.
@@ -391,14 +402,22 @@ impl Supplier {
         self.refused.extend(runs(all().filter(|it| *it.1 == Outcome::Refused).map(|(&(slice, _), _)| slice)));
         let done = || all().filter(|(_, outcome)| **outcome == Outcome::Done).map(|(&slice, _)| slice);
 
+        if gained == 0 {
+            // Other peers have been quicker.
+            let parts = self.survey.parts_from(chunk.slices[0].0).iter().take(PARTS_RECOUNTED);
+            for Part { range, .. } in parts.filter(|it| holdings.count(it.range) == it.theirs) {
+                self.wanted.remove(range.start..range.end);
+            }
+        }
+
         let (is_last, pass) = (!self.is_in(chunk.pass), &mut self.passes[chunk.pass as usize]);
         let per_slice = gained as f64 / done().skip_while(|(_, has_brought)| !has_brought).count().max(1) as f64;
         pass.per_slice = match outcomes[0] {
-            _ if gained == 0 && chunk.members > 0 => pass.per_slice,
             Outcome::Truncated => per_slice.max(pass.per_slice),
             _ => per_slice.max(pass.per_slice / 2.0),
         };
-        pass.allowance = (pass.allowance + MEMBERS_PER_GAIN * gained).min(ALLOWANCE_MAX);
+        let most = if gained == 0 { ALLOWANCE_IN_VAIN } else { ALLOWANCE_MAX };
+        pass.allowance = (pass.allowance + MEMBERS_PER_GAIN * gained).min(most);
         let has_failed_trial = !pass.is_proven && !outcomes.contains(&Outcome::Refused);
         if MEMBERS_PER_GAIN * gained > chunk.members {
             (pass.allowance, pass.is_proven, pass.failures) = (pass.allowance.max(ALLOWANCE_FIRST), true, 0);
@@ -406,7 +425,11 @@ impl Supplier {
             self.pass_over(holdings, &chunk, fetched);
         }
         self.survey.has_paid |= self.cursor().is_none() && self.since_survey >= survey::BACKLOG_FROM;
-        Some(runs(done().filter(|_| self.passes[chunk.pass as usize].is_proven).map(|(slice, _)| slice)))
+        // One that is fetching the same backlog has holes. Only a thin backlog has empty slices of itself.
+        let Yield { is_proven, per_slice, .. } = self.passes[chunk.pass as usize];
+        let delivered =
+            done().filter(|&(_, has_brought)| is_proven && (has_brought || gained > 0 && per_slice < THIN_BELOW));
+        Some(runs(delivered.map(|(slice, _)| slice)))
     }
 
     /// A pass has not paid, up to this chunk. The first goes on only with other parts that are still sure.

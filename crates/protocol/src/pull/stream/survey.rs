@@ -5,6 +5,7 @@
 //! same, and share nothing. Sets that differ in d members each way differ in size by about the root of d, so a run of such
 //! parts is worth a try as well.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -81,6 +82,11 @@ impl Survey {
         has_cause && !self.is_open() && self.answered_at.is_none_or(|at| now - at >= pause)
     }
 
+    /// A peer that has delivered goes first, and then the one that has waited longest.
+    pub fn urgency(&self) -> impl Ord + use<> {
+        (self.has_paid, Reverse(self.answered_at))
+    }
+
     /// The queries for a span, if it is wide. They leave out the flood's slices, and the last that it has left.
     pub fn ask(&mut self, now: Instant, span: SliceRange, live: SliceRange) -> Option<Vec<Query>> {
         let before = |slices: u64| Slice(live.start.0.saturating_sub(2 * BUCKET + slices));
@@ -97,13 +103,12 @@ impl Survey {
     pub fn answered(
         &mut self,
         now: Instant,
-        holdings: &mut Holdings<impl Pool>,
-        link: LinkId,
         answers: &[Parts],
+        mut held_in: impl FnMut(Part) -> u64,
     ) -> Result<Duration, Violation> {
         let all = read(&std::mem::take(&mut self.asked), answers)
             .ok_or(Violation("an answer that does not fit its question"))?;
-        let all = Vec::from_iter(all.into_iter().map(|part| (part, held_in(holdings, link, part))));
+        let all = Vec::from_iter(all.into_iter().map(|part| (part, held_in(part))));
         let sure = all.iter().filter(|(part, ours)| is_sure(part.theirs, *ours));
         let (surplus, slices) = sure.fold((0u64, 0), |(surplus, slices), (part, ours)| {
             (surplus.saturating_add(part.theirs - ours), slices + part.range.width())
@@ -152,7 +157,7 @@ fn read(queries: &[Query], answers: &[Parts]) -> Option<Vec<Part>> {
 
 /// How many the node holds there. If the peer has more, that includes what a pull would not bring: orphans, and what the flood
 /// is about to.
-fn held_in(holdings: &mut Holdings<impl Pool>, link: LinkId, Part { range, theirs, .. }: Part) -> u64 {
+pub(super) fn held_in(holdings: &mut Holdings<impl Pool>, link: LinkId, Part { range, theirs, .. }: Part) -> u64 {
     let admitted = holdings.count(range);
     if admitted >= theirs {
         return admitted;

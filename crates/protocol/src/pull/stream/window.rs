@@ -57,6 +57,11 @@ impl Window {
         self.bytes = if took <= target { fitting.max(self.bytes) } else { fitting.max(self.bytes / 2) + STEP }.min(MAX);
     }
 
+    /// A node that waits for a processor reads in bursts, which pass for a fast line. All that is newer may wait for one chunk.
+    pub fn spare_processor(&mut self) {
+        self.bytes = self.bytes.min(MAX / 4);
+    }
+
     /// By which suppliers are ranked. One that has not met its limit yet gets the benefit of the doubt.
     pub fn worth(&self) -> usize {
         if self.is_opening { (4 * self.bytes).min(MAX) } else { self.bytes }
