@@ -32,6 +32,8 @@ const BACKLOG_FACTOR: u64 = 4;
 const LAG_MAX: Duration = Duration::from_secs(20);
 /// For each link. The oldest slices are dropped.
 const CLAIMS_MAX: usize = 512;
+/// Going through a link's claims is followed by so long a pause for each. In a heal every link has the most.
+const REVIEW_PAUSE_PER_CLAIM: Duration = Duration::from_millis(1);
 /// The bytes a second of descriptions and names: for the claims of outbound peers, for those of inbound ones, and the same for reads.
 const RATIONS: [f64; 4] = [16_000.0, 4000.0, 256_000.0, 64_000.0];
 const SAVED_SECONDS: f64 = 4.0;
@@ -60,6 +62,7 @@ struct Namer {
     delivered_at: Option<Instant>,
     /// When each claim is to be named.
     claims: BTreeMap<Slice, (Instant, Fingerprint)>,
+    review_at: Instant,
     /// Those that have been named in full. Every comparison makes them again until they have come.
     named: BTreeMap<Slice, Fingerprint>,
     /// The slices for which a sketch has been too small.
@@ -147,7 +150,8 @@ impl Naming {
         if limit == 0 || self.rations[ration].balance(now) <= 0.0 {
             return;
         }
-        if awaited.is_empty() {
+        if awaited.is_empty() && now >= namer.review_at {
+            namer.review_at = now + REVIEW_PAUSE_PER_CLAIM * namer.claims.len() as u32;
             namer.claims.retain(|&slice, &mut (due_at, Fingerprint { count, .. })| {
                 now < due_at
                     || holdings.span().contains(slice)

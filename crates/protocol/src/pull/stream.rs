@@ -50,6 +50,8 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 /// Each transaction that it has had admitted keeps it *heavy* for so much longer, up to the second.
 const HEAVY_FOR_EACH: Duration = Duration::from_micros(500);
 const HEAVY_FOR_MAX: Duration = Duration::from_secs(4);
+/// Queues alone count for so long. A stranger with a trickle of old stamps could otherwise make use of lines that are always jittery.
+const QUEUES_HEEDED_FOR: Duration = Duration::from_secs(20);
 /// As long as a heal may take.
 const AFTERMATH_MAX: Duration = Duration::from_secs(30);
 /// The pause between two surveys of a heavy stream, and the same once it has suppliers to spare.
@@ -69,6 +71,7 @@ pub(crate) struct Stream {
     flows_until: Instant,
     heavy_until: Instant,
     congested_until: Instant,
+    heeds_queues_until: Instant,
     aftermath_until: Instant,
     surveyed_at: Instant,
     ends_at: Option<Instant>,
@@ -79,7 +82,9 @@ pub(crate) struct Surroundings<'a> {
     /// The slices that are the flood's.
     pub live: SliceRange,
     pub is_flood_late: bool,
-    pub is_congested: bool,
+    pub is_short_of_time: bool,
+    /// The answers of most outbound peers queue.
+    pub are_queues_common: bool,
     pub has_one_peer: bool,
     pub carries_flood: &'a dyn Fn(LinkId) -> bool,
     /// Whether a peer is being sent a backlog itself.
@@ -158,7 +163,10 @@ impl Stream {
         pulls_of: &dyn Fn(LinkId) -> usize,
     ) {
         let now = context.now;
-        if around.is_congested {
+        if around.is_short_of_time || self.ends_at.is_none() {
+            self.heeds_queues_until = now + QUEUES_HEEDED_FOR;
+        }
+        if around.is_short_of_time || around.are_queues_common && now < self.heeds_queues_until {
             self.congested_until = now + HEAVY_FOR_MAX;
         }
         if self.is_heavy(now) {

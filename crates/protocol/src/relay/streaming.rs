@@ -20,12 +20,12 @@ const RELEASED_MAX: usize = 512;
 impl<P: Pool> Relay<P> {
     pub(super) fn advance_stream(&mut self) {
         let now = self.context.now;
-        let queueing = self.links.outbound().filter(|(_, peer)| peer.round_trip().has_standing_queue()).count();
+        let are_queues_common = self.links.outbound().nth(1).is_some_and(|(_, it)| it.round_trip().are_queues_common);
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
             is_flood_late: self.pace.pace == Pace::Lagging,
-            is_congested: self.conditions().is_short_of_time
-                || queueing >= 2.max(self.links.outbound_count().div_ceil(2)),
+            is_short_of_time: self.conditions().is_short_of_time,
+            are_queues_common,
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
             is_served: &|link| self.repair.responder.is_sending(now, link),

@@ -85,6 +85,10 @@ impl Tally {
         self.0.keys().next().copied()
     }
 
+    pub fn newest_first(&self) -> impl Iterator<Item = Slice> {
+        self.0.keys().rev().copied()
+    }
+
     pub fn count(&self, range: SliceRange) -> u64 {
         self.0.range(range.start..range.end.max(range.start)).map(|(_, count)| count).sum()
     }
