@@ -45,6 +45,7 @@ The last three apply only while most peers' answers queue. Applied to any one wh
 | No passes by listeners on inbound links | It weakens the bound on repair |
 | In the store, a filter of each second's IDs, and no summaries of slices that are still gaining | Built, and left out. Leaving out the summaries broke two tests of how much a reopened store reads. The gain was not measured |
 | A ring of 256 tables for what was seen, and arrivals kept by bucket ("Keep scattered stamps in fewer tables, and arrivals by their bucket") | These were the two largest items of the profile. With wrong clocks, 18 real nodes took 16.3 µs in place of 15.7, in one run each. The misses of the cache only moved |
+| Comparing as seldom as beside a stream, and no speculation, while the node waits for a processor and most peers' answers queue | On four cores at 3,500 tx/s, with nine nodes killed for 4 s, p99 without and with it was 5.5 and 1.7 s, and then 1.0 and 3.0 s, among 52 real nodes. Among 54 it was never and 6.1 s, and 58 collapsed either way. That is promising but not proven, and a round of passes would take a minute under siege. It was a few lines under a switch |
 
 ## What is left
 
