@@ -179,7 +179,7 @@ fn a_listener_is_not_ready_while_most_of_its_peers_deliver_a_backlog() {
     network.run_for(seconds(10));
     for _ in 0..100 {
         network.run_for(milliseconds(100));
-        assert!(!network.holds_all(ALICE, &theirs) && !network.is_ready(ALICE));
+        assert!(!network.holds_all(ALICE, &theirs) && network.is_catching_up(ALICE));
     }
 }
 
@@ -480,12 +480,12 @@ fn a_slow_handshake_does_not_lengthen_the_lease() {
     network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
     network.run_for(seconds(1));
     network.path(ALICE, BOB).one_way = ONE_WAY / 50;
-    while !network.is_ready(BOB) {
+    while network.is_catching_up(BOB) {
         network.run_for(milliseconds(10));
     }
     network.cut_off([ALICE]);
     network.run_for(seconds(3));
-    assert!(!network.is_ready(BOB));
+    assert!(network.is_catching_up(BOB));
 }
 
 /// Bob, who is one of three that dial Alice, has a child whose parent he withholds.

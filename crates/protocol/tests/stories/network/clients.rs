@@ -127,6 +127,11 @@ impl Network {
         is_partial(&self.status(node))
     }
 
+    /// Whether it is not ready, and refuses every 404 and digest without asking anybody.
+    pub fn is_catching_up(&self, node: usize) -> bool {
+        !self.status(node).caught_up
+    }
+
     /// Asks, and goes on. See [`answer`](Self::answer).
     pub fn ask(&mut self, node: usize, question: Question) -> Ticket {
         let is_open = question.is_open(&self.status(node));

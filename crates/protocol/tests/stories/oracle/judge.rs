@@ -290,13 +290,18 @@ impl<'a> Judge<'a> {
             self.unsettled_at = self.now;
         }
         if age.min(self.now - self.calm_at.max(it.full_at.unwrap_or(0))) > heal {
-            let late = lacking.ones().filter(|&it| self.now - self.payments[it].1 > heal).collect();
-            self.fail(
-                if full_at > self.calm_at + LOOK { Rule::LatePastFull } else { Rule::Late },
-                node,
-                "lacks",
-                &late,
-            );
+            // An orphan whose parent was lost with their holder is admitted only when that expires, and sets out then.
+            let was_held = |it| part.iter().any(|&other| self.past.back().unwrap().held[other].contains(it));
+            let late: Set =
+                lacking.ones().filter(|&it| self.now - self.payments[it].1 > heal && was_held(it)).collect();
+            if !late.is_clear() {
+                self.fail(
+                    if full_at > self.calm_at + LOOK { Rule::LatePastFull } else { Rule::Late },
+                    node,
+                    "lacks",
+                    &late,
+                );
+            }
         } else if is_unsure && age < 3000 && self.now + 200 > self.quiet_at + heal + SETTLING {
             let is_loss = |(time, it): (&Range<u64>, &Fault)| match it {
                 Fault::Kill(_) => time.end == FOR_GOOD,

@@ -27,6 +27,7 @@ macro_rules! known_to_fail {
 }
 
 cured! {
+    an_orphan_sets_out_when_its_lost_parent_expires: 8003491,
     a_node_is_behind_a_capped_peer_that_is_being_filled: 5002177,
     a_peer_says_that_it_has_sent_what_it_could_not_read: 915752,
     a_miss_hides_among_late_stamps_in_the_newest_seconds: 7200864,
@@ -99,4 +100,9 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 // `journal/bugs/open/T33-unproven-for-a-lifetime.md`
 known_to_fail! {
     a_peer_that_has_gone_leaves_stamps_unproven_in_vain: 8100351 breaks UnsureAfterLoss,
+}
+
+// `journal/bugs/open/W187-ready-though-behind.md`
+known_to_fail! {
+    a_node_is_ready_while_its_only_peer_is_full_and_passes_on_a_trickle: 8001860 breaks Ready,
 }
