@@ -30,7 +30,7 @@ Overwriting also spares the file system a write of the file's size: this disk ga
 |---|---|
 | Prepared bytes are written twice | So it begins only after 16 syncs in a row that were each asked for within 5 ms of the last, and that carry 128 KiB at most on average. Other OKs take two syncs |
 | The file is up to 1 MiB longer than the pool's size says | None is prepared beyond four fifths of `--max-pool-size`. It is cut off after 250 ms without a client |
-| A torn record that begins in the last three bytes of a sector may be reported as damage | So few bytes can match the filler by chance, and that mistake would discard confirmed records |
+| A record that begins in the last bytes of a sector can match the filler there by chance | About one in 130,000 does, and takes two syncs. What remains is damage that turns just those bytes into the secret filler, and spares the rest of their sector. At first so short a match counted as damage. I took that for harmless, but it [kept a node unready](../bugs/closed/T150-torn-write-passes-for-a-lost-parent.md) |
 | A disk that undoes a *completed* sync as power fails brings the filler back | That passes for a torn write, so the rest of the stretch goes too, unreported. Two syncs caught it if the disk kept the later write, the watermark's, while it lost the earlier. No OK is safe on such a disk |
 
 No existing test was changed. `tests/store/prepared.rs` cuts the power after every write and during the start that follows, fails each sync, and damages confirmed records in every sector and header byte.

@@ -20,8 +20,6 @@ use crate::{File, ReadError};
 pub(crate) const SECTOR: u32 = unreadable::SECTOR as u32;
 /// How much is prepared at a time. Each stretch costs two more syncs.
 pub(crate) const STRETCH: u32 = 1 << 20;
-/// Fewer bytes than a checksum has may match the filler by chance, so they count as damage.
-const EVIDENCE_MIN: usize = Checksum::SIZE;
 
 /// Prepared bytes are written twice. That is quicker than a second sync only while syncs carry less than this.
 const SYNC_BYTES_MAX: u32 = STRETCH / 8;
@@ -50,7 +48,13 @@ impl Filler {
     }
 
     pub fn matches(self, offset: u32, bytes: &[u8]) -> bool {
-        bytes.len() >= EVIDENCE_MIN && bytes.iter().zip(offset as usize..).all(|(&byte, at)| byte == self.0[at % 4])
+        bytes.iter().zip(offset as usize..).all(|(&byte, at)| byte == self.0[at % 4])
+    }
+
+    /// Whether bytes that lie at this offset match it to the end of their sector. A record that begins in the last few
+    /// bytes of one may do so by chance, and must then not be written into prepared space.
+    pub fn fills_sector(self, offset: u32, bytes: &[u8]) -> bool {
+        bytes.get(..(SECTOR - offset % SECTOR) as usize).is_some_and(|rest| self.matches(offset, rest))
     }
 
     /// How much of it a file of this size ends in.
@@ -88,7 +92,7 @@ fn damage_within(file: &dyn File, checksum: Checksum, gap: Range<u32>) -> Result
     let index = |offset: u32| (offset - gap.start) as usize;
     let next_sector = |offset: u32| (offset + 1).next_multiple_of(SECTOR);
     let sectors = std::iter::successors(Some(gap.start), |&offset| Some(next_sector(offset)));
-    let is_unwritten = |&offset: &u32| filler.matches(offset, &bytes[index(offset)..index(next_sector(offset))]);
+    let is_unwritten = |&offset: &u32| filler.fills_sector(offset, &bytes[index(offset)..]);
     let Some(unwritten) = sectors.take_while(|offset| gap.contains(offset)).find(is_unwritten) else {
         return Ok(Some(gap.end));
     };

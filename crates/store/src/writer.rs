@@ -144,13 +144,21 @@ impl Writer {
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.buffer.clear();
         self.batch.iter().for_each(|chunk| chunk.encode(self.segment.checksum(), &mut self.buffer));
-        if self.written + self.buffer.len() as u32 + SECTOR > self.prepared {
+        if self.prepared > 0 && !self.suits_prepared() {
             self.give_up_prepared()?;
         }
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
         Ok(())
+    }
+
+    /// Whether a start could tell if the batch in the buffer had arrived.
+    fn suits_prepared(&self) -> bool {
+        let filler = Filler::of(self.segment.checksum());
+        let mut origins = self.batch.iter().flat_map(|it| (0..it.count()).map(|at| it.position(at).origin()));
+        self.written + self.buffer.len() as u32 + SECTOR <= self.prepared
+            && !origins.any(|origin| filler.fills_sector(origin, &self.buffer[(origin - self.written) as usize..]))
     }
 
     fn sync_for_clients(&mut self, began: Instant) -> Result<(), DiskError> {

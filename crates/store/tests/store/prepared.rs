@@ -63,8 +63,7 @@ impl Busy {
     fn live(&mut self) -> Result<(), DiskError> {
         let mut random = seeded(0);
         for round in 0..60 {
-            // With sizes that divide by four, no record begins in the last three bytes of a sector.
-            let sizes = (0..random.random_range(1..6)).map(|_| 4 * random.random_range(10..400) - HEADER_SIZE);
+            let sizes = (0..random.random_range(1..6)).map(|_| random.random_range(20..1_600));
             self.confirm(&Vec::from_iter(sizes.chain((round % 20 == 10).then_some(60_002))))?;
         }
         Ok(())
@@ -180,22 +179,46 @@ fn damage_to_what_was_acknowledged_is_reported_and_costs_only_its_own_records() 
     }
 }
 
+/// T150.
 #[test]
-fn a_torn_write_that_leaves_too_little_filler_to_tell_counts_as_damage() {
-    for (left_in_sector, damage_found) in [(3, 1), (4, 0)] {
+fn a_torn_write_is_no_damage_however_little_of_its_record_is_missing() {
+    for left_in_sector in 1..=HEADER_SIZE + 1 {
         let mut busy = Busy::new();
         busy.confirm(&[SECTOR - HEADER_SIZE - left_in_sector]).unwrap();
-        let (torn, before) = (busy.end()..busy.end() + left_in_sector, busy.disk.bytes(&busy.newest()));
-        let mut expected = busy.inserted.clone();
+        let (torn, before) = (busy.end()..busy.end() + left_in_sector, without_power(&busy.disk.image()));
+        let (expected, name) = (busy.inserted.clone(), busy.newest());
         busy.confirm(&[400, 400]).unwrap();
-        let disk = without_power(&busy.disk.image());
-        disk.tamper(&busy.newest(), |bytes| bytes[torn.clone()].copy_from_slice(&before[torn]));
-        expected.extend(busy.inserted.pop().filter(|_| damage_found > 0));
+        let (arrived, after) = (torn.end..busy.end(), busy.disk.bytes(&name));
+        let is_whole_by_chance = after[torn.clone()] == before.bytes(&name)[torn];
+        before.tamper(&name, |bytes| bytes[arrived.clone()].copy_from_slice(&after[arrived]));
 
-        let store = open(&disk, START_MS);
-        assert_eq!(store.reader().stats().damage_found, damage_found);
-        assert_holds(&store, &expected);
+        let store = open(&before, START_MS);
+        assert_eq!(store.reader().stats().damage_found, 0);
+        assert_holds(&store, if is_whole_by_chance { &busy.inserted } else { &expected });
     }
+}
+
+/// One in 256 of those that begin in a sector's last byte does.
+#[test]
+fn damage_to_a_record_that_begins_like_the_filler_is_no_torn_write() {
+    let begins_like_filler = |busy: &mut Busy| {
+        let (start, name) = (busy.end(), busy.newest());
+        let before = busy.disk.bytes(&name).get(start).copied();
+        busy.confirm(&[200, SECTOR - 200 - 2 * HEADER_SIZE]).unwrap();
+        before.is_some() && before == busy.disk.bytes(&name).get(start).copied()
+    };
+    let mut busy = loop {
+        let mut busy = Busy::new();
+        busy.confirm(&[SECTOR - HEADER_SIZE - 1]).unwrap();
+        if (0..50).any(|_| busy.end() < 64_000 && begins_like_filler(&mut busy)) {
+            break busy;
+        }
+    };
+    let (disk, victim) = (without_power(&busy.disk.image()), busy.inserted.remove(busy.inserted.len() - 2));
+    disk.tamper(&busy.newest(), |bytes| bytes[busy.place(&victim).start + 50] ^= 1);
+    let store = open(&disk, START_MS);
+    assert_eq!(store.reader().stats().damage_found, 1);
+    assert_holds(&store, &busy.inserted);
 }
 
 #[test]
