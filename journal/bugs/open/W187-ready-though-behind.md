@@ -21,3 +21,4 @@ In each, two histories look the same to the node, and in one of them it lacks no
 Each form has a test in `excuses.rs` that is expected to fail: `yet_it_should_not_be_ready_without_that_backlog`, and the two after it.
 The oracle's seed 5002177 was of the second form. It passes since a node that has only fallen behind takes no last look, which was not aimed at it.
 Seed 915752 passes since the flood's timing changed, with no fix aimed at it. There a peer ended a pull in Done though it had left the bodies out, and the node's own payments met the count. A real node [does not say Done there](../closed/W81-receipt-for-a-body-left-out.md), so that takes a liar, which could as well have shown nothing.
+In seed 8001860, at `5326d0bc`, a node was ready while its only peer was full and passed on a trickle. That turns on the timing, and is not among the tests.

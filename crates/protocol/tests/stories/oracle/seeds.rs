@@ -101,8 +101,3 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 known_to_fail! {
     a_peer_that_has_gone_leaves_stamps_unproven_in_vain: 8100351 breaks UnsureAfterLoss,
 }
-
-// `journal/bugs/open/W187-ready-though-behind.md`
-known_to_fail! {
-    a_node_is_ready_while_its_only_peer_is_full_and_passes_on_a_trickle: 8001860 breaks Ready,
-}
