@@ -102,6 +102,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [customers](decisions/customers.md) | Tokens, limits and fair turns for many clients of one node |
 | [gateway-threads](decisions/gateway-threads.md) | 100,000 single submissions a second, with no more threads at an ordinary node |
 | [one-sync](decisions/one-sync.md) | An OK after one sync, in prepared space, and a quick receipt |
+| [edge-measured](decisions/edge-measured.md) | What a gateway, a ledger and a customer get, and what bounds it |
 | [signatures-in-a-heal](decisions/signatures-in-a-heal.md) | Validating a backlog on every core |
 | [node-threads](decisions/node-threads.md), [node-encryption](decisions/node-encryption.md), [node-api](decisions/node-api.md) | Threads, encryption of links, and the API's memory |
 | [api-refusals](decisions/api-refusals.md) | Three cases in which the API refuses rather than mislead |
