@@ -1,5 +1,6 @@
 //! What every machine may use while it handles an event.
 
+pub mod budgets;
 pub mod pace;
 pub mod work;
 

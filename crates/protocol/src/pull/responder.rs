@@ -10,11 +10,14 @@ use tidewire_transaction::{Entry, Slice};
 use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::sketcher::Sketcher;
 use super::spreading::Spreading;
-use crate::context::Context;
+use crate::context::budgets::Budgets;
 use crate::context::work::price;
+use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::links::Links;
 use crate::measure::Rate;
-use crate::wire::{Description, Held, Outcome, Pull};
+use crate::uploads::{Purpose, Uploads};
+use crate::wire::{Description, Features, Held, Outcome, Pull};
 use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
 
 /// What an answer may have for each transaction that was asked for, beyond twice what the peer has just been sent.
@@ -32,14 +35,14 @@ pub(crate) struct Responder {
 }
 
 /// The answer to one pull.
-pub(crate) struct Answer {
-    pub entries: Vec<Entry>,
+struct Answer {
+    entries: Vec<Entry>,
     limit: usize,
-    pub bytes: usize,
+    bytes: usize,
     /// It takes no more once it has so many.
     bytes_max: usize,
     /// The peer understands [`Outcome::Landed`].
-    pub leaves_out_in_flight: bool,
+    leaves_out_in_flight: bool,
 }
 
 impl Answer {
@@ -61,6 +64,37 @@ impl Answer {
 }
 
 impl Responder {
+    /// Answers a pull. Returns its bytes, the number of its transactions and one of those, unless it is empty.
+    pub fn answer(
+        &mut self,
+        (context, links, holdings): (&mut Context, &Links, &mut Holdings<impl Pool>),
+        budgets: &mut Budgets,
+        uploads: &mut Uploads,
+        link: LinkId,
+        pull: &Pull,
+    ) -> Result<Option<(usize, usize, Entry)>, Violation> {
+        let mut answer = self.begin(context.now, link, uploads.room_for_pull(link).min(pull.limit as usize));
+        answer.leaves_out_in_flight = links.get(link).is_some_and(|peer| peer.features.has(Features::CHECK));
+        let serve = |held| {
+            if !budgets.answering.allows(link, context.now) {
+                return Outcome::Refused;
+            }
+            let before = answer.entries.len();
+            holdings.limit_work(budgets.answering.budget(link, context.now));
+            // A link's circuits count as one taker. Sent to each other, they would only cross the same carrier again.
+            let outcome = self.serve(context, holdings, (links.first_link(link), pull, held), &mut answer);
+            budgets.answering.charge(link, context.now, holdings.take_work());
+            budgets.served(link, answer.entries.len() - before);
+            outcome
+        };
+        let outcomes = pull.slices.iter().map(serve).collect();
+        let round_trip = links.get(link).map(|peer| peer.round_trip().least()).unwrap_or_default();
+        self.answered(context.now, link, round_trip, &answer);
+        let count = answer.entries.len();
+        let served = answer.entries.get(count / 2).map(|&typical| (answer.bytes, count, typical));
+        uploads.add(context, link, Purpose::Pull(outcomes), answer.entries).map(|()| served)
+    }
+
     pub fn link_down(&mut self, link: LinkId) {
         self.served.remove(&link);
     }
@@ -71,7 +105,7 @@ impl Responder {
     }
 
     /// An empty answer, for at most `limit` transactions.
-    pub fn begin(&self, now: Instant, link: LinkId, limit: usize) -> Answer {
+    fn begin(&self, now: Instant, link: LinkId, limit: usize) -> Answer {
         let earned = self
             .served
             .get(&link)
@@ -82,14 +116,14 @@ impl Responder {
     }
 
     /// It is on its way, over a path with this round trip.
-    pub fn answered(&mut self, now: Instant, link: LinkId, round_trip: Duration, answer: &Answer) {
+    fn answered(&mut self, now: Instant, link: LinkId, round_trip: Duration, answer: &Answer) {
         let served = self.served.entry(link).or_default();
         served.memory = WINDOW_MEMORY + 2 * round_trip;
         served.add(now, answer.bytes);
     }
 
     /// Adds to an answer what a pull's sender lacks in one slice, until that is full.
-    pub fn serve(
+    fn serve(
         &mut self,
         context: &mut Context,
         holdings: &mut Holdings<impl Pool>,

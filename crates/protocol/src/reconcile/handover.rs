@@ -20,10 +20,15 @@ use crate::{HandoverProgress, Instant, LinkId, Pool, SliceRange};
 
 /// Between two comparisons with one peer.
 const INTERVAL: Duration = Duration::from_millis(200);
+/// Longer than a handover lasts. A peer that is done sooner after damage may have compared what has been lost since.
+const DOUBT_AFTER_DAMAGE: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub(crate) struct Handover {
-    /// No comparison counts that began by then.
-    began_at: Instant,
+    /// If the node is stopping. No comparison counts that began by then.
+    began_at: Option<Instant>,
+    /// When the pool last lost something.
+    damaged_at: Option<Instant>,
     /// A peer that is confirmed stays here even if its link ends.
     peers: BTreeMap<LinkId, Successor>,
 }
@@ -39,19 +44,38 @@ enum Successor {
 }
 
 impl Handover {
-    pub fn new(now: Instant) -> Self {
-        Self { began_at: now, peers: BTreeMap::new() }
+    /// Unless it has begun.
+    pub fn begin(&mut self, now: Instant) {
+        self.began_at.get_or_insert(now);
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.began_at.is_some()
     }
 
     /// The node holds something that no comparison so far has covered.
     pub fn begin_again(&mut self, now: Instant) {
-        *self = Self::new(now);
+        if self.has_begun() {
+            (self.began_at, self.peers) = (Some(now), BTreeMap::new());
+        }
+    }
+
+    /// The node has lost something that a peer may have seen it hold, or got back something that no peer has.
+    pub fn damaged(&mut self, now: Instant) {
+        self.begin_again(now);
+        self.damaged_at = Some(now);
+    }
+
+    /// Whether the node still holds all that a peer's handover can have seen here.
+    pub fn is_undamaged(&self, now: Instant) -> bool {
+        self.damaged_at.is_none_or(|at| now - at >= DOUBT_AFTER_DAMAGE)
     }
 
     /// The peers that are to be probed.
     pub fn due(&self, now: Instant, links: &Links) -> impl Iterator<Item = LinkId> {
         let is_due = move |it: &Successor| matches!(it, Successor::Lacking { due_at, .. } if *due_at <= now);
-        self.unconfirmed(links).filter(move |link| self.peers.get(link).is_none_or(is_due))
+        let unconfirmed = self.has_begun().then(|| self.unconfirmed(links));
+        unconfirmed.into_iter().flatten().filter(move |link| self.peers.get(link).is_none_or(is_due))
     }
 
     /// A peer has been probed for these stamps. No others can be handed over.
@@ -65,7 +89,9 @@ impl Handover {
     /// The answer to a question that was sent then has shown that a peer holds all that the node does in these ranges, which
     /// are in order. Returns whether those were the last.
     pub fn confirmed(&mut self, link: LinkId, asked_at: Instant, held: &[SliceRange]) -> bool {
-        let Some(successor) = self.peers.get_mut(&link).filter(|_| asked_at > self.began_at) else { return false };
+        let Some(successor) = self.peers.get_mut(&link).filter(|_| Some(asked_at) > self.began_at) else {
+            return false;
+        };
         let Successor::Lacking { ranges, .. } = successor else { return false };
         let starts = [Slice(0)].into_iter().chain(held.iter().map(|it| it.end));
         let ends = held.iter().map(|it| it.start).chain([SliceRange::END_MAX]);
@@ -75,7 +101,7 @@ impl Handover {
 
     /// A peer has said that it is stopping. If it was confirmed before that, its own handover covers what it was handed.
     pub fn leaving(&mut self, link: LinkId) {
-        if self.peers.get(&link) != Some(&Successor::Confirmed) {
+        if self.has_begun() && self.peers.get(&link) != Some(&Successor::Confirmed) {
             self.peers.insert(link, Successor::Leaving);
         }
     }

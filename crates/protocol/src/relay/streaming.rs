@@ -28,7 +28,7 @@ impl<P: Pool> Relay<P> {
             are_queues_common,
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
-            is_served: &|link| self.repair.responder.is_sending(now, link),
+            is_served: &|link| self.responder.is_sending(now, link),
             is_owed_in: &|slice| self.flood.is_owed_in(slice),
             is_surveyed: &|link| self.denial.awaits_survey(link),
         };
@@ -154,7 +154,7 @@ impl<P: Pool> Relay<P> {
             self.rate.add(now, count);
             self.holdings.orphans.credit(link, bytes);
             self.holdings.orphans.pull_admitted(now, slice, count);
-            self.repair.hand_over_again(now);
+            self.repair.handover.begin_again(now);
             self.repair.pull_admitted(now, &self.links, source, slice, count);
             self.repair.gained(now, link, count);
             self.repair.pulls.stream.admitted(now, count);

@@ -1,0 +1,36 @@
+//! The [handover](crate::reconcile::Handover) of a node that is stopping, at both ends.
+
+use super::Relay;
+use crate::wire::HandoverStep;
+use crate::{HandoverProgress, LinkId, Pool};
+
+impl<P: Pool> Relay<P> {
+    /// Has the node see to it that its peers hold all that it does, and says how far that has come. Call it once the node
+    /// takes no more submissions, and as often as needed. From then on it admits nothing from its peers either.
+    pub fn hand_over(&mut self) -> HandoverProgress {
+        self.holdings.latecomers.get_or_insert_default();
+        // No comparison covers what is hidden.
+        if self.holdings.hides_in_doubt(self.context.config.lifetime, &self.clock) {
+            self.repair.handover.begin_again(self.context.now);
+        }
+        self.repair.handover.begin(self.context.now);
+        self.repair.handover.progress(&self.links)
+    }
+
+    pub(super) fn receive_handover(&mut self, link: LinkId, step: HandoverStep) {
+        let (now, links, repair) = (self.context.now, &self.links, &mut self.repair);
+        match step {
+            // It may have been held up until the peer's next run has linked, with the same key and more payments.
+            HandoverStep::Done if repair.handover.is_undamaged(now) => {
+                let run = links.get(link).map(|peer| (peer.link.key, peer.naming));
+                let of_that_run = links.iter().filter(|(_, peer)| Some((peer.link.key, peer.naming)) == run);
+                of_that_run.for_each(|(link, _)| repair.readiness.handed_over(now, link));
+            }
+            HandoverStep::Done => {}
+            HandoverStep::Leaving => {
+                repair.readiness.leaving(link);
+                repair.handover.leaving(link);
+            }
+        }
+    }
+}
