@@ -28,6 +28,12 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
+    /// It has one change, until it is dropped.
+    pub fn noted() -> Self {
+        let count = Arc::new(());
+        Self { waiting: Some(count.clone()), count }
+    }
+
     /// There is one whose save has not begun.
     pub fn note(&mut self) {
         self.waiting = Some(self.count.clone());
