@@ -7,7 +7,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io};
-use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Stray, Testimony, Told, Witness};
+use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Stray, Testimony, TimeSource, Told};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
@@ -132,7 +132,7 @@ fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
     let mut evidence = evidence.or_else(|| {
         let ((time_ms, age_ms), lasts_ms) =
             (reckoning?, lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms));
-        let testimonies = vec![Testimony { witness: Witness::Own, time_ms, lasts_ms }];
+        let testimonies = vec![Testimony { source: TimeSource::Own, time_ms, lasts_ms }];
         Some(Evidence { wall_ms: time_ms, certain_ms: time_ms, testimonies, age_ms, ..Evidence::default() })
     })?;
     // The two were saved at different moments.
@@ -140,12 +140,12 @@ fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
         Some((its_ms, others_ms)) => time_ms.saturating_add(its_ms).saturating_sub(others_ms),
         None => time_ms,
     });
-    let told = |it: &Testimony| match it.witness {
+    let told = |it: &Testimony| match it.source {
         // A reboot leaves no word for the wall clock.
-        Witness::Peers(_, Stance::For) if it.time_ms.abs_diff(evidence.wall_ms) <= lifetime.max_clock_error_ms => {
+        TimeSource::Peers(_, Stance::For) if it.time_ms.abs_diff(evidence.wall_ms) <= lifetime.max_clock_error_ms => {
             Told::SinceBoot
         }
-        Witness::Peers(..) => Told::BeforeBoot,
+        TimeSource::Peers(..) => Told::BeforeBoot,
         _ => Told::Never,
     };
     let has_had_peers = data_dir.join("has-had-peers").exists() || !text(data_dir, "addresses.txt").is_empty();
@@ -297,8 +297,8 @@ mod tests {
         let assert_is_whole = || {
             let Saved { time_ms: reckoned_ms, evidence, .. } = time(folder.path(), &Lifetime::default()).unwrap().saved;
             assert!(reckoned_ms.is_some_and(|time_ms| time_ms.abs_diff(TIME_MS) < 1000));
-            let witnesses = Vec::from_iter(evidence.testimonies.iter().map(|it| it.witness));
-            assert_eq!(witnesses, [Witness::Own, Witness::Peers(voters, Stance::For)]);
+            let sources = Vec::from_iter(evidence.testimonies.iter().map(|it| it.source));
+            assert_eq!(sources, [TimeSource::Own, TimeSource::Peers(voters, Stance::For)]);
             assert_eq!((evidence.passed_over_ms, evidence.told), (1_799_403_137_344, Told::SinceBoot));
         };
         for (name, sound) in files {

@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use tidewire_protocol::{Debt, Evidence, Saved, Stance, Testimony, Told, Voters, Witness};
+use tidewire_protocol::{Debt, Evidence, Saved, Stance, Testimony, TimeSource, Told, Voters};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
@@ -137,8 +137,8 @@ fn head_of(Record { saved, has_had_peers }: &Record, uptime: Option<Uptime>) -> 
     text += &lines("reckoned", saved.time_ms);
     text += &lines("went-down", saved.went_down_ms.filter(|_| saved.went_down_ms != saved.time_ms));
     text += &lines("uptime", uptime);
-    for Testimony { witness, time_ms, lasts_ms } in testimonies {
-        let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", witness_text(*witness));
+    for Testimony { source, time_ms, lasts_ms } in testimonies {
+        let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", source_text(*source));
     }
     text + &line("has-had-peers", has_had_peers) + &lines("diallers", &saved.diallers)
 }
@@ -184,32 +184,32 @@ fn items<T: FromStr>(text: &str, key: &'static str) -> impl Iterator<Item = T> {
 }
 
 /// Such as `own`, `most/8/out/for` or `half/2/in/against`.
-fn witness_text(witness: Witness) -> String {
-    match witness {
-        Witness::Own => "own".into(),
-        Witness::Uptime => "uptime".into(),
-        Witness::Promise => "promise".into(),
-        Witness::Peers(Voters { are_outbound, count, are_most }, stance) => {
+fn source_text(source: TimeSource) -> String {
+    match source {
+        TimeSource::Own => "own".into(),
+        TimeSource::Uptime => "uptime".into(),
+        TimeSource::Promise => "promise".into(),
+        TimeSource::Peers(Voters { are_outbound, count, are_most }, stance) => {
             let (share, side) = (if are_most { "most" } else { "half" }, if are_outbound { "out" } else { "in" });
             format!("{share}/{count}/{side}/{}", name_of(&STANCES, stance))
         }
     }
 }
 
-/// A witness, the time by it, and for how long that counts.
+/// A source, the time by it, and for how long that counts.
 pub(crate) fn parse_testimony(text: &str) -> Option<Testimony> {
-    let [witness, time_ms, lasts_ms] = text.split(' ').collect::<Vec<_>>()[..] else { return None };
-    let witness = match witness.split('/').collect::<Vec<_>>()[..] {
-        ["own"] => Witness::Own,
-        ["uptime"] => Witness::Uptime,
-        ["promise"] => Witness::Promise,
+    let [source, time_ms, lasts_ms] = text.split(' ').collect::<Vec<_>>()[..] else { return None };
+    let source = match source.split('/').collect::<Vec<_>>()[..] {
+        ["own"] => TimeSource::Own,
+        ["uptime"] => TimeSource::Uptime,
+        ["promise"] => TimeSource::Promise,
         [share, count, side, stance] => {
             let voters = Voters { are_outbound: side == "out", count: count.parse().ok()?, are_most: share == "most" };
-            Witness::Peers(voters, named(&STANCES, stance)?)
+            TimeSource::Peers(voters, named(&STANCES, stance)?)
         }
         _ => return None,
     };
-    Some(Testimony { witness, time_ms: time_ms.parse().ok()?, lasts_ms: lasts_ms.parse().ok()? })
+    Some(Testimony { source, time_ms: time_ms.parse().ok()?, lasts_ms: lasts_ms.parse().ok()? })
 }
 
 fn name_of<T: PartialEq>(names: &[(T, &'static str)], value: T) -> &'static str {

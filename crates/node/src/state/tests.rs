@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
-use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Testimony, Told, Voters, Witness};
+use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Testimony, TimeSource, Told, Voters};
 use tidewire_store::Store;
 use tidewire_transaction::{Lifetime, Transaction};
 
@@ -95,10 +95,10 @@ fn debt(peer: u32, ranges: u64) -> Debt {
 
 /// It has some of everything.
 fn sample() -> Saved {
-    let testimony = |(witness, time_ms)| Testimony { witness, time_ms, lasts_ms: 7 };
+    let testimony = |(source, time_ms)| Testimony { source, time_ms, lasts_ms: 7 };
     let peers =
-        |are_outbound, stance| Witness::Peers(Voters { are_outbound, count: 4, are_most: !are_outbound }, stance);
-    let own = [(Witness::Uptime, 2), (Witness::Own, 5), (Witness::Promise, 3)];
+        |are_outbound, stance| TimeSource::Peers(Voters { are_outbound, count: 4, are_most: !are_outbound }, stance);
+    let own = [(TimeSource::Uptime, 2), (TimeSource::Own, 5), (TimeSource::Promise, 3)];
     let said = [(peers(true, Stance::For), 6), (peers(false, Stance::Left), 8), (peers(true, Stance::Floor), 9)];
     let evidence = Evidence {
         wall_ms: NOW_MS,
@@ -290,8 +290,8 @@ async fn a_slow_stop_does_not_pass_for_a_clock_that_was_set_ahead() {
 fn what_has_surely_expired_goes_by_the_peers_word_if_the_reckoning_is_ahead() {
     for (are_most, expected_ms) in [(true, NOW_MS - 600_000), (false, NOW_MS)] {
         let (mut saved, voters) = (at(NOW_MS), Voters { are_outbound: false, count: 1, are_most });
-        let witness = Witness::Peers(voters, Stance::Against);
-        saved.evidence.testimonies = vec![Testimony { witness, time_ms: NOW_MS - 600_000, lasts_ms: 60_000 }];
+        let source = TimeSource::Peers(voters, Stance::Against);
+        saved.evidence.testimonies = vec![Testimony { source, time_ms: NOW_MS - 600_000, lasts_ms: 60_000 }];
         assert_eq!(time::earliest_ms(&saved), Some(expected_ms));
     }
 }
@@ -300,7 +300,7 @@ fn what_has_surely_expired_goes_by_the_peers_word_if_the_reckoning_is_ahead() {
 async fn a_word_is_saved_within_a_second_and_leaves_the_folder_when_it_ends() {
     let folder = Folder::new();
     let voters = Voters { are_outbound: true, count: 1, are_most: true };
-    let word = Testimony { witness: Witness::Peers(voters, Stance::Against), time_ms: 5, lasts_ms: 7 };
+    let word = Testimony { source: TimeSource::Peers(voters, Stance::Against), time_ms: 5, lasts_ms: 7 };
     let (mut saver, mut saved) = (folder.run(at(NOW_MS)), at(NOW_MS));
     for (seconds, testimonies) in [(1, vec![word]), (2, Vec::new())] {
         saved.evidence.testimonies = testimonies;

@@ -3,7 +3,7 @@
 //! An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind.
 
 use std::time::Duration;
-use tidewire_protocol::{Evidence, Saved, Stance, Testimony, Witness};
+use tidewire_protocol::{Evidence, Saved, Stance, Testimony, TimeSource};
 use tidewire_transaction::Lifetime;
 
 /// No working clock runs fast by a thousandth.
@@ -29,11 +29,11 @@ pub(super) fn add_downtime(saved: &mut Saved, lifetime: &Lifetime, wall_ms: u64)
 /// The earliest that it can be by the folder. The reckoning may be as far ahead as the clock, and then only peers know.
 pub(super) fn earliest_ms(saved: &Saved) -> Option<u64> {
     let Evidence { certain_ms, testimonies, age_ms, .. } = &saved.evidence;
-    let counts = |witness| match witness {
-        Witness::Own | Witness::Uptime | Witness::Promise | Witness::Peers(_, Stance::Floor) => false,
-        Witness::Peers(voters, _) => voters.are_outbound || voters.are_most,
+    let counts = |source| match source {
+        TimeSource::Own | TimeSource::Uptime | TimeSource::Promise | TimeSource::Peers(_, Stance::Floor) => false,
+        TimeSource::Peers(voters, _) => voters.are_outbound || voters.are_most,
     };
-    let words = testimonies.iter().filter(|it| counts(it.witness)).map(|it| it.time_ms);
+    let words = testimonies.iter().filter(|it| counts(it.source)).map(|it| it.time_ms);
     let times = words.chain([*certain_ms]);
     Some(times.map(|time_ms| time_ms.saturating_add(age_ms.unwrap_or(0))).fold(saved.time_ms?, u64::min))
 }
@@ -49,7 +49,7 @@ pub(super) fn has_news(now: &Saved, then: &Saved, passed: Duration, lifetime: &L
         (now_ms, then_ms) => now_ms == then_ms,
     };
     let mut words =
-        now.evidence.testimonies.iter().filter(|it| matches!(it.witness, Witness::Peers(_, Stance::Against)));
+        now.evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(_, Stance::Against)));
     words.any(|it| it.time_ms.abs_diff(now.evidence.wall_ms) > lifetime.max_clock_error_ms)
         || !is_reckoning_same
         || is_news(&now.evidence, &then.evidence, is_same)
@@ -57,7 +57,7 @@ pub(super) fn has_news(now: &Saved, then: &Saved, passed: Duration, lifetime: &L
 
 /// Whether this says more than that time has passed since the other. `is_same` compares a time of each.
 fn is_news(now: &Evidence, then: &Evidence, is_same: impl Fn(u64, u64) -> bool) -> bool {
-    let covers = |then: &Testimony, now: &Testimony| then.witness == now.witness && is_same(now.time_ms, then.time_ms);
+    let covers = |then: &Testimony, now: &Testimony| then.source == now.source && is_same(now.time_ms, then.time_ms);
     // Hiding stands still while the wall clock makes up for a small step back.
     let has_stopped = now.expiry_ms > now.wall_ms && now.expiry_ms > then.expiry_ms;
     has_stopped

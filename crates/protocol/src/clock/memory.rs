@@ -11,22 +11,22 @@ use std::time::Duration;
 
 use super::poll::Word;
 use super::{
-    Clock, DRIFT_DIVISOR, Evidence, JITTER_MS, Setting, Stance, Testimony, Told, Witness, longest_life, offset,
+    Clock, DRIFT_DIVISOR, Evidence, JITTER_MS, Setting, Stance, Testimony, TimeSource, Told, longest_life, offset,
 };
 use crate::Instant;
 
 impl Clock {
     /// What the next run should know.
     pub fn evidence(&self) -> Evidence {
-        let testimony = |witness, clock, lapses_at: Instant| Testimony {
-            witness,
+        let testimony = |source, clock, lapses_at: Instant| Testimony {
+            source,
             time_ms: self.read(clock),
             lasts_ms: (lapses_at - self.now.instant).as_millis() as u64,
         };
-        let witness = |setting: &Setting| if setting.was_credible { Witness::Own } else { Witness::Uptime };
-        let own = self.settings.iter().map(|it| testimony(witness(it), it.clock, it.lapses_at));
-        let promise = self.promise.map(|(clock, lapses_at)| testimony(Witness::Promise, clock, lapses_at));
-        let said = |it: &Word| testimony(Witness::Peers(it.voters, it.stance), it.clock, it.lapses_at);
+        let source = |setting: &Setting| if setting.was_credible { TimeSource::Own } else { TimeSource::Uptime };
+        let own = self.settings.iter().map(|it| testimony(source(it), it.clock, it.lapses_at));
+        let promise = self.promise.map(|(clock, lapses_at)| testimony(TimeSource::Promise, clock, lapses_at));
+        let said = |it: &Word| testimony(TimeSource::Peers(it.voters, it.stance), it.clock, it.lapses_at);
         Evidence {
             wall_ms: self.now.unix_ms,
             certain_ms: self.certain_ms,
@@ -51,9 +51,9 @@ impl Clock {
             testimonies
                 .iter()
                 .for_each(|it| self.keep_as_floor(it, tolerance.is_ahead(own, offset(it.time_ms, now.instant))));
-            let differed = |it: &&Testimony| match it.witness {
-                Witness::Promise => tolerance.is_behind(then, offset(it.time_ms, now.instant)),
-                Witness::Peers(_, Stance::Floor | Stance::Left) => false,
+            let differed = |it: &&Testimony| match it.source {
+                TimeSource::Promise => tolerance.is_behind(then, offset(it.time_ms, now.instant)),
+                TimeSource::Peers(_, Stance::Floor | Stance::Left) => false,
                 _ => !tolerance.agrees(then, offset(it.time_ms, now.instant)),
             };
             self.told = self.told.min(Told::BeforeBoot);
@@ -63,20 +63,20 @@ impl Clock {
             }
             if self.told == Told::Never {
                 self.settings.clear();
-                let own = testimonies.iter().filter(|it| matches!(it.witness, Witness::Own | Witness::Uptime));
-                own.for_each(|&it| self.carry_forward(&Testimony { witness: Witness::Uptime, ..it }, 0));
+                let own = testimonies.iter().filter(|it| matches!(it.source, TimeSource::Own | TimeSource::Uptime));
+                own.for_each(|&it| self.carry_forward(&Testimony { source: TimeSource::Uptime, ..it }, 0));
             }
         }
         self.settings.sort_unstable_by_key(|setting| setting.clock);
     }
 
     /// Takes it over as if no time had passed. If it `was_earlier` than either of the node's clocks, deleting still waits for it.
-    fn keep_as_floor(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, was_earlier: bool) {
+    fn keep_as_floor(&mut self, &Testimony { source, time_ms, lasts_ms }: &Testimony, was_earlier: bool) {
         let (clock, lapses_at) = (offset(time_ms, self.now.instant), self.lapse_in(lasts_ms));
-        match witness {
-            Witness::Own | Witness::Uptime => {}
-            Witness::Promise => self.promise = Some((clock, lapses_at)),
-            Witness::Peers(voters, stance) => {
+        match source {
+            TimeSource::Own | TimeSource::Uptime => {}
+            TimeSource::Promise => self.promise = Some((clock, lapses_at)),
+            TimeSource::Peers(voters, stance) => {
                 let holds_back = stance == Stance::Left || was_earlier && stance != Stance::Floor;
                 let stance = if holds_back { Stance::Left } else { Stance::Floor };
                 self.poll.add(Word { clock, voters, stance, lapses_at });
@@ -84,18 +84,18 @@ impl Clock {
         }
     }
 
-    fn carry_forward(&mut self, &Testimony { witness, time_ms, lasts_ms }: &Testimony, passed_ms: u64) {
+    fn carry_forward(&mut self, &Testimony { source, time_ms, lasts_ms }: &Testimony, passed_ms: u64) {
         let Some(left_ms) = lasts_ms.checked_sub(passed_ms) else { return };
         let (clock, lapses_at) = (offset(time_ms.saturating_add(passed_ms), self.now.instant), self.lapse_in(left_ms));
         let is_step = self.wall - clock > self.step_min_ms() + (passed_ms / DRIFT_DIVISOR) as i64;
-        match witness {
-            Witness::Own | Witness::Uptime if is_step && self.reckoned.is_some() => {
-                self.settings.push(Setting { clock, lapses_at, was_credible: witness == Witness::Own });
+        match source {
+            TimeSource::Own | TimeSource::Uptime if is_step && self.reckoned.is_some() => {
+                self.settings.push(Setting { clock, lapses_at, was_credible: source == TimeSource::Own });
             }
-            Witness::Own | Witness::Uptime => {}
+            TimeSource::Own | TimeSource::Uptime => {}
             // There is only one, so it takes the place of its floor for as long as that would have counted.
-            Witness::Promise => self.promise = Some((clock, self.promise.map_or(lapses_at, |floor| floor.1))),
-            Witness::Peers(voters, stance) => self.poll.add(Word { clock, voters, stance, lapses_at }),
+            TimeSource::Promise => self.promise = Some((clock, self.promise.map_or(lapses_at, |floor| floor.1))),
+            TimeSource::Peers(voters, stance) => self.poll.add(Word { clock, voters, stance, lapses_at }),
         }
     }
 

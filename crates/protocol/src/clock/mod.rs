@@ -38,7 +38,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
-use crate::io::{Evidence, Stance, Testimony, Told, Voters, Witness};
+use crate::io::{Evidence, Stance, Testimony, TimeSource, Told, Voters};
 use crate::{Busy, Instant, LinkId, Now};
 use bounds::Bounds;
 use poll::Poll;

@@ -27,7 +27,7 @@ pub(crate) struct Context {
 }
 
 /// The operator's limit on all that the node sends. Body batches are held back, and for a moment so are
-/// [comparisons](crate::uploads::questions). The rest is small, and keeps the links alive.
+/// [comparisons](crate::uploads::throttle). The rest is small, and keeps the links alive.
 struct UploadCap {
     all: TokenBucket,
     /// How much of the rest still counts. Peers that wait for bodies keep comparing, and the answers could fill the cap for good.

@@ -53,7 +53,7 @@ pub(crate) mod price {
     /// What each transaction that moves pays back. It covers finding that one with a sketch, and is about what relaying
     /// it costs anyway.
     pub const REFUND: u64 = 4000;
-    /// What one transaction with an old stamp makes the sweeps of all links cost while it spreads.
+    /// What one transaction with an old stamp makes the passes of all links cost while it spreads.
     pub const LATE: u64 = 500_000;
     /// The most that a peer must have in hand for one read. Otherwise it could never afford a stuffed slice.
     pub const DEPOSIT_MAX: u64 = (super::OWN_SECONDS * super::OWN_PER_SECOND / 2.0) as u64;

@@ -1,7 +1,7 @@
 //! The submissions that no peer had confirmed when the last run ended.
 //!
 //! A full node cannot come to agree with anybody, so it has to know which of its transactions are its own. It is only a
-//! short cut: the sweeps find whatever a crash has kept from being recorded.
+//! short cut: the passes find whatever a crash has kept from being recorded.
 
 use std::fmt;
 use std::str::FromStr;

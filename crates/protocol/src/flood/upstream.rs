@@ -8,7 +8,7 @@
 //! 1. **One that falls silent is replaced at once.** Nobody asks whose fault it was, since a change loses nothing.
 //! 2. **Any other suspicion is settled by a trial.** If the flood lags, or the repair has to bring what it should have,
 //!    one more peer is subscribed to for a while: the one that brought it, if any did. Then whichever upstream peer is
-//!    [worth](crate::measure::Window) least goes. That is how the sides of a partition mix again, and how a node under
+//!    [delivering](crate::measure::Window) least goes. That is how the sides of a partition mix again, and how a node under
 //!    siege finds its honest peer. Anybody can get a trial by making up a gap, but can stay only by delivering more.
 //! 3. **A peer that is much nearer takes a near one's place,** unless that one has lately won it.
 //! 4. **One whose answers stand in a queue is left** for one that answers much sooner. So a thin uplink sheds downstream
@@ -186,11 +186,11 @@ impl Upstream {
     /// Returns the loser, if a trial is over.
     fn judge_trial(&mut self, now: Instant, links: &Links) -> Option<LinkId> {
         let challenger = self.chosen.iter().position(|choice| choice.role == Role::Trial)?;
-        let worth = |at: &usize| links.get(self.chosen[*at].link).map_or(0, |peer| peer.worth(now) as u64);
+        let rate = |at: &usize| links.get(self.chosen[*at].link).map_or(0, |peer| peer.delivery_rate(now) as u64);
         // A draw goes against the challenger.
-        let loser = std::iter::once(challenger).chain(0..self.chosen.len()).min_by_key(worth)?;
+        let loser = std::iter::once(challenger).chain(0..self.chosen.len()).min_by_key(rate)?;
         // One that floods nothing at all, while the challenger brings more, needs no long look.
-        let is_idle = links.get(self.chosen[loser].link).is_none_or(|peer| peer.flood.worth(now) < 1.0);
+        let is_idle = links.get(self.chosen[loser].link).is_none_or(|peer| peer.flood.delivery_rate(now) < 1.0);
         let length = if loser != challenger && is_idle { TRIAL / 2 } else { TRIAL };
         let (role, loser) = match self.vacancy() {
             Some(role) => (role, None),
@@ -211,7 +211,7 @@ impl Upstream {
             // A queue that the other upstream peers have too is in this node's own line, which idle links slip through.
             let others = self.links().filter(|&link| link != choice.link).filter_map(|link| outlook.links.get(link));
             let excused = QUEUE_TOLERATED
-                + time_to_open(peer.flood.worth(context.now), best)
+                + time_to_open(peer.flood.delivery_rate(context.now), best)
                 + others.map(queue).min().unwrap_or_default();
             is_much_longer(peer.round_trip().smoothed().saturating_sub(excused), distance(peer).max(best))
         })

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// A question counts for at least this long, and at most twice as long. Every link is swept more often.
+/// A question counts for at least this long, and at most twice as long. Every link has a pass more often.
 const PERIOD: Duration = Duration::from_secs(15);
 /// The answer to a question is followed by a pull, and that by its bodies.
 const MARGIN_MS: u64 = 1000;

@@ -44,7 +44,7 @@ pub enum Told {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Testimony {
     /// Whose word it is.
-    pub witness: Witness,
+    pub source: TimeSource,
     /// What time it was by that.
     pub time_ms: u64,
     /// For how much longer that was to count, unless it was said again.
@@ -53,7 +53,7 @@ pub struct Testimony {
 
 /// Whose word a time is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Witness {
+pub enum TimeSource {
     /// A setting of the wall clock, by which the node would have accepted.
     Own,
     /// A time that the node has reached by leaving out a downtime. Its wall clock need never have shown that.

@@ -14,7 +14,7 @@ use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, Transac
 use crate::wire::{Cell, Message, Reason, Step};
 use crate::{Address, LinkId, NetworkName, NodeKey, Policy, Ticket};
 pub use config::Config;
-pub use evidence::{Evidence, Stance, Testimony, Told, Voters, Witness};
+pub use evidence::{Evidence, Stance, Testimony, TimeSource, Told, Voters};
 pub use omissions::Omissions;
 pub use pool::{Pool, Room, Unreadable};
 pub(crate) use remembered::Trust;

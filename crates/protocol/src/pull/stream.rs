@@ -196,7 +196,10 @@ impl Stream {
         for (&link, supplier) in &self.suppliers {
             let Some(peer) = links.get(link) else { continue };
             if supplier.cursor().is_some() && !supplier.is_overdue(now - self.grace(now) / 4) {
-                ranked.push((Reverse(supplier.window.worth() * weight(peer, (around.carries_flood)(link))), link));
+                ranked.push((
+                    Reverse(supplier.window.delivery_rate() * weight(peer, (around.carries_flood)(link))),
+                    link,
+                ));
             }
         }
         ranked.sort_unstable();

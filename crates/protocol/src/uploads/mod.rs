@@ -4,7 +4,7 @@
 //! a peer that reads slowly ties up little memory and slows nobody else. On each link the flood goes before the repair.
 //! Under the operator's cap the links take turns, and the repair gets only what the flood leaves.
 
-pub mod questions;
+pub mod throttle;
 
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -136,7 +136,7 @@ fn check(is_kept: bool, promise: &'static str, world: &World, node: usize) -> Re
     }
     let (machine, ahead_ms) = (&world.machines[node], |time_ms: u64| time_ms as i64 - world.true_ms);
     let (pool, evidence) = (machine.relay.pool(), machine.relay.pool().saved.evidence.clone());
-    let times: Vec<_> = evidence.testimonies.iter().map(|it| (it.witness, ahead_ms(it.time_ms))).collect();
+    let times: Vec<_> = evidence.testimonies.iter().map(|it| (it.source, ahead_ms(it.time_ms))).collect();
     let (reckoning, deleting) = (pool.saved.time_ms.map(ahead_ms), ahead_ms(evidence.certain_ms));
     let state = format!("clock {}, reckoning {reckoning:?}, deleting {deleting}, {times:?}", machine.error_ms);
     Err(Breach { promise, node, elapsed_ms: world.elapsed_ms(), state })

@@ -63,7 +63,7 @@ impl Window {
     }
 
     /// By which suppliers are ranked. One that has not met its limit yet gets the benefit of the doubt.
-    pub fn worth(&self) -> usize {
+    pub fn delivery_rate(&self) -> usize {
         if self.is_opening { (4 * self.bytes).min(MAX) } else { self.bytes }
     }
 }

@@ -17,11 +17,11 @@ use crate::{Instant, LinkId, Message, Salt};
 
 /// With a tick more, that is still no queue to which a peer's readiness would yield.
 const WAIT_MAX: Duration = Duration::from_millis(400);
-/// A peer has one comparison and one sweep.
+/// A peer has one probe and one split.
 const PER_LINK_MAX: usize = 2;
 /// The part of the cap that is divided into the peers' own shares. With more, a crowd that catches up exceeds the cap.
 const OWN_SHARES: f64 = 0.5;
-/// For how long a peer can save its share, which is longer than a sweep pauses, and for how long it can owe it.
+/// For how long a peer can save its share, which is longer than a pass pauses, and for how long it can owe it.
 const SAVED_MAX: Duration = Duration::from_secs(8);
 const OWED_MAX: Duration = Duration::from_secs(30);
 /// A peer that owes its share of so long is deep in debt. Its last answer can still be charged in full.
@@ -34,14 +34,14 @@ pub(crate) enum Question {
 }
 
 #[derive(Default)]
-pub(crate) struct Questions {
+pub(crate) struct Throttle {
     /// In the order in which they came, which on each link is the order in which they have to be answered.
     waiting: VecDeque<(Instant, LinkId, Question)>,
     /// When each peer's share will have paid for the answers that it has had.
     paid_at: BTreeMap<LinkId, Instant>,
 }
 
-impl Questions {
+impl Throttle {
     /// Returns one of the same link that has to be answered now, if that has too many.
     pub fn add(&mut self, now: Instant, link: LinkId, question: Question) -> Option<Question> {
         self.waiting.push_back((now, link, question));
