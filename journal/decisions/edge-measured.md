@@ -28,3 +28,26 @@ The commands are `tidewire-lab scale FOLDER` with `lookups`, `workers`, `key-set
 | 50,000 by `submit`, until relayed, a second | 19,400 to 23,400 | 37,000 to 46,400 |
 | Lookups a second | 233,000 to 290,000 | 250,000 to 335,000 |
 | Followed a second, with bodies | 133,000 to 143,000 | 69,000 to 92,000 |
+
+## What bounds it
+
+From profiles on two shared cores, with a client on a third.
+
+| Load | Where the time goes | What was done |
+|---|---|---|
+| One connection | An overwrite's sync is 0.2 ms, and four wake-ups between threads and processes take about as long again | [One sync](one-sync.md). Spinning would hide the wake-ups, at the price of a core, and was not tried |
+| Hundreds of connections | The API's thread takes 22 to 26 µs a request, half of it in the kernel, and was full while the other core was mostly idle. Redis takes 17 µs in all. The client takes 20 to 22, and so bounds both | A machine of two or three cores now has two [helpers](gateway-threads.md) |
+| Batches | Half of the relay thread's 3 µs a payment was the ChaCha20 of the [set hash](stuffed-slices.md) | AVX-512 took that from about 1.5 µs to under 0.4. A processor without it gains nothing. Members are also hashed three at a time, which was not measured apart |
+
+## Overload
+
+One node on eight cores, with clients that open 16,000 connections at most.
+
+| Offered a second | Accepted | Any OK or `busy` at p99, from its sending | `busy` at p99, from its schedule | Follower at p99 |
+|---|---|---|---|---|
+| 160,000 | 106,702, 128,486, 111,615 | | | |
+| 300,000, two runs | 93,677, 119,699 | 0.78, 0.61 s | 3.9, 2.6 s | 216, 63 ms |
+
+**`busy` misses its second, if that runs from the schedule.** The node gives some 170,000 answers a second, and the rest wait in the client for a connection. In the first run at 300,000, 299 were never sent or never answered.
+To accept four fifths of its capacity and refuse six fifths more, a node that is bound by its processors needs a refusal to cost a sixth of an OK. Reading and writing the socket alone cost more than that.
+It could pass by accepting less than it can at every load, which would help no client, so that was not built.
