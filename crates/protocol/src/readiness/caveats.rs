@@ -21,7 +21,7 @@ use super::unproven::hull;
 use super::witness::Witness;
 use super::{Debt, Readiness};
 use crate::wire::Caveat;
-use crate::{Instant, LinkId, SliceRange};
+use crate::{Instant, LinkId, NodeKey, SliceRange};
 
 const LEFT_MAX: usize = 64;
 
@@ -146,9 +146,21 @@ impl Readiness {
             start: Slice(it.start.0 / ROUNDED_TO * ROUNDED_TO),
             end: Slice(it.end.0.next_multiple_of(ROUNDED_TO)).min(SliceRange::END_MAX),
         });
-        let Caveat(mut ranges) = if is_outbound { Caveat::default() } else { grounds.passed_on };
+        let Caveat(mut ranges) = if is_outbound || self.is_only_source_of_caveats(key, grounds) {
+            Caveat::default()
+        } else {
+            grounds.passed_on
+        };
         ranges[0] = hull(self.caveats.own.into_iter().chain(self.caveats.unread).chain(changing));
         Caveat(ranges)
+    }
+
+    /// Whether all that the node would pass on is what this peer has passed on to it. Two nodes that dial each other would
+    /// hand that back and forth.
+    fn is_only_source_of_caveats(&self, key: NodeKey, grounds: &Grounds) -> bool {
+        let has_none =
+            |it: &Witness| it.identity.key == key && it.caveats.own_as_heard().is_none() || it.caveats.heard.is_empty();
+        !grounds.passed_on.is_empty() && self.caveats.left.is_empty() && self.witnesses.values().all(has_none)
     }
 
     /// The stamps that are unproven by the word of peers.
