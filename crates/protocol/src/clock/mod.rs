@@ -220,6 +220,11 @@ impl Clock {
         }
     }
 
+    /// The node keeps so many outbound links for good.
+    pub fn set_seats(&mut self, seats: usize) {
+        self.poll.seats = seats;
+    }
+
     pub fn link_down(&mut self, link: LinkId) {
         self.poll.link_down(link);
         self.set_bounds();
