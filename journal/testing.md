@@ -139,6 +139,68 @@ Earlier on the same day:
 
 Leads, none traced: a healthy listener refused for 87 s after its peer's pause, with no debt. Oracle seed 915752 gave a wrong digest on some commits and not on later ones, with no fix aimed at it. Seed 110 of `busy` passes with only one of four values that were tried for a burst of names.
 
+## `5c6a10be`: the fixes that were left, one sync, one record and the stream
+
+Tried by someone who wrote none of it, on real nodes, with three shared cores. Builds are from `d7121223` on, and nearly all in the release profile. Each row is one run unless it says otherwise.
+
+| Fix | `c1710f9c` | Now |
+|---|---|---|
+| W192, where the dialler has a peer with its new settings. Six networks | 7 to 68 s late, and two over 30 s. No 404 | 2 to 6 s |
+| N75: a chain under one stamp, which the cap carries in 48 s | 166 s | 56 s |
+| N68, by its six cases | One fails, with 180 lines of 400 | All pass |
+| T101, by its case | **The bug did not show** in ten runs, nor with Reno, half the rate or shorter queues | Passes all of those but the one below |
+| N26: eight outbound peers behind the kernel's shaper at 70 kB/s. One has no other way, and runs only every 1.5 s. Three runs of 600 s | 189, 229 and 253 s behind, and not recovering | It recovers, but **only after 51, 63 and 112 s**. Its story allows 45 at the end |
+| The same at 50 kB/s | 11, 19 and 24 s at worst | 11, 16 and **81 s** |
+| The same with three prompt peers, on four lines | 9 s at worst, so no bug | 8 s |
+| An import's default `ttl`: folders and lone segments of three releases, into a node with a shorter one | | Status 1 for all six, and 0 for folders that have really expired |
+
+**A pool of 0.1.0 that was filled under a `ttl` of 6 h still imports into a node of 2 h with status 0,** and its living payments are called expired. Nothing in it records that `ttl`.
+
+| Trial | Result |
+|---|---|
+| The cases of a killed import and of a damaged folder | Pass |
+| Five million imported, on a disk | 14.1 s, and 8.2 s for a second run |
+| Folders of both old releases, one with `.partial` and `.rest` files. Each opened eight times, seven of them after four kills | Whole, parents first, and a ban stays |
+| The audit's `upgrade`, on `348bc700` and `5c6a10be` | No promise broken |
+| A node is owed a dead peer's backlog. It is upgraded, and 25 starts are killed or lose power. Four networks, two of which began on this release | No 404 and no digest until the peer was back |
+| 661 kills and losses of power under clients that wait for each OK, with sectors torn. 597 fell in prepared space, and 132 were followed by damage | None of 564,845 OKs was lost, but for those damaged, which were reported. **One torn write passed for a lost parent:** [T150](bugs/closed/T150-torn-write-passes-for-a-lost-parent.md), since fixed and tried again |
+| Four heals of 300,000 mostly chained payments, two with a node of `c1710f9c`. Of 100 kills and losses of power, 35 struck a node that held fewer than that | All whole, parents first, and no 404 |
+| 80 fresh worlds, from seed 2100000, on `85141c79` | All passed |
+| The record of clients' answers through 13 of the 28 trials: crashes, bad and wiped disks, cuts and expiry (seed 972994) | 50 kept, none broken |
+| The README and the runbook's commands on a fresh clone, and `cargo install --git` | All worked. A script stood in for systemd, and `testnet --play` was not tried |
+
+Some failures were the trials' own:
+
+- With a queue of 8 kB, `submit` got half its lines through in four runs, and `c1710f9c` all. With segmentation offload off, both got all, so the shaper was presumably dropping whole offloaded segments.
+- The first shaper for N26 missed links that were made again. The first damage looked unreported, since a later loss of power had undone it.
+- In another run, on a crowded machine, `upgrade` **broke** "nothing is denied that has had time to arrive". That payment was 0.2 s old when its only holder was wiped. The trial still has this race.
+
+On that machine `nicked` **broke** "a node says `not_ready` only for a cause", during a peer's restart. That was not traced.
+
+### Tests that became weaker
+
+Changes to tests since `9c74ffab` were read, but for part of the mechanical ones in `48c9100f`. No scenario's limit or seed was loosened.
+
+| Commit | Change | State |
+|---|---|---|
+| `6bb3088f`, `c66ec63a` | Starved nodes must be `busy` within 2 s only under a threefold surge. The story's three old loads now demand the opposite | By design. Real starved nodes deliver later than before |
+| `6bb3088f` | A story of false alarms waits 30 s for its node to fall behind, where it waited 10 | Stands |
+| `621f1078` | The story of a peer that has often failed to deliver got a third node, and another origin | Stands, with no reason given |
+| `28087f2c` | The case of delivery through a full node between releases is deleted. Its successor demands only that nothing is denied. A liar's junk may now bring duplicates | By design, and in the changelog |
+| `9adc5412` | Two stories and a case of settling a debt are now expected to fail (T33), and four stories give their nodes a place | By design: the price of W47 and W98 |
+| `98a6a60a` | A catch-up must still be going on only for deaths in its first 8 s | Stands |
+| `c60c78a5` | A unit test demanded a last look after falling behind, and now demands none | By design |
+| `908652c3` | The oracle calls a payment late only if some node held it 10 s before | Sound: an orphan cannot spread |
+| `6bb3088f`, `79d5e54d`, `e2ef158c` | Unit tests went with the throttle, the zones and the strain. Among them are the usual load's return within 11 s, and a starved node's rate of probes | No successor was found for those two |
+| `809dbcfe` | A failing limit on the overhead of inherited stamps was dropped | Back as an expected failure (T140) |
+| `92f2aafb` | T68's tests passed once they asked only for a 404 | Its digests have an expected failure again |
+| `b3996907` | Stories of catching up asked only `/readyz`, which does not stop denials | Undone |
+
+Two new tests are ignored, so CI runs neither: T43's, and that of a connection's moves between threads.
+
+L10, W35, W106, W155, W187 and N26 each have two histories, and an expected failure for each listed form. A test shows that the inputs are the same only for N26 and W35. For the others that is argued, and holds by reading.
+For W35, W155, W187 and N26 a refusal would be safe in both histories, so the product has chosen availability there.
+
 ## Checks
 
 | Commit | Check | Outcome |
