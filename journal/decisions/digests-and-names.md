@@ -14,7 +14,7 @@ The question is therefore "do I now hold all that you held when I asked", which 
 
 ## The barrier
 
-`repair/barrier.rs`. All reads that wait share one round with all peers, after the question whether those are sure of the range.
+`check/barrier.rs`. All reads that wait share one round with all peers, after the question whether those are sure of the range.
 
 | Option | Overhead | Median wait | |
 |---|---|---|---|
@@ -45,7 +45,7 @@ A peer of `c1710f9c` gets plain splits, and is asked about a slice again until i
 
 ## Names
 
-`repair/naming.rs` and `holdings/named.rs`. A claim that is not met within 0.75 s is pulled for its IDs alone. Whole IDs are kept, at 34 B each on the wire:
+`check/naming.rs` and `holdings/named.rs`. A claim that is not met within 0.75 s is pulled for its IDs alone. Whole IDs are kept, at 34 B each on the wire:
 half of one would do, but the pool can look a whole one up, and an operator can read which payments are missing.
 
 Nearly all the work was to keep names off lines that have no room. Each of these broke a story that bounds bytes or time:
