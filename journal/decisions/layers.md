@@ -14,7 +14,7 @@ The goal was a protocol of 24,000 lines without tests, with no cycle among its f
 | [Saved state leaves `Pool`](one-record.md) | | None is left. `Pool` has 15 methods in place of 31 |
 | The checks become a machine, and read answers with the reconciler's `Findings` | | A second reader of fingerprints goes, of 79 lines. The rest is a move |
 | A link has one purpose in place of four flags | 20 more | Clarity only |
-| Budgets, the handover's state and the serving of pulls leave `Repair` | 30 more | Only moves. With the steps above, it has 12 fields and 52 methods in place of 21 and 79 |
+| Budgets, the handover's state and the serving of pulls leave `Repair` | 30 more | Only moves. With the steps above, it has 12 fields and 52 methods in place of 23 and 79 |
 | At `839590e4` | 34,259 | That includes all other work meanwhile, above all the stream for backlogs |
 
 `Repair` still joins its machines in five files, and the relay reaches five of them through it.
