@@ -45,11 +45,9 @@ pub struct Options {
 }
 
 pub async fn measure(folder: &Path, options: Options) -> Result<()> {
-    let written = Lifetime { ttl_ms: options.transactions * 1000 / PEAK_RATE, ..Lifetime::default() };
-    ensure!(written.ttl_ms > written.max_clock_error_ms, "that is too few transactions");
-    let written = Lifetime { ttl_ms: written.ttl_ms - written.max_clock_error_ms, ..written };
+    ensure!(options.transactions * 1000 / PEAK_RATE < Lifetime::default().ttl_ms, "the oldest would expire meanwhile");
     let original = pool_in(&folder.join("original"));
-    let mut ledger = History::write(&original, written, 0, 0)?.ledger;
+    let mut ledger = History::write_last(&original, options.transactions)?.ledger;
 
     let flags = Vec::from_iter(options.max_upload.iter().flat_map(|cap| ["--max-upload", cap]));
     let (binary, mut peers) = (options.peers_binary.as_ref().unwrap_or(&options.binary), Vec::new());

@@ -34,7 +34,13 @@ impl History {
         Self::write_at(PEAK_RATE, transaction, pool, lifetime, samples, strays)
     }
 
-    /// The same at another rate. `make` is given a stamp, and some transactions that may be parents.
+    /// So many, up to the present, for nodes with the usual lifetime. Nothing expires meanwhile, or parents would be missing.
+    pub fn write_last(pool: &Path, count: u64) -> Result<Self> {
+        let start_ms = now_ms() - count * 1000 / PEAK_RATE;
+        Self::write_from(start_ms, PEAK_RATE, transaction, pool, Lifetime::default(), 0, 0)
+    }
+
+    /// A whole lifetime at another rate. `make` is given a stamp, and some transactions that may be parents.
     pub fn write_at(
         rate: u64,
         make: impl Fn(u64, &[TransactionId], &mut SmallRng) -> Transaction,
@@ -43,7 +49,19 @@ impl History {
         samples: usize,
         strays: usize,
     ) -> Result<Self> {
-        let start_ms = lifetime.oldest_alive_ms(now_ms()) / Ledger::PAGE_MS * Ledger::PAGE_MS;
+        Self::write_from(lifetime.oldest_alive_ms(now_ms()), rate, make, pool, lifetime, samples, strays)
+    }
+
+    fn write_from(
+        start_ms: u64,
+        rate: u64,
+        make: impl Fn(u64, &[TransactionId], &mut SmallRng) -> Transaction,
+        pool: &Path,
+        lifetime: Lifetime,
+        samples: usize,
+        strays: usize,
+    ) -> Result<Self> {
+        let start_ms = start_ms / Ledger::PAGE_MS * Ledger::PAGE_MS;
         let lasting = start_ms + lifetime.span_ms() / 4..start_ms + lifetime.span_ms();
         let mut random = SmallRng::from_os_rng();
         let mut history = Self::default();
