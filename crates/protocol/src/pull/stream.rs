@@ -52,6 +52,8 @@ const HEAVY_FOR_EACH: Duration = Duration::from_micros(500);
 const HEAVY_FOR_MAX: Duration = Duration::from_secs(4);
 /// Queues alone count for so long. A stranger with a trickle of old stamps could otherwise make use of lines that are always jittery.
 const QUEUES_HEEDED_FOR: Duration = Duration::from_secs(20);
+/// So many of the oldest parents are looked at for a supplier that is held up.
+const PARENTS_SOUGHT_MAX: usize = 256;
 /// As long as a heal may take.
 const AFTERMATH_MAX: Duration = Duration::from_secs(30);
 /// The pause between two surveys of a heavy stream, and the same once it has suppliers to spare.
@@ -203,11 +205,23 @@ impl Stream {
             }
         }
         ranked.sort_unstable();
+        // On a congested node a chunk waits for seconds, and so would the flood behind it.
+        if now < self.congested_until {
+            let spare = ranked.iter().filter(|it| !(around.carries_flood)(it.1)).map(|it| &self.suppliers[&it.1]);
+            let spare = Vec::from_iter(spare.filter(|it| it.expected() > 0));
+            let will_do = |link| {
+                self.suppliers[&link]
+                    .next_new(&self.fetched, &self.busy)
+                    .is_some_and(|next| spare.iter().any(|it| it.wants(next)))
+            };
+            ranked.retain(|&(_, link)| !((around.carries_flood)(link) && will_do(link)));
+        }
         // TCP shares a line by connections, so the flood gets the less of it the more suppliers there are.
         let places = if around.is_flood_late { 1 } else { SUPPLIERS_MAX };
         let mut placed = Vec::new();
         for (link, peer) in ranked.into_iter().filter_map(|(_, link)| Some((link, links.get(link)?))) {
             self.ask_for_parents(context, holdings, (link, peer), pulls_of(link));
+            self.go_back_if_held_up(context, holdings, (link, peer));
             let has_place = self.has_place(&self.suppliers[&link], &placed, places);
             while self.ask(context, holdings, (link, peer), (has_place, pulls_of(link)), around) {}
             placed.extend((has_place && self.suppliers[&link].is_in(Pass::First)).then_some(link));
@@ -285,6 +299,15 @@ impl Stream {
         supplier.ask(context, holdings, link, &bounds).map(|pull| self.send(context, link, pull)).is_some()
     }
 
+    /// In a crowded orphanage, even a few orphans keep their sender from going on. So it is asked for their parents.
+    fn go_back_if_held_up(&mut self, context: &Context, holdings: &Holdings<impl Pool>, (link, peer): (LinkId, &Peer)) {
+        let last = last_to_pull(context, holdings, (link, peer));
+        if holdings.orphans.is_crowded() && self.suppliers[&link].cursor() > Some(last) {
+            let awaited = holdings.orphans.awaited_in(SliceRange { start: Slice(0), end: last.next() });
+            self.go_back(context.now, link, awaited.take(PARENTS_SOUGHT_MAX).map(|parent| parent.slice()));
+        }
+    }
+
     /// One supplier at a time is asked for those that orphans wait for.
     fn ask_for_parents(
         &mut self,
@@ -347,16 +370,9 @@ impl Stream {
             .ok_or(Violation("transactions that were not pulled"))
     }
 
-    /// Whether those go ahead of older slices, so that a child among them cannot wait for the stream to bring its parent.
-    pub fn are_ahead(&self, link: LinkId, bodies: &[Transaction]) -> bool {
-        let is_recent = |recent: &Recent| bodies.iter().any(|body| body.id().slice() >= recent.start);
-        self.recent.as_ref().is_some_and(is_recent)
-            || self.suppliers.get(&link).is_some_and(Supplier::is_sending_parents)
-    }
-
-    /// So many such have come, and so many have been admitted because of that.
-    pub fn came_ahead(&mut self, received: usize, admitted: usize) {
-        self.recent.iter_mut().for_each(|recent| recent.note(received, admitted));
+    /// Whether those are parents that were asked for by name, so that their own cannot be waited for.
+    pub fn are_named(&self, link: LinkId) -> bool {
+        self.suppliers.get(&link).is_some_and(Supplier::is_sending_parents)
     }
 
     /// Some of the others lack a parent.
@@ -390,13 +406,20 @@ impl Stream {
 
     /// Whether some children have nothing left to wait for.
     pub fn has_ripe(&self, now: Instant) -> bool {
-        let oldest_coming = || self.busy.iter().find_map(|busy| self.fetched.gaps(busy).next()).map(|it| it.start);
-        self.early.has_ripe(now, oldest_coming)
+        self.ripe(now).is_some()
+    }
+
+    /// The last half minute does not wait for what is older.
+    fn ripe(&self, now: Instant) -> Option<Slice> {
+        self.recent.iter().map(|recent| recent.start).chain([Slice(0)]).find_map(|from| {
+            let mut coming = self.busy.iter().flat_map(|busy| self.fetched.gaps(busy));
+            self.early.ripe(now, from, || coming.find(|it| it.end > from).map(|it| it.start))
+        })
     }
 
     /// Takes the oldest of those, at most so many. Returns their sender too.
     pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
-        self.has_ripe(now).then(|| self.early.take(count))?
+        self.early.take(self.ripe(now)?, count)
     }
 
     /// They still lack parents in these slices, which their sender must hold. Returns whether it is to be asked for any.
@@ -438,9 +461,13 @@ impl Stream {
 
     /// Whether a range in which a peer differs is left to the stream for now.
     pub fn covers(&self, now: Instant, link: LinkId, range: SliceRange) -> bool {
-        self.is_flowing(now)
-            && !self.busy.is_empty()
-            && self.suppliers.get(&link).is_some_and(|it| it.covers(now, range))
+        // In a long history, what claims brought from all over would only fill the orphanage.
+        let is_copying = self.recent.is_some() && self.is_fast(now);
+        let is_covered = || match is_copying {
+            true => self.suppliers.values().any(|it| it.covers(now, range)),
+            false => self.suppliers.get(&link).is_some_and(|it| it.covers(now, range)),
+        };
+        self.is_flowing(now) && !self.busy.is_empty() && is_covered()
     }
 
     /// Whether a pull of this slice would bring again what is coming, or waits for a parent.

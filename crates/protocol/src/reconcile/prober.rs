@@ -30,7 +30,7 @@ const INBOUND_ROTATION_MIN: Duration = Duration::from_millis(800);
 const DEEP_INTERVAL_IN_NOISE: Duration = Duration::from_secs(3);
 const DEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The pauses beside a heavy stream: between two probes of the newest zone, two passes, and two proofs.
-const STREAMING_INTERVAL: Duration = Duration::from_millis(500);
+const STREAMING_INTERVAL: Duration = Duration::from_secs(1);
 const STREAMING_PASS_GAP: Duration = Duration::from_secs(2);
 const STREAMING_PROOF_GAP: Duration = Duration::from_secs(2);
 /// Passes that are due together begin so far apart at most.

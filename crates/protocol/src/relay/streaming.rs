@@ -49,7 +49,7 @@ impl<P: Pool> Relay<P> {
         self.release_children();
         let edge = self.links.get(link).map(|peer| expiring_end(&self.context, &self.holdings, peer));
         let is_at_edge = bodies.first().map(|body| body.id().slice()) < edge;
-        let may_wait = !is_at_edge && !self.repair.pulls.stream.are_ahead(link, bodies);
+        let may_wait = !is_at_edge && !self.repair.pulls.stream.are_named(link);
         let first_copies = self.take_streamed(link, bodies, Some(&mut early).filter(|_| may_wait))?;
         self.links.delivered(link, now, first_copies + early.len(), Some(asked_at));
         self.repair.pulls.stream.put_off(now, link, &early);
@@ -110,10 +110,7 @@ impl<P: Pool> Relay<P> {
         {
             return Ok(admitted);
         }
-        let (may_be_orphans, taken) = (early.is_none(), self.take(link, Reason::Pulled, bodies, early));
-        if may_be_orphans {
-            self.repair.pulls.stream.came_ahead(taken.unwrap_or(0), self.intake.admitted.len());
-        }
+        let taken = self.take(link, Reason::Pulled, bodies, early);
         self.settle_orphans(link, bodies, true, false);
         if !self.intake.admitted.is_empty() {
             self.repair.pulls.stream.admitted(self.context.now, self.intake.admitted.len());
@@ -138,11 +135,12 @@ impl<P: Pool> Relay<P> {
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         let stamps = SliceRange { start, end: last.next() };
         let Some(entries) = self.intake.receive_history(gate, (link, stamps), bodies, early)? else { return Ok(None) };
-        let (mut bytes, count) = (0, entries.len());
+        let (mut bytes, count, first_link) = (0, entries.len(), self.links.first_link(link));
         for entry in &entries {
             self.repair.admitted(now, entry, true);
             self.admission.admitted(now, entry, false, true);
             self.denial.admitted(&mut self.context, &entry.id);
+            self.flood.missed(now, first_link, &entry.id);
             bytes += entry.size as usize;
         }
         let size = |bodies: &[Transaction]| bodies.iter().map(Transaction::size).sum::<usize>();

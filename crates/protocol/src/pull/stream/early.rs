@@ -46,22 +46,22 @@ impl Early {
         }
     }
 
-    /// Whether the oldest have nothing left to wait for. `oldest_coming` gives the first slice that is on its way.
-    pub fn has_ripe(&self, now: Instant, oldest_coming: impl FnOnce() -> Option<Slice>) -> bool {
-        self.slices.first_key_value().is_some_and(|(&slice, list)| {
-            self.size > SIZE_MAX || now - list.since >= PATIENCE || oldest_coming().is_none_or(|it| it >= slice)
-        })
+    /// The oldest slice from this one on, if its children have nothing left to wait for. `oldest_coming` gives the first slice
+    /// that is on its way.
+    pub fn ripe(&self, now: Instant, from: Slice, oldest_coming: impl FnOnce() -> Option<Slice>) -> Option<Slice> {
+        let (&slice, list) = self.slices.range(from..).next()?;
+        (self.size > SIZE_MAX || now - list.since >= PATIENCE || oldest_coming().is_none_or(|it| it >= slice))
+            .then_some(slice)
     }
 
-    /// Takes at most so many of the oldest, as far as one peer has sent them.
-    pub fn take(&mut self, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
-        let mut list = self.slices.first_entry()?;
-        let children = &mut list.get_mut().children;
+    /// Takes at most so many in a slice, as far as one peer has sent them.
+    pub fn take(&mut self, slice: Slice, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
+        let children = &mut self.slices.get_mut(&slice)?.children;
         let &(link, _) = children.front()?;
         let its_own = std::iter::from_fn(|| children.pop_front_if(|(sender, _)| *sender == link));
         let bodies = Vec::from_iter(its_own.take(count).map(|(_, body)| body));
         if children.is_empty() {
-            list.remove();
+            self.slices.remove(&slice);
         }
         self.size -= size(&bodies);
         Some((link, bodies))
@@ -87,9 +87,10 @@ mod tests {
         let [first, second] = [older, newer].map(|slice| transactions(slice, 3));
         early.add(at(0), ALICE, &second);
         early.add(at(0), BOB, &first);
-        assert!(!early.has_ripe(at(0), || Some(parents)));
-        assert!(early.has_ripe(at(0) + PATIENCE, || Some(parents)) && early.has_ripe(at(0), || Some(newer)));
-        assert_eq!([(); 3].map(|()| early.take(9)), [Some((BOB, first)), Some((ALICE, second)), None]);
+        let ripe = |now, from, coming| early.ripe(now, from, || Some(coming));
+        assert_eq!([ripe(at(0), parents, parents), ripe(at(0), parents, newer)], [None, Some(older)]);
+        assert_eq!([ripe(at(0) + PATIENCE, parents, parents), ripe(at(0), newer, newer)], [Some(older), Some(newer)]);
+        assert_eq!([older, newer].map(|slice| early.take(slice, 9)), [Some((BOB, first)), Some((ALICE, second))]);
         assert_eq!(early.size(), 0);
     }
 }

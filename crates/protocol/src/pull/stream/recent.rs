@@ -14,17 +14,14 @@ use crate::{Instant, Pool, SliceRange};
 const RECENT_SLICES: u64 = 30_000 / Slice::MS;
 /// A history is long if it begins so many times as far back. If the node has been absent, and not just apart, twice will do.
 const LONG_FROM: u64 = 5;
-/// The ancestors are too many if orphans take this much memory, or are three quarters of at least so many that have come.
-const ORPHANS_SIZE_MAX: usize = 8 << 20;
-const JUDGED_FROM: usize = 2048;
+/// The ancestors are too many if so many recent ones wait for them, which take 8 MB.
+const ORPHANS_MAX: u64 = 10_000;
 /// A parent that has not come is asked for again after this.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Recent {
     /// Where it begins.
     pub start: Slice,
-    received: usize,
-    orphaned: usize,
     asked: BTreeSet<TransactionId>,
     forgotten_at: Instant,
 }
@@ -35,18 +32,12 @@ impl Recent {
         let start = Slice(live.start.0.checked_sub(RECENT_SLICES)?);
         let was_absent = holdings.count(SliceRange { start, end: Slice(start.0 + RECENT_SLICES / 2) }) == 0;
         let is_long = first.0 + RECENT_SLICES * if was_absent { 2 } else { LONG_FROM } < live.start.0;
-        let (received, orphaned, asked, forgotten_at) = Default::default();
-        is_long.then_some(Self { start, received, orphaned, asked, forgotten_at })
-    }
-
-    /// So many have come, and so many have been admitted because of that.
-    pub fn note(&mut self, received: usize, admitted: usize) {
-        self.received += received;
-        self.orphaned = (self.orphaned + received).saturating_sub(admitted);
+        let (asked, forgotten_at) = Default::default();
+        is_long.then_some(Self { start, asked, forgotten_at })
     }
 
     pub fn has_too_many_ancestors(&self, orphans: &Orphans) -> bool {
-        orphans.size() > ORPHANS_SIZE_MAX || 4 * self.orphaned > 3 * self.received.max(JUDGED_FROM)
+        orphans.is_crowded() || orphans.count(SliceRange { start: self.start, end: SliceRange::END_MAX }) > ORPHANS_MAX
     }
 
     /// At most so many of the older parents that orphans wait for, in order.

@@ -59,7 +59,7 @@ impl Window {
 
     /// A node that waits for a processor reads in bursts, which pass for a fast line. All that is newer may wait for one chunk.
     pub fn spare_processor(&mut self) {
-        self.bytes = self.bytes.min(MAX / 4);
+        self.bytes = self.bytes.min(MAX / 8);
     }
 
     /// By which suppliers are ranked. One that has not met its limit yet gets the benefit of the doubt.
