@@ -1,5 +1,7 @@
 # One walk, in which a difference counts once it has outlived the flood
 
+**Status:** current.
+
 ## The problem
 
 A child may not be stamped before its parent. So once a busy wallet has spent a payment from a fast clock, all that it pays for up to two minutes
