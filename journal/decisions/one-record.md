@@ -36,3 +36,5 @@ So it removes the copy if the record is out of date, and the empty `state.comple
 `state/tests.rs` takes over the situations of the tests of the old files. Tests that removed `clock` now call `forget`, and those that read a list read its lines in `state`.
 Those that write a `debts.txt` or a `has-had-peers` are unchanged, since `migrate` adds any such file to the record.
 The trial `nicked` no longer excuses a node whose debts were damaged.
+That excuse covered the whole trial, and hid another failure, so **the trial now breaks one promise**: "a node says not_ready only for a cause".
+While its four peers are restarted cleanly, one right after the other, a node refuses digests of stamps that are over 10 s old. `c1710f9c` does so too, with no file damaged.
