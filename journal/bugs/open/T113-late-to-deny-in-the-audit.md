@@ -11,7 +11,7 @@
   | `payees` | Two nodes said `not_ready` without one, the first of them once |
   | `tumult` | In one run of 16, before any fault, a node refused for a second, most likely since both its outbound peers said that they were behind |
   | `discovery` | Passed |
-  | `nicked` | Ran out of time |
+  | `nicked` | Ran out of time. On `1fed92c7`, without its excuse for T33, all five nodes refused without an allowed cause. The first refused a digest while its peers restarted 2 s apart |
 
 - **Cause:** Not traced. They may have several. The time in `doubt` fits the 11.5 s for which a listener that has no whole outbound peer waits for its former diallers.
 - **Tried:** Nothing.
