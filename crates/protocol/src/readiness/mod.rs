@@ -345,7 +345,8 @@ impl Readiness {
             self.last_debt_at = now;
         }
         for mut debt in self.debts_of(now, &witness) {
-            debt.snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
+            debt.snapshot =
+                witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none() || witness.is_leaving);
             self.end = if debt.end == SliceRange::END_MAX || debt.is_empty() { self.end } else { debt.end };
             self.last_debt_at = if debt.is_empty() { self.last_debt_at } else { now };
             self.debts.add(debt);
