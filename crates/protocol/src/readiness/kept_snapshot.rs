@@ -44,15 +44,14 @@ impl KeptSnapshot {
 impl Readiness {
     /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
     ///
-    /// A peer that is catching up has a pool that changes everywhere. One that is stopping admits nothing more, so it is sure to differ.
+    /// A peer that is catching up has a pool that changes everywhere.
     pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice) -> Option<Slice> {
         let witness = self
             .witnesses
             .get_mut(&link)
-            .filter(|it| it.identity.dialled.is_some() && (it.is_leaving || !it.is_doubting()) && !it.owes_snapshot)?;
+            .filter(|it| it.identity.dialled.is_some() && !it.is_doubting() && !it.owes_snapshot)?;
         let may_differ = !witness.record.has_compared || witness.differences.stamps(Weight::Any).is_some();
-        witness.owes_snapshot =
-            witness.is_leaving || may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
+        witness.owes_snapshot = may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
 

@@ -345,8 +345,7 @@ impl Readiness {
             self.last_debt_at = now;
         }
         for mut debt in self.debts_of(now, &witness) {
-            debt.snapshot =
-                witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none() || witness.is_leaving);
+            debt.snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
             self.end = if debt.end == SliceRange::END_MAX || debt.is_empty() { self.end } else { debt.end };
             self.last_debt_at = if debt.is_empty() { self.last_debt_at } else { now };
             self.debts.add(debt);

@@ -48,7 +48,6 @@ pub(crate) struct Snapshots {
     lateness: Rate,
     /// The most in this period and in the one before, and when this one began.
     latest: ([u64; 2], Instant),
-    arrived_at: Instant,
     budget: TokenBucket,
     /// The bytes that have come, and that admissions have not made up for.
     spent: usize,
@@ -57,7 +56,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     pub fn new(now: Instant) -> Self {
         let budget = TokenBucket::full(2.0 * MEMBERS_MAX as f64, MEMBERS_PER_SECOND, now);
-        Self { lateness: Rate::new(MEMORY), latest: ([0; 2], now), arrived_at: now, budget, spent: 0 }
+        Self { lateness: Rate::new(MEMORY), latest: ([0; 2], now), budget, spent: 0 }
     }
 
     pub fn admitted(&mut self) {
@@ -74,7 +73,6 @@ impl Snapshots {
 
     /// The flood, or a client, has brought a transaction.
     pub fn arrived(&mut self, now: Instant, slice: Slice, live: SliceRange) {
-        self.arrived_at = now;
         let late_by @ 1.. = live.start.0.saturating_sub(slice.0) else { return };
         let (most, since) = &mut self.latest;
         if now - *since > MEMORY {
@@ -82,10 +80,6 @@ impl Snapshots {
         }
         most[0] = most[0].max(late_by);
         self.lateness.add(now, late_by as usize);
-    }
-
-    pub fn quiet_for(&self, now: Instant) -> Duration {
-        now - self.arrived_at
     }
 
     /// `None` if it would take more than `room` bytes or the budget, or the pool cannot be read.

@@ -30,8 +30,6 @@ impl<P: Pool> Relay<P> {
             HandoverStep::Leaving => {
                 repair.readiness.leaving(link);
                 repair.handover.leaving(link);
-                // The echo that follows may be its last.
-                links.get(link).into_iter().for_each(|peer| repair.ask_for_snapshot(&mut self.context, (link, peer)));
             }
         }
     }

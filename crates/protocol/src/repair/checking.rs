@@ -48,14 +48,13 @@ impl Repair {
         )
     }
 
-    /// A probe is open, so that the snapshot will be behind its echo.
-    pub fn ask_for_snapshot(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer)) {
+    /// A probe has just left, so that the snapshot will be right behind its echo.
+    pub(super) fn ask_for_snapshot(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer), queries: &[Query]) {
         let (live, clock_error) = (self.zones.live(), context.config.lifetime.max_clock_error_ms / Slice::MS);
         let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
         let may_ask = peer.features.has(Features::CHECK) && self.snapshots.may_ask();
         if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late) {
             // The echo that is on its way may have a wider part there.
-            let queries = self.reconcilers.get(&link).map(|it| it.asked(true)).unwrap_or_default();
             let parts = queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
             let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);
             context.send(link, Message::Check(Box::new(Check::TakeSnapshot(start))));
@@ -74,13 +73,9 @@ impl Repair {
         let (Some(peer), now) = (links.get(link), context.now) else { return Ok(()) };
         match check {
             Check::TakeSnapshot(start) => {
-                let is_sound =
-                    (self.readiness.is_fit() || self.handover.has_begun()) && holdings.pool.in_doubt().is_none();
-                // A node that is stopping lacks all that has come since, which no sketch has room for.
-                let stopped_for = self.snapshots.quiet_for(now) * u32::from(self.handover.has_begun());
-                let present_ms = self.zones.now_ms.saturating_sub(stopped_for.as_millis() as u64);
-                let snapshot =
-                    is_sound.then(|| self.snapshots.take(now, (holdings, present_ms), &peer.salt, (start, room)));
+                let is_sound = self.readiness.is_fit() && holdings.pool.in_doubt().is_none();
+                let snapshot = is_sound
+                    .then(|| self.snapshots.take(now, (holdings, self.zones.now_ms), &peer.salt, (start, room)));
                 // Snapshots have a budget of their own.
                 holdings.take_work();
                 context.send(link, Message::Check(Box::new(Check::Snapshot(snapshot.flatten()))));

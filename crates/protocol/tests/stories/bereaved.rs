@@ -138,31 +138,3 @@ fn but_a_payment_that_only_she_held_is_not_denied() {
         assert!(!network.holds(newcomer, &hers[0]), "it has come");
     }
 }
-
-/// A listener that is stopping admits nothing more. So in its last seconds its dialler finds it with parts of slices, which no
-/// guess proves, and which it does not hand over to that one.
-#[test]
-fn a_listener_that_is_retired_leaves_its_dialler_nothing_unproven() {
-    let is_partial = |&seed: &u64| {
-        let (mut network, mut wallets) = (Network::mesh(LISTENERS, |_, _| {}), Wallets::new(seed));
-        let dialler = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
-        wallets.pay(&mut network, seconds(20));
-        // She gets Bob's payments before the dialler's, and the dialler has them the other way round.
-        let stamp = network.now_ms();
-        let [his, its] = [(); 2].map(|()| Vec::from_iter((0..100).map(|_| network.stamped(stamp, &[]))));
-        his[..50].iter().for_each(|it| network.accept(BOB, it));
-        network.starve(dialler, milliseconds(900));
-        network.run_for(milliseconds(400));
-        network.hand_over(ALICE);
-        its.iter().for_each(|it| network.accept(dialler, it));
-        network.run_for(milliseconds(700));
-        network.starve(dialler, Duration::ZERO);
-        his[50..].iter().for_each(|it| network.accept(BOB, it));
-        wallets.pay(&mut network, seconds(3));
-        network.restart(ALICE);
-        network.cut_off([ALICE]);
-        wallets.pay(&mut network, seconds(12));
-        network.is_partial(dialler)
-    };
-    assert_eq!(Vec::from_iter((0..4).filter(is_partial)), [0; 0], "it refuses in these");
-}
