@@ -1,6 +1,6 @@
 # T94: a conduit with a thin line stranded its own clients' payments
 
-- **State:** fixed. It came with the fix of [T79](../open/T79-fed-by-pulls-among-wrong-clocks.md), and was in no release.
+- **State:** fixed. It came with the fix of [T79](T79-fed-by-pulls-among-wrong-clocks.md), and was in no release.
 - **Found by:** the attack on that fix.
 - **How it showed:** A node that only dials, with 50 kB/s up, was all that joined two listeners. Its own payments reached one of them after 43 s at p99, where they had taken 2 s, and it was never `busy`.
 - **Cause:** It flooded on whatever its line. Pulls yield to a queue and the flood does not, so that listener fell behind, and then took none of the flood.

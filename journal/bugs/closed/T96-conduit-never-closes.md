@@ -1,6 +1,6 @@
 # T96: after one cut, a node that only dials stayed a conduit for good
 
-- **State:** fixed. It came with the fix of [T79](../open/T79-fed-by-pulls-among-wrong-clocks.md), and was in no release.
+- **State:** fixed. It came with the fix of [T79](T79-fed-by-pulls-among-wrong-clocks.md), and was in no release.
 - **Found by:** the attack on that fix.
 - **How it showed:** Four listeners were cut off from each other for 8 s. A dialler that had a quicker way to each then uploaded 2.5 times the traffic, for as long as it was watched.
 - **Cause:** A conduit stays open while its peer takes much, and a listener takes from whoever announces first. That measured being sooner, and not being needed.

@@ -8,6 +8,6 @@
   While it is believed and goes on, all stamps are [unresolved](W40-backlog-among-shared-payments.md#a-range-whose-hash-differs). That adds no comparison, and the node stays ready.
 - **Test:** `protocol: bursts.rs`, and the case `diallers_burst_is_denied_while_it_comes`. The last denial comes after about 3 s.
 - **Cost:** 404s and digests come back 3 to 5 s after the last of such a backlog. A stranger can stop them by 84 valid payments a second, or for 30 s by delivering some 500 and leaving.
-- **Also:** It makes an honest dialler with late stamps stop 404s in spells: [T111](../open/T111-thin-dialler-with-late-stamps.md).
+- **Also:** It makes an honest dialler with late stamps stop 404s in spells: [T111](T111-thin-dialler-with-late-stamps.md).
 - **Left:** A dialler whose line brings fewer, as with large payments, is still not heeded: [W184](W184-what-a-dialler-has-shown.md).
 - **Attacked:** The fix was attacked on real nodes. [The list of tests](../../testing.md) has the finds.

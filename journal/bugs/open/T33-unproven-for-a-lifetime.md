@@ -104,6 +104,10 @@ It ended by itself, most likely in the search's second round, which begins 15 s 
 [That change](../../decisions/every-difference.md) cured seeds 17, 1914 and 2669, a peer that dies just after its first answer, and `nor_one_that_leaves_in_its_first_seconds`. Seeds 7101319 and 7103210 came to fail: a difference that used to be dropped is now owed, and no guess proves it.
 A whole node takes no snapshots, so that is where it is likeliest now. It also covers what is left of H32, and a name that a known peer never delivers (T115).
 
+## In ordinary life
+
+Where busy wallets inherit one stamp, healthy nodes refused 10 to 41% of digests in [four runs](../../decisions/catching-up-sooner.md#measured-at-5326d0bc). In the one that was traced, most of that was this bug.
+
 ## Since only proof of identity settles a debt
 
 A debtor without a `key-file` that is back after a reboot, or on a new volume, [counts as gone for good](../../decisions/who-settles-a-debt.md). `and_should_settle_its_debt` is expected to fail in `places.rs` and in `balanced_debts.rs`, and so is the case `new_volume_is_never_known_again`.
