@@ -45,8 +45,6 @@ const WAITS_MS: [u64; 7] = [0, 25, 60, 125, 250, 500, 1000];
 const WAIT_TOLERATED_MS: u64 = 60;
 /// About a packet. A lane is given no less, and a smaller write is not worth asking the kernel about.
 const SHARE_MIN: usize = 1400;
-/// A lane is given nothing more while its socket has had no room for so much.
-const UNWRITTEN_MAX: usize = 64 << 10;
 
 thread_local! {
     /// All links read into one buffer, so that an idle link holds none.
@@ -134,30 +132,31 @@ impl Lanes {
         Ok(size)
     }
 
-    /// Whether no socket takes any more.
+    /// Whether a socket has had no room for its share. The link then waits for it. Other sockets may have room, but they would
+    /// send later, and the receiver would hold all the rest back meanwhile.
     pub fn is_blocked(&self) -> bool {
-        !self.0.lock().lanes.iter().any(Lane::is_ready)
+        !self.0.lock().lanes.iter().all(Lane::is_flushed)
     }
 
-    /// Waits until some socket does.
+    /// Waits until that has passed.
     pub async fn until_ready(&self) -> io::Result<()> {
         let blocked_at = self.is_blocked().then(Instant::now);
-        self.flush_until(|lanes| lanes.iter().any(Lane::is_ready)).await?;
+        self.flush().await?;
         self.0.lock().demand.blocked_for += blocked_at.map_or(Duration::ZERO, |at| at.elapsed());
         Ok(())
     }
 
     /// Sends what is left, and ends the stream.
     pub async fn shut_down(&self) -> io::Result<()> {
-        self.flush_until(|lanes| lanes.iter().all(|lane| lane.unwritten.is_empty())).await?;
+        self.flush().await?;
         self.0.lock().lanes.iter_mut().try_for_each(Lane::shut)
     }
 
-    async fn flush_until(&self, is_enough: fn(&[Lane]) -> bool) -> io::Result<()> {
+    async fn flush(&self) -> io::Result<()> {
         poll_fn(|context| {
             let lanes = &mut self.0.lock().lanes;
             lanes.iter_mut().try_for_each(|lane| lane.flush(context))?;
-            if is_enough(lanes) { Poll::Ready(Ok(())) } else { Poll::Pending }
+            if lanes.iter().all(Lane::is_flushed) { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
     }
@@ -264,8 +263,7 @@ impl State {
     /// How much of a write each lane is to take, and whether some of it has to wait for too long.
     fn share_out(&self, size: usize) -> (Vec<(usize, usize)>, bool) {
         let (mut gauges, mut shares) = (vec![None; self.lanes.len()], Vec::new());
-        let usable =
-            || self.lanes.iter().enumerate().filter(|(_, it)| !it.is_shut && it.unwritten.len() < UNWRITTEN_MAX);
+        let usable = || self.lanes.iter().enumerate().filter(|(_, it)| !it.is_shut);
         let mut rest = size;
         for wait_ms in WAITS_MS {
             shares.clear();
@@ -283,7 +281,7 @@ impl State {
                 }
             }
         }
-        let soonest = usable().min_by_key(|&(at, _)| gauges[at].map(|it| (it.unsent + rest) / it.window.max(1)));
+        let soonest = usable().min_by_key(|&(at, _)| gauges[at].map(|it| it.time_to_send(rest)));
         shares.push((soonest.map_or(0, |(at, _)| at), rest));
         (shares, true)
     }
@@ -375,8 +373,8 @@ impl Lane {
         Self { stream, unopened, unwritten, next_frame, unsent_max, used_at, is_shut, has_ended, _place }
     }
 
-    fn is_ready(&self) -> bool {
-        self.unwritten.is_empty() && !self.is_shut
+    fn is_flushed(&self) -> bool {
+        self.unwritten.is_empty()
     }
 
     fn gauge(&self) -> Gauge {

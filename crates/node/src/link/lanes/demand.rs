@@ -21,8 +21,10 @@ const ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 const PERIOD_MIN: Duration = Duration::from_millis(120);
 /// New lanes take so many periods to be asked for, to connect and to be felt.
 const STEP_PERIODS: u32 = 2;
-/// BBR is slow to raise its estimate, and new lanes start afresh. It leaves no queue on a full line, so it gets only a few.
+/// BBR is slow to raise its estimate, and new lanes start afresh. It leaves no queue on a full line, so it gets only a few:
+/// each is expected to have at least this window.
 const LANES_FOR_BBR: usize = 3;
+const BBR_WINDOW_MIN: usize = BUFFERED_MAX / 4;
 /// After lanes that were asked for have not come.
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 
@@ -39,7 +41,7 @@ pub(super) struct Demand {
     pub rate: f64,
     period_began: Instant,
     written: usize,
-    /// For how long in this period no socket would take more.
+    /// For how long in this period a socket would take no more.
     pub blocked_for: Duration,
     /// `None` until it has been asked for.
     pub has_bbr: Option<bool>,
@@ -77,8 +79,8 @@ impl Demand {
         let is_misled = first.is_held_back && !first.is_queueing;
         let mean_window = gauges.iter().map(|it| it.window).sum::<usize>() / lanes;
         let (window, least) = match is_misled {
-            true if self.has_bbr == Some(true) => (BUFFERED_MAX, LANES_FOR_BBR),
-            true => (mean_window.clamp(1, BUFFERED_MAX), 1),
+            true if self.has_bbr == Some(true) => (mean_window.max(BBR_WINDOW_MIN), LANES_FOR_BBR),
+            true => (mean_window.max(1), 1),
             false => (BUFFERED_MAX, 1),
         };
         let in_flight = self.rate * self.round_trip.as_secs_f64();

@@ -39,7 +39,17 @@ impl Gauge {
     pub fn room(&self, wait: Duration) -> usize {
         let at_once = if self.unsent == 0 { self.window.saturating_sub(self.in_flight) } else { 0 };
         let meanwhile = (self.window as f64 * wait.div_duration_f64(self.round_trip)) as usize;
-        at_once.saturating_add(meanwhile).min(BUFFERED_MAX.saturating_sub(self.in_flight)).saturating_sub(self.unsent)
+        (at_once + meanwhile).saturating_sub(self.queued())
+    }
+
+    /// When the last of so much more would leave.
+    pub fn time_to_send(&self, size: usize) -> Duration {
+        self.round_trip.mul_f64((self.queued() + size) as f64 / self.window.max(1) as f64)
+    }
+
+    /// What has to go first. With more in flight than its buffer should hold, that includes the excess.
+    fn queued(&self) -> usize {
+        self.unsent + self.in_flight.saturating_sub(BUFFERED_MAX)
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -55,7 +65,7 @@ impl Gauge {
         let (congestion_window, receive_window) = (bytes(info.tcpi_snd_cwnd), info.tcpi_snd_wnd as usize);
         let paced = (info.tcpi_pacing_rate as f64 * round_trip.as_secs_f64()) as usize;
         Self {
-            window: congestion_window.min(receive_window).min(paced),
+            window: congestion_window.min(receive_window).min(paced).min(BUFFERED_MAX),
             in_flight: bytes((info.tcpi_unacked + info.tcpi_retrans).saturating_sub(info.tcpi_sacked + info.tcpi_lost)),
             unsent: info.tcpi_notsent_bytes as usize,
             round_trip,
@@ -79,4 +89,20 @@ fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
     let is_whole = status == 0 && size as usize > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
     // SAFETY: it is all integers, and began as zeros.
     is_whole.then(|| unsafe { info.assume_init() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise the cold one is given a second of its own work, and the receiver holds all the others back for as long.
+    #[test]
+    fn a_warm_connection_with_a_full_buffer_has_room_sooner_than_a_cold_one() {
+        let path = Gauge { round_trip: Duration::from_millis(250), ..Gauge::UNKNOWN };
+        let warm = Gauge { in_flight: BUFFERED_MAX + 100_000, ..path };
+        let cold = Gauge { window: 60_000, in_flight: 60_000, ..path };
+        let rooms = [warm, cold].map(|it| it.room(Duration::from_millis(25)) / 10_000);
+        assert_eq!((warm.room(Duration::ZERO), rooms), (0, [21, 0]));
+        assert!(warm.time_to_send(64_000) < cold.time_to_send(64_000) / 10);
+    }
 }
