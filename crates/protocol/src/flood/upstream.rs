@@ -113,10 +113,12 @@ impl Upstream {
         self.links().next()
     }
 
-    /// Those that have had time to show how well they keep up.
-    pub fn established(&self, now: Instant, links: &Links) -> impl Iterator<Item = LinkId> {
-        let is_established =
-            move |it: &&Choice| links.get(it.link).is_some_and(|peer| now - it.since > peer.round_trip().timeout());
+    /// Those that have had time to show how well they keep up. Under a `heavy_rate` a link has first to open, and then
+    /// to make up for that time.
+    pub fn established(&self, now: Instant, links: &Links, heavy_rate: usize) -> impl Iterator<Item = LinkId> {
+        let needs =
+            move |peer: &Peer| peer.round_trip().timeout() + 2 * time_to_open(heavy_rate as f64, distance(peer));
+        let is_established = move |it: &&Choice| links.get(it.link).is_some_and(|peer| now - it.since > needs(peer));
         self.chosen.iter().filter(is_established).map(|choice| choice.link)
     }
 

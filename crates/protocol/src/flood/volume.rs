@@ -9,7 +9,7 @@ use crate::links::Peer;
 use crate::measure::Rate;
 use crate::wire::Features;
 
-const HEAVY_FROM: usize = 16_000;
+pub(super) const HEAVY_FROM: usize = 16_000;
 /// Long enough to outlast the death of an upstream peer.
 const MEMORY: Duration = Duration::from_secs(2);
 /// Tags get a bit more for each doubling of this rate. A full announcement then has a quarter of a false match.
@@ -18,25 +18,30 @@ const RATE_PER_TAG: usize = 4000;
 const FIRST_HOP_BITS: u8 = 3;
 
 pub(super) struct Volume {
-    flooded: Rate,
+    relayed: Rate,
+    submitted: Rate,
     /// Transactions a second, as of the last tick.
     rate: usize,
 }
 
 impl Default for Volume {
     fn default() -> Self {
-        Self { flooded: Rate::new(MEMORY), rate: 0 }
+        Self { relayed: Rate::new(MEMORY), submitted: Rate::new(MEMORY), rate: 0 }
     }
 }
 
 impl Volume {
-    /// So many bodies have come by the flood or from clients. Announcements would be free to forge.
-    pub fn add(&mut self, now: Instant, count: usize) {
-        self.flooded.add(now, count);
+    /// So many bodies have come by the flood. Announcements would be free to forge.
+    pub fn relayed(&mut self, now: Instant, count: usize) {
+        self.relayed.add(now, count);
+    }
+
+    pub fn submitted(&mut self, now: Instant, count: usize) {
+        self.submitted.add(now, count);
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.rate = self.flooded.per_second(now) as usize;
+        self.rate = (self.relayed.per_second(now) + self.submitted.per_second(now)) as usize;
     }
 
     pub fn rate(&self) -> usize {
@@ -45,6 +50,16 @@ impl Volume {
 
     pub fn is_heavy(&self) -> bool {
         self.rate >= HEAVY_FROM
+    }
+
+    /// Whether it is for peers too, who may have yet to hear of what clients have submitted here.
+    pub fn is_heavy_everywhere(&self, now: Instant) -> bool {
+        self.relayed.per_second(now) as usize >= HEAVY_FROM
+    }
+
+    /// The rate, or nothing unless it is heavy.
+    pub fn heavy_rate(&self) -> usize {
+        if self.is_heavy() { self.rate } else { 0 }
     }
 
     /// What an upstream peer may owe or push before it has delivered anything. That stays under 2% of a second's traffic.

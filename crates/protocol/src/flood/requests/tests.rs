@@ -95,6 +95,22 @@ fn a_downstream_listener_that_is_never_first_may_have_a_second_of_the_flood_wait
 }
 
 #[test]
+fn in_a_heavy_flood_the_first_hops_of_strangers_share_a_bounded_room() {
+    let kept = |is_heavy, receipt| {
+        let (mut node, short_id) = (Node::new(NAMING), ShortId { slice: slice_before(0), tag: 0 });
+        let announcement = Announcement { short_ids: vec![short_id; SHORT_IDS_MAX], checksum: 0, receipt };
+        node.requests.is_heavy = is_heavy;
+        for link in [ALICE, BOB].repeat(600) {
+            let standing = Some(Standing::Stranger { earned: 0 });
+            node.requests.announced(&mut node.bench.context, link, announcement.clone(), standing);
+        }
+        node.requests.links[&ALICE].waiting_count
+    };
+    assert_eq!(kept(true, Some(Receipt(0))), SHARED_WAITING_MAX / 2);
+    assert_eq!([kept(true, None), kept(false, Some(Receipt(0)))], [SHORT_IDS_MAX; 2]);
+}
+
+#[test]
 fn bodies_that_were_not_asked_for_break_the_rules() {
     let members = transactions(slice_before(0), 2);
     for answer in [vec![members[1].clone()], vec![members[0].clone(); 2]] {

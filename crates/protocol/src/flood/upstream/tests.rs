@@ -47,6 +47,16 @@ fn subscribe(link: LinkId) -> Change {
 }
 
 #[test]
+fn a_heavy_flood_gives_a_new_peer_longer_before_it_can_lag() {
+    let mut node = Node::subscribed_to_alice();
+    let mut established_after = |time: Duration| {
+        node.bench.pass(time);
+        [0, 100_000].map(|rate| node.upstream.established(node.bench.now(), &node.bench.links, rate).count())
+    };
+    assert_eq!([ms(400), ms(300), ms(2000)].map(&mut established_after), [[0, 0], [1, 0], [1, 1]]);
+}
+
+#[test]
 fn the_choice_is_the_nearest_peer_that_has_a_slot_and_has_just_answered() {
     let mut node = Node::new();
     node.report(ALICE, SLOTS);
