@@ -26,7 +26,8 @@ The p99 of `c1710f9c` was *never* in all six, with 8 s to drain. No restart lost
 On seed 1 the VM's cores were 92% busy, and waited far longer for the host's than on the others. I did not trace that collapse. Alone on another such VM, `2919f435` took 0.66 and 1.86 s on that seed, with 4.3 and 9.6 B.
 
 Of the outage's overhead, 9 to 14 B are duplicates, and about a million orphans were dropped. In the simulator only the two nodes that come back drop any.
-It has doubled since `2919f435`. Both the stream for backlogs and the changes below came in between, and I have not separated them.
+It has doubled since `2919f435`. Both the stream for backlogs and the changes below came in between, and both seem to add to it.
+Eight nodes at 50,000 tx/s had 13.3 and 11.9 B with only the stream (`7f9c8b3f`, a release build), and 17.1 and 15.0 B with both (a dev build). Their p99 fell from 5.1 and 2.1 s to 2.1 and 1.9 s.
 
 ## Cold links
 
