@@ -35,7 +35,8 @@ The walk took a flight for 1.5 s everywhere. Among 100 simulated nodes that wait
 | and the wait does not come off a claim's timeout | 7,674 | 2,410 |
 | and a peer that had fewer is left to the pass, and proofs yield like passes | 5,121 | 2,624 |
 
-The last three apply only while most peers' answers queue. Applied to any one whose answers do, they made a siege take 10.9 s, where 9.3 are allowed. Applied always, the first of them let a pull race the flood after a heal, and two bodies came twice.
+The last three apply only to a peer whose answers queue, while the node waits for a processor or limits its clients. Applied to any such peer, they made a siege take 10.9 s, where 9.3 are allowed.
+Applied whenever most peers' answers queue, they let peers that send slowly delay payments by 21 to 28 s, and not 9 to 19. Attackers who also report an overload might still do that, which was not tried. Applied always, the first of them let a pull race the flood after a heal, and two bodies came twice.
 
 ## Options that lost
 

@@ -48,6 +48,8 @@ pub(crate) enum Pace {
 pub(crate) struct Conditions {
     /// The node itself has to wait for a processor.
     pub is_short_of_time: bool,
+    /// It limits its clients because the whole network is late.
+    pub is_overloaded: bool,
     /// What the node asks for waits behind its own submissions, on a thin uplink.
     pub are_requests_delayed: bool,
     pub pace: Pace,

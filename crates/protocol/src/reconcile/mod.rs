@@ -85,6 +85,8 @@ pub(crate) struct View<'a, P> {
     pub owed: usize,
     /// Nothing is owed in these, since pulls would only race the flood.
     pub young: SliceRange,
+    /// The peer's answers queue, and the node has a cause for that. Queues alone could be staged by peers that send slowly.
+    pub is_flight_slow: bool,
     /// The node's clock is so far behind that the flood has long left the slices of its present.
     pub is_live_history: bool,
     /// Whether a range is being copied from the peer as a whole, and needs no walk meanwhile.

@@ -47,7 +47,7 @@ pub(crate) struct Difference {
     pub theirs: Fingerprint,
     /// How many the node holds there.
     pub ours: u64,
-    /// It is a bucket in which arrivals could account for the gap between the counts. Behind queues, any gap can be theirs.
+    /// It is a bucket in which arrivals could account for the gap between the counts.
     pub may_be_in_flight: bool,
     parity: Parity,
 }
@@ -159,9 +159,7 @@ impl Findings {
             self.settle(range, (is_same || theirs.count == 0, is_same || ours == 0));
             if !is_same {
                 let is_in_reach = ours.abs_diff(theirs.count) <= holdings::reach(&parity);
-                let is_gaining = holdings.arrivals.by_bucket(range).next().is_some();
-                let may_be_in_flight =
-                    query.method == Method::Sum && (is_in_reach || is_gaining && peer.round_trip().are_queues_common);
+                let may_be_in_flight = query.method == Method::Sum && is_in_reach;
                 self.ranges.push(Difference { query, theirs, ours, may_be_in_flight, parity });
             }
         }

@@ -259,9 +259,11 @@ impl Reconciler {
         for (difference, kind) in findings.ranges.iter_mut().zip(kinds).filter(|(it, _)| it.theirs.count > 0) {
             let Difference { query, theirs, ours, .. } = *difference;
             let part = Part { counts: Some((theirs, ours)), said: (findings.asked_at, now), ..Part::new(query, kind) };
+            let is_gaining =
+                || query.method == Method::Sum && view.holdings.arrivals.by_bucket(query.range).next().is_some();
             if self.is_handing_over() {
                 Some(part).filter(|_| ours > 0).into_iter().for_each(|part| self.pending.keep(part));
-            } else if difference.may_be_in_flight {
+            } else if difference.may_be_in_flight || view.is_flight_slow && is_gaining() {
                 buckets[usize::from(kind == Kind::Extra)].push(difference.take_busy());
             } else if kind == Kind::Owed && !(theirs.count < ours && self.pacing.is_catching_up(now)) {
                 self.pending.keep(part);
@@ -335,7 +337,7 @@ impl Reconciler {
             } else if is_over {
                 let (query, ours) = (Query { range: busy.range, method: Method::Sum }, view.holdings.count(busy.range));
                 // Behind queues a flight takes longer, and a peer that had fewer is left to the pass.
-                if kind == Kind::Extra && busy.theirs.count < ours && view.peer.round_trip().are_queues_common {
+                if kind == Kind::Extra && busy.theirs.count < ours && view.is_flight_slow {
                     continue;
                 }
                 let counts = Some((busy.theirs, ours));
