@@ -38,6 +38,14 @@ The walk took a flight for 1.5 s everywhere. Among 100 simulated nodes that wait
 The last three apply only to a peer whose answers queue, while the node waits for a processor or limits its clients. Applied to any such peer, they made a siege take 10.9 s, where 9.3 are allowed.
 Applied whenever most peers' answers queue, they let peers that send slowly delay payments by 21 to 28 s, and not 9 to 19. Attackers who also report an overload might still do that, which was not tried. Applied always, the first of them let a pull race the flood after a heal, and two bodies came twice.
 
+Much of that delay was the stream's, which took the same queues for congestion and made comparisons rare. On seeds 1, 2, 3 and 6 of the siege by peers that send slowly, and two seeds of a starved heal:
+
+| Comparisons yield to a stream | Siege, p99 | Heal | Its new payments, p99 |
+|---|---|---|---|
+| Whenever most answers queue | 10, 30, 9 and 18 s | 34 and 33 s | 18 and 6 s |
+| Never for queues | 10, 19, 9 and 17 s | 44 and 46 s | 9 and 8 s |
+| **Not at a node that has fallen behind with time to spare** | 10, 12, 9 and 16 s | 37 and 32 s | 7 and 5 s |
+
 ## Options that lost
 
 | Option | Why |
