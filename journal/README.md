@@ -45,6 +45,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [estimating](decisions/estimating.md), [failed-decodes](decisions/failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
 | [one-walk](decisions/one-walk.md) | One comparison for each link, in which a difference counts only once it has outlived the flood |
 | [second-design](decisions/second-design.md) | Why the first design was replaced |
+| [layers](decisions/layers.md) | Folders that import only downwards, and what could not be removed |
 | [mesh](decisions/mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](decisions/windows.md) | How many requests may be open with one peer |
@@ -52,6 +53,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair. Superseded |
 | [circuits](decisions/circuits.md) | Linking round a full node, or through it |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
+| [stream](decisions/stream.md) | A backlog comes as a stream, and comparisons yield to it |
+| [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [suppliers](decisions/suppliers.md) | How much of a backlog a comparison lists, and with which peer |
 | [yielding](decisions/yielding.md) | Keeping a catch-up from crowding out the flood |
@@ -64,6 +67,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md), [one-record-for-each-peer](decisions/one-record-for-each-peer.md), [where-a-node-runs](decisions/where-a-node-runs.md) | When a node may say that it has caught up |
 | [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
 | [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place settles a debt |
+| [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](decisions/asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
@@ -131,6 +135,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](decisions/cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](decisions/allocator.md), [profiled-builds](decisions/profiled-builds.md) | What other allocators did not gain, and what the compiler did |
+| [flat-profile](decisions/flat-profile.md) | Many small cuts in CPU, and an aim that was missed |
+| [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
 | [scale](decisions/scale.md) | A full pool and ten times the peak, on real nodes |
 
