@@ -2,6 +2,11 @@
 
 **Status:** current.
 
+- **The problem.** The heal of 10,000 nodes [has never been shown in time](ten-thousand.md), the one run of 20,000 was void, and no surge has crossed a large network. A fleet of that size can be afforded about once.
+- **The choice.** Rehearse each run's script on 8 and then 16 machines, packed as in the full run, and choose the rates from that.
+- **The number.** **The full runs have not been made, and no rehearsal met all of its question's aims.** No restarted node lost an OK.
+  At 40 nodes a machine the heal took 59.5 s at 7,000 tx/s, and 24.5 s at 2,500. At 80, overhead was 7.3 to 10.5 B. The surge took 8.3 s at p99, and 1.8 s when it rose only to 60,000 tx/s.
+
 ## The questions
 
 One machine cannot answer these: it has too few cores for the nodes, and its network is only two or three hops across. Each run has worldwide round trips, chains and uneven load.
@@ -18,7 +23,7 @@ and at what rate can its 40 nodes heal? And does any aim fail already at a sixte
 ## The rehearsals
 
 Each row is one run on VMs of 8 AMD cores, whose traffic goes through tunnels that use those cores. Their speeds differ by up to a factor of two. The heals had their pools on a RAM disk.
-The harness calls a run *overloaded* when a machine's cores are full or its nodes' holdings cannot be listed. Here the nodes' own repair filled them, so those runs count as failures.
+The harness calls a run *overloaded* when a machine's cores are full or its nodes' holdings cannot be listed. Such a run counts as a failure here. The raw reports are not in the repository.
 
 ### On 8 machines and a spare, at `d7121223`
 
@@ -36,12 +41,111 @@ The harness calls a run *overloaded* when a machine's cores are full or its node
 - **In the surge, nodes far from all their peers fell behind before anything had lost power.** They had idle cores, and up to 10 MB unread on one connection of a link, which waited for another that was still in slow start.
   On one machine the proxy hides that, since it has no slow start.
 
+### On 16 machines and a spare, with the stream and the lanes mended
+
+The build was `5c6a10be` with the changes of `9a2c3f52` and `a3aed50d`. It lacked `19655e41` and `ed64852f`, which change how a heal shares links with the flood.
+
+| Run | Nodes (on a machine) | tx/s | Outcome |
+|---|---|---|---|
+| 11. No faults, on all 17 | 1,360 (80) | 3,500 | **Failed**, with three machines overloaded: incomplete 4 s after the load, and **53% of absent IDs** and 49% of digests answered |
+| 12. Heal | 640 (40) | 7,000 | **Failed**, overloaded: **59.5 s**, which was after the run's deadline, with 21% `busy`, and new payments in 53.9 s at p99 |
+| 13. Surge | 32 (2) | 100,000 | **Failed:** p99 8.25 s, and 18.9 B. Complete, with no `busy` |
+| 14. Surge, on the best 8 | 32 (4) | 100,000 | **Failed:** p99 19.7 s, and 20.8 B. Complete, with no `busy` |
+| 15. 32 links, 13 kills and a loss of power | 1,280 (80) | 2,000 | Complete, with one machine overloaded. **Missed** with p99 3.46 s, 10.5 B, 97.1% of absent IDs and 96.0% of digests |
+| 16. The same at 8 links | 1,280 (80) | 2,000 | Complete, with one machine overloaded, and p99 2.73 s. **Missed** with 7.3 B, 98.9% and 98.8% |
+| 17. Heal | 640 (40) | 2,500 | Healed in 24.5 s, with full cores. **Missed** with 0.2% `busy`, and new payments in 12.7 s |
+| 18. Heal | 256 (16) | 7,000 | Healed in 20.7 s, with six machines full and no `busy`. **Missed** with new payments in 10.4 s |
+| 19. Surge | 32 (2) | 60,000 | p99 1.84 s, no `busy`, and all reads answered where no fault excuses it. **Missed** with 13.3 B, against 8 |
+
+- **From 8 links to 32,** overhead grew by 32% at listeners and 73% at dial-only nodes. One machine is 6% of these nodes and 0.4% of the full run's, so its loss of power should cost less there.
+- **A few starved machines cost the others their 404s.** In run 11 the worst had a third of its time stolen, and its packets were 1.5 s late. Half of all reads in the network went unanswered. Among 250 machines, expect such a one.
+- **The surge goes by the machine with most stolen.** In run 13 the median machine was 0.5 s behind, and two with 34 and 42% stolen up to 7 s. In run 14, two of the eight that had been best had 24 and 35% stolen.
+- **The heal's profile is now flat:** no function of the node has over 2.5%, and the tunnels take 14%. But half of run 12's 1.1 million sketches failed to decode, and new payments waited 34 s at the median.
+- **All three heals also missed** 1.1 bytes for each gained (1.26, 1.14 and 1.11), and answered only 95 to 98% of reads outside the time to heal.
+
+The two fleets took 16 and 41 core-hours.
+
+## The full runs
+
+Rent 256 machines of 8 cores and 32 GB, named `host0` and up: 72 in `america-east`, then 36 in `america-west`, 92 in `europe`, 41 in `asia` and 15 in `america-south`.
+Give them the [round trips](../../docs/fleet.md) of those regions, inside each too. Put this folder on each:
+
+```sh
+cargo build --release && deploy/fleet/pack.sh target/release target/fleet host 72 36 92 41 15
+```
+
+Run each line on all machines, as root. `$HOST` is the machine's name, `$DISK` a folder that a loss of power affects, and `$RESULTS` one that it does not.
+
+```sh
+target/fleet/part.sh twenty-thousand 1 $HOST $DISK $RESULTS --nodes 20480 --rate 2000 --duration 10s --set drain=4s --set 'fault=[]'
+target/fleet/part.sh heal 2 $HOST ram $RESULTS --leave-out $SLOW --rate 2000
+target/fleet/part.sh heal 3 $HOST ram $RESULTS --leave-out $SLOW --nodes 3200
+target/fleet/part.sh twenty-thousand 4 $HOST $DISK $RESULTS --leave-out $SLOW --rate 2000 --outbound 8
+target/fleet/part.sh twenty-thousand 5 $HOST $DISK $RESULTS --leave-out $SLOW --rate 2000
+target/fleet/part.sh surge 6 $HOST $DISK $RESULTS --leave-out $SLOW
+target/fleet/part.sh surge 7 $HOST $DISK $RESULTS --leave-out $SLOW --rate 60000
+```
+
+- **After each run,** gather every `$RESULTS/*.json.gz` into `all/`, since the next run deletes them. Each was at most 130 kB.
+  Then `SLOW=$(tidewire-lab fleet choose --hosts target/fleet/hosts.txt --keep 250 all/*.json.gz)`, with `--keep 200` before run 3.
+- **In runs 4 and 5,** wait for `The load begins` in `$RESULTS/tidewire-4.log` or `-5.log`. Take the power of a machine that is not left out 12 s later, and 3 s after that give it the same line again.
+  `flock /var/tmp/tidewire-fleet.lock true` waits for a part that runs in the background.
+- **Judge** with `tidewire-lab fleet merge all/tidewire-2-*`, and runs 4 and 5 together. Do it while the next run goes on.
+
+| Run | Question | Minutes, as rehearsed | Core-hours, on 2,048 cores |
+|---|---|---|---|
+| Starting the machines | | | 330 |
+| 1 | Which are slow, and does the rate fit? | 1.0 | 35 |
+| 2 | 1, on 10,000 nodes at a lower rate | 2.8 | 95 |
+| 3 | 1, at 7,000 tx/s on as many as fit | 2.8 | 95 |
+| 4 and 5 | 2 | 1.3 each | 90 |
+| 6, and 7 if that fails | 3 | 1.5 each | 100 |
+| Between runs, a guess | | 0.4 each | 95 |
+| All | | 15 | 840 |
+
+Run 2's rate is an estimate from run 17, and was not itself rehearsed. Nor was run 1 at its rate. Were the heal twice as cheap, run 2 could drop `--rate`: rehearse that first.
+To rehearse, pack with `5 2 6 3 1`, keep 16, and add `--nodes 640` to a heal, `--nodes 1280 --set fault.0.count=13` to runs 4 and 5, and `--nodes 32 --set load.gateway_spacing=5` to a surge.
+
+## The simulator
+
+It charged nothing for a node's waking with [cold caches](cold-caches.md). `network.idle_cores=0.006` charges for that, and every simulation below has `--seed 1 --set network.idle_cores=0.006`.
+The heals are of the second rehearsal's build, and the rest of `c61131c6`.
+
+| Against real runs | Real | Simulated | Without that price |
+|---|---|---|---|
+| 120 nodes at 7,000 tx/s, µs for each transaction | [5.2 to 5.6](cold-caches.md#another-tenth) | 5.6 | 4.8 |
+| The same at 700. The price was fitted to these two | 18.5 to 21.2 | 19.3 | 10.9 |
+| Run 1, with `network.cores=0.075` | 1.11 s, 5.6 B, 11.0 µs | 1.61 s, 6.6 B, 8.3 µs | |
+| Run 4, with `network.cores=2` | 12.9 s, 20.6 B, 7.0 µs | 2.2 s, 27.0 B, 4.3 µs | |
+| Run 12, but on 100 nodes with `network.cores=0.15` | Healed in 59.5 s, new payments in 53.9 s | 48.7 s, 10.7 s | |
+| Run 17, likewise | 24.5 s, 12.7 s | 45.1 s, 2.9 s | |
+
+So it is good for bytes to within a third, and rented machines take a third to three quarters more processor time than it charges. **It does not predict the time of a crowded heal or of a surge.** It has no stolen time, no shared cores and no BBR.
+Both simulated heals were still accepting children at the deadline, and so were incomplete. In the second, the mean node had nearly all of the backlog after 17 s, and a few took the rest of the time.
+A price for each transaction that is caught up, `network.repair_cost`, does not help, since the two heals err in opposite directions. At 4 µs the second never healed. Leave it at 0.
+
+| Predictions | p99 | Overhead | Its cost, in a development build |
+|---|---|---|---|
+| `sim-kestrel.toml --nodes 10000` | 1.33 s | 6.0 B | 15 minutes of a core, 14 GB |
+| `sim-churn.toml --nodes 2000 --rate 500 --set network.transaction_cost=14` | 1.90 s | Means nothing at that rate | 9 minutes, 3 GB |
+| `fleet-surge.toml --nodes 36 --set load.gateway_spacing=5 --set network.cores=2` | 2.49 s from the first submission | 18.2 B | 7 minutes, 7 GB |
+
+**These have not been run.** In proportion to the above, the first two need 85 to 95 GB, and 1.5 and 4.5 core-hours. The cut lasts five times as long as the churn, and the surge needs about 60 GB.
+
+```sh
+sim() { tidewire-lab sim "$@" --seed 1 --set network.idle_cores=0.006; }
+sim scenarios/sim-kestrel.toml
+sim scenarios/sim-churn.toml --nodes 60000 --rate 500 --set network.transaction_cost=14
+sim scenarios/fleet-heal.toml --nodes 60000 --rate 125 --set network.transaction_cost=56 --set network.listener_mbit=18 --set network.dial_only_mbit=3.6
+sim scenarios/fleet-surge.toml --set network.cores=2
+```
+
 ## What the harness needed
 
 | Problem | Choice | What else was possible |
 |---|---|---|
 | One late machine [voided the run of 20,000](ten-thousand.md#the-runs) | The machines wait for each other twice: before they start their nodes, and until those are ready and linked | With only the second wait, the listeners that start first would get most links |
-| A cut from outside [came 20 s late](ten-thousand.md#the-runs), and now the start is not known beforehand | With `--shape`, each machine's kernel drops what comes from the other side. In both heals all machines were cut within 0.1 s of each other, and joined within 0.1 s | Dropping at the sender would tell its kernel. Without root, the cut must still come from outside |
+| A cut from outside [came 20 s late](ten-thousand.md#the-runs), and now the start is not known beforehand | With `--shape`, each machine's kernel drops what comes from the other side. In all five heals the machines were cut within 0.1 s of each other, and joined within 0.2 s | Dropping at the sender would tell its kernel. Without root, the cut must still come from outside |
 | In an outage the frozen node's kernel went on acknowledging | The same filters silence its ports | |
 | A trial did not find the slow machines | `fleet choose` ranks them by their last run: stolen time, busy cores, waiting for the disk, late probes and resent segments | Ranking by how late their nodes were would choose by the result |
 | Both gateways, their standby and four fifths of the clients were on one machine | `load.gateway_spacing` | |
