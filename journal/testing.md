@@ -175,12 +175,12 @@ Some failures were the trials' own:
 - The first shaper for N26 missed links that were made again. The first damage looked unreported, since a later loss of power had undone it.
 - In another run, on a crowded machine, `upgrade` **broke** "nothing is denied that has had time to arrive". That payment was 0.2 s old when its only holder was wiped. The trial still has this race.
 
-On `1fed92c7` the old folders, `upgrade`, the debts, the killed and damaged imports, one heal and 110 more kills and losses of power were repeated, and passed.
-There `nicked` **broke** "a node says `not_ready` only for a cause" ([T113](bugs/open/T113-late-to-deny-in-the-audit.md)). And an import straight after the runbook's start of a node found no API yet in three runs of five, and ended with status 1.
+On `1fed92c7` the old folders, `upgrade`, the debts, the killed and damaged imports, one heal and 110 more kills and losses of power were repeated, and passed. So did `upgrade` and two heals on `dda752b4`.
+On the former `nicked` **broke** "a node says `not_ready` only for a cause" ([T113](bugs/open/T113-late-to-deny-in-the-audit.md)). And an import straight after the runbook's start of a node found no API yet in three runs of five, and ended with status 1.
 
 ### Tests that became weaker
 
-Changes to tests since `9c74ffab` were read, but for part of the mechanical ones in `48c9100f`. No scenario's limit or seed was loosened.
+Changes to tests from `9c74ffab` to `e67ec3ea` were read, but for part of the mechanical ones in `48c9100f`. No scenario's limit or seed was loosened.
 
 | Commit | Change | State |
 |---|---|---|
