@@ -1,0 +1,16 @@
+# T160: the oracle finds payments late in about one world of 2,000
+
+- **State:** open. Nothing is denied.
+- **Found by:** the search with an oracle, in 4 of the 9,000 seeds from 8011000, at `4afa2262`.
+- **How it shows:** A node still lacks payments 30 s after the last fault. Whether they come in the end was not checked.
+
+  | Seed | The world, as shrunk | At `2919f435` |
+  |---|---|---|
+  | 8015229 | Scattered stamps with 64 parents each cross five long links after a cut, beside a load that keeps one stamp | Passes |
+  | 8017489 | A burst with 64 parents each goes to a node whose disk was full, over an uplink that was thin | Passes |
+  | 8016753 | A burst with parents crosses a node with a small pool, among the oldest stamps | Fails |
+  | 8018938 | Bursts cross such a node, among scattered stamps | Passes |
+
+- **Cause:** Not traced. The first two also passed on a build from shortly before the stream for backlogs.
+- **Tried:** Nothing.
+- **Test:** None is among the tests. `SEEDS=8015229 cargo test --test stories promises_in_any_world -- --ignored --nocapture` traces one.
