@@ -42,7 +42,7 @@ Without its tests, readiness went from 5,284 lines to 5,111, where 3,200 was the
 | Check | Result |
 |---|---|
 | The oracle's 11,000 seeds from 8000000 | No wrong 404 or digest. One wrong `/readyz` ([W187](../bugs/open/W187-ready-though-behind.md)), and 12 worlds with needless refusals. Seven were called late by a mistake of the judge |
-| Its next 9,000, at `4afa2262` | No wrong answer. 11 with needless refusals, and [4 late](../bugs/open/T160-late-in-four-worlds.md) |
+| Its next 9,000, at `4afa2262` | No wrong answer. 11 with needless refusals, and [4 late](../bugs/open/T175-late-in-four-worlds.md) |
 | World 960474 on real nodes (W203) | 10 of 10 passed. In an earlier batch beside a build, 2 passed and 8 were starved |
 | The audit's `tumult`, two at a time | 8 of 8 passed |
 | One listener's doubt, a minute after a heal | 0 of the 14 other nodes refuse |

@@ -1,4 +1,4 @@
-# T160: the oracle finds payments late in about one world of 2,000
+# T175: the oracle finds payments late in about one world of 2,000
 
 - **State:** open. Nothing is denied.
 - **Found by:** the search with an oracle, in 4 of the 9,000 seeds from 8011000, at `4afa2262`.
