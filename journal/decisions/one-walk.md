@@ -17,7 +17,7 @@ Behind that lay one flaw in four places. Comparisons, sweeps, glances and the ha
 | Change | Its own gain |
 |---|---|
 | "Mend a busy slice without sending it again": a sketch is sized by what is in flight, its answer leaves that out (`Landed`), and a pull no longer keeps the flood out of a future slice | 398 B to 27 B on real nodes, and no refusals |
-| "Compare with each peer by one walk": one `Reconciler` for each link, with [parities](../../docs/protocol.md#fingerprints) | 14.7 B to 12.4 B in the story of busy wallets, which cost 5.2 B with their own stamps. [T50](../bugs/open/T50-thin-backlog-by-round-trips.md) and two seeds of the oracle are cured |
+| "Compare with each peer by one walk": one `Reconciler` for each link, with [parities](../../docs/protocol.md#fingerprints) | 14.7 B to 12.4 B in the story of busy wallets, which cost 5.2 B with their own stamps. [T50](../bugs/closed/T50-thin-backlog-by-round-trips.md) and two seeds of the oracle are cured |
 
 It saved next to no code: 2,136 lines came and 2,208 went. Checks still have a comparison of their own.
 

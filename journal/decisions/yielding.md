@@ -1,6 +1,6 @@
 # Keeping a catch-up from crowding out the flood
 
-**Status:** current.
+**Status:** superseded by [the stream](stream.md).
 
 - **The problem.** On slow processors, pulling a partition's backlog delayed the flood of new transactions. What the flood then missed had to be pulled too, in small pieces, which delayed it further, until most clients heard `busy`.
 - **The choice.** Treat a backlog as LEDBAT treats a background transfer, and back off when a queue builds. The longer a pull has queued, the less it opens its peer's [window](windows.md).
