@@ -29,6 +29,30 @@ The commands are `tidewire-lab scale FOLDER` with `lookups`, `workers`, `key-set
 | Lookups a second | 233,000 to 290,000 | 250,000 to 335,000 |
 | Followed a second, with bodies | 133,000 to 143,000 | 69,000 to 92,000 |
 
+## Beside Redis and NATS
+
+All sync before each answer. The server has two cores, and a Go client has one.
+
+| Thousands a second | `c1710f9c` | Now | NATS 2.14 |
+|---|---|---|---|
+| 1 connection | 0.34, 0.33, 0.35 | 1.63, 1.79, 1.63 | 1.61, 1.53, 1.50 |
+| 64 | 17, 17, 17 | 37, 37, 36 | 2.5, 2.6, 2.4 |
+| 512 | 23, 22, 27 | 50, 42, 44 | 1.9, 1.9, 2.0 |
+| Batches of 100 | 120, 120, 121 | 197, 176, 202 | 2.7, 2.9, 2.7 |
+| Of 1,000 | 390, 367, 394 | 396, 398, 374 | 3.1, 2.8, 2.5 |
+| A consumer, with bodies | | 1,989, 2,027, 1,637 | 351, 305, 397 |
+
+The last two columns ran while other measurements had 27 cores, and the first did not. The disk gave 3,020 to 3,110 appending syncs a second, so one connection got 52 to 59% of them, where the aim was 80%.
+
+These are from a shared machine, in turn with Redis 7, and from builds without LTO:
+
+| Thousands a second | Redis | Now | Without the two helpers |
+|---|---|---|---|
+| 64 connections | 37, 42, 44 | 42, 45, 40 | 35, 42, 41 |
+| 512 | 43, 56, 47 | 47, 52, 52 | 35, 39, 36 |
+| Batches of 100 | 126, 136 | | 256, 221 |
+| Of 1,000 | 190, 162 | | 443, 452 |
+
 ## What bounds it
 
 From profiles on two shared cores, with a client on a third.
