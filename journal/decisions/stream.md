@@ -4,7 +4,7 @@
 
 - **The problem.** On a fifth of a core each, 80 real nodes took over 30 s to heal a cut of 90 s, and with a little less they never did. Most of their time went on finding out, link by link and slice by slice, what was plain from the counts.
 - **The choice.** Three priorities: the flood, then the backlog, then comparisons. The backlog is asked for in runs of whole slices, from a few peers, oldest first. Meanwhile comparisons have one slow pace for all links together.
-- **The numbers.** See [Results](#results). The aim was 20 s, and it is missed.
+- **The numbers.** The aim was 20 s, and it is missed: the heal takes 31 to 36 s, and `c1710f9c` takes 29 to 42. The collapse that the stream showed at first is gone, and a run takes about 15% less processor time.
 
 A *supplier* is a peer whose counts show a backlog. A *chunk* is one pull for a run of slices, with a filter of what the node has in each, so every release can serve it.
 The rules head `pull/stream.rs`.
@@ -45,7 +45,31 @@ Counting queues as congestion was also measured alone, in the simulator, on two 
 
 ## Results
 
-Only the single runs above, so far.
+Release builds of `515da845`'s changes and of `c1710f9c`, on a quiet machine with 32 cores of an AMD EPYC. Runs began 85 s apart on alternate halves of it, the old build always on the first. So each heal ran beside the next network's partition.
+
+    tidewire-lab testnet scenarios/fleet-partition.toml --nodes 80 --set network.listening=0.45 --data-dir /dev/shm --seed 1
+
+| 16 cores, seeds 1, 2, 3 | `c1710f9c` | With the stream | Aim |
+|---|---|---|---|
+| Heal, s | 41.9, 34.6, 29.4 | 30.6, 35.3, 35.7 | 20 |
+| New payments at p99, s | 36.5, 7.6, 7.6 | 9.4, 9.2, 8.3 | 5 |
+| `busy` answers | 0, 0, 0 | 26, 0, 0 | 0 |
+| Bytes for each gained | 1.061, 1.054, 1.056 | 1.066, 1.070, 1.069 | 1.1 |
+| µs for each transaction, whole run | 12.5, 11.8, 11.6 | 10.3, 10.5, 9.9 | |
+
+The old column lacks every other change of this release too, so the last row is not the stream's own gain. The rest was run once:
+
+| Case | Result | Aim |
+|---|---|---|
+| The same on 12 cores | Not done when the run ended after 48 s: the worst node lacked 45,000. New payments took 35 s at p99, and 1.1% of answers were `busy` | Done, and 10 s |
+| `wallets-partition.toml`, 16 cores | 47.7 s, and 2.2 bytes for each gained | 30 s |
+| Two cores make up 90 s with the example rule | 16.1 s, against 36.9 s for `c1710f9c` | 25 s |
+| `tidewire-lab scale /dev/shm copy`, 11 cores | 702,000 a second, for 2.27 + 1.34 µs. The last half minute came in 0.7 s. The peers' p99 went from 182 to 177 ms | A million, 2.5 µs |
+| The same with `--kill` | 746,000 a second, and 1.006 times the bodies downloaded | |
+
+In a profile of a copy on another machine, the store's writer used a whole core, nearly all of it in `pwrite`. Copies to a real disk or over a capped line were not run.
+
+**Next.** On seed 1 the mean node was all but done after 23 s, when the worst still lacked 157,000. Stragglers that were traced locally were mostly listeners. A node serves and fetches history in one queue, so letting it fetch first is the thing to try.
 
 ## Wrong guesses
 

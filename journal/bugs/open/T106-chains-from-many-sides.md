@@ -17,3 +17,7 @@
 - **Cost:** None in a heal without orphans. With them, some filters are sent in vain. In one simulation of `wallets-partition.toml` with 16 nodes at 2,000 tx/s, the wider rule that was tried first sent 3% more filters
   and 8% more pulls, hashed 1% more IDs, and healed in the same 6 s.
 - **Attacked:** The fix was attacked on real nodes. [The list of tests](../../testing.md) has the finds.
+
+## Since the stream
+
+With [the stream](../../decisions/stream.md), the story of nine nodes passes, and that of twenty over long lines still fails. `wallets-partition.toml` on 80 real nodes and 16 cores took 47.7 s in one run.

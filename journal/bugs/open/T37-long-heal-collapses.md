@@ -161,3 +161,7 @@ Eight more runs on one machine showed that `de78f2c9` collapses too while the ma
 - **Failed attempt.** Fewer trials of upstream peers under strain. Simulated nodes then fell behind twice as often.
 - **Next.** Once admission has shut, any backlog counts as being behind, so in a heal a moment's alarm lasts to the end. Clients that try again then took a quarter of the cores.
 - **At `a0269a96`,** two runs on one machine: 24.9 s with no `busy`, which kept every promise, and 40.5 s with 0.12% `busy` and **fresh** at 26.6 s. In the latter the machine was held up now and then. So it stays open.
+
+## Since the stream
+
+With [the stream](../../decisions/stream.md), which replaces `strain.rs`, the 80 nodes healed in 31, 35 and 36 s, with new payments at 8 to 9 s at p99. On 12 cores they were not done in 48 s, and new payments took 35 s. So it stays open.

@@ -17,3 +17,7 @@
   heal take 53 s, where it took 3 s without the jitter. It now ends after 20 s (`old_stamps_and_two_jittery_peers_do_not_make_a_heal_late`). That cost the 40 nodes above nothing on two seeds, and with 15 s they took 31 and 34 s.
   That limit then let longer heals collapse: see [T37](T37-long-heal-collapses.md).
   The same attack can still hold a lone payment with an old stamp beyond 10 s, if the flood has missed it and only an inbound peer has it. By reading, the wait closes no range, so it gives no proof that was not earned.
+
+## Since the stream
+
+`strain.rs` is gone, and comparisons yield to [the stream](../../decisions/stream.md). Simulated nodes with 0.13 of a core now heal within 30 s, and with 0.115 in 33 to 36 s. Eighty real nodes are no faster than with `c1710f9c`, so this stays open.

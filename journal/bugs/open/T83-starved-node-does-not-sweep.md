@@ -7,3 +7,7 @@
 - **Cause:** Such a wait counts as severe strain, since a standing queue passes for the path after 10 s.
 - **Tried:** Nothing yet. To undo it would bring back T37's collapse, which is the worse bug. One sweep every 20 s, of one peer at a time, might keep both.
 - **Test:** `and_no_longer_for_a_few_slow_peers_though_the_node_is_short_of_time` has the old limit, and is expected to fail.
+
+## Since the stream
+
+The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream](../../decisions/stream.md), a node begins a pass every 2 s. But a round then takes 2 s for each link, which is longer than promised. No test shows that yet.

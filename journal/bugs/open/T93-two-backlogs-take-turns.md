@@ -10,3 +10,7 @@
 - **Failed attempts:** With floors of 64 and 128 the case took 35 to 38 s. One message then carries a whole answer, so the line idles while the next pull waits.
 - **Left:** With payments of 1,000 B or more, or idle links beside, it takes 30 to 38 s where 31 are promised. The floor is a count, divided among all links. The case `two_backlogs_still_take_turns` is expected to fail.
 - **Attacked:** on real nodes; [the list of tests](../../testing.md) has the finds.
+
+## Since the stream
+
+The floor described above is gone. A large backlog now comes by [the stream](../../decisions/stream.md), whose windows count bytes and allow for a queue in both directions. The story passes. The case on real nodes has not been run again, so this stays open.
