@@ -33,18 +33,31 @@ The commands are `tidewire-lab scale FOLDER` with `lookups`, `workers`, `key-set
 
 All sync before each answer. The server has two cores, and a Go client has one.
 
-| Thousands a second | `c1710f9c` | Now | NATS 2.14 |
+| Thousands a second | `c1710f9c` | Now | Redis 8.8 | Against Redis | NATS 2.14 |
+|---|---|---|---|---|---|
+| 1 connection | 0.36, 0.35, 0.35 | 1.79, 1.78, 1.83 | 2.17, 2.20, 2.51 | 73 to 82% | 1.61, 1.53, 1.50 |
+| 64 | 20, 18, 18 | 32, 40, 41 | 40, 45, 46 | **81 to 89%** | 2.5, 2.6, 2.4 |
+| 512 | 29, 26, 20 | 48, 51, 43 | 46, 57, 51 | **83 to 105%** | 1.9, 1.9, 2.0 |
+| Batches of 100 | 124, 121, 121 | 188, 223, 221 | 125, 149, 125 | **1.5 to 1.8 times** | 2.7, 2.9, 2.7 |
+| Of 1,000 | 382, 356, 389 | 414, 426, 415 | 187, 181, 170 | 2.2 to 2.4 times | 3.1, 2.8, 2.5 |
+| A consumer, with bodies | | 2,112, 1,941, 2,289 | 753, 809, 783 | 2.4 to 2.9 times | 351, 305, 397 |
+| 1 connection, with 2.5 ms added to each sync | 0.122, 0.125, 0.123 | 0.298, 0.297, 0.299 | 0.319, 0.320, 0.318 | 93 to 94% | |
+| 64, likewise | 3.9, 5.9, 7.0 | 9.8, 9.5, 9.7 | 10.1, 9.7, 10.2 | 95 to 97% | |
+
+**The aims were to match Redis with 64 and 512 connections, and to double it with batches. The bold rows miss them.** Runs took 1.5 s, and those of NATS are from an earlier series.
+One connection should get 80% of the disk's appending syncs. It gets 88 to 89% of the slow disk's 332 to 340, but **46 to 54%** of this disk's 3,382 to 3,828.
+
+| Thousands a second, with one change taken out | One sync | Two helpers on two cores | AVX-512 |
 |---|---|---|---|
-| 1 connection | 0.34, 0.33, 0.35 | 1.63, 1.79, 1.63 | 1.61, 1.53, 1.50 |
-| 64 | 17, 17, 17 | 37, 37, 36 | 2.5, 2.6, 2.4 |
-| 512 | 23, 22, 27 | 50, 42, 44 | 1.9, 1.9, 2.0 |
-| Batches of 100 | 120, 120, 121 | 197, 176, 202 | 2.7, 2.9, 2.7 |
-| Of 1,000 | 390, 367, 394 | 396, 398, 374 | 3.1, 2.8, 2.5 |
-| A consumer, with bodies | | 1,989, 2,027, 1,637 | 351, 305, 397 |
+| 1 connection | 1.21, 1.24, 1.30 | | |
+| 64 | 28, 32, 34 | 36, 36, 36 | |
+| 512 | 45, 57, 52 | 50, 54, 50 | |
+| Batches of 100 | 171, 188, 175 | | 215, 202, 206 |
+| Of 1,000 | | | 429, 414, 431 |
+| 1 and 64 connections, slow disk | 0.16 and 5.1, three times | | |
 
-The last two columns ran while other measurements had 27 cores, and the first did not. The disk gave 3,020 to 3,110 appending syncs a second, so one connection got 52 to 59% of them, where the aim was 80%.
-
-These are from a shared machine, in turn with Redis 7, and from builds without LTO:
+**Only one sync shows a gain here.** With 512 connections the helpers lose 3 to 15%. This processor may lack AVX-512, which was not checked.
+Both were kept for what they did on a shared machine that has it, where the API's thread was full. These runs are in turn with Redis 7, and from builds without LTO:
 
 | Thousands a second | Redis | Now | Without the two helpers |
 |---|---|---|---|
