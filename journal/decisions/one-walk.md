@@ -46,6 +46,17 @@ Much of that delay was the stream's, which took the same queues for congestion a
 | Never for queues | 10, 19, 9 and 17 s | 44 and 46 s | 9 and 8 s |
 | **Not at a node that has fallen behind with time to spare** | 10, 12, 9 and 16 s | 37 and 32 s | 7 and 5 s |
 
+Two more faults showed once the stream and the walk were joined. Claims that had waited behind the stream were hedged at all peers at once, so a slow node got 368 bodies twice.
+And a node whose flood lagged in a heal gave the flood up, so new payments waited for the whole backlog. The heals are those of `lab/sim/tests/heals.rs`, whose seeds are among these.
+
+| Beside a stream | Bodies twice | Heal on 0.13 of a core, seed 1 | New payments on 0.115, p99, seeds 1 to 4 |
+|---|---|---|---|
+| Before | 368 | 32.6 s | 7 to 21 s on seed 1, by the commit |
+| No hedge while a prompt pull is bringing the slice | Over 300 | 25.4 s | 6.6, 5.8, 9.3 and 3.8 s |
+| and no early hedge of the newest slices | 37 | 27.9 s | 24.2, 6.3, 8.6 and 4.7 s |
+| and a node that is behind pulls the newest first. Left out | About 80 | 27.9 s | 24.0, 5.4, 7.1 and 5.0 s |
+| **In its place: a catch-up never makes a node give up the flood** | 37 | 27.9 s | 9.1, 5.6, 7.1 and 3.7 s |
+
 ## Options that lost
 
 | Option | Why |

@@ -112,9 +112,11 @@ impl PaceMeter {
         }
         let has_room = load.admitted > SPARE_ROOM * load.offered || now - self.queued_at > IDLE_AFTER;
         let tries_flood = has_shown && has_room || now - self.behind_since > BEHIND_FOR_MAX;
+        // A lag that a catch-up may be causing passes by itself, and new payments must not wait for that backlog.
+        let is_catching_up = load.pulled > PULLED_SHARE * load.admitted;
         self.pace = match self.pace {
             Pace::Behind if self.is_recovering && !tries_flood => Pace::Behind,
-            _ if lag.waited > BEHIND_FROM => {
+            _ if lag.waited > BEHIND_FROM && (self.is_recovering || !is_catching_up) => {
                 context.count(Event::FellBehind, 1);
                 (self.behind_since, self.is_recovering) = (now, true);
                 Pace::Behind
@@ -122,8 +124,6 @@ impl PaceMeter {
             _ if lag.waited > LAGGING_FROM => Pace::Lagging,
             _ => Pace::Prompt,
         };
-        // A lag that a catch-up may be causing passes by itself.
-        let is_catching_up = load.pulled > PULLED_SHARE * load.admitted;
         self.is_recovering || (lag.waited > OVERLOADED_FROM || lag.to_clear > TO_CLEAR_MAX) && !is_catching_up
     }
 }
