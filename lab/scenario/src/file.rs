@@ -111,7 +111,6 @@ impl Scenario {
         within("network.cores", network.cores, 0.001..=1e6)?;
         within("network.transaction_cost", network.transaction_cost, 0.0..=1e6)?;
         within("network.idle_cores", network.idle_cores, 0.0..=network.cores / 2.0)?;
-        lasts("network.repair_cost", network.repair_cost, Duration::ZERO)?;
         require("network.start_spread", network.start_spread <= self.warm_up, "must not be longer than `warm_up`")?;
         share("network.wrong_clocks", network.wrong_clocks)?;
         lasts("network.clock_error", network.clock_error, Duration::ZERO)?;

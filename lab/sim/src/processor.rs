@@ -39,8 +39,6 @@ pub(crate) enum Work {
         bytes: usize,
     },
     Admitted(usize),
-    /// So many of those were caught up, and not flooded.
-    Repaired(u64),
     /// So many of the pool's entries were listed or hashed.
     Scanned(usize),
     /// So many keys were salted anew.
@@ -55,7 +53,6 @@ pub(crate) struct Processor {
     cores: f64,
     idle_cores: f64,
     transaction_cost: f64,
-    repair_cost: Duration,
     /// In bytes a second, if it is starved: for the whole run, and by a fault.
     read_rates: [Option<f64>; 2],
     /// Finer than an `Instant`, since most work takes a few microseconds.
@@ -69,24 +66,14 @@ impl Processor {
         // A stream that no host has, so that waiting changes none of their draws.
         let mut random = world.random(world.plan.topology.machines() + node);
         let mean_wait = world.machines.processor_wait.mul_f64(random.random_range(0.5..1.5));
-        let (load, &Network { cores, idle_cores, transaction_cost, repair_cost, .. }) =
+        let (load, &Network { cores, idle_cores, transaction_cost, .. }) =
             (&world.plan.scenario.load, &world.plan.scenario.network);
         let is_starved = world.machines.starved > 0.0 && random.random_bool(world.machines.starved);
         let read_rate = is_starved.then(|| load.rate * load.mean_size as f64 * random.random_range(STARVED_PACE));
         // Attackers have all the cores that they need.
         let cores = if world.plan.topology.way(node).is_some() { f64::INFINITY } else { cores - idle_cores };
         let (free_at, used) = Default::default();
-        Self {
-            random,
-            mean_wait,
-            cores,
-            idle_cores,
-            transaction_cost,
-            repair_cost,
-            read_rates: [read_rate, None],
-            free_at,
-            used,
-        }
+        Self { random, mean_wait, cores, idle_cores, transaction_cost, read_rates: [read_rate, None], free_at, used }
     }
 
     /// The time on one core that the node has taken by now.
@@ -117,7 +104,6 @@ impl Processor {
             Work::FrameRead { bytes } => (FRAME, BYTE_READ * bytes as f64),
             Work::Written { frames, bytes } => (FRAME * frames as f64, BYTE_WRITTEN * bytes as f64),
             Work::Admitted(transactions) => (0.0, ADMISSION * transactions as f64),
-            Work::Repaired(transactions) => (0.0, self.repair_cost.as_nanos() as f64 * transactions as f64),
             Work::Scanned(entries) => (0.0, ENTRY_SCANNED * entries as f64),
             Work::Hashed(keys) => (0.0, KEY_HASHED * keys as f64),
             Work::SketchesDecoded(sketches) => (SKETCH_DECODED * sketches as f64, 0.0),
