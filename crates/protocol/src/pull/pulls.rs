@@ -21,8 +21,8 @@
 //! hold that claim up for the timeout (3 s + 4 R). For the rest of the time it stands in that peer's own queue, which a
 //! window that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other
 //! peers do, short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust
-//! to spend. It does not hold for an overdue claim whose peer never runs out of others, nor beside a stream while other peers
-//! keep beginning pulls of its slice.
+//! to spend. It does not hold for an overdue claim whose peer never runs out of others, nor beside a congested stream while
+//! other peers keep beginning pulls of its slice.
 //!
 //! [window]: crate::measure::Window
 
@@ -195,8 +195,8 @@ impl Pulls {
             let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
             // A node that is behind is slow itself, and an early hedge would only add to what it has to read.
             let is_pressing = claim.is_newest && terms.pace != Pace::Behind;
-            // Beside a stream all peers' claims wait together, and would all be pulled at once.
-            match self.stream.is_flowing(now) {
+            // Beside a congested stream all peers' claims wait together, and would all be pulled at once.
+            match self.stream.is_flowing(now) && (self.stream.is_congested(now) || self.stream.is_in_aftermath(now)) {
                 true => claim.waited >= claim_timeout(peer) && !self.is_bringing(slice),
                 false => claim.waited >= claim_timeout(peer) || is_pressing && is_held_up && !self.is_bringing(slice),
             }
