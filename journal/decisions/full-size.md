@@ -122,7 +122,7 @@ The heals are of the second rehearsal's build, and the rest of `c61131c6`.
 
 So it is good for bytes to within a third, and rented machines take a third to three quarters more processor time than it charges. **It does not predict the time of a crowded heal or of a surge.** It has no stolen time, no shared cores and no BBR.
 Both simulated heals were still accepting children at the deadline, and so were incomplete. In the second, the mean node had nearly all of the backlog after 17 s, and a few took the rest of the time.
-A price for each transaction that is caught up, `network.repair_cost`, does not help, since the two heals err in opposite directions. At 4 µs the second never healed. Leave it at 0.
+A price for each transaction that is caught up, `network.repair_cost`, does not help, since the two heals err in opposite directions. At 4 µs the second never healed. It came with `d793f735`, and was removed.
 
 | Predictions | p99 | Overhead | Its cost, in a development build |
 |---|---|---|---|

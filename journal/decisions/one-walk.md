@@ -76,3 +76,5 @@ And a node whose flood lagged in a heal gave the flood up, so new payments waite
 - **[Growth with the links](../bugs/open/T8-growth-from-8-links-to-32.md)** without the flood.
 - **Starved nodes.** When the flood is over 2 s late, all of it counts as in flight. Solving parities took 13% of the samples of one heal that collapsed on too few cores. No run without them was made.
 - A parity has room for 38,000 arrivals a second in one bucket. Nothing here was run at 100,000 tx/s.
+- **Several simulations are close to their limits,** and any change of timing can turn them. The two rules for hedges above broke a story of [T68](../bugs/open/T68-one-liar-of-two.md), so they now hold only beside a *congested* stream.
+  That was the third of four forms tried against the tests. New payments on 0.115 of a core then take 3.9 to 6.0 s at p99, and the heal on 0.13 takes 32.6, 25.1 and 29.9 s on seeds 1 to 3.

@@ -18,3 +18,7 @@
 - **Failed attempts.** One pause for the whole node gave 1%, but a siege then took 18 s. Spreading those sweeps over the round moves bytes in time, and saves none. It gave 18%, but made 8 links dearer in the test (4.91 B), and `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` failed.
   Spreading only long rounds gave 32%, and `the_bound_under_siege_holds_while_late_stamps_are_in_flight` failed, which was not traced.
 - **Attacked.** A node that alone held a payment was stopped while it was glancing at 32 peers, and got no all-clear. By reading, a glance counts towards neither readiness nor a handover, and puts off no sweep.
+
+## Across machines
+
+Among [1,280 real nodes](../../decisions/full-size.md) with kills and a loss of power, it grew by 32% at listeners and 73% at nodes that only dial. That is one pair of runs, and was not traced.
