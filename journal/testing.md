@@ -271,6 +271,7 @@ For W35, W155, W187 and N26 a refusal would be safe in both histories, so the pr
 | `788cc7cf` | 200 random worlds, from seed 2200000 | 195 passed, 4 had not settled, and **2200197 failed**: after two nodes came back with old disks, a third kept five payments that they lacked, and refused digests. Not traced |
 | `788cc7cf` | The ordinary life of 30 nodes, seed 31 | No OK was missing. **It failed:** p99 was 27.7 s, and healthy nodes refused 10% of fresh 404s and 35% of digests |
 | `788cc7cf` | Busy wallets that inherit one stamp, on real nodes | Passed, with 23 B and no refusal |
+| `788cc7cf` | The three ignored tests that are no searches | T43's failed as expected, and that of a connection's moves passed. **`bereaved::at_whatever_moment_she_dies` failed** on seed 8, with a needless refusal as in T33. Its later seeds did not run |
 
 Only CI, and the cases and trials that they concern, have been run since the fixes of T108 to T110. Not run at all: 20,000 small worlds on one commit.
 
