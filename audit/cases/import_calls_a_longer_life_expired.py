@@ -1,4 +1,4 @@
-"""W260: a pool that does not record its `ttl` of 6 h is imported into a node of 2 h. The command must not exit with 0."""
+"""W260: a pool that does not record its `ttl` of 6 h is imported into a node of 2 h. That is no success."""
 
 import shutil
 from pathlib import Path
@@ -11,5 +11,8 @@ results = source.json("/v1/imports", framed([make(created=now() - 3 * 3_600_000)
 need(results[0]["code"] == "accepted", "the source did not take it")
 source.kill()
 bare = Path(shutil.copytree(source.pool, ROOT / "bare", ignore=shutil.ignore_patterns("*.label")))
-status, _ = run_import(bare, Node("node").start())
-raise SystemExit(1 if status == 0 else 0)
+node = Node("node").start()
+outcomes = [run_import(bare, node, *flags) for flags in ([], ["--source-ttl", "6h"], ["--source-ttl", "2h"])]
+# What a pool records is not overruled by a shorter `ttl`.
+outcomes.append(run_import(source.folder, node, "--source-ttl", "2h"))
+raise SystemExit(0 if [status for status, _ in outcomes] == [1, 1, 0, 1] and "--source-ttl" in outcomes[0][1] else 1)

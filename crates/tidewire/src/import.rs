@@ -13,6 +13,7 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
 use tidewire_node::{Export, Flaw, POOL_FOLDER, promised_life};
 use tokio::sync::mpsc;
@@ -41,9 +42,12 @@ pub struct Flags {
     /// A file that holds the node's admin token, if it has one
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
+    /// The `ttl` under which PATH was written, if it does not record that: a pool of 0.1.0, or a single file
+    #[arg(long, value_name = "TIME", value_parser = tidewire_node::parse_duration)]
+    source_ttl: Option<Duration>,
 }
 
-pub fn run(Flags { path, mut node, admin_token_file }: Flags) -> Result<ExitCode> {
+pub fn run(Flags { path, mut node, admin_token_file, source_ttl }: Flags) -> Result<ExitCode> {
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.api_token_file = admin_token_file.or(node.api_token_file);
     let export = Arc::new(open(&path).with_context(|| format!("cannot import {}", path.display()))?);
@@ -51,9 +55,9 @@ pub fn run(Flags { path, mut node, admin_token_file }: Flags) -> Result<ExitCode
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
-    let outcome = runtime.block_on(async { import(&export, Destination::open(client, life).await?).await });
+    let outcome = runtime.block_on(async { import(&export, Destination::open(client, life, source_ttl).await?).await });
     let (tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
-    report(&tally, &flaws)
+    report(&tally, &flaws, life.or(source_ttl).is_some())
 }
 
 /// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read.
@@ -132,7 +136,7 @@ fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Transaction>, u64)>
     flaws
 }
 
-fn report(tally: &Tally, flaws: &[(String, Flaw)]) -> Result<ExitCode> {
+fn report(tally: &Tally, flaws: &[(String, Flaw)], is_ttl_known: bool) -> Result<ExitCode> {
     flaws.iter().for_each(|(file, flaw)| tell(format_args!("error: {file}: {flaw}")));
     if tally.orphans > 0 {
         let count = HumanCount(tally.orphans);
@@ -141,7 +145,14 @@ fn report(tally: &Tally, flaws: &[(String, Flaw)]) -> Result<ExitCode> {
     if let Some(example) = &tally.first_refusal {
         tell(format_args!("error: the node refuses {}, of which the first is {example}", HumanCount(tally.refused)));
     }
-    let (verdict, status) = match (flaws.is_empty(), tally.orphans + tally.refused) {
+    let may_live = if is_ttl_known { 0 } else { tally.expired };
+    if may_live > 0 {
+        let count = HumanCount(may_live);
+        tell(format_args!(
+            "error: {count} are too old for the node, but these files do not record their ttl; give it with --source-ttl"
+        ));
+    }
+    let (verdict, status) = match (flaws.is_empty(), tally.orphans + tally.refused + may_live) {
         (true, 0) => ("Complete", ExitCode::SUCCESS),
         (true, _) => ("Not complete", ExitCode::FAILURE),
         (false, _) => ("Not complete", DAMAGED.into()),

@@ -59,8 +59,8 @@ pub struct Destination {
 
 impl Destination {
     /// Fails at once if the node cannot be reached, or will not take an import from here. A source that does not say what
-    /// life it has promised is taken to have the default.
-    pub async fn open(client: Client, life_at_source: Option<Duration>) -> Result<Self> {
+    /// life it has promised has the `ttl` that the operator gives, or else at least the default.
+    pub async fn open(client: Client, life_at_source: Option<Duration>, given_ttl: Option<Duration>) -> Result<Self> {
         if let Err(error) = patiently(|| client.lacking(&[])).await {
             let is_unknown = matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. }));
             return Err(if is_unknown {
@@ -71,11 +71,16 @@ impl Destination {
         }
         let status: Report = serde_json::from_value(patiently(|| client.status_json()).await?)?;
         let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
+        let given_life = given_ttl.map(|ttl| ttl.saturating_add(Duration::from_millis(status.max_clock_error_ms)));
+        let life_at_source = life_at_source.max(given_life);
         Ok(Self {
             client,
             oldest_alive_ms: status.time_ms.saturating_sub(life_ms),
-            life_ms: life_ms
-                .max(life_at_source.map_or(Lifetime::default().expires_at_ms(0), |life| life.as_millis() as u64)),
+            life_ms: life_ms.max(
+                life_at_source.map_or(Lifetime::default().expires_at_ms(0), |life| {
+                    life.as_millis().try_into().unwrap_or(u64::MAX)
+                }),
+            ),
             max_clock_error_ms: status.max_clock_error_ms,
         })
     }
