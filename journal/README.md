@@ -45,6 +45,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [estimating](decisions/estimating.md), [failed-decodes](decisions/failed-decodes.md) | How large a sketch to send, and what follows if it was too small |
 | [one-walk](decisions/one-walk.md) | One comparison for each link, in which a difference counts only once it has outlived the flood |
 | [second-design](decisions/second-design.md) | Why the first design was replaced |
+| [wire-table](decisions/wire-table.md) | One table gives both the encoder and the decoder of each message |
 | [layers](decisions/layers.md) | Folders that import only downwards, and what could not be removed |
 | [mesh](decisions/mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |

@@ -134,9 +134,6 @@ fn gap_bits(width: u32, count: u64) -> u32 {
     width.saturating_sub((2 * count.max(1)).ilog2())
 }
 
-/// The low bits of a transaction's length that are written as they are. The rest goes in the gamma code.
-pub(super) const LENGTH_BITS: u32 = 8;
-
 #[cfg(test)]
 mod tests {
     use super::*;

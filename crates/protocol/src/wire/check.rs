@@ -2,7 +2,11 @@
 
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::{Fingerprint, Outcome, Parts, Pull, Query};
+use super::cursor::{Reader, Result, Writer, require};
+use super::format::List::{Counted, Rest};
+use super::format::{BORDER, COUNT, Pair, Usual, Wire, layout};
+use super::repair::ZONE;
+use super::{Description, Fingerprint, Outcome, Parts, Pull, Query};
 use crate::{Salt, SliceRange};
 
 /// A question or its answer. A node has at most one question of each kind open on a link.
@@ -95,5 +99,77 @@ impl Snapshot {
     /// The ranges between such borders.
     pub fn ranges([first, second, third]: [Slice; 3]) -> [SliceRange; 3] {
         [(first, second), (second, third), (third, SliceRange::END_MAX)].map(|(start, end)| SliceRange { start, end })
+    }
+}
+
+layout! { Check, "type":
+    [58] => [Self::TakeSnapshot(start)] start: BORDER;
+    [59] if is_end => [Self::Snapshot(None)];
+    [59] => [Self::Snapshot(Some(Snapshot { borders: [first, second, third], settled, sketched, listed }))]
+        first: BORDER, second: BORDER, third: BORDER, settled: SETTLED, sketched => has_sketch(&sketched), listed;
+    [60] => [Self::Describe(Describe { missing_in, parity, queries })]
+        missing_in, parity, queries: Rest(Query::MAX, ZONE);
+    [61] => [Self::Described(described)] described;
+    [62] => [Self::Name(pull)] pull;
+    [63] => [Self::Named(outcomes, ids)] ids, outcomes: Rest(Pull::SLICES_MAX, Usual);
+}
+layout!(Described {
+    missing,
+    claimed: Counted(Check::IDS_MAX, CLAIM),
+    parities: Counted(ParityQuery::GROUPS_MAX, Usual),
+    parts
+});
+layout!(Section { count: COUNT, sum, words: Counted(Description::ELEMENTS_MAX, Usual) });
+
+const CLAIM: Pair<(Slice, u64)> =
+    Pair(|(slice, count), out| _ = out.put(slice).number(*count), |input| Ok((input.get()?, input.count()?)));
+/// Its hash is sent though the count is 0.
+const SETTLED: Pair<Fingerprint> = Pair(
+    |it, out| _ = out.number(it.count).put(&it.hash),
+    |input| Ok(Fingerprint { count: input.count()?, hash: input.get()? }),
+);
+
+fn is_end(rest: &[u8]) -> bool {
+    rest.is_empty()
+}
+
+fn has_sketch(Section { words, .. }: &Section) -> Result<()> {
+    require(!words.is_empty() && words.len().is_multiple_of(Description::SYNDROMES_MAX), "number of syndromes")
+}
+
+impl Wire for Option<ParityQuery> {
+    fn write(&self, out: &mut Writer) {
+        out.put(&self.map(|it| it.range));
+        self.iter().for_each(|it| _ = out.put(&it.salt).number(it.groups as u64));
+    }
+
+    fn read(input: &mut Reader) -> Result<Self> {
+        let Some(range) = input.get::<Option<SliceRange>>()? else { return Ok(None) };
+        let (salt, groups) = (input.get()?, input.count()?);
+        require(range.width() <= ParityQuery::WIDTH_MAX, "range of a parity")?;
+        require((1..=ParityQuery::GROUPS_MAX as u64).contains(&groups), "number of parities")?;
+        Ok(Some(ParityQuery { range, salt, groups: groups as usize }))
+    }
+}
+
+/// In ascending order, each stamp by its distance from the last.
+impl Wire for Vec<TransactionId> {
+    fn write(&self, out: &mut Writer) {
+        out.number(self.len() as u64);
+        self.iter().fold(0, |previous_ms, id| {
+            out.number(id.created_ms - previous_ms).put(&id.hash);
+            id.created_ms
+        });
+    }
+
+    fn read(input: &mut Reader) -> Result<Self> {
+        let (count, mut created_ms) = (input.count()?, 0u64);
+        require(count <= Check::IDS_MAX as u64, "number of IDs")?;
+        let id = |_| {
+            created_ms = created_ms.saturating_add(input.number()?);
+            require(Slice::containing(created_ms) < SliceRange::END_MAX, "stamp")?;
+            Ok(TransactionId { created_ms, hash: input.get()? })
+        };
+        (0..count).map(id).collect()
     }
 }

@@ -1,5 +1,8 @@
 //! What passes along a circuit, by which two nodes reconcile through full ones.
 
+use super::cursor::require;
+use super::format::{COUNT, NUMBER, Pair, Wire, layout};
+use super::framing::CIRCUIT;
 use super::{Features, Message, Reason, Source};
 use crate::{Salt, Traffic};
 
@@ -72,3 +75,19 @@ impl From<Cell> for Message {
         Self::Circuit(Box::new(cell))
     }
 }
+
+layout!(Cell { label: NUMBER, step });
+layout!(Setup { hops, features, salt, name, path, round_trip_ms });
+layout! { Step, "step of a circuit":
+    [0] => [Self::Open(setup)] setup;
+    [1] => [Self::Opened(setup)] setup;
+    [2] => [Self::Carry(message)] message: CARRIED;
+    [3] => [Self::Credit { passed, window }] passed: COUNT, window: COUNT;
+    [4] => [Self::Close { hops }] hops;
+}
+
+/// Cells within cells could be deep enough to overflow the stack.
+const CARRIED: Pair<Message> = Pair(Wire::write, |input| {
+    require(input.rest.first() != Some(&CIRCUIT), "message in a cell")?;
+    input.get()
+});

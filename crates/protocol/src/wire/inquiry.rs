@@ -2,6 +2,10 @@
 
 use tidewire_transaction::{Slice, TransactionId};
 
+use super::WireError;
+use super::cursor::{Reader, Result, Writer, require};
+use super::format::List::Rest;
+use super::format::{BORDER, Pair, Usual, Wire, layout};
 use crate::{Key, SliceRange};
 
 /// One step of a question. All steps share the random number of its *wave*, however far it is forwarded.
@@ -118,4 +122,58 @@ pub enum Remark {
     Known(Proof),
     /// As [`Word::Unsure`], for this one alone.
     Unsure,
+}
+
+layout! { Inquiry, "step of an inquiry":
+    [0] => [Self::Ask { wave, terms, topic: Topic::Ids(ids) }] wave, terms, ids: Rest(Self::IDS_MAX, Usual);
+    [1] => [Self::Reply { wave, word, remarks }] wave, word, remarks: Rest(Self::REMARKS_MAX, REMARK);
+    [2] => [Self::Fetch(ids)] ids: Rest(Self::FETCHED_MAX, Usual);
+    [3] => [Self::Ask { wave, terms, topic: Topic::Stamps(ranges) }] wave, terms, ranges: Rest(Self::IDS_MAX, STAMPS);
+}
+layout! { Word, "word of a reply":
+    [0] => [Self::Sure];
+    [1] => [Self::Neutral];
+    [2] => [Self::Unsure];
+    [3] => [Self::Pending];
+    [4] => [Self::Unable];
+}
+layout!(HalfId { slice: BORDER, prefix });
+
+impl Wire for Terms {
+    fn write(&self, out: &mut Writer) {
+        out.flagged_count(self.fuel, self.is_sole_source).number(self.within_ms);
+    }
+
+    fn read(input: &mut Reader) -> Result<Self> {
+        let (fuel, is_sole_source) = input.flagged_count()?;
+        Ok(Self { fuel, within_ms: input.count()?, is_sole_source })
+    }
+}
+
+const STAMPS: Pair<SliceRange> = Pair(
+    |range, out| _ = out.number(range.start.0).number(range.width()),
+    |input| input.slice_after(Slice(0)).and_then(|start| Ok(SliceRange { start, end: input.slice_after(start)? })),
+);
+
+const REMARK: Pair<(u16, Remark)> = Pair(write_remark, read_remark);
+
+fn write_remark((index, remark): &(u16, Remark), out: &mut Writer) {
+    let head = u64::from(*index) << 2;
+    match remark {
+        Remark::Held(Proof(proof)) => out.number(head).put(proof),
+        Remark::Known(Proof(proof)) => out.number(head | 1).put(proof),
+        Remark::Unsure => out.number(head | 2),
+    };
+}
+
+fn read_remark(input: &mut Reader) -> Result<(u16, Remark)> {
+    let head = input.number()?;
+    require(head >> 2 < Inquiry::IDS_MAX as u64, "index of a remark")?;
+    let remark = match head & 3 {
+        0 => Remark::Held(Proof(input.get()?)),
+        1 => Remark::Known(Proof(input.get()?)),
+        2 => Remark::Unsure,
+        _ => return Err(WireError::OutOfRange("kind of remark")),
+    };
+    Ok(((head >> 2) as u16, remark))
 }
