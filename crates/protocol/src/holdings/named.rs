@@ -2,6 +2,7 @@
 //!
 //! A name is evidence that needs no identity: it ends when that transaction is admitted or expires, whatever becomes of the
 //! peer, and it outlasts a restart. It stops the 404 for its own ID, and digests and whole listings of its stamp.
+//! Once its peer is back without it, it is *written off*, and stops only the 404.
 //!
 //! A peer can invent IDs. So each link has a quota, inbound links share a part of the table that outbound ones do not need,
 //! and what an inbound peer has named stops the digests of other nodes only while it stays. If that peer has never brought
@@ -67,7 +68,7 @@ struct Origin {
     link: Option<LinkId>,
     is_inbound: bool,
     overdue_at: Instant,
-    /// If a stranger has named it, until when it stops digests.
+    /// If a stranger has named it, or it has been written off, until when it stops digests.
     lapses_at: Option<Instant>,
 }
 
@@ -176,6 +177,16 @@ impl Named {
         }
     }
 
+    pub fn has_any_of(&self, link: LinkId) -> bool {
+        self.quotas.get(&link).is_some_and(|&taken| taken > 0)
+    }
+
+    /// The peer of a link that has ended has lost what it named there.
+    pub fn write_off(&mut self, now: Instant, link: LinkId) {
+        self.lacking.values_mut().filter(|it| it.link == Some(link)).for_each(|it| it.lapses_at = Some(now));
+        self.has_changed = true;
+    }
+
     /// Those that peers are to hear of before they give a digest, the longest awaited first. An inbound link's are among them
     /// only if it `is_heeded`.
     pub fn to_tell(
@@ -183,7 +194,7 @@ impl Named {
         range: SliceRange,
         is_heeded: impl Fn(LinkId) -> bool,
     ) -> impl Iterator<Item = TransactionId> {
-        let is_told = move |it: &Origin| !it.is_inbound || it.link.is_some_and(&is_heeded);
+        let is_told = move |it: &Origin| if it.is_inbound { it.link.is_some_and(&is_heeded) } else { it.lapses_at.is_none() };
         self.by_age
             .iter()
             .copied()

@@ -37,6 +37,7 @@ mod identity;
 mod kept_snapshot;
 mod lag;
 mod missed;
+mod namers;
 mod open;
 mod outvoted;
 mod owing;
@@ -75,6 +76,7 @@ pub(crate) use events::{Shown, Waits};
 pub(crate) use identity::Secret;
 use missed::Missed;
 pub use missed::{Diallers, MalformedDiallers};
+use namers::Namers;
 pub(crate) use outvoted::Lead;
 use outvoted::Outvoted;
 pub(crate) use proof::Signs;
@@ -132,6 +134,7 @@ pub(crate) struct Readiness {
     prover: Prover,
     caveats: Caveats,
     departed: Departed,
+    namers: Namers,
     uncrossed: Uncrossed,
     outvoted: Outvoted,
     started_at: Instant,
@@ -208,6 +211,7 @@ impl Readiness {
             prover: Prover::default(),
             caveats: Caveats::default(),
             departed: Departed::default(),
+            namers: Namers::default(),
             uncrossed: Uncrossed::default(),
             outvoted,
             started_at: now,
@@ -338,6 +342,7 @@ impl Readiness {
         witness.is_silent = true;
         (self.has_outbound, self.was_vouched) = (self.witnesses.values().any(Witness::is_outbound), self.is_vouched());
         self.departed.add(now, &witness.identity);
+        self.namers.link_down(now, link, &witness.identity);
         self.keep_unfed(now, &witness);
         self.witnesses.values_mut().for_each(|other| drop(other.bypass.links.take_if(|links| links.contains(&link))));
         if self.absence.is_some() && witness.is_unheard() {

@@ -183,6 +183,28 @@ fn or_until_it_arrives() {
     assert!(network.holds(CAROL, &hers[0]) && network.pool(CAROL).saved.names.is_empty());
 }
 
+/// T182.
+#[test]
+fn one_whose_peer_has_caught_up_without_it_stops_no_digest_for_long_though_it_is_never_denied() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(CAROL);
+    network.run_for(seconds(25));
+    for node in [CAROL, DAVE] {
+        assert_eq!(network.await_answer(node, ALL), Answer::Denied, "what nobody holds still stops it");
+    }
+    assert_eq!(network.await_answer(CAROL, Question::Id(*hers[0].id())), Answer::NotReady);
+}
+
+#[test]
+fn but_it_does_if_that_peer_is_back_with_it_and_leaves_again() {
+    let (mut network, hers) = named_by_one_that_has_lost_it(CAROL);
+    network.intercept(ALICE, withhold);
+    network.salvage(ALICE, &hers[0]);
+    run_without_404(&mut network, CAROL, &hers, 25);
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    run_without_404(&mut network, CAROL, &hers, 45);
+}
+
 #[test]
 fn what_a_stranger_has_named_stops_no_other_nodes_digests() {
     let (mut network, hers) = named_by_one_that_has_lost_it(ALICE);

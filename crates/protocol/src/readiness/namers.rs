@@ -1,0 +1,53 @@
+//! The peers that have left [names](crate::holdings::Named) behind.
+//!
+//! One that is back, by [proof](super::identity), and has caught up without what it named has lost that. It may be the last
+//! copy, so digests stop waiting for it.
+
+use std::time::Duration;
+
+use super::Readiness;
+use super::identity::Identity;
+use crate::holdings::Named;
+use crate::{Instant, LinkId};
+
+/// As long as a heal may take to bring it back to that peer.
+const LOST_AFTER: Duration = Duration::from_secs(30);
+/// A fetch may become a name for a second after its link has ended, so a departure outlasts one review.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// No more than there are names, and links that have just ended.
+#[derive(Default)]
+pub(super) struct Namers {
+    /// Each with when it was last away, or behind.
+    departed: Vec<(LinkId, Identity, Instant)>,
+    review_at: Instant,
+}
+
+impl Namers {
+    pub fn link_down(&mut self, now: Instant, link: LinkId, identity: &Identity) {
+        self.departed.push((link, identity.clone(), now));
+    }
+}
+
+impl Readiness {
+    /// Decides which names still stop digests.
+    pub fn review_names(&mut self, now: Instant, named: &mut Named) {
+        named.note_strangers(now, |link| self.is_unknown(link));
+        if now < self.namers.review_at {
+            return;
+        }
+        self.namers.review_at = now + REVIEW_INTERVAL;
+        self.namers.departed.retain_mut(|(link, identity, away_at)| {
+            if !named.has_any_of(*link) {
+                return now - *away_at < REVIEW_INTERVAL;
+            }
+            let mut returned = self.witnesses.values().filter(|it| it.identity.is(identity));
+            if !returned.any(|it| it.doubt == 0 && !it.is_silent && it.is_covered() && !self.debts.is_debtor(it)) {
+                *away_at = now;
+            } else if now - *away_at >= LOST_AFTER {
+                named.write_off(now, *link);
+            }
+            now - *away_at < LOST_AFTER
+        });
+    }
+}
