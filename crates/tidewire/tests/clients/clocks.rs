@@ -1,6 +1,6 @@
 //! Nodes whose clocks are hours out, and the clients that use them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_client::{Answer, SubmitError, Transaction};
 use tokio::time::sleep;
 
@@ -60,6 +60,23 @@ async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_on
     // A peer can fetch before the node has had its first answer, which tells the time.
     until_status(&node, "links", |links| (0..2).all(|link| links[link]["round_trip_ms"].is_number())).await;
     assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
+}
+
+/// T181.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_for_what_is_admitted_during_a_dispute_lasts_its_time() {
+    let mut listener = Node::absent("--listen {ip}:17400 --no-discovery");
+    let mut ahead = Node::absent(&format!("--seed {}", listener.address())).once_told();
+    ahead.restart();
+    let id = network(&[&ahead]).submit(&[], b"payment").await.unwrap().id;
+    reboot(&mut ahead);
+    listener.restart();
+    let (client, wait, began) = (listener.client(), Duration::from_secs(5), Instant::now());
+    let waiter = tokio::spawn(async move { (client.wait_for(&id, wait).await, began.elapsed()) });
+    ahead.restart_with_clock_error(8 * HOUR_MS);
+    let (answer, took) = waiter.await.unwrap();
+    assert!(answer.is_err() && took >= wait, "{answer:?} after {took:?}");
+    until_status(&listener, "transactions", |count| count == 1).await;
 }
 
 #[tokio::test]
