@@ -1,6 +1,7 @@
 //! The times that the rest of the node goes by. Each is the end of the credible range that is safe for one action.
 
 use super::{Clock, JITTER_MS, Told, offset};
+use crate::wire::Keeping;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Bounds {
@@ -16,8 +17,8 @@ pub(crate) struct Bounds {
     pub doubtful_from_ms: Option<u64>,
     /// Hiding is further ahead of deleting than clocks may differ, and so may have to be undone.
     pub may_move_back: bool,
-    /// Hiding lags the wall clock.
-    pub is_expiry_late: bool,
+    /// Whether hiding lags the wall clock, and why.
+    pub keeping: Keeping,
 }
 
 impl Clock {
@@ -44,7 +45,11 @@ impl Clock {
             doubtful_from_ms: (may_move_back && !is_sure())
                 .then(|| certain_ms.saturating_add(self.lifetime.max_clock_error_ms)),
             may_move_back,
-            is_expiry_late: expiry_ms.saturating_add(JITTER_MS as u64) < self.now.unix_ms,
+            keeping: match expiry_ms.saturating_add(JITTER_MS as u64) < self.now.unix_ms {
+                true if self.tolerance.is_ahead(self.wall, self.first_credible_setting()) => Keeping::AfterStep,
+                true => Keeping::Yes,
+                false => Keeping::No,
+            },
         };
     }
 

@@ -79,7 +79,7 @@ impl Clock {
             TimeSource::Peers(voters, stance) => {
                 let holds_back = stance == Stance::Left || was_earlier && stance != Stance::Floor;
                 let stance = if holds_back { Stance::Left } else { Stance::Floor };
-                self.poll.add(Word { clock, voters, stance, lapses_at });
+                self.poll.add(Word { clock, voters, stance, lapses_at, is_stepped: false });
             }
         }
     }
@@ -95,7 +95,9 @@ impl Clock {
             TimeSource::Own | TimeSource::Uptime => {}
             // There is only one, so it takes the place of its floor for as long as that would have counted.
             TimeSource::Promise => self.promise = Some((clock, self.promise.map_or(lapses_at, |floor| floor.1))),
-            TimeSource::Peers(voters, stance) => self.poll.add(Word { clock, voters, stance, lapses_at }),
+            TimeSource::Peers(voters, stance) => {
+                self.poll.add(Word { clock, voters, stance, lapses_at, is_stepped: false })
+            }
         }
     }
 

@@ -39,6 +39,7 @@ use std::time::Duration;
 use tidewire_transaction::Lifetime;
 
 use crate::io::{Evidence, Stance, Testimony, TimeSource, Told, Voters};
+use crate::wire::Keeping;
 use crate::{Busy, Instant, LinkId, Now};
 use bounds::Bounds;
 use poll::Poll;
@@ -200,8 +201,8 @@ impl Clock {
         (offset(now.unix_ms, now.instant) - self.wall).abs() > self.tolerance.error_ms.max(JITTER_MS)
     }
 
-    /// A peer's clock shows this time or a later one. It `is_keeping` if its own expiry has not followed that.
-    pub fn heard(&mut self, link: LinkId, voter: Voter, unix_ms: u64, is_keeping: bool) {
+    /// A peer's clock shows this time or a later one. `keeping` says whether its own expiry has followed that.
+    pub fn heard(&mut self, link: LinkId, voter: Voter, unix_ms: u64, keeping: Keeping) {
         let (now, clock) = (self.now.instant, offset(unix_ms, self.now.instant));
         // What has waited through a pause looks earlier, but was still said after the last reading.
         let has_waited = |(earlier, heard_at): (Offset, Instant)| {
@@ -211,7 +212,7 @@ impl Clock {
         if !(now < self.backlog.end && self.poll.last_heard(link).is_some_and(has_waited)) {
             let Self { tolerance, wall, unchanged_from, .. } = *self;
             let reckoned = self.reckoned.filter(|_| !self.is_reckoning_borrowed);
-            let reading = Reading { voter, clock, heard_at: now, is_keeping };
+            let reading = Reading { voter, clock, heard_at: now, keeping };
             self.poll.heard(link, reading, Own { tolerance, wall, unchanged_from, reckoned });
             if unix_ms >= EARLIEST_MS {
                 self.told = Told::SinceBoot;

@@ -9,6 +9,7 @@ use super::Offset;
 use super::tolerance::Own;
 use crate::types::address::Netgroup;
 use crate::types::link_map::LinkMap;
+use crate::wire::Keeping;
 use crate::{Instant, LinkId};
 
 /// Whose vote a peer's word goes into.
@@ -52,8 +53,7 @@ pub(super) struct Reading {
     pub voter: Voter,
     pub clock: Offset,
     pub heard_at: Instant,
-    /// Its own expiry has not followed its clock, as after a step.
-    pub is_keeping: bool,
+    pub keeping: Keeping,
 }
 
 impl Votes {
@@ -83,9 +83,14 @@ impl Votes {
     /// The time that most votes have reached with no step of their own. Peers that were stepped along with this node show
     /// only that no more time has passed for them than for it.
     pub fn reached_without_a_step(&self) -> Offset {
-        let clock_of = |reading: &Reading| if reading.is_keeping { Offset::MIN } else { reading.clock };
+        let clock_of = |reading: &Reading| if reading.keeping == Keeping::No { reading.clock } else { Offset::MIN };
         let inbound = || Estimate::of(self.readings.values().map(clock_of).collect());
         Estimate::of(self.halves_by(clock_of)).or_else(inbound).map_or(Offset::MIN, |it| it.earliest)
+    }
+
+    /// Whether all that have reached this time say that they came to it by a step.
+    pub fn is_reached_by_steps(&self, clock: Offset) -> bool {
+        self.readings.values().all(|it| it.clock < clock || it.keeping == Keeping::AfterStep)
     }
 
     /// The inbound peers' clocks. An earlier time is not credible once one of them confirms the wall clock, since it would

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::types::range::BUCKET;
+use crate::wire::Keeping;
 use crate::{LinkId, Pool, SliceRange};
 
 /// Once the parents at the edge of expiry have gone here too, it takes this long to get clear of that edge.
@@ -70,7 +71,11 @@ pub(crate) fn note_pulled(
 
 /// How many of the node's oldest slices a peer surely holds no more. Only those may be denied unasked.
 fn surely_expired_at(context: &Context, peer: &Peer) -> u64 {
-    if peer.is_keeping { 0 } else { expired_at(context, peer).min(peer.expiry_lead.as_millis() as u64 / Slice::MS) }
+    if peer.keeping != Keeping::No {
+        0
+    } else {
+        expired_at(context, peer).min(peer.expiry_lead.as_millis() as u64 / Slice::MS)
+    }
 }
 
 /// How many have expired by its clock. One that is further ahead may be going by its reckoning.

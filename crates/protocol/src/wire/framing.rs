@@ -9,9 +9,9 @@ use super::format::List::Rest;
 use super::format::{COUNT, Format, NUMBER, Pair, Usual, Wire, converted, layout};
 use super::greeting::is_old;
 use super::{
-    ADDRESSES_MAX, Announcement, Backpressure, Caveat, Congestion, Folder, Gauge, HandoverStep, MESSAGE_SIZE_MAX,
-    Message, OFFERED_MAX, Place, Pseudonym, Pull, Query, Reason, Receipt, SHORT_IDS_MAX, SOURCES_MAX, Selection,
-    Source, WireError,
+    ADDRESSES_MAX, Announcement, Backpressure, Caveat, Congestion, Folder, Gauge, HandoverStep, Keeping,
+    MESSAGE_SIZE_MAX, Message, OFFERED_MAX, Place, Pseudonym, Pull, Query, Reason, Receipt, SHORT_IDS_MAX, SOURCES_MAX,
+    Selection, Source, WireError,
 };
 
 /// What the length of a large message takes. That of a small one takes less, and the message moves up.
@@ -59,7 +59,7 @@ layout! { Message, "type":
     [34] => [Self::Surveyed(parts)] parts;
     [38] => [Self::Caveat(caveat)] caveat;
     [41] => [Self::Folder(uptime_s, Folder { name, age_s })] uptime_s: NUMBER, name: NUMBER, age_s: NUMBER;
-    [42] => [Self::Keeping(is_keeping)] is_keeping: NOT_ZERO;
+    [42] => [Self::Keeping(keeping)] keeping: KEEPING;
     [43] => [Self::Place(Place { host, boot, path })] host: NUMBER, boot: NUMBER, path: NUMBER;
     [45] => [Self::Inquiry(inquiry)] inquiry;
     [46] => [Self::Bodies { reason: Reason::Fetched { is_last: false }, transactions }] transactions;
@@ -84,7 +84,16 @@ converted! { Backpressure:
     |flags: u8| Self { is_behind: flags & 1 != 0, sees_overload: flags & 2 != 0 }
 }
 
-const NOT_ZERO: Pair<bool> = Pair(|it, out| it.write(out), |input| Ok(input.number()? != 0));
+const KEEPING: Pair<Keeping> = Pair(
+    |it, out| _ = out.number(*it as u64),
+    |input| {
+        Ok(match input.number()? {
+            0 => Keeping::No,
+            2 => Keeping::AfterStep,
+            _ => Keeping::Yes,
+        })
+    },
+);
 const SOURCES: Pair<Vec<Source>> = Pair(
     |sources, out| _ = sources.iter().fold(out.put(&true), Writer::put),
     |input| input.bytes(1).and_then(|_| Rest(SOURCES_MAX, Usual).read(input)),
