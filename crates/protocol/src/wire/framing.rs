@@ -4,9 +4,9 @@ use bytes::{Buf, BytesMut};
 use std::ops::Range;
 use tidewire_transaction::Slice;
 
-use super::cursor::{Reader, Result, Writer, number, require};
+use super::cursor::{Reader, Result, Writer, number};
 use super::format::List::Rest;
-use super::format::{COUNT, Format, NUMBER, Pair, Usual, Wire, converted, layout};
+use super::format::{COUNT, Format, NUMBER, Pair, Usual, converted, layout};
 use super::greeting::is_old;
 use super::{
     ADDRESSES_MAX, Announcement, Backpressure, Caveat, Congestion, Folder, Gauge, HandoverStep, Keeping,
