@@ -3,6 +3,8 @@
 //! An ID begins with the time at which its transaction was created. So all nodes agree, without talking, on how to cut
 //! a pool into [`Slice`]s of time, and announcing, reconciling, indexing and expiry all work slice by slice.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod bundle;
 mod hashing;
 mod id;

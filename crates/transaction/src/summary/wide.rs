@@ -1,7 +1,7 @@
 //! A member's 32 blocks of ChaCha20 (RFC 8439), sixteen at a time with AVX-512.
 //!
-//! Beyond 128,000 transactions a second every slice has a set hash, and with the library's four blocks at a time that is half
-//! of the work of the relay's thread.
+//! Beyond 128,000 transactions a second every slice has a set hash, which takes 0.3 µs a member this way, and 1 µs or more with
+//! the library's four blocks at a time.
 
 #![allow(unsafe_code, reason = "the processor's instructions are chosen at run time")]
 
@@ -9,13 +9,11 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use super::LANES;
-
-/// Each holds the same word of sixteen blocks, or once they are transposed, one block.
-type Words = [__m512i; 16];
+use crate::avx512::{self, Words, transpose};
 
 /// Adds the key's stream to the lanes. Returns false, having done nothing, if the processor lacks the instructions.
 pub fn add_stream(key: &[u8; 32], lanes: &mut [u16; LANES]) -> bool {
-    let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
+    let is_able = avx512::is_available();
     if is_able {
         // SAFETY: The processor has the instructions.
         unsafe { add_blocks(key, lanes) };
@@ -65,20 +63,4 @@ fn blocks(initial: &Words) -> Words {
         *word = _mm512_add_epi32(*word, *initial);
     }
     words
-}
-
-/// Interleaving the first eight rows with the last eight, four times over, transposes a square of sixteen.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn transpose(mut rows: Words) -> Words {
-    let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-    let high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
-    for _ in 0..4 {
-        let before = rows;
-        for at in 0..8 {
-            rows[2 * at] = _mm512_permutex2var_epi32(before[at], low, before[at + 8]);
-            rows[2 * at + 1] = _mm512_permutex2var_epi32(before[at], high, before[at + 8]);
-        }
-    }
-    rows
 }
