@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidewire_transaction::{SetHash, Slice, Summary, Transaction, TransactionId};
+use tidewire_transaction::{Slice, Summary, TransactionId};
 
 use crate::ancestry::Ancestry;
 use crate::bygones::Bygones;
@@ -27,6 +27,7 @@ use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::quarantine::Salvage;
 use crate::repairs::Repairs;
 use crate::segment::Segment;
+use crate::set_hashes::RunningHash;
 use crate::{ReadError, Stats};
 
 pub(crate) struct Catalog {
@@ -82,7 +83,7 @@ struct Contents {
     /// Cleared by every change. One from a segment's listing may cover rows that are gone, which its count gives away.
     summary: Option<Summary>,
     /// For a slice that is too large to hash again. It takes in each new transaction, and is cleared by a loss.
-    set_hash: Option<Box<SetHash>>,
+    set_hash: Option<Arc<RunningHash>>,
 }
 
 impl Contents {
@@ -141,15 +142,12 @@ impl Catalog {
         }
     }
 
-    /// Counts more transactions of one slice in an open segment. Returns how many that slice has now.
-    pub fn add(&mut self, segment: u64, slice: Slice, added: &[&Transaction]) -> u64 {
-        let share = Share { count: added.len() as u32, body_bytes: added.iter().map(|it| it.size() as u32).sum() };
+    /// Counts more transactions of one slice in an open segment. Returns how many that slice has now, and any set hash that the
+    /// caller must add them to.
+    pub fn add(&mut self, segment: u64, slice: Slice, share: Share) -> (u64, Option<Arc<RunningHash>>) {
         self.unsealed_rows += u64::from(share.count);
         let contents = self.account(segment, &Listing { slice, share, summary: None });
-        if let Some(set_hash) = &mut contents.set_hash {
-            added.iter().for_each(|transaction| set_hash.add(&transaction.id().hash));
-        }
-        contents.count()
+        (contents.count(), contents.set_hash.clone())
     }
 
     pub fn usage(&self, segment: u64) -> Usage {
@@ -425,10 +423,21 @@ impl Catalog {
         summary.filter(|summary| summary.count == contents.count())
     }
 
-    /// Keeps a summary, unless the slice changed while it was being computed.
-    pub fn keep_summary(&mut self, slice: Slice, summary: Summary, set_hash: Option<Box<SetHash>>) {
-        if let Some(contents) = self.slices.get_mut(&slice).filter(|contents| contents.count() == summary.count) {
-            (contents.summary, contents.set_hash) = (Some(summary), set_hash);
+    /// The one that a [summary](Self::summary) would come from.
+    pub fn set_hash(&self, slice: Slice) -> Option<Arc<RunningHash>> {
+        self.kept(slice).filter(|contents| contents.summary.is_none())?.set_hash.clone()
+    }
+
+    /// Keeps what has been computed of a slice with so many members, unless that has changed meanwhile.
+    pub fn keep_summary(
+        &mut self,
+        slice: Slice,
+        count: u64,
+        summary: Option<Summary>,
+        set_hash: Option<Arc<RunningHash>>,
+    ) {
+        if let Some(contents) = self.slices.get_mut(&slice).filter(|contents| contents.count() == count) {
+            (contents.summary, contents.set_hash) = (summary, set_hash);
         }
     }
 

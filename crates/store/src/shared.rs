@@ -1,6 +1,6 @@
 //! The state that all threads share, and the questions that take more than one part of it to answer.
 //!
-//! No thread holds two locks, or any while it touches the disk.
+//! No thread holds two of its locks, or any while it touches the disk.
 
 use std::ops::RangeInclusive;
 use std::slice::from_ref;
@@ -21,6 +21,7 @@ use crate::record::{Checksum, Position};
 use crate::rows::in_order_of_hash;
 use crate::runs::Runs;
 use crate::segment::Segment;
+use crate::set_hashes::RunningHash;
 use crate::tail::{Hint, Tail, Waiter};
 use crate::{Config, DiskError, ReadError};
 
@@ -168,20 +169,34 @@ impl Shared {
 
     /// The same, even if it is hidden.
     pub fn summary_of_kept(&self, slice: Slice) -> Result<Summary, ReadError> {
+        // Not under the lock, which the owner needs for every insertion.
+        let set_hash = self.catalog().set_hash(slice);
+        set_hash.inspect(|set_hash| set_hash.catch_up());
         if let Some(kept) = self.catalog().summary(slice) {
             return Ok(kept);
         }
-        let (mut hashes, mut set_hash) = (Vec::new(), None::<Box<SetHash>>);
+        let (mut hashes, mut set_hash) = (Vec::new(), None::<SetHash>);
         self.for_each_id(slice, |id| match &mut set_hash {
             Some(set_hash) => set_hash.add(&id.hash),
             None => {
                 hashes.push(id.hash);
-                set_hash = (hashes.len() as u64 > Summary::ORDERED_MAX).then(|| Box::new(SetHash::of(&hashes)));
+                set_hash = (hashes.len() as u64 > Summary::ORDERED_MAX).then(|| SetHash::of(&hashes));
             }
         })?;
         let summary = set_hash.as_ref().map_or_else(|| Summary::of_slice(&hashes), |set_hash| set_hash.summary());
-        self.catalog().keep_summary(slice, summary, set_hash);
+        let set_hash = set_hash.map(|set_hash| RunningHash::new(set_hash, Vec::new()));
+        self.catalog().keep_summary(slice, summary.count, Some(summary), set_hash);
         Ok(summary)
+    }
+
+    /// Gives one to a slice that has just come to need it, while there is little to read. If the disk fails that, the next
+    /// summary does it.
+    pub fn begin_set_hash(&self, slice: Slice) -> Option<Arc<RunningHash>> {
+        let hashes = Vec::from_iter(self.ids(slice).ok()?.iter().map(|id| id.hash));
+        let count = Some(hashes.len() as u64).filter(|&count| count > Summary::ORDERED_MAX)?;
+        let set_hash = RunningHash::new(SetHash::of([]), hashes);
+        self.catalog().keep_summary(slice, count, None, Some(set_hash.clone()));
+        Some(set_hash)
     }
 
     pub fn append(&self, chunk: Arc<Chunk>) {
