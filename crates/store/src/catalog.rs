@@ -24,6 +24,7 @@ use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
+use crate::lookups::{Edition, Elsewhere, Sealed};
 use crate::quarantine::Salvage;
 use crate::repairs::Repairs;
 use crate::segment::Segment;
@@ -35,6 +36,7 @@ pub(crate) struct Catalog {
     slices: BTreeMap<Slice, Contents>,
     locators: Locators,
     filters: Filters,
+    pub edition: Edition,
     /// Under this lock, so that nobody sees damage without its gap.
     pub ancestry: Ancestry,
     pub salvage: Salvage,
@@ -108,6 +110,7 @@ impl Catalog {
             slices: BTreeMap::new(),
             locators: Locators::default(),
             filters: Filters::default(),
+            edition: Edition::default(),
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
             cleared: Cleared::default(),
@@ -127,6 +130,7 @@ impl Catalog {
 
     /// Takes in a segment. Its summaries replace any that older segments gave, which could not know of its rows.
     pub fn insert(&mut self, segment: Arc<Segment>, listings: &[Listing], file_size: u64) {
+        self.edition.advance();
         let (number, sealed) = (segment.number(), segment.is_sealed());
         let usage = Usage { size: Share::SEGMENT_OVERHEAD, alive: 0, rows: 0, slices: 0 };
         self.stats.disk_bytes += usage.size;
@@ -156,6 +160,7 @@ impl Catalog {
 
     /// Puts a sealed segment in the place of the open one with the same rows.
     pub fn seal(&mut self, sealed: Arc<Segment>) {
+        self.edition.advance();
         let filed = self.filed_mut(sealed.number());
         filed.segment = sealed;
         let rows = filed.usage.rows;
@@ -363,9 +368,17 @@ impl Catalog {
         numbers.filter(|&number| !self.filters.rule_out(id, number)).filter_map(|number| self.segment(number)).collect()
     }
 
-    /// Whether no other segment has any of a slice.
-    pub fn lies_only_in(&self, slice: Slice, segment: u64) -> bool {
-        self.slices.get(&slice).is_none_or(|contents| contents.shares.iter().all(|(number, _)| *number == segment))
+    pub fn elsewhere(&self, slice: Slice, active: u64) -> Elsewhere {
+        let (mut unsealed, mut newest_sealed) = (SmallVec::new(), None);
+        for &(number, _) in self.kept(slice).iter().flat_map(|it| &it.shares).filter(|(number, _)| *number != active) {
+            match self.segments[&number].segment.finished_rows() {
+                Some(rows) => unsealed.push(rows),
+                None => newest_sealed = Some(number),
+            }
+        }
+        let locator = |newest| self.locators.get(slice).filter(|locator| newest < locator.end).cloned();
+        let sealed = newest_sealed.map_or(Sealed::Nowhere, |it| locator(it).map_or(Sealed::OnDisk, Sealed::Located));
+        Elsewhere { unsealed, sealed }
     }
 
     /// Counts indexes that a look-up reads in vain. Once that pays for a shortcut, says what to build.
@@ -392,6 +405,7 @@ impl Catalog {
     pub fn set_locator(&mut self, slice: Slice, segments: &[Arc<Segment>], locator: Locator) {
         if segments.iter().all(|segment| self.current(segment).is_some()) {
             self.locators.insert(slice, locator);
+            self.edition.advance();
         }
     }
 

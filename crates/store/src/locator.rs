@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use tidewire_transaction::{Entry, Slice, TransactionId};
@@ -67,14 +68,14 @@ const _: () = assert!((Locator::SEGMENT_MASK + 1).is_power_of_two());
 /// The locators that there are, and the reads wasted on the way to the next ones.
 #[derive(Default)]
 pub(crate) struct Locators {
-    built: BTreeMap<Slice, Locator>,
+    built: BTreeMap<Slice, Arc<Locator>>,
     rows: usize,
     /// At most one entry for each slice that holds anything.
     wasted_reads: BTreeMap<Slice, u64>,
 }
 
 impl Locators {
-    pub fn get(&self, slice: Slice) -> Option<&Locator> {
+    pub fn get(&self, slice: Slice) -> Option<&Arc<Locator>> {
         self.built.get(&slice)
     }
 
@@ -91,7 +92,7 @@ impl Locators {
             (self.built, self.rows) = Default::default();
         }
         self.rows += locator.rows.len();
-        self.rows -= self.built.insert(slice, locator).map_or(0, |older| older.rows.len());
+        self.rows -= self.built.insert(slice, locator.into()).map_or(0, |older| older.rows.len());
     }
 
     pub fn retain(&mut self, mut is_held: impl FnMut(&Slice) -> bool) {

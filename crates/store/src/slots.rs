@@ -15,8 +15,12 @@ impl Slots {
     }
 
     pub fn find(&self, hash: u64, is_it: impl Fn(usize) -> bool) -> Option<usize> {
-        let taken = self.probes(hash).map(|at| self.0[at]).take_while(|&slot| slot != 0);
-        taken.filter(|slot| slot & !self.mask() == self.tag(hash)).map(|slot| self.index_in(slot)).find(|&it| is_it(it))
+        for slot in self.probes(hash).map(|at| self.0[at]).take_while(|&slot| slot != 0) {
+            if slot & !self.mask() == self.tag(hash) && is_it(self.index_in(slot)) {
+                return Some(self.index_in(slot));
+            }
+        }
+        None
     }
 
     /// The index must be new, and less than the capacity.

@@ -17,6 +17,7 @@ impl Catalog {
 
     /// Takes a segment off the books, and returns the shares that it had.
     pub(super) fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
+        self.edition.advance();
         let filed = self.segments.remove(&number).expect("only the compactor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
         self.failed_reads.remove(&number);
