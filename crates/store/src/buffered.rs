@@ -6,7 +6,7 @@
 
 use std::cell::OnceCell;
 
-use tidewire_transaction::{Entry, Transaction, TransactionId};
+use tidewire_transaction::{Bundler, Entry, Transaction, TransactionId};
 
 use crate::limits::{BUFFERED_BYTES_MAX, BUFFERED_ROWS_MAX};
 use crate::record::HEADER_SIZE;
@@ -17,7 +17,7 @@ const MARK_WORDS: usize = 32;
 /// A [`Store`], and the insertions that it has yet to be given.
 pub struct BufferedStore {
     store: Store,
-    pending: Vec<Transaction>,
+    pending: Bundler,
     /// A [bit] for each, which spares most look-ups the search.
     marks: [u64; MARK_WORDS],
     /// The size of their records.
@@ -36,7 +36,7 @@ impl BufferedStore {
     /// [`Store::contains`], counting what is buffered.
     pub fn contains(&self, id: &TransactionId) -> Result<bool, ReadError> {
         let may_be_pending = self.marks[bit(id).0] & bit(id).1 != 0;
-        Ok(may_be_pending && self.pending.iter().any(|pending| pending.id() == id) || self.store.contains(id)?)
+        Ok(may_be_pending && self.pending.ids().any(|pending| pending == id) || self.store.contains(id)?)
     }
 
     /// [`Store::prefetch`], without a flush.
@@ -51,16 +51,20 @@ impl BufferedStore {
 
     /// [`Store::insert`], except that no [`Reader`](crate::Reader) finds the transaction before the next flush.
     pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
-        if now_ms != self.admitted_at_ms {
+        if now_ms != self.admitted_at_ms || !self.pending.try_add(transaction) {
             self.flush();
             self.admitted_at_ms = now_ms;
+            if !self.pending.try_add(transaction) {
+                return self.store.insert(transaction, now_ms);
+            }
         }
+        self.store.watch_for_late_parents(transaction);
         let (id, size) = (*transaction.id(), transaction.size() as u32);
         let entry = Entry { id, position: self.store.next_position().0 + self.size, size };
-        self.pending.push(transaction.clone());
         self.marks[bit(&id).0] |= bit(&id).1;
         self.size += u64::from(HEADER_SIZE + size);
-        if self.size >= BUFFERED_BYTES_MAX.min(self.store.room_in_segment()) || self.pending.len() == BUFFERED_ROWS_MAX
+        if self.size >= BUFFERED_BYTES_MAX.min(self.store.room_in_segment())
+            || self.pending.ids().len() == BUFFERED_ROWS_MAX
         {
             self.flush();
         }
@@ -69,9 +73,8 @@ impl BufferedStore {
 
     /// Gives the store what is buffered, and returns it.
     pub fn flush(&mut self) -> &mut Store {
-        if !self.pending.is_empty() {
-            self.store.insert_all(&self.pending, self.admitted_at_ms);
-            self.pending.clear();
+        if let Some(bundle) = self.pending.finish() {
+            self.store.insert_all(bundle, self.admitted_at_ms);
             self.marks.fill(0);
             self.size = 0;
         }

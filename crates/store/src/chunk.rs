@@ -1,7 +1,8 @@
 //! Records that were inserted together, as they are kept in memory.
 
-use tidewire_transaction::{Bundle, Transaction, TransactionId};
+use tidewire_transaction::{Bundle, TransactionId};
 
+use crate::index::Place;
 use crate::record::{Checksum, HEADER_SIZE, Position, Record};
 
 /// What a chunk takes beyond its members, and each of those beyond its body.
@@ -17,8 +18,8 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    pub fn new(first: Position, admitted_at_ms: u64, transactions: &[Transaction]) -> Self {
-        let chunk = Self { first, last: first, admitted_at_ms, bundle: Bundle::of(transactions) };
+    pub fn new(first: Position, admitted_at_ms: u64, bundle: Bundle) -> Self {
+        let chunk = Self { first, last: first, admitted_at_ms, bundle };
         Self { last: chunk.position(chunk.count() - 1), ..chunk }
     }
 
@@ -37,6 +38,11 @@ impl Chunk {
 
     pub fn position(&self, at: usize) -> Position {
         Position(self.first.0 + (at * HEADER_SIZE as usize + self.bundle.range(at).start) as u64)
+    }
+
+    pub fn place(&self, at: usize) -> Place {
+        let origin = self.position(at).origin();
+        Place { origin, offset: origin, size: self.bundle.range(at).len() as u32 }
     }
 
     pub fn record(&self, at: usize) -> Record {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::{Transaction, TransactionId};
 
@@ -15,14 +15,9 @@ pub struct Bundle {
 }
 
 impl Bundle {
-    /// Copies these, so that the buffers that they came in need not be kept.
-    pub fn of(transactions: &[Transaction]) -> Self {
-        let mut bytes = Vec::with_capacity(transactions.iter().map(Transaction::size).sum());
-        let add = |transaction: &Transaction| {
-            bytes.extend_from_slice(transaction.bytes());
-            (*transaction.id(), bytes.len())
-        };
-        Self { members: transactions.iter().map(add).collect(), bytes: bytes.into() }
+    /// Copies just one, so that the buffer that it came in need not be kept.
+    pub fn of(transaction: &Transaction) -> Self {
+        Self { members: [(*transaction.id(), transaction.size())].into(), bytes: transaction.bytes().to_vec().into() }
     }
 
     /// How many members it has.
@@ -45,9 +40,49 @@ impl Bundle {
         at.checked_sub(1).map_or(0, |previous| self.members[previous].1)..self.members[at].1
     }
 
-    /// A member, which keeps all the bundle's bytes in memory for as long as it lives.
+    /// A member, which keeps the bundle's whole block in memory for as long as it lives.
     pub fn transaction(&self, at: usize) -> Transaction {
         Transaction::of_copy(*self.id(at), self.bytes.slice(self.range(at)))
+    }
+}
+
+/// Makes one bundle after another, out of blocks that are all of one size.
+///
+/// A block has long left the cache. Copying each transaction as it comes lets the processor go on while it fetches those lines.
+#[derive(Default)]
+pub struct Bundler {
+    block: BytesMut,
+    members: Vec<(TransactionId, usize)>,
+}
+
+impl Bundler {
+    const BLOCK_SIZE: usize = 64 << 10;
+    /// No more of a block is left unused.
+    const WASTE_MAX: usize = Self::BLOCK_SIZE / 16;
+
+    /// Copies a transaction into the next bundle, or returns false if that has no room. An empty one has room for 4 KiB at least.
+    pub fn try_add(&mut self, transaction: &Transaction) -> bool {
+        if transaction.size() > self.block.capacity() - self.block.len() {
+            if !self.members.is_empty() || transaction.size() > Self::WASTE_MAX {
+                return false;
+            }
+            self.block = BytesMut::with_capacity(Self::BLOCK_SIZE);
+        }
+        self.block.extend_from_slice(transaction.bytes());
+        self.members.push((*transaction.id(), self.block.len()));
+        true
+    }
+
+    /// The members of the next bundle.
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = &TransactionId> {
+        self.members.iter().map(|(id, _)| id)
+    }
+
+    /// Ends that bundle, unless it is empty.
+    pub fn finish(&mut self) -> Option<Bundle> {
+        let bundle =
+            |it: &mut Self| Bundle { bytes: it.block.split().freeze(), members: it.members.drain(..).collect() };
+        (!self.members.is_empty()).then(|| bundle(self))
     }
 }
 
@@ -56,9 +91,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_bundle_gives_back_what_went_in() {
-        let transactions = [0, 400, 1].map(|size| Transaction::new(7, &[], &vec![9; size]).unwrap());
-        let bundle = Bundle::of(&transactions);
-        assert_eq!((0..bundle.count()).map(|at| bundle.transaction(at)).collect::<Vec<_>>(), transactions);
+    fn bundles_give_back_what_went_in_across_the_ends_of_blocks() {
+        let sizes = (0..2000).map(|number| number * 7919 % if number % 50 == 0 { 65_000 } else { 800 });
+        let transactions = Vec::from_iter(sizes.map(|size| Transaction::new(7, &[], &vec![9; size]).unwrap()));
+        let (mut bundler, mut bundles) = (Bundler::default(), Vec::new());
+        for transaction in &transactions {
+            if !bundler.try_add(transaction) {
+                bundles.extend(bundler.finish());
+                let is_added = bundler.try_add(transaction);
+                assert!(is_added || transaction.size() > Bundler::WASTE_MAX);
+                bundles.extend((!is_added).then(|| Bundle::of(transaction)));
+            }
+        }
+        bundles.extend(bundler.finish());
+        assert!(bundles.iter().flat_map(|it| (0..it.count()).map(|at| it.transaction(at))).eq(transactions));
     }
 }

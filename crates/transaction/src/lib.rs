@@ -13,7 +13,7 @@ mod slice;
 mod summary;
 mod transaction;
 
-pub use bundle::Bundle;
+pub use bundle::{Bundle, Bundler};
 pub use id::{MalformedId, TransactionId};
 pub use lifetime::Lifetime;
 pub use slice::{Entry, Slice};
