@@ -49,6 +49,11 @@ impl BufferedStore {
         *self.room.get_or_init(|| self.store.room())
     }
 
+    /// That of the next insertion's [`Entry`].
+    pub fn next_position(&self) -> u64 {
+        self.store.next_position().0 + self.size
+    }
+
     /// [`Store::insert`], except that no [`Reader`](crate::Reader) finds the transaction before the next flush.
     pub fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry {
         if now_ms != self.admitted_at_ms || !self.pending.try_add(transaction) {
@@ -60,7 +65,7 @@ impl BufferedStore {
         }
         self.store.watch_for_late_parents(transaction);
         let (id, size) = (*transaction.id(), transaction.size() as u32);
-        let entry = Entry { id, position: self.store.next_position().0 + self.size, size };
+        let entry = Entry { id, position: self.next_position(), size };
         self.marks[bit(&id).0] |= bit(&id).1;
         self.size += u64::from(HEADER_SIZE + size);
         if self.size >= BUFFERED_BYTES_MAX.min(self.store.room_in_segment())
