@@ -72,6 +72,7 @@ pub struct Directory {
     handle: fs::File,
     /// Its device and inode.
     locked: (u64, u64),
+    is_in_memory: bool,
 }
 
 impl Directory {
@@ -89,13 +90,28 @@ impl Directory {
             let _ = fs::File::open(ancestor).and_then(|folder| folder.sync_all());
         }
         let locked = handle.metadata().map(|it| (it.dev(), it.ino()))?;
-        Ok(Self { path, handle, locked })
+        Ok(Self { path, is_in_memory: is_in_memory(&handle), handle, locked })
     }
 
     /// Files are found by the path, so this keeps it from touching a folder that has taken the place of its own.
     fn path(&self) -> io::Result<&Path> {
         if self.has_moved() { Err(io::Error::other("the folder has been moved or replaced")) } else { Ok(&self.path) }
     }
+
+    fn share(&self, file: fs::File) -> Arc<dyn File> {
+        Arc::new(RealFile { file, is_in_memory: self.is_in_memory })
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn is_in_memory(folder: &fs::File) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::fstatfs(folder).is_ok_and(|found| found.f_type == TMPFS_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_in_memory(_: &fs::File) -> bool {
+    false
 }
 
 impl Disk for Directory {
@@ -108,7 +124,7 @@ impl Disk for Directory {
         let open = |writes| OpenOptions::new().read(true).write(writes).open(&path);
         // What is on a disk that has turned read-only can still be served, and checked.
         let is_read_only = |error: &io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
-        Ok(Arc::new(open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) })?))
+        Ok(self.share(open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) })?))
     }
 
     fn inode_of(&self, name: &str) -> Option<u64> {
@@ -117,7 +133,7 @@ impl Disk for Directory {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path()?.join(name);
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+        Ok(self.share(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -142,46 +158,48 @@ impl Disk for Directory {
     }
 }
 
-impl File for fs::File {
+pub(crate) struct RealFile {
+    pub file: fs::File,
+    /// Such a file system never waits, and refuses to be asked not to.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "only Linux can be asked"))]
+    pub is_in_memory: bool,
+}
+
+impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
-        const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-        let is_in_memory = || rustix::fs::fstatfs(self).is_ok_and(|found| found.f_type == TMPFS_MAGIC);
-        let size = match preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-            Err(Errno::OPNOTSUPP) if is_in_memory() => pread(self, &mut *buffer, offset),
-            size => size,
-        };
-        size == Ok(buffer.len())
+        use rustix::io::{ReadWriteFlags, preadv2};
+        let flags = if self.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(buffer.len())
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 
     #[cfg(target_os = "linux")]
     fn uncache(&self) {
         // It is only advice, which some file systems do not take.
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 
     fn inode(&self) -> Option<u64> {
-        self.metadata().ok().map(|found| found.ino())
+        self.file.metadata().ok().map(|found| found.ino())
     }
 }

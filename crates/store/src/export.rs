@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use tidewire_transaction::Transaction;
 
+use crate::disk::RealFile;
 use crate::folder::{self, Identity};
 use crate::prepared::Filler;
 use crate::record::{Checksum, Position, Scanner};
@@ -179,7 +180,7 @@ impl Disk for ReadOnly {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::open(self.0.join(name))?))
+        Ok(Arc::new(RealFile { file: fs::File::open(self.0.join(name))?, is_in_memory: false }))
     }
 
     fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
