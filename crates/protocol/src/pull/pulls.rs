@@ -80,6 +80,8 @@ pub(crate) struct Pulls {
     busy: BTreeMap<Slice, u32>,
     pub stream: Stream,
     pub unmet: Unmet,
+    /// Older slices are left to the stream.
+    pub claims_from: Slice,
     downlink: Downlink,
     ticked_at: Instant,
     aged_at: Instant,
@@ -116,8 +118,9 @@ impl Pulls {
         slices: &[(Slice, SliceFingerprint)],
         newest: Slice,
     ) {
+        let span = self.claimable(holdings);
         let Source { claims, failed_at, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
-        let (span, claims_max) = (holdings.span(), (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX));
+        let claims_max = (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX);
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
         {
             let held = holdings.pool.count(slice);
@@ -134,6 +137,10 @@ impl Pulls {
             let mut kept = 0..claims_max;
             claims.retain(|_, claim| claim.is_owed || kept.next().is_some());
         }
+    }
+
+    fn claimable(&self, holdings: &Holdings<impl Pool>) -> SliceRange {
+        SliceRange { start: self.claims_from, ..SliceRange::ALL }.within(holdings.span())
     }
 
     /// What it has just [claimed](Self::claimed) could have been known so much earlier. That comes off every wait.
@@ -191,12 +198,14 @@ impl Pulls {
         let last = last_to_pull(context, holdings, (link, peer));
         let is_busy =
             |slice| self.busy.contains_key(&slice) || self.stream.is_bringing(slice) || (terms.is_owed_in)(slice);
+        let is_crowded =
+            self.stream.is_flowing(now) && (self.stream.is_congested(now) || self.stream.is_in_aftermath(now));
         let is_overdue = |slice, claim: &Claim| {
             let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
             // A node that is behind is slow itself, and an early hedge would only add to what it has to read.
             let is_pressing = claim.is_newest && terms.pace != Pace::Behind;
             // Beside a congested stream all peers' claims wait together, and would all be pulled at once.
-            match self.stream.is_flowing(now) && (self.stream.is_congested(now) || self.stream.is_in_aftermath(now)) {
+            match is_crowded {
                 true => claim.waited >= claim_timeout(peer) && !self.is_bringing(slice),
                 false => claim.waited >= claim_timeout(peer) || is_pressing && is_held_up && !self.is_bringing(slice),
             }

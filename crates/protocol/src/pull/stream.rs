@@ -16,6 +16,8 @@
 //! 8. **While it is *heavy*, they are also [rare](crate::reconcile::Phase::Streaming),** and all peers are surveyed in turn. Each then
 //!    differs nearly everywhere, so comparisons would take all the time that the flood leaves. It is heavy while it brings 2,000 a
 //!    second, or while the node is *congested*: it waits for a processor, or the answers of half its outbound peers queue.
+//! 9. **A congested node does one thing at a time.** The stream has one supplier while the flood's answers queue. And for as long
+//!    as it delivers, it has history *to itself*: nothing there is compared or claimed.
 
 mod early;
 mod recent;
@@ -50,6 +52,8 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 /// Each transaction that it has had admitted keeps it *heavy* for so much longer, up to the second.
 const HEAVY_FOR_EACH: Duration = Duration::from_micros(500);
 const HEAVY_FOR_MAX: Duration = Duration::from_secs(4);
+/// The same for a congested node, which it keeps from comparing history. A trickle does not.
+const EXCLUSIVE_FOR_EACH: Duration = Duration::from_millis(5);
 /// Queues alone count for so long. A stranger with a trickle of old stamps could otherwise make use of lines that are always jittery.
 const QUEUES_HEEDED_FOR: Duration = Duration::from_secs(20);
 /// So many of the oldest parents are looked at for a supplier that is held up.
@@ -72,6 +76,7 @@ pub(crate) struct Stream {
     recent: Option<Recent>,
     flows_until: Instant,
     heavy_until: Instant,
+    exclusive_until: Instant,
     congested_until: Instant,
     heeds_queues_until: Instant,
     aftermath_until: Instant,
@@ -276,7 +281,7 @@ impl Stream {
         around: &Surroundings,
     ) -> bool {
         let supplier = &self.suppliers[&link];
-        if !supplier.may_ask() || supplier.is_alike && !has_place {
+        if !supplier.may_ask() || (supplier.is_alike || around.is_flood_late) && !has_place {
             return false;
         }
         let holders = self.suppliers.values().filter(|it| 2 * it.slices_left() > supplier.slices_left()).count();
@@ -382,7 +387,10 @@ impl Stream {
 
     /// So many have been admitted because of what the stream has brought.
     pub fn admitted(&mut self, now: Instant, count: usize) {
-        self.heavy_until = now + (self.heavy_until - now + HEAVY_FOR_EACH * count as u32).min(HEAVY_FOR_MAX);
+        for (until, each) in [(&mut self.heavy_until, HEAVY_FOR_EACH), (&mut self.exclusive_until, EXCLUSIVE_FOR_EACH)]
+        {
+            *until = now + (*until - now + each * count as u32).min(HEAVY_FOR_MAX);
+        }
         (self.flows_until, self.ends_at) = (now + FLOWING_FOR, Some(now + IDLE_MAX));
     }
 
@@ -444,6 +452,11 @@ impl Stream {
     /// Whether it has much left to fetch while the node is congested.
     pub fn is_congested(&self, now: Instant) -> bool {
         now < self.congested_until && self.has_more()
+    }
+
+    /// Whether it has history to itself.
+    pub fn is_exclusive(&self, now: Instant) -> bool {
+        self.exclusive_until - now > HEAVY_FOR_MAX / 8 && self.is_congested(now)
     }
 
     /// Whether it was heavy a short while ago, and the node is still congested. Its peers are most likely still catching up.

@@ -39,7 +39,7 @@ const PASS_GAP_MAX: Duration = Duration::from_millis(250);
 const TURN: Duration = Duration::from_secs(5);
 
 /// What the history before the newest zone is like.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Phase {
     /// It does not change, so every probe covers it, for next to nothing.
     Calm,
@@ -49,11 +49,13 @@ pub(crate) enum Phase {
     CatchingUp,
     /// It is coming so fast that the node may have little time for anything else.
     Streaming,
+    /// It has none, so history is not compared at all.
+    Suspended,
 }
 
 impl Phase {
     pub fn is_catching_up(self) -> bool {
-        matches!(self, Self::CatchingUp | Self::Streaming)
+        self >= Self::CatchingUp
     }
 }
 
@@ -61,6 +63,8 @@ pub(crate) struct Prober {
     pub phase: Phase,
     /// Such a node keeps the quiet pace, whatever the traffic.
     pub is_uplink_thin: bool,
+    /// The flood is so late that even the newest zone would differ in vain.
+    pub awaits_flood: bool,
     due_at: Instant,
     busy_at: Instant,
     usual: Rotation,
@@ -82,6 +86,7 @@ impl Prober {
         Self {
             phase: Phase::Calm,
             is_uplink_thin: false,
+            awaits_flood: false,
             due_at,
             busy_at,
             usual,
@@ -100,7 +105,7 @@ impl Prober {
         if now < self.due_at {
             return None;
         }
-        let is_slow = self.is_uplink_thin || self.phase == Phase::Streaming || now - self.busy_at > QUIET_AFTER;
+        let is_slow = self.is_uplink_thin || self.phase >= Phase::Streaming || now - self.busy_at > QUIET_AFTER;
         let interval = if is_slow { QUIET_INTERVAL } else { INTERVAL };
         let interval = interval.min(ROTATION_MAX / links.outbound_count().max(1) as u32);
         let interval = match (links.outbound_count(), links.iter().count()) {
@@ -117,7 +122,8 @@ impl Prober {
             Phase::Calm => return None,
             Phase::Noisy => DEEP_INTERVAL_IN_NOISE,
             Phase::CatchingUp => DEEP_INTERVAL,
-            Phase::Streaming => STREAMING_INTERVAL,
+            Phase::Suspended if self.awaits_flood => return None,
+            Phase::Streaming | Phase::Suspended => STREAMING_INTERVAL,
         };
         self.deep.turn(now, interval, links.trusted(), is_idle)
     }
@@ -128,6 +134,7 @@ impl Prober {
             Phase::Calm | Phase::Noisy => true,
             Phase::CatchingUp => now > self.proved_at,
             Phase::Streaming => now - self.proved_at >= STREAMING_PROOF_GAP,
+            Phase::Suspended => false,
         };
         self.proved_at = if is_due { now } else { self.proved_at };
         is_due
@@ -141,7 +148,7 @@ impl Prober {
         reconcilers: impl Iterator<Item = (&'a LinkId, &'a Reconciler)>,
     ) -> Option<LinkId> {
         let gap = if self.phase == Phase::Streaming { STREAMING_PASS_GAP } else { Duration::ZERO };
-        let round = (now >= self.pass_at + gap).then(|| pacing::round(links))?;
+        let round = (now >= self.pass_at + gap && self.phase < Phase::Suspended).then(|| pacing::round(links))?;
         let due = reconcilers.filter_map(|(&link, it)| Some((it.due_at(round).filter(|&at| at <= now)?, link)));
         let (_, link) = due.min()?;
         self.pass_at =
@@ -152,7 +159,7 @@ impl Prober {
 
     /// Whether a link's walk may go into history. Beside a heavy stream only one at a time may.
     pub fn may_walk(&self, link: LinkId) -> bool {
-        self.phase != Phase::Streaming || self.passing == Some(link)
+        self.phase < Phase::Streaming || self.phase == Phase::Streaming && self.passing == Some(link)
     }
 }
 

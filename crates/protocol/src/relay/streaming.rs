@@ -1,5 +1,6 @@
 //! What passes between the [stream](crate::pull::stream) and the rest.
 
+use std::time::Duration;
 use tidewire_transaction::{Slice, Transaction};
 
 use super::Relay;
@@ -16,14 +17,19 @@ use crate::{Event, LinkId, Pool, Room, SliceRange, Traffic};
 
 /// The children that are looked at in one step, which takes about a third of a millisecond.
 const RELEASED_MAX: usize = 512;
+/// With longer queues at each hop, the flood would outlast its time, and all that it brought would cost more.
+const FLOOD_QUEUE_MAX: Duration = Duration::from_millis(150);
 
 impl<P: Pool> Relay<P> {
     pub(super) fn advance_stream(&mut self) {
         let now = self.context.now;
         let are_queues_common = self.links.outbound().nth(1).is_some_and(|(_, it)| it.round_trip().are_queues_common);
+        let upstream = || self.links.outbound().filter(|&(link, _)| self.flood.is_upstream(link));
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
-            is_flood_late: self.pace.pace == Pace::Lagging,
+            is_flood_late: self.pace.pace == Pace::Lagging
+                || self.repair.pulls.stream.is_congested(now)
+                    && upstream().any(|(_, peer)| peer.round_trip().queue() > FLOOD_QUEUE_MAX),
             is_short_of_time: self.conditions().is_short_of_time,
             are_queues_common,
             has_one_peer: self.links.iter().nth(1).is_none(),

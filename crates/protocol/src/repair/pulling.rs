@@ -115,7 +115,7 @@ impl Repair {
 
     /// Whether a heavy stream is running, or has just ended and left the node congested.
     pub fn is_streaming(&self) -> bool {
-        self.prober.phase == Phase::Streaming
+        self.prober.phase >= Phase::Streaming
     }
 
     /// The transactions a second that pulls are bringing.

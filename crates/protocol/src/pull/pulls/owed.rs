@@ -22,8 +22,8 @@ impl Pulls {
         newest: Slice,
         pause: Duration,
     ) {
-        let (Source { claims, .. }, span) =
-            (self.sources.entry(link).or_insert_with(|| Source::new(now)), holdings.span());
+        let span = self.claimable(holdings);
+        let Source { claims, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
         for &(slice, theirs) in slices.iter().filter(|(slice, _)| span.contains(*slice)) {
             let held = holdings.pool.count(slice);
             let gain = theirs.whole.count.saturating_sub(held);
