@@ -77,7 +77,6 @@ fn on_the_next_seed_they_do_not() {
 
 /// Release 0.1.0 took 29 s for this. `journal/bugs/open/T37-long-heal-collapses.md` has what was tried.
 #[test]
-#[should_panic(expected = "the heal is late")]
 fn nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds() {
     let report = heal_with_a_share_of_a_core(0.13, 1);
     let is_kept = |promise| report.verdicts.iter().all(|it| it.kept || it.promise != promise);
