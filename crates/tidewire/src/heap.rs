@@ -31,6 +31,8 @@ fn is_from_mimalloc(block: *mut u8) -> bool {
 // SAFETY: Each call is passed on unchanged, and a block always to the allocator that it came from.
 unsafe impl GlobalAlloc for ByThread {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        #[cfg(target_os = "linux")]
+        crate::huge_pages::follow_heap();
         // SAFETY: As above.
         unsafe { if wants_mimalloc() { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
     }

@@ -174,7 +174,8 @@ pub(crate) fn run_with_rule(
     rule: impl reload::Rule,
     start: impl FnOnce(Config) -> Result<Node>,
 ) -> Result<ExitCode> {
-    tune_heap();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    crate::huge_pages::ask();
     let set_level = flags.logs.start()?;
     let config = Config { validator: rule(flags.rule_file())?, ..flags.into_config()? };
     // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
@@ -196,33 +197,6 @@ pub(crate) fn run_with_rule(
         node.stop()?;
         Ok(ExitCode::SUCCESS)
     })
-}
-
-/// glibc gives each thread a heap, and each stays as large as it has ever been. Peers that keep all the readers busy
-/// would make that 15 MB more. And once a large block has been freed, it takes the next ones from the heap too, where
-/// each table that doubles leaves a hole as large as itself.
-///
-/// The usual heap is asked for in huge pages, since a node wakes with a cold TLB. Only those that it touches take memory.
-/// The threshold for trimming has to be above it, or they would be given back at once.
-#[allow(unsafe_code, reason = "a running process has no other way to tell its allocator")]
-fn tune_heap() {
-    // SAFETY: `mallopt` only affects later allocations, the block is freed once and never used, and `madvise` changes
-    // no contents.
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    unsafe {
-        const USUAL_HEAP: usize = 28 << 20;
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
-        let block = std::hint::black_box(libc::malloc(USUAL_HEAP));
-        libc::madvise(
-            block.map_addr(|address| address.next_multiple_of(2 << 20)),
-            USUAL_HEAP - (2 << 20),
-            libc::MADV_HUGEPAGE,
-        );
-        libc::free(block);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-    }
 }
 
 /// Tells of the signal to stop, and ends the process if that then takes too long.
