@@ -74,6 +74,12 @@ impl Lookups {
         &place.get_or_insert_with(|| (slice, shared.catalog().elsewhere(slice, active))).1
     }
 
+    /// The other rows in memory that a slice is known to have. They may be outdated.
+    pub fn known_rows(&self, slice: Slice) -> &[Arc<Rows>] {
+        let known = self.known[slice.0 as usize % SLICES].as_ref().filter(|(known, _)| *known == slice);
+        known.map_or(&[], |(_, elsewhere)| &elsewhere.unsealed)
+    }
+
     /// That also frees the rows of a segment that has been sealed.
     pub fn forget_if_outdated(&mut self) {
         let edition = self.edition.0.load(SeqCst);

@@ -1,6 +1,8 @@
 //! A hash table of indexes into a list, in which a look-up touches one line of the processor's cache as a rule.
 //!
-//! It probes linearly, so that line is known beforehand and can be [fetched](crate::rows::Rows::prefetch) for a whole batch at once.
+//! It probes linearly, so that line is known beforehand and can be [fetched](crate::Store::prefetch) for a whole batch at once.
+
+use tidewire_transaction::prefetch;
 
 /// Their number is a power of two. The low bits of each are 0 if it is free, or else an index plus one. The rest are of the hash.
 pub(crate) struct Slots(Box<[u32]>);
@@ -29,9 +31,8 @@ impl Slots {
         self.0[free] = self.tag(hash) | (index as u32 + 1);
     }
 
-    /// What the first probe finds, without a branch. It may be any number.
-    pub fn guess(&self, hash: u64) -> usize {
-        self.index_in(self.0[(hash as u32 & self.mask()) as usize])
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.0[(hash as u32 & self.mask()) as usize..][..1]);
     }
 
     fn probes(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {

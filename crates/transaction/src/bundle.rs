@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
-use crate::{Transaction, TransactionId};
+use crate::{Transaction, TransactionId, prefetch};
 
 /// Copies of some transactions, end to end. They are made and freed together, with no count of references for each.
 #[derive(Debug)]
@@ -47,8 +47,6 @@ impl Bundle {
 }
 
 /// Makes one bundle after another, out of blocks that are all of one size.
-///
-/// A block has long left the cache. Copying each transaction as it comes lets the processor go on while it fetches those lines.
 #[derive(Default)]
 pub struct Bundler {
     block: BytesMut,
@@ -59,6 +57,8 @@ impl Bundler {
     const BLOCK_SIZE: usize = 64 << 10;
     /// No more of a block is left unused.
     const WASTE_MAX: usize = Self::BLOCK_SIZE / 16;
+    /// A block has long left the cache, so its lines are fetched so far ahead of the copies.
+    const LEAD: usize = 2048;
 
     /// Copies a transaction into the next bundle, or returns false if that has no room. An empty one has room for 4 KiB at least.
     pub fn try_add(&mut self, transaction: &Transaction) -> bool {
@@ -68,6 +68,7 @@ impl Bundler {
             }
             self.block = BytesMut::with_capacity(Self::BLOCK_SIZE);
         }
+        prefetch(self.block.spare_capacity_mut().get(Self::LEAD..Self::LEAD + transaction.size()).unwrap_or_default());
         self.block.extend_from_slice(transaction.bytes());
         self.members.push((*transaction.id(), self.block.len()));
         true

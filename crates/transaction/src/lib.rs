@@ -6,6 +6,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod bundle;
+mod cache;
 mod hashing;
 mod id;
 mod lifetime;
@@ -14,6 +15,7 @@ mod summary;
 mod transaction;
 
 pub use bundle::{Bundle, Bundler};
+pub use cache::prefetch;
 pub use id::{MalformedId, TransactionId};
 pub use lifetime::Lifetime;
 pub use slice::{Entry, Slice};

@@ -20,9 +20,6 @@ pub trait Pool {
     /// Whether the transaction is held, and not hidden.
     fn contains(&mut self, id: &TransactionId) -> Result<bool, Unreadable>;
 
-    /// A hint that these and their parents are about to be looked up.
-    fn prefetch(&self, _transactions: &[Transaction]) {}
-
     /// Admits a transaction that is not yet held, without waiting for a disk. Called only while there is some room.
     fn insert(&mut self, transaction: &Transaction, now_ms: u64) -> Entry;
 
