@@ -24,9 +24,10 @@ use crate::filters::{Filter, Filters};
 use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
-use crate::lookups::{Edition, Elsewhere, Sealed};
+use crate::lookups::{Edition, Elsewhere, OnDisk};
 use crate::quarantine::Salvage;
 use crate::repairs::Repairs;
+use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::set_hashes::RunningHash;
 use crate::{ReadError, Stats};
@@ -55,6 +56,9 @@ pub(crate) struct Catalog {
     /// For each segment, the last read that failed and has not succeeded since.
     failed_reads: BTreeMap<u64, ReadError>,
     unsealed_rows: u64,
+    /// The rows of the newest sealed segments, for as long as it takes them to have so many in memory.
+    recent_rows: BTreeMap<u64, Arc<Rows>>,
+    rows_wanted: u64,
     stats: Stats,
 }
 
@@ -124,6 +128,8 @@ impl Catalog {
             damaged_slices: BTreeSet::new(),
             failed_reads: BTreeMap::new(),
             unsealed_rows: 0,
+            recent_rows: BTreeMap::new(),
+            rows_wanted: 0,
             stats: Stats::default(),
         }
     }
@@ -161,10 +167,21 @@ impl Catalog {
     /// Puts a sealed segment in the place of the open one with the same rows.
     pub fn seal(&mut self, sealed: Arc<Segment>) {
         self.edition.advance();
-        let filed = self.filed_mut(sealed.number());
-        filed.segment = sealed;
-        let rows = filed.usage.rows;
-        self.unsealed_rows -= rows;
+        let (number, filed) = (sealed.number(), self.filed_mut(sealed.number()));
+        let (open, count) = (std::mem::replace(&mut filed.segment, sealed), filed.usage.rows);
+        self.unsealed_rows -= count;
+        self.recent_rows.extend(open.finished_rows().map(|rows| (number, rows)));
+        self.keep_rows(self.rows_wanted);
+    }
+
+    /// From now on, keeps the newest so many in memory, and the rest of their segments.
+    pub fn keep_rows(&mut self, wanted: u64) {
+        self.rows_wanted = wanted;
+        let without_oldest =
+            |it: &Self| it.recent_rows.keys().skip(1).map(|&number| it.usage(number).rows).sum::<u64>();
+        while self.unsealed_rows + without_oldest(self) >= wanted && self.recent_rows.pop_first().is_some() {
+            self.edition.advance();
+        }
     }
 
     /// Puts the same segment, under another name, in its place.
@@ -369,16 +386,16 @@ impl Catalog {
     }
 
     pub fn elsewhere(&self, slice: Slice, active: u64) -> Elsewhere {
-        let (mut unsealed, mut newest_sealed) = (SmallVec::new(), None);
-        for &(number, _) in self.kept(slice).iter().flat_map(|it| &it.shares).filter(|(number, _)| *number != active) {
-            match self.segments[&number].segment.finished_rows() {
-                Some(rows) => unsealed.push(rows),
-                None => newest_sealed = Some(number),
-            }
-        }
+        let shares = self.kept(slice).map_or(&[][..], |contents| &contents.shares);
+        let mut newest_first = shares.iter().rev().map(|&(number, _)| number).filter(|&number| number != active);
+        let rows_of =
+            |number| self.recent_rows.get(&number).cloned().or_else(|| self.segments[&number].segment.finished_rows());
+        let in_memory = SmallVec::from_iter(newest_first.clone().map_while(rows_of));
+        let newest_on_disk = newest_first.nth(in_memory.len());
         let locator = |newest| self.locators.get(slice).filter(|locator| newest < locator.end).cloned();
-        let sealed = newest_sealed.map_or(Sealed::Nowhere, |it| locator(it).map_or(Sealed::OnDisk, Sealed::Located));
-        Elsewhere { unsealed, sealed }
+        let on_disk =
+            newest_on_disk.map_or(OnDisk::Nowhere, |it| locator(it).map_or(OnDisk::Anywhere, OnDisk::Located));
+        Elsewhere { in_memory, on_disk }
     }
 
     /// Counts indexes that a look-up reads in vain. Once that pays for a shortcut, says what to build.

@@ -23,6 +23,7 @@ const UNWRITTEN_MAX: u64 = 24 * MIB;
 /// Rows in memory that wait for the compactor, at 80 B each. Clients are refused one segment earlier.
 /// In a heavy flood one segment is being filled, one is still being looked into, and one is being sealed.
 const UNSEALED_ROWS_MAX: u64 = 4 * SEGMENT_ROWS_MAX;
+pub(crate) const RECENT_ROWS_MAX: u64 = 2_000_000;
 /// A [`BufferedStore`](crate::BufferedStore) flushes at either of these, and so overshoots a limit by no more.
 pub(crate) const BUFFERED_BYTES_MAX: u64 = 32 * 1024;
 pub(crate) const BUFFERED_ROWS_MAX: usize = 128;

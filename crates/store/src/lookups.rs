@@ -29,24 +29,24 @@ impl Edition {
 
 /// Where one slice lies beside the active segment.
 pub(crate) struct Elsewhere {
-    pub unsealed: SmallVec<[Arc<Rows>; 2]>,
-    pub sealed: Sealed,
+    pub in_memory: SmallVec<[Arc<Rows>; 2]>,
+    pub on_disk: OnDisk,
 }
 
-pub(crate) enum Sealed {
+pub(crate) enum OnDisk {
     Nowhere,
-    /// It covers all the sealed segments that hold any of the slice.
+    /// It covers all the other segments that hold any of the slice.
     Located(Arc<Locator>),
-    OnDisk,
+    Anywhere,
 }
 
 impl Elsewhere {
     /// `None` if only the disk can tell.
     pub fn contains(&self, id: &TransactionId) -> Option<bool> {
-        match &self.sealed {
-            _ if self.unsealed.iter().any(|rows| rows.find(id).is_some()) => Some(true),
-            Sealed::Nowhere => Some(false),
-            Sealed::Located(locator) if locator.segments(id).next().is_none() => Some(false),
+        match &self.on_disk {
+            _ if self.in_memory.iter().any(|rows| rows.find(id).is_some()) => Some(true),
+            OnDisk::Nowhere => Some(false),
+            OnDisk::Located(locator) if locator.segments(id).next().is_none() => Some(false),
             _ => None,
         }
     }
@@ -77,7 +77,7 @@ impl Lookups {
     /// The other rows in memory that a slice is known to have. They may be outdated.
     pub fn known_rows(&self, slice: Slice) -> &[Arc<Rows>] {
         let known = self.known[slice.0 as usize % SLICES].as_ref().filter(|(known, _)| *known == slice);
-        known.map_or(&[], |(_, elsewhere)| &elsewhere.unsealed)
+        known.map_or(&[], |(_, elsewhere)| &elsewhere.in_memory)
     }
 
     /// That also frees the rows of a segment that has been sealed.

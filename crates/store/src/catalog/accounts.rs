@@ -20,6 +20,7 @@ impl Catalog {
         self.edition.advance();
         let filed = self.segments.remove(&number).expect("only the compactor removes segments");
         self.stats.disk_bytes -= filed.usage.size;
+        self.recent_rows.remove(&number);
         self.failed_reads.remove(&number);
         if self.repairs.remove(number) {
             // This calls in the debts of the streams that have stepped over its damage.

@@ -146,3 +146,26 @@ fn a_follower_resumes_anywhere_in_a_compacted_segment_without_reading_it_from_it
         assert_eq!(found.first().map(|it| it.transaction.id()), Some(next.id()));
     }
 }
+
+#[test]
+fn rows_that_are_kept_spare_the_reads_until_they_are_not_wanted_and_outlive_no_repair() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    store.keep_rows_in_memory(10_000);
+    let held = fill(&mut store, START_MS, 2_000, 400);
+    store.tidy().unwrap();
+    let reads_to_find = |store: &Store, held: &[Transaction]| {
+        let before = disk.reads();
+        assert!(held.iter().all(|it| store.contains(it.id()) == Ok(true)));
+        disk.reads() - before
+    };
+    assert!(disk.segments().len() > 4 && reads_to_find(&store, &held) < 10);
+
+    disk.tamper(&disk.segments()[0], |bytes| bytes[0] ^= 1);
+    assert_eq!(store.reader().read_back(&[*held[0].id()]), [false]);
+    store.tidy().unwrap();
+    assert_eq!(store.contains(held[0].id()), Ok(false));
+
+    store.keep_rows_in_memory(500);
+    assert!(reads_to_find(&store, &held[1_500..]) < 10 && reads_to_find(&store, &held[1..=1_000]) >= 1_000);
+}
