@@ -68,6 +68,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md), [one-record-for-each-peer](decisions/one-record-for-each-peer.md), [where-a-node-runs](decisions/where-a-node-runs.md) | When a node may say that it has caught up |
 | [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
 | [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place settles a debt |
+| [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

@@ -859,7 +859,7 @@ Each was read by somebody who had not made it. Only those that were found weaker
 |---|---|
 | Ten tests of the clock are expected to fail, unchanged | They are the cost of the rule (T13, W106, L42). Each has a sibling that passes. One `expected` text matches any seed |
 | The judge of `true_time`, in `ac6e47d3`, `428bf791` and `681fd130` | **Weaker** than its first form. It no longer judges denying, accepting or order once a node has jumped ahead with the peers that are left (T58's cost), and has two more allowances of time |
-| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up. It is back unchanged, as [T90](bugs/open/T90-holder-waits-for-its-copiers.md)'s expected failure |
+| `a_holder_goes_on_denying...` asks only that the holder stays ready | **Weaker.** The old test was not wrong: those 404s were right, and are given up. It is back unchanged, as [T90](bugs/closed/T90-holder-waits-for-its-copiers.md)'s expected failure |
 | `a_liar_keeps_a_node_unverified_only_until...` has one liar of three, not of two | **Weaker** at first. The old form is back unchanged under another name, and passes |
 | `one_of_several_peers_that_stays...`, `a_pause_during_a_visit_is_soon_over` and three set-ups ask for ready, not whole | The old forms asserted denials that the promises forbid. The first is back unchanged, as an expected failure of T68. That expiry ends it is not tested, and the second no longer shows that the pause is the cause |
 | `nor_do_they_begin_to_in_the_middle_of_a_long_heal` | Still an expected failure, now for **fresh** and not for its sketches. It passed for some commits in between |

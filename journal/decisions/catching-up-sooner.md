@@ -1,6 +1,6 @@
 # Where a catch-up's time goes, and what readiness cannot do without
 
-**Status:** current.
+**Status:** superseded by [one-cover](one-cover.md).
 
 ## The problem
 

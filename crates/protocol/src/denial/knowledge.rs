@@ -7,7 +7,13 @@ use crate::{Instant, LinkId, SliceRange};
 
 pub(crate) trait Knowledge {
     /// What the node can say of itself to this peer. What it lacks only of that very peer is left out.
-    fn standing(&self, now: Instant, asker: LinkId) -> Standing;
+    fn standing(&self, asker: LinkId) -> Standing;
+
+    /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
+    fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool;
+
+    /// Whether its clients are refused in this slice, whatever its peers say.
+    fn is_undeniable(&self, now: Instant, slice: Slice) -> bool;
 
     fn role(&self, now: Instant, link: LinkId) -> Role;
 
@@ -23,14 +29,18 @@ pub(crate) struct Standing {
     pub may_lack: bool,
     /// It knows that some other peer than the asker may. Forwarding finds an ID there, but not what is missing from a range.
     pub is_behind: bool,
-    /// The stamps of which there may be more at a node that it cannot ask.
-    pub unsure: Option<SliceRange>,
+    /// The same for only these stamps.
+    pub caveat: Option<SliceRange>,
+    /// The stamps of which there may be more at a peer that is too slow to be asked in time.
+    pub unheard: Option<SliceRange>,
 }
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Role {
     /// It has dialled in, and has never been of use.
     pub is_stranger: bool,
+    /// Nothing shows that it holds more, and many others answer promptly.
+    pub is_optional: bool,
     /// It is bringing transactions that should have come before.
     pub is_delivering: bool,
     /// Its being unsure stops a denial, unless an outbound peer is sure. An outbound one that is not heeded is neutral.
@@ -39,7 +49,10 @@ pub(crate) struct Role {
     pub gives_cause: bool,
     /// The stamps in which it is known to. No ID there is denied without its own "no".
     pub owes: Option<SliceRange>,
+    /// It has not said that it cannot read some of its pool.
+    pub can_read_all: bool,
     /// What it has last said of itself, which stands for the word of a peer that can only be surveyed.
     pub word: Word,
+    pub is_behind: bool,
     pub unsure: Option<SliceRange>,
 }

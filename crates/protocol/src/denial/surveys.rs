@@ -56,7 +56,7 @@ impl Denial {
         let Some(leg) = wave.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Ok(()) };
         let role = node.knowledge.role(now, link);
         // A peer that is catching up may hold any subset. It has said that it is unsure anyway.
-        let is_behind = role.word == Word::Unsure;
+        let is_behind = role.is_behind;
         leg.is_dead_end |= is_behind && parts.contains(&Parts::Refused);
         leg.due_at = Some(now);
         for (slice, part) in slices.into_iter().zip(parts) {

@@ -8,7 +8,7 @@
 //!    that has [used up its allowance](super::peers), if another has replied. An outbound one keeps that while it delivers.
 //! 4. An outbound peer that is sure overrules those that are unsure, or one node's doubt would be everybody's. Without one, it
 //!    takes a "no" from somebody, and no doubt from a peer that is [heeded](Role::is_heeded).
-//! 5. A peer that is known to have more than the node is neither excused nor overruled in those stamps. Nor is an outbound one
+//! 5. A peer that is known to have more than the node is not excused in those stamps. Nor is an outbound one
 //!    overruled that is full, and [cannot forward](super::surveys).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +46,8 @@ pub(super) enum Origin {
     /// The node forwards it, and has passed on these `proofs`. It `is_vouched` for by an outbound peer that it need not ask.
     Peer {
         asker: LinkId,
+        /// Those that have asked since, and are nearer to where the wave began.
+        nearer: BTreeSet<LinkId>,
         is_vouched: bool,
         proofs: BTreeSet<(u16, Proof)>,
     },
@@ -57,6 +59,8 @@ pub(super) struct Leg {
     /// When the peer is to be asked, unless it has been.
     pub due_at: Option<Instant>,
     pub word: Option<Word>,
+    /// That word is its own, and no stand-in for one.
+    has_replied: bool,
     /// The indices of the IDs that its word does not cover.
     pub unsure: BTreeSet<u16>,
     claims: usize,
@@ -74,6 +78,7 @@ impl Leg {
             role,
             due_at: Some(Instant::default()),
             word: None,
+            has_replied: false,
             unsure,
             claims: 0,
             cleared,
@@ -105,6 +110,11 @@ impl Leg {
         self.word.is_some_and(|word| word != Word::Unable)
     }
 
+    /// Whether it does not hold an ID itself, whatever it thinks of others.
+    fn has_said_no(&self, index: u16) -> bool {
+        self.word_on(index).is_some_and(|word| word < Word::Unsure || self.has_replied && self.role.can_read_all)
+    }
+
     fn word_on(&self, index: u16) -> Option<Word> {
         let least = if self.unsure.contains(&index) { Word::Unsure } else { Word::Sure };
         self.word.filter(|_| self.has_spoken()).map(|word| word.clamp(least, Word::Unsure))
@@ -118,6 +128,9 @@ impl Wave {
 
     /// A peer that leaves before its last reply may have held anything.
     pub fn link_down(&mut self, link: LinkId) {
+        if let Origin::Peer { nearer, .. } = &mut self.origin {
+            nearer.remove(&link);
+        }
         self.legs.get_mut(&link).into_iter().filter(|leg| leg.is_open()).for_each(|leg| leg.word = Some(Word::Unsure));
     }
 
@@ -132,7 +145,7 @@ impl Wave {
                 Remark::Unsure => _ = leg.unsure.insert(index),
             }
         }
-        leg.claims += claims.len();
+        (leg.claims, leg.has_replied) = (leg.claims + claims.len(), true);
         let is_excessive =
             matches!(self.origin, Origin::Peer { .. }) && leg.claims > CLAIMS_PER_ID * self.topic.ids().len();
         leg.word = Some(if is_excessive { Word::Unable } else { word });
@@ -167,7 +180,7 @@ impl Wave {
         let counts = leg.is_outbound || leg.role.is_delivering || !leg.role.is_stranger && !is_vouched();
         let is_excused = is_silent && 2 * spoken >= alike().count()
             || is_tiresome && spoken > 0 && !(leg.is_outbound && leg.role.is_delivering);
-        counts && !is_excused && !self.is_vouched()
+        counts && !is_excused && !(leg.role.is_optional && 2 * spoken > alike().count()) && !self.is_vouched()
     }
 
     /// What the replies say of one range, or of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
@@ -190,14 +203,15 @@ impl Wave {
         let key_of = |link| node.links.get(link).map(|peer| peer.link.key);
         let asker = if let Origin::Peer { asker, .. } = self.origin { key_of(asker) } else { None };
         let mut owed = BTreeSet::new();
-        for (link, peer) in node.links.iter().filter(|(_, peer)| Some(peer.link.key) != asker && !self.is_vouched()) {
-            let Some(stamps) = node.knowledge.role(node.context.now, link).owes else { continue };
+        for (link, peer) in node.links.iter().filter(|(_, peer)| Some(peer.link.key) != asker) {
+            let role = node.knowledge.role(node.context.now, link);
+            let Some(stamps) = role.owes.filter(|_| role.gives_cause || asker.is_none()) else { continue };
             let legs = self
                 .legs
                 .iter()
                 .filter(|(other, _)| key_of(**other) == Some(peer.link.key) && peer.features.has(Features::ASK));
             let legs = Vec::from_iter(legs.map(|(_, leg)| leg));
-            let has_said_no = |index| legs.iter().any(|leg| leg.word_on(index).is_some_and(|word| word < Word::Unsure));
+            let has_said_no = |index| legs.iter().any(|leg| leg.has_said_no(index));
             let ids =
                 (0..).zip(self.topic.ids()).filter(|&(index, id)| stamps.contains(id.slice) && !has_said_no(index));
             owed.extend(ids.map(|(index, _)| index));

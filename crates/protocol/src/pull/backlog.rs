@@ -70,11 +70,6 @@ impl Backlog {
         claimed as f64 > TOLERATED + rate && self.admitted_lately.count(now) > TOLERATED + flood_rate
     }
 
-    /// Whether many have just been pulled and admitted.
-    pub fn is_proven(&self, now: Instant) -> bool {
-        self.admitted_lately.count(now) > TOLERATED
-    }
-
     /// Whether more than the flood's few misses is being pulled, or waits to be.
     pub fn is_being_pulled(&self, now: Instant, rate: f64) -> bool {
         self.rate(now) > (rate / 10.0).clamp(2.0, TOLERATED) || self.is_large(now, None, rate)

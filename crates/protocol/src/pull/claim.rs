@@ -49,8 +49,6 @@ pub(crate) struct Claim {
     pub theirs: SliceFingerprint,
     pub made_at: Instant,
     pub renewed_at: Instant,
-    /// When the peer first offered it, if readiness waits for that.
-    pub offered_at: Option<Instant>,
     /// It is not pulled before.
     pub ripe_at: Instant,
     /// For how long it has been kept from being pulled by what other peers owe in its slice.
@@ -131,7 +129,6 @@ impl Claim {
             theirs,
             made_at: now,
             renewed_at: now,
-            offered_at: None,
             ripe_at,
             waited,
             held_up: waited,

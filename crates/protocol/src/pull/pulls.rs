@@ -252,7 +252,7 @@ impl Pulls {
 
     /// Drops the claims that nothing waits for. Comparisons will make them again, if the stream leaves anything.
     pub fn leave_history_to_stream(&mut self) {
-        let is_awaited = |claim: &Claim| claim.is_urgent() || claim.is_known || claim.offered_at.is_some();
+        let is_awaited = |claim: &Claim| claim.is_urgent() || claim.is_known;
         self.sources.values_mut().for_each(|source| source.claims.retain(|_, claim| is_awaited(claim)));
     }
 
@@ -429,15 +429,6 @@ impl Pulls {
             || self.sources.get(&link).is_some_and(|source| {
                 let is_in = |open: &Open| open.claims.binary_search_by_key(&slice, |it| it.0).is_ok();
                 source.claims.contains_key(&slice) || source.open.iter().any(is_in)
-            })
-    }
-
-    /// Whether a peer had claimed something before this slice by that time, which has yet to come.
-    pub fn has_claim_before(&self, link: LinkId, end: Slice, made_by: Instant) -> bool {
-        self.stream.rest_of(link).is_some_and(|(rest, since)| rest.start < end && since <= made_by)
-            || self.sources.get(&link).is_some_and(|source| {
-                let open = source.open.iter().flat_map(|open| &open.claims).map(|(slice, claim)| (slice, claim));
-                source.claims.range(..end).chain(open).any(|(&slice, claim)| slice < end && claim.made_at <= made_by)
             })
     }
 

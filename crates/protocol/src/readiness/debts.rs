@@ -1,35 +1,27 @@
-//! What peers had shown when they left.
+//! What peers had shown when they left: ranges that are [unproven](super::unproven), in which the node denies nothing.
 //!
-//! Its counts keep the node from being whole until it holds as many. Its fingerprints leave their stamps
-//! [unproven](super::unproven). Both end by expiry, or when [the very same peer](super::identity) is back and has been covered:
-//! what it no longer has, it had not synced or has lost, and nobody can deliver that.
+//! A range leaves a debt once it is proven or has expired. A whole debt ends when [the very same peer](super::identity) is back and
+//! has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::Counts;
-use super::absence::TIMEOUT;
 use super::identity::{Identity, PLACE_WORD};
 use super::kept_snapshot::KeptSnapshot;
 use super::outvoted::Lead;
 use super::prover::{Attempts, Turn};
-use super::record::ENTRIES_MAX;
-use super::unproven::{self, Unproven, hull};
-use super::witness::{DOUBT_MAX, Witness};
+use super::unproven::{self, Unproven, hull, join};
+use super::witness::Witness;
 use crate::holdings::Holdings;
+use crate::types::range::touches;
 use crate::wire::Pseudonym;
-use crate::{Address, Instant, NodeKey, Pool, SliceRange};
+use crate::{Address, NodeKey, Pool, SliceRange};
 
-/// Those of outbound peers are kept first, and then those that were borne out.
-const DEBTS_MAX: usize = 64;
+/// So many keep their fingerprints, those of outbound peers first.
+const DETAILED_MAX: usize = 64;
 /// Beyond those, a debtor and one range are kept of so many. That is more than a listener has peers by default.
-const DEBTORS_MAX: usize = 256;
-/// Long enough for a peer to restart, and for the link to be made again.
-pub(super) const RETURN_TIME: Duration = Duration::from_secs(10);
+const DEBTS_MAX: usize = 256;
 /// The debtor of what is not known to be any one peer's. It never comes back.
 const NOBODY: NodeKey = NodeKey([0xff; 32]);
 /// The same if only inbound peers have shown it.
@@ -38,16 +30,16 @@ const STRANGERS: NodeKey = NodeKey([0xfe; 32]);
 /// What one peer has shown, and the node has yet to get. It is kept from one run to the next.
 ///
 /// As text it is one line: the peer's key, its address or `~pseudonym` or `-`, `delivered` or `claimed`,
-/// the slice at which the stamps that it may hold end, and for each count `start:end:count`. Each range that is unproven is `start?end`,
+/// the slice at which the stamps that it may hold end, and for each count `start:end:count`. Each other range is `start?end`,
 /// with `?count?is_sum?salt?salt?hash` if that can still prove it. One that does not count yet has
 /// `ahead:lead:lapse:gain` in place of `claimed`, and one that lapses has `until:slice`. Last come the numbers of the debtor's places.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Debt {
     pub(super) debtor: Identity,
     /// Some of it had begun to come.
     pub(super) is_borne_out: bool,
     pub(super) end: Slice,
-    pub(super) shown: Counts,
+    /// The counts come first.
     pub(super) unproven: Vec<Unproven>,
     /// It is not part of the text.
     pub(super) snapshot: Option<KeptSnapshot>,
@@ -57,31 +49,19 @@ pub struct Debt {
     pub(super) lapses: Option<Slice>,
 }
 
-/// A peer that leaves without saying what it holds may only be restarting. Later it is one that was never heard from.
-#[derive(Clone)]
-struct Unheard {
-    peer: Identity,
-    until: Instant,
-}
-
 #[derive(Clone, Default)]
 pub(super) struct Debts {
-    list: Vec<Debt>,
-    /// Those that are no longer waited for, and only leave stamps unproven. Oldest first.
-    met: Vec<Debt>,
     /// Oldest first.
-    unheard: VecDeque<Unheard>,
-    /// Those that did not fit are waited for whether or not they are back.
-    inbound_unheard_until: Instant,
-    outbound_unheard_until: Instant,
-    /// One that leaves while it waits for a holder may be restarting too. For each doubt, until when that still counts as its word.
-    last_doubts_until: [Instant; DOUBT_MAX as usize + 1],
+    list: Vec<Debt>,
+    /// The stamps of all of them in order, and how many ranges that was made from.
+    stamps: Vec<SliceRange>,
+    indexed: usize,
 }
 
 impl Debt {
     /// Stands in for a list that has been damaged or lost. No stamp from before the node has next caught up is proven.
     pub fn forgotten() -> Self {
-        Self::of_unknown(NOBODY, SliceRange { start: Slice(0), end: SliceRange::END_MAX })
+        Self::of_unknown(NOBODY, SliceRange::ALL)
     }
 
     /// The same for one peer, which settles it by coming back.
@@ -97,27 +77,26 @@ impl Debt {
 
     /// One with nothing in it yet, of a peer that may hold stamps up to `end`.
     pub(super) fn of(witness: &Witness, end: Slice) -> Self {
-        Self { debtor: witness.identity.clone(), end, unproven: Vec::new(), ..Self::forgotten() }
+        Self { debtor: witness.identity.clone(), end, ..Self::default() }
     }
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
-        let (debtor, unproven) = (Identity::new(key, None, None), vec![Unproven::all_of(range)]);
-        let (is_borne_out, shown, snapshot, lead, lapses) = Default::default();
-        Self { debtor, is_borne_out, end: range.end, shown, unproven, snapshot, lead, lapses }
-    }
-
-    /// Whether nothing is left that keeps the node from being whole.
-    pub(super) fn is_empty(&self) -> bool {
-        self.shown.is_empty()
-    }
-
-    pub(super) fn is_certain_in(&self, stamps: SliceRange) -> bool {
-        self.shown.iter().any(|(range, _)| range.within(stamps).width() > 0)
+        Self {
+            debtor: Identity::new(key, None, None),
+            end: range.end,
+            unproven: vec![Unproven::all_of(range)],
+            ..Self::default()
+        }
     }
 
     /// Whether only its debtor can prove anything of it.
     fn is_brief(&self) -> bool {
-        matches!(self.unproven[..], [range] if range.count().is_none())
+        matches!(self.unproven[..], [it] if it == Unproven::all_of(it.range))
+    }
+
+    /// Whether the node surely lacks some of it, unless the debtor lied.
+    fn is_certain(&self) -> bool {
+        self.unproven.first().is_some_and(Unproven::is_count)
     }
 
     pub(super) fn is_of(&self, witness: &Witness) -> bool {
@@ -125,20 +104,38 @@ impl Debt {
     }
 
     /// Anyone may dial in and claim.
-    fn is_believed(&self, is_vouched: bool) -> bool {
+    pub(super) fn is_believed(&self, is_vouched: bool) -> bool {
         self.debtor.dialled.is_some() || self.debtor.key == NOBODY || self.lapses.is_some() || !is_vouched
     }
 
-    fn prove(&mut self, mut is_proven: impl FnMut(&mut Unproven) -> bool) {
-        self.unproven.retain_mut(|it| !is_proven(it));
-    }
-
-    pub(super) fn unproven(&self) -> Option<SliceRange> {
-        hull(self.ranges().map(|it| it.within(SliceRange { start: Slice(0), end: self.end })))
-    }
-
+    /// Its stamps. A peer that has got nothing out from some stamp on may have held more than it had yet shown.
     pub(super) fn ranges(&self) -> impl Iterator<Item = SliceRange> {
-        self.shown.iter().map(|(range, _)| *range).chain(self.unproven.iter().map(|it| it.range))
+        let ranges = self.unproven.iter().map(|it| SliceRange {
+            end: if it.is_count() { self.end } else { it.range.end.min(self.end) },
+            ..it.range
+        });
+        ranges.filter(|it| it.width() > 0)
+    }
+
+    /// Whether a peer's answers cannot settle it, since that cannot read its stamps. A mere caveat may last until expiry, so it
+    /// counts only for what is surely lacking.
+    fn is_unread_by(&self, witness: &Witness) -> bool {
+        let mut parts = self.unproven.iter().filter(|it| it.is_count() || witness.word.has_said_unread());
+        witness.word.unread().is_some_and(|unread| parts.any(|it| it.range.within(unread).width() > 0))
+    }
+
+    /// Returns whether its snapshot was due.
+    fn read_snapshot(&mut self, holdings: &mut Holdings<impl Pool>, turn: &Turn) -> bool {
+        let is_of_use = |it: &&mut KeptSnapshot| it.known.is_none() || self.unproven.iter().any(|it| it.is_in_snapshot);
+        let Some(snapshot) = self.snapshot.as_mut().filter(is_of_use) else { return false };
+        let was_known = snapshot.known.is_some();
+        let Some(covered) = snapshot.read_if_due(turn.now, holdings) else { return false };
+        if snapshot.known.is_some() && !was_known {
+            self.unproven.iter_mut().for_each(|it| it.attempts = Attempts::default());
+        }
+        self.unproven
+            .retain(|it| !(it.is_in_snapshot && covered.iter().any(|range| range.within(it.range) == it.range)));
+        true
     }
 }
 
@@ -146,255 +143,130 @@ impl Debts {
     pub fn new(list: Vec<Debt>) -> Self {
         let mut debts = Self::default();
         list.into_iter().for_each(|debt| debts.add(debt));
+        debts.index();
         debts
     }
 
-    pub fn add(&mut self, debt: Debt) {
-        if debt.is_empty() {
-            return self.add_met(debt);
+    /// If there are too many, the oldest lose their detail, and then their debtors. No stamp is ever dropped.
+    pub fn add(&mut self, mut debt: Debt) {
+        if debt.is_brief() {
+            // Each run and each link leaves its own, so those of one debtor become one.
+            let kind = |it: &Debt| {
+                (it.debtor.key, it.debtor.dialled.clone(), it.debtor.pseudonym, it.lead, it.lapses.is_some())
+            };
+            let twins = Vec::from_iter(self.list.extract_if(.., |it| it.is_brief() && kind(it) == kind(&debt)));
+            debt = Debt { debtor: debt.debtor.clone(), lead: debt.lead, ..merged(NOBODY, twins.iter().chain([&debt])) };
         }
         self.list.push(debt);
-        self.list.sort_by_key(|debt| Reverse((debt.debtor.dialled.is_some(), debt.is_borne_out)));
-        self.list.split_off(self.list.len().min(DEBTS_MAX)).iter().for_each(|debt| self.add_met(debt.abridged()));
+        let detailed = || self.list.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
+        if detailed().count() > DETAILED_MAX
+            && let Some((least, _)) = detailed().min_by_key(|(_, debt)| debt.is_believed(true))
+        {
+            let least = self.list.remove(least);
+            self.add(Debt { debtor: least.debtor.clone(), ..merged(NOBODY, [&least].into_iter()) });
+        }
+        // No peer can settle what this leaves, so those that lapse go first, and then those of inbound peers.
+        let rank = |debt: &Debt| (debt.lapses.is_none(), debt.is_believed(true));
+        let has_two = |least: &_| self.list.iter().filter(|debt| rank(debt) == *least).nth(1).is_some();
+        if self.list.len() > DEBTS_MAX
+            && let Some(least) = self.list.iter().map(rank).filter(has_two).min()
+        {
+            let oldest = Vec::from_iter(self.list.extract_if(.., |debt| rank(debt) == least).take(2));
+            self.list.insert(0, merged(if least.1 { NOBODY } else { STRANGERS }, oldest.iter()));
+        }
     }
 
     /// Puts these in the place of whatever is left of them.
     pub fn restore(&mut self, debts: &[Debt]) {
-        let is_other = |left: &Debt| debts.iter().all(|debt| (&debt.debtor, debt.end) != (&left.debtor, left.end));
-        self.list.retain(is_other);
-        self.met.retain(is_other);
+        self.list.retain(|left| debts.iter().all(|debt| (&debt.debtor, debt.end) != (&left.debtor, left.end)));
         debts.iter().for_each(|debt| self.add(debt.clone()));
     }
 
-    /// Keeps what is unproven of it. If there are too many, the oldest keeps only its debtor, who can still settle it.
-    fn add_met(&mut self, debt: Debt) {
-        match debt.unproven() {
-            Some(range) if debt.is_brief() => self.add_brief(debt, range),
-            Some(_) => self.met.push(debt),
-            None => {}
-        }
-        let detailed = || self.met.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
-        if detailed().count() > DEBTS_MAX
-            && let Some((oldest, _)) = detailed().min_by_key(|(_, debt)| debt.is_believed(true))
-        {
-            let oldest = self.met.remove(oldest);
-            oldest.unproven().into_iter().for_each(|range| self.add_brief(oldest.clone(), range));
-        }
-        if self.met.len() > DEBTORS_MAX {
-            self.join_oldest();
-        }
+    /// Makes what has been added count for denials.
+    pub fn index(&mut self) {
+        (self.stamps, self.indexed) = (self.iter().flat_map(Debt::ranges).collect(), self.size());
+        join(&mut self.stamps);
     }
 
-    /// Each run and each link leaves its own, so those of one debtor become one.
-    fn add_brief(&mut self, debt: Debt, range: SliceRange) {
-        let (Identity { key, dialled, pseudonym, .. }, lead) = (&debt.debtor, debt.lead);
-        let is_twin = |it: &mut Debt| {
-            let debtor = (&it.debtor.key, &it.debtor.dialled, &it.debtor.pseudonym);
-            it.is_brief()
-                && debtor == (key, dialled, pseudonym)
-                && it.lead == lead
-                && it.lapses.is_some() == debt.lapses.is_some()
-        };
-        let twins = Vec::from_iter(self.met.extract_if(.., is_twin));
-        let range = hull(twins.iter().filter_map(Debt::unproven).chain([range])).unwrap_or(range);
-        let lapses = twins.iter().map(|it| it.lapses).fold(debt.lapses, Option::max);
-        self.met.push(Debt { debtor: debt.debtor, lead, lapses, ..Debt::of_unknown(NOBODY, range) });
+    fn size(&self) -> usize {
+        self.iter().map(|it| it.unproven.len()).sum()
     }
 
-    /// No peer can settle what that leaves, so those that lapse go first, and then those of inbound peers.
-    fn join_oldest(&mut self) {
-        let rank = |debt: &Debt| (debt.lapses.is_none(), debt.is_believed(true));
-        let Some(least) = self
-            .met
-            .iter()
-            .map(rank)
-            .filter(|&it| self.met.iter().filter(|debt| rank(debt) == it).nth(1).is_some())
-            .min()
-        else {
-            return;
-        };
-        let oldest = Vec::from_iter(self.met.extract_if(.., |debt| rank(debt) == least).take(2));
-        if let Some(both) = hull(oldest.iter().filter_map(Debt::unproven)) {
-            let lapses = oldest.iter().filter_map(|debt| debt.lapses).max();
-            self.met.insert(0, Debt { lapses, ..Debt::of_unknown(if least.1 { NOBODY } else { STRANGERS }, both) });
+    /// The node has caught up. Its clock may have been wrong at the start, so only now is it known where forgotten debts ended.
+    pub fn end_forgotten_at(&mut self, end: Slice) {
+        self.list.iter_mut().filter(|it| it.end == SliceRange::END_MAX).for_each(|it| it.end = end);
+        self.index();
+    }
+
+    /// This peer holds nothing more than the node. If it only resembles a debtor, it may be that, and have lost what it showed.
+    /// So once the debt `is_stale`, the node waits for it no longer.
+    pub fn settle_with(&mut self, witness: &Witness, is_stale: bool) {
+        let keys = Vec::from_iter(self.iter().filter(|it| it.is_of(witness)).map(|it| it.debtor.key));
+        self.list.retain(|it| !keys.contains(&it.debtor.key) || it.is_unread_by(witness));
+        for debt in self.list.iter_mut().filter(|it| is_stale && witness.identity.resembles(&it.debtor)) {
+            let counts = Vec::from_iter(debt.unproven.extract_if(.., |it| it.is_count()));
+            let is_bare =
+                |count: &&Unproven| count.is_anything() || !debt.ranges().any(|it| it.within(count.range).width() > 0);
+            debt.unproven.extend(hull(counts.iter().filter(is_bare).map(|it| it.range)).map(Unproven::all_of));
         }
     }
 
-    /// The node has caught up, and nothing that was accepted before has a stamp from `end` on.
-    pub fn end_absence(&mut self, end: Slice) {
-        let Self { list, met, .. } = std::mem::take(self);
-        // The clock may have been wrong at the start, so only now is it known where the forgotten ones ended.
-        let bounded = |debt: Debt| if debt.end == SliceRange::END_MAX { Debt { end, ..debt } } else { debt };
-        let list = list.into_iter().map(|debt| Debt { shown: Vec::new(), ..debt });
-        met.into_iter().chain(list).for_each(|debt| self.add_met(bounded(debt)));
-    }
-
-    pub fn add_unheard(&mut self, now: Instant, witness: &Witness) {
-        self.unheard.push_back(Unheard { peer: witness.identity.clone(), until: now + TIMEOUT });
-        if self.unheard.len() > DEBTS_MAX
-            && let Some(Unheard { peer, until }) = self.unheard.pop_front()
-        {
-            *if peer.dialled.is_some() { &mut self.outbound_unheard_until } else { &mut self.inbound_unheard_until } =
-                until;
-        }
-    }
-
-    pub fn add_last_doubt(&mut self, now: Instant, doubt: u8) {
-        self.last_doubts_until[usize::from(doubt)] = now + RETURN_TIME;
-    }
-
-    /// The greatest doubt of the peers that have just left.
-    pub fn last_doubt(&self, now: Instant) -> u8 {
-        self.last_doubts_until.iter().rposition(|&until| now < until).unwrap_or(0) as u8
-    }
-
-    /// Ends those that are met. `covered` are the peers that hold nothing more than the node, which `is_filled` if those
-    /// are all that it waits for.
-    pub fn settle<'a>(
-        &mut self,
-        (holdings, turn): (&mut Holdings<impl Pool>, &mut Turn),
-        covered: impl Iterator<Item = &'a Witness>,
-        is_vouched: bool,
-    ) {
-        for witness in covered {
-            let debtors = self.list.iter().chain(&self.met).filter(|debt| debt.is_of(witness));
-            let keys = Vec::from_iter(debtors.map(|debt| debt.debtor.key));
-            // One that cannot read a file leaves that out of its answers, and only says which stamps it has.
-            let is_left = |debt: &Debt| !keys.contains(&debt.debtor.key) || witness.leaves_out_some_of(debt);
-            self.list.retain(is_left);
-            self.met.retain(is_left);
-            let unheard = self.unheard.iter().filter(|it| witness.identity.may_be(&it.peer));
-            let keys = Vec::from_iter(unheard.map(|it| it.peer.key).chain(keys));
-            self.unheard.retain(|it| !keys.contains(&it.peer.key));
-        }
-        let alive_from = holdings.span().start;
-        for debt in self.iter_mut() {
-            // Once part of a range has expired its count cannot be met, and only a peer that is whole can tell.
-            let mut is_met = |&mut (range, theirs): &mut (SliceRange, u64)| {
-                range.end <= alive_from || range.start < alive_from && is_vouched || holdings.count(range) >= theirs
-            };
-            while debt.shown.pop_if(&mut is_met).is_some() {}
-        }
-        let met = self.list.extract_if(.., |debt| debt.is_empty() || debt.end <= alive_from);
-        Vec::from_iter(met).into_iter().for_each(|debt| self.add_met(debt));
+    /// Drops the ranges that have expired, or of which the node is found to hold all.
+    pub fn prove(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) {
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
-        self.met
-            .iter_mut()
-            .chain(&mut self.list)
-            .for_each(|debt| debt.prove(|it| it.is_met(holdings, &mut turn.budget)));
-        self.read_snapshot(holdings, turn);
-        for debt in self.met.iter_mut().chain(&mut self.list) {
+        self.list.iter_mut().for_each(|debt| debt.unproven.retain_mut(|it| !it.is_met(holdings, &mut turn.budget)));
+        // One snapshot at most, since that may take a tenth of a second.
+        self.list.iter_mut().any(|debt| !turn.may_search || debt.read_snapshot(holdings, turn));
+        for debt in &mut self.list {
             turn.go_by(debt.snapshot.as_ref().and_then(|it| it.known.clone()));
-            debt.prove(|it| it.is_outgrown(holdings, turn));
+            debt.unproven.retain_mut(|it| !it.is_outgrown(holdings, turn));
         }
         turn.go_by(None);
-        self.met.retain(|debt| debt.unproven().is_some_and(|it| it.end > alive_from));
+        self.retain(|debt| debt.ranges().any(|it| it.end > holdings.span().start));
     }
 
-    /// This peer has had the time of a heal to deliver what those owe whom it resembles. It may be they, and have lost that.
-    /// So the node waits for it no longer, and it is only unproven.
-    pub fn stop_waiting(&mut self, peer: &Identity) {
-        let theirs = Vec::from_iter(self.list.extract_if(.., |debt| peer.resembles(&debt.debtor)));
-        theirs.into_iter().for_each(|debt| self.add_met(debt));
-    }
-
-    pub fn forget_lapsed(&mut self, present: Slice) {
-        self.met.retain(|debt| debt.lapses.is_none_or(|at| present < at));
-    }
-
-    /// An outbound peer vouches, and what only inbound ones have left unproven has had its time.
-    pub fn forget_strangers(&mut self) {
-        self.met.retain(|debt| debt.is_believed(true));
-    }
-
-    /// Reads one that is due, and no more, since that may take a tenth of a second.
-    fn read_snapshot(&mut self, holdings: &mut Holdings<impl Pool>, turn: &Turn) {
-        for debt in self.met.iter_mut().chain(&mut self.list).filter(|_| turn.may_search) {
-            let Some(snapshot) = &mut debt.snapshot else { continue };
-            let (was_known, is_of_use) = (
-                snapshot.known.is_some(),
-                debt.unproven.iter().any(|it| it.is_in_snapshot || snapshot.known.is_none()),
-            );
-            if is_of_use && let Some(covered) = snapshot.read_if_due(turn.now, holdings) {
-                if snapshot.known.is_some() && !was_known {
-                    debt.unproven.iter_mut().for_each(|it| it.attempts = Attempts::default());
-                }
-                return debt
-                    .prove(|it| it.is_in_snapshot && covered.iter().any(|range| range.within(it.range) == it.range));
-            }
+    pub fn retain(&mut self, is_kept: impl Fn(&Debt) -> bool) {
+        self.list.retain(is_kept);
+        if self.indexed != self.size() {
+            self.index();
         }
     }
 
-    /// The stamps that are unproven though their debts have been met, and those between. Forgotten ones go up to `end`.
-    pub fn unproven(&self, end: Slice) -> Option<SliceRange> {
-        let bounded = |it: SliceRange| if it.end == SliceRange::END_MAX { SliceRange { end, ..it } } else { it };
-        hull(self.met.iter().filter_map(Debt::unproven).map(bounded))
+    pub fn touch(&self, stamps: SliceRange) -> bool {
+        touches(&self.stamps, stamps)
     }
 
-    /// Whether any, but those of one peer, keeps the node from being whole. Anyone may dial in and claim.
-    pub fn binds(&self, now: Instant, is_vouched: bool, except: Option<NodeKey>) -> bool {
-        let binds =
-            |Debt { debtor, .. }: &Debt| Some(debtor.key) != except && (debtor.dialled.is_some() || !is_vouched);
-        now < self.outbound_unheard_until
-            || now < self.inbound_unheard_until && !is_vouched
-            || self.unheard.iter().any(|it| now < it.until && (it.peer.dialled.is_some() || !is_vouched))
-            || self.list.iter().any(binds)
+    /// Their stamps, and those between.
+    pub fn hull(&self) -> Option<SliceRange> {
+        hull(self.stamps.first().into_iter().chain(self.stamps.last()).copied())
     }
 
-    /// Whether no peer of any kind is missed.
-    pub fn is_empty(&self, now: Instant) -> bool {
-        !self.binds(now, false, None)
+    pub fn iter(&self) -> impl Iterator<Item = &Debt> {
+        self.list.iter()
     }
 
-    /// All peers that are missed, unless it is not known who some are.
-    pub fn debtors(&self, now: Instant) -> Option<impl Iterator<Item = &Identity>> {
-        let are_known = now >= self.outbound_unheard_until.max(self.inbound_unheard_until) && self.last_doubt(now) == 0;
-        let unheard = self.unheard.iter().filter(move |it| now < it.until).map(|it| &it.peer);
-        are_known.then(|| self.list.iter().map(|debt| &debt.debtor).chain(unheard))
+    pub fn into_iter(self) -> impl Iterator<Item = Debt> {
+        self.list.into_iter()
     }
 
-    /// Where the debtors listen, of those that the node had dialled.
-    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
-        self.list
-            .iter()
-            .chain(&self.met)
-            .filter(|debt| debt.lapses.is_none())
-            .filter_map(|debt| debt.debtor.dialled.as_ref())
+    pub fn certain(&self) -> impl Iterator<Item = &Debt> {
+        self.iter().filter(|it| it.is_certain())
     }
 
-    /// All but those of strangers, if an outbound peer vouches.
-    pub fn believed(&self, is_vouched: bool) -> impl Iterator<Item = &Debt> {
-        self.list.iter().chain(&self.met).filter(move |debt| debt.is_believed(is_vouched))
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Debt> {
-        self.list.iter_mut().chain(&mut self.met)
-    }
-
-    pub fn has_any_met(&self) -> bool {
-        !self.met.is_empty()
-    }
-
-    pub fn has_any(&self) -> bool {
-        !self.list.is_empty()
-    }
-
-    pub fn is_any_borne_out(&self) -> bool {
-        self.list.iter().any(|debt| debt.is_borne_out)
-    }
-
-    pub fn is_debtor(&self, witness: &Witness) -> bool {
-        self.list.iter().chain(&self.met).any(|debt| debt.is_of(witness))
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
     }
 
     /// Such a peer is covered, since it is the likeliest to hold what is owed.
     pub fn may_be_debtor(&self, witness: &Witness) -> bool {
-        self.list.iter().chain(&self.met).any(|debt| debt.is_of(witness) || witness.identity.resembles(&debt.debtor))
+        self.iter().any(|debt| debt.is_of(witness) || witness.identity.resembles(&debt.debtor))
     }
+}
 
-    pub fn into_list(self) -> Vec<Debt> {
-        self.list.into_iter().chain(self.met).collect()
-    }
+/// One brief debt for the stamps of all these.
+fn merged<'a>(key: NodeKey, debts: impl Iterator<Item = &'a Debt> + Clone) -> Debt {
+    let stamps = hull(debts.clone().flat_map(Debt::ranges)).unwrap_or(SliceRange::of_slice(Slice(0)));
+    Debt { lapses: debts.filter_map(|it| it.lapses).max(), ..Debt::of_unknown(key, stamps) }
 }
 
 /// A line that is no [`Debt`].
@@ -411,7 +283,6 @@ impl fmt::Display for Debt {
         let kind = self.lapses.map_or(kind.into(), |at| format!("until:{}", at.0));
         let kind = self.lead.map_or(kind, |lead| lead.to_string());
         write!(out, "{key} {name} {kind} {}", self.end.0)?;
-        self.shown.iter().try_for_each(|(range, count)| write!(out, " {}:{}:{count}", range.start.0, range.end.0))?;
         out.write_str(&unproven::words(&self.unproven))?;
         out.write_str(&self.debtor.places_as_text())
     }
@@ -422,11 +293,6 @@ impl FromStr for Debt {
 
     fn from_str(line: &str) -> Result<Self, MalformedDebt> {
         let slice = |word: &str| word.parse().ok().map(Slice).filter(|&slice| slice <= SliceRange::END_MAX);
-        let range = |word: &str| {
-            let mut numbers = word.splitn(3, ':');
-            let range = SliceRange { start: slice(numbers.next()?)?, end: slice(numbers.next()?)? };
-            Some((range, numbers.next()?.parse().ok()?)).filter(|_| range.width() > 0)
-        };
         let mut words = line.split_whitespace();
         let mut read = || {
             // The last release wrote a listener's folder after an `@`.
@@ -438,30 +304,20 @@ impl FromStr for Debt {
             };
             let (kind, end) = (words.next()?, slice(words.next()?)?);
             let (is_borne_out, lead) = (kind == "delivered", Lead::parse(kind));
-            let (mut places, mut shown, mut unproven, mut older) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            let (mut places, mut unproven, mut older) = (Vec::new(), Vec::new(), Vec::new());
             for word in words.by_ref() {
                 match word.chars().find(|it| !it.is_ascii_digit())? {
                     '/' if word.starts_with(PLACE_WORD) => places.push(word),
-                    ':' => shown.push(range(word)?),
-                    '?' => unproven.push(Unproven::parse(word)?),
+                    ':' | '?' => unproven.push(Unproven::parse(word)?),
                     _ => older.push(stamps_of_older(word)?),
                 }
             }
-            shown.truncate(ENTRIES_MAX);
-            older.retain(|&range| unproven.iter().all(|it| it.range.within(range).width() == 0));
+            older.retain(|&range| unproven.iter().all(|it| it.is_count() || it.range.within(range).width() == 0));
             unproven.extend(hull(older).map(Unproven::all_of));
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.recall_places(&places);
-            Some(Self {
-                debtor,
-                is_borne_out,
-                end,
-                shown,
-                unproven,
-                snapshot: None,
-                lead,
-                lapses: kind.strip_prefix("until:").and_then(slice),
-            })
+            let lapses = kind.strip_prefix("until:").and_then(slice);
+            Some(Self { debtor, is_borne_out, end, unproven, snapshot: None, lead, lapses })
         };
         read().ok_or(MalformedDebt)
     }
@@ -492,8 +348,8 @@ mod tests {
         for (name, is_believed) in [("-", false), ("192.0.2.1:7400", true)] {
             let debt = |at: u64| format!("{at:064x} {name} claimed 9000 {at}?{}", at + 1).parse().unwrap();
             let debts = Debts::new((0..2000).map(debt).collect());
-            assert_eq!(debts.unproven(Slice(9000)), Some(SliceRange { start: Slice(0), end: Slice(2000) }));
-            assert!(debts.met.len() <= DEBTORS_MAX && debts.met.iter().all(|it| it.is_believed(true) == is_believed));
+            assert_eq!(debts.hull(), Some(SliceRange { start: Slice(0), end: Slice(2000) }));
+            assert!(debts.list.len() <= DEBTS_MAX && debts.list.iter().all(|it| it.is_believed(true) == is_believed));
         }
     }
 
@@ -502,21 +358,21 @@ mod tests {
     fn each_of_a_listeners_peers_can_settle_its_own_after_any_number_of_runs() {
         let debt = |at: u64| format!("{:064x} - claimed 9000 {at}?{}?5?1?1?2?9", at % 150, at + 1).parse().unwrap();
         let debts = Debts::new((0..3000).map(debt).collect());
-        assert_eq!(debts.met.iter().filter(|it| !it.is_brief()).count(), DEBTS_MAX);
+        assert_eq!(debts.list.iter().filter(|it| !it.is_brief()).count(), DETAILED_MAX);
         for at in 0..150 {
-            let own = debts.met.iter().filter(|it| it.debtor.key.to_string() == format!("{at:064x}"));
+            let own = debts.list.iter().filter(|it| it.debtor.key.to_string() == format!("{at:064x}"));
             let stamps = SliceRange { start: Slice(at), end: Slice(2851 + at) };
-            assert_eq!(hull(own.filter_map(Debt::unproven)), Some(stamps));
+            assert_eq!(hull(own.flat_map(Debt::ranges)), Some(stamps));
         }
-        assert!(debts.met.iter().all(|it| it.debtor.key != STRANGERS));
+        assert!(debts.list.iter().all(|it| it.debtor.key != STRANGERS));
     }
 
     #[test]
     fn nor_what_is_owed() {
         let debt =
             |at: u8| format!("{} 192.0.2.1:7400 claimed 900 {at}:{}:5", NodeKey([at; 32]), at + 1).parse().unwrap();
-        let debts = Debts::new((0..=DEBTS_MAX as u8).map(debt).collect());
-        assert!(debts.unproven(Slice(900)).is_some_and(|it| it.contains(Slice(DEBTS_MAX as u64))));
+        let debts = Debts::new((0..=DETAILED_MAX as u8).map(debt).collect());
+        assert!(debts.hull().is_some_and(|it| it.contains(Slice(DETAILED_MAX as u64))));
     }
 
     #[test]
@@ -531,8 +387,44 @@ mod tests {
         for _ in 0..2 {
             let mut turn = prover.turn(at(0), true);
             turn.budget = 10_000;
-            debts.settle((&mut holdings, &mut turn), std::iter::empty(), true);
+            debts.prove(&mut holdings, &mut turn);
         }
-        assert_eq!(debts.unproven(last.end), Some(first));
+        assert_eq!(debts.hull(), Some(first));
+    }
+
+    #[test]
+    fn a_debt_is_read_as_it_was_written_and_nothing_else_passes_for_one() {
+        let key = NodeKey([7; 32]);
+        for rest in [
+            "192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615",
+            "- claimed 900 1:2:3",
+            "- until:700 900 16?32",
+            "- claimed 900 16?32 32?48?3?0?5?6?7 48?49?3?1?5?6?7",
+            "~000102030405060708090a0b0c0d0e0f claimed 900 16:32:3",
+        ] {
+            let line = format!("{key} {rest}");
+            assert_eq!(line.parse::<Debt>().unwrap().to_string(), line);
+        }
+        for (older, now) in
+            [("1:2:3 4/5/6/7", "1:2:3 4?5"), ("16=32=3 32=48=1=5=6=7", "16?48"), ("4/5/6/7 0=9=3 0?16", "0?16")]
+        {
+            let debt: Debt = format!("{key} - claimed 900 {older}").parse().unwrap();
+            assert_eq!(debt.to_string(), format!("{key} - claimed 900 {now}"));
+        }
+        let debt: Debt = format!("{key} 192.0.2.1:7400@1f@800@0 claimed 900 1:2:3").parse().unwrap();
+        assert_eq!(debt.to_string(), format!("{key} 192.0.2.1:7400 claimed 900 1:2:3"));
+        for rest in [
+            "",
+            "- claimed",
+            "- claimed 900 2:1:3",
+            "- claimed 900 1:2",
+            "- claimed 900 4/5/6",
+            "- claimed 900 16?32?3",
+            "- claimed 900 16=32=3=4",
+            "~00 claimed 900 1:2:3",
+            "- claimed 18446744073709551615 1:2:3",
+        ] {
+            assert_eq!(format!("{key} {rest}").parse::<Debt>(), Err(MalformedDebt));
+        }
     }
 }

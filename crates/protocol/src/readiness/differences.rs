@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::absence::TIMEOUT;
+use super::TIMEOUT;
 use super::kept_snapshot::KeptSnapshot;
 use super::record::OVERDUE;
 use super::unproven::{Unproven, hull};
@@ -116,6 +116,11 @@ impl Differences {
     pub fn stamps(&self, least: Weight) -> Option<SliceRange> {
         let mut left = self.parts.values().filter(|it| it.weight(self.firm_until) >= least).map(|it| it.left);
         hull(left.next().into_iter().chain(left.next_back()))
+    }
+
+    /// Where the peer's stamps end. That is the `latest` that can have been accepted, unless it has shown some beyond.
+    pub fn end(&self, latest: Slice) -> Slice {
+        self.parts.range(latest..).next_back().map_or(latest, |(_, it)| it.left.end)
     }
 
     pub fn contains(&self, slice: Slice) -> bool {

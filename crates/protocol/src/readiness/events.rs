@@ -1,23 +1,20 @@
-//! All that readiness is told of comparisons and pulls, in plain values. It knows nothing of how they are made.
+//! All that readiness is told of comparisons and deliveries, in plain values. It knows nothing of how they are made.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::absence::Look;
-
-use super::record::holds_sample;
+use super::deliveries::is_old;
 use super::unproven::Unproven;
-use super::witness::Witness;
-use super::{LEASE, LEASE_MAX, Readiness};
+use super::{LEASE, Readiness};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::wire::{Fingerprint, Query, SliceFingerprint};
-use crate::{Instant, LinkId, Pool, SliceRange};
+use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
 /// A peer that has so many more in one range has a backlog, and not a few misses or transactions in flight.
 const BACKLOG_FROM: u64 = 16;
-/// Each costs the reading of a slice, at most once.
-const AWAITED_MAX: usize = 64;
+/// A long path's lease is two round trips longer, up to this long from when the answer left. So a cut is noticed within 3 s.
+const LEASE_MAX: Duration = Duration::from_millis(2700);
 
 /// The fingerprints in an answer or an offer of which the node may not hold all.
 #[derive(Default)]
@@ -25,6 +22,10 @@ pub(crate) struct Shown<'a> {
     pub ranges: &'a [(Query, Fingerprint)],
     /// In order. They may be the flood's own.
     pub slices: &'a [(Slice, SliceFingerprint)],
+    /// Those of them whose count or sample shows that the node lacks something.
+    pub sure: &'a [Slice],
+    /// When the question was sent, if there was one.
+    pub asked_at: Option<Instant>,
     /// They are the first answer of a comparison. Later ones only add detail.
     pub is_echo: bool,
 }
@@ -38,14 +39,19 @@ pub(crate) struct Waits {
 }
 
 impl Readiness {
+    // Comparisons.
+
     /// A peer has been asked what it holds. A ping is no such question.
     pub fn asked(&mut self, now: Instant, link: LinkId) {
-        self.with(link, |it| it.record.asked(now));
+        self.with(link, |it| {
+            it.record.asked(now);
+            it.cover.was_asked = true;
+        });
     }
 
-    /// A comparison that was [due](Self::due) has begun. Returns whether to follow all that is open, which a liar can make costly.
-    pub fn probed(&mut self, now: Instant, link: LinkId) -> bool {
-        self.witnesses.get_mut(&link).is_some_and(|it| it.probed(now))
+    /// A comparison that was [due](Self::due) has begun.
+    pub fn probed(&mut self, now: Instant, link: LinkId) {
+        self.with(link, |it| it.cover.probed(now));
     }
 
     /// A peer has answered any question of a comparison, or a ping, that was sent then.
@@ -58,9 +64,10 @@ impl Readiness {
         }
     }
 
-    /// An echo has waited so long, at either end.
+    /// An echo has waited so long, at either end. An inbound peer is not probed otherwise, so nothing would show that its
+    /// queue has gone.
     pub fn queued(&mut self, link: LinkId, queued: Duration) {
-        self.with(link, |it| it.queued(queued));
+        self.witnesses.get_mut(&link).filter(|it| it.is_outbound).into_iter().for_each(|it| it.cover.queued(queued));
     }
 
     /// A peer has answered a probe that was no ping. That says nothing of its present if the node's clock is a lifetime
@@ -69,10 +76,15 @@ impl Readiness {
         let is_far = |peer: &Peer| peer.clock_ms.is_some_and(|time_ms| !span.contains(Slice::containing(time_ms)));
         let are_most_far = || 2 * links.trusted().filter(|(_, peer)| is_far(peer)).count() > links.trusted().count();
         if links.get(link).is_some_and(is_far) && are_most_far() {
-            self.with(link, |it| it.record.is_out_of_reach());
+            self.with(link, |it| it.record.is_mute = true);
         } else if !was_refused {
             self.with(link, |it| it.record.answered());
         }
+    }
+
+    /// A peer has refused part of a comparison, or is about to be replaced for its silence, so it may hold anything.
+    pub fn refused(&mut self, link: LinkId) {
+        self.with(link, |it| it.record.would_not_say = true);
     }
 
     /// The node has admitted all that a peer held in these ranges when it answered. The question, or the comparison that it is
@@ -90,86 +102,96 @@ impl Readiness {
         live: SliceRange,
         shown: &Shown,
     ) {
-        let span = holdings.span();
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        let mut more = Vec::new();
+        let (span, is_owed_all) = (holdings.span(), self.witnesses.get(&link).is_some_and(|it| self.is_awaited(it)));
+        let Some(it) = self.witnesses.get_mut(&link) else { return };
         for &(query, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {
             let surplus = theirs.count.saturating_sub(holdings.count(query.range));
-            witness.differences.note(
-                now,
-                Unproven::of(witness.salt, query, theirs),
-                shown.is_echo,
-                surplus > BACKLOG_FROM,
-            );
+            it.differences.note(now, Unproven::of(it.salt, query, theirs), shown.is_echo, surplus > BACKLOG_FROM);
             // On a new link that is a backlog, where later it may be what the flood has missed.
-            if surplus > BACKLOG_FROM && !witness.record.has_compared {
-                witness.delay.note(now);
+            if surplus > BACKLOG_FROM && !it.record.has_answered {
+                it.record.note_slow(now);
             }
             if surplus > 0 && query.range.within(live) != query.range {
-                witness.record.shown(now, (query.range, theirs.count), false);
-                more.push(query.range);
+                it.record.shown(now, (query.range, theirs.count), false);
             }
         }
         let slices = || shown.slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0);
-        witness
-            .record
+        it.record
             .in_flight(&Vec::from_iter(slices().filter(|it| it.1.is_in_flight).map(|it| SliceRange::of_slice(it.0))));
-        for &(slice, theirs) in slices() {
-            let has_more = theirs.whole.count > holdings.pool.count(slice);
+        for &(slice, SliceFingerprint { whole, is_in_flight, .. }) in slices() {
+            let (theirs, ours) = (Unproven::of_slice(it.salt, slice, whole), holdings.pool.count(slice));
+            let is_sure = whole.count > ours || shown.sure.binary_search(&slice).is_ok();
             if !live.contains(slice) {
-                witness.claimed(now, (slice, theirs), has_more, shown.is_echo);
-                more.extend(has_more.then(|| SliceRange::of_slice(slice)));
-            } else if has_more && witness.may_hold_more() || witness.differences.contains(slice) {
-                // The rest is still on its way, and may not even be on the peer's disk.
-                witness.differences.note(
-                    now,
-                    Unproven::of_slice(witness.salt, slice, theirs.whole),
-                    shown.is_echo,
-                    false,
-                );
+                it.differences.note(now, theirs, shown.is_echo, is_sure || is_in_flight && it.word.heard.doubt == 0);
+                if is_sure {
+                    it.record.shown(now, (theirs.range, whole.count.max(ours + 1)), is_in_flight);
+                }
+            } else if whole.count > ours && is_owed_all || it.differences.contains(slice) {
+                // Otherwise it is still on its way, and may not even be on the peer's disk.
+                it.differences.note(now, theirs, shown.is_echo, false);
+            }
+            // Pulls will cover a backlog. They do not go for the flood's slices, nor for what is in flight.
+            let is_left_to_flood = is_in_flight || live.contains(slice) || shown.sure.len() as u64 <= BACKLOG_FROM;
+            if let Some(asked_at) =
+                shown.asked_at.filter(|_| whole.count > ours && is_left_to_flood && it.cover.is_open(slice))
+            {
+                it.cover.await_slice(asked_at, theirs);
             }
         }
-        self.look_ahead(now, link, &more);
         self.record_new_debt(now, link);
     }
 
-    /// A peer had more in these slices when it answered a question that was sent then. If just that arrives, in whichever way, it
-    /// covers them. No later answer would while they keep gaining.
-    pub fn will_cover(
-        &mut self,
-        link: LinkId,
-        asked_at: Instant,
-        slices: impl Iterator<Item = (Slice, SliceFingerprint)>,
-    ) {
+    // Deliveries.
+
+    /// So many that were pulled from a peer have been admitted. Orphans are free to forge, so nothing less bears out its claims.
+    pub fn pulled(&mut self, now: Instant, link: LinkId, (slice, count): (Slice, usize)) {
+        if let Some(it) = self.witnesses.get_mut(&link).filter(|_| is_old(slice, self.present)) {
+            it.deliveries.pulled(now, count);
+        }
+        self.note_delivery(now, link, slice);
+    }
+
+    /// A peer has brought something by the flood, as one without room does with its own clients' backlog.
+    /// It `is_late` if its slice is not the flood's.
+    pub fn flooded(&mut self, now: Instant, link: LinkId, slice: Slice, is_late: bool) {
+        self.note_delivery(now, link, slice);
+        let Some(it) = self.witnesses.get_mut(&link).filter(|_| is_late) else { return };
+        if it.record.do_submissions_queue {
+            it.deliveries.supplied(now, 1);
+        }
+        // That counts too on any other link on which it refuses to say what it holds.
+        if is_old(slice, self.present) && it.deliveries.flooded(now) {
+            let key = it.identity.key;
+            let twins = self.witnesses.values_mut().filter(|it| it.record.is_mute && it.identity.key == key);
+            twins.for_each(|it| _ = it.deliveries.flooded(now));
+        }
+        self.note_progress(now, slice, link, false);
+    }
+
+    /// A peer has sent an orphan. That counts for an inbound one only if the node has no other.
+    pub fn orphaned(&mut self, now: Instant, link: LinkId, slice: Slice) {
+        let Some(it) = self.witnesses.get_mut(&link) else { return };
+        it.differences.delivered(now, slice);
+        if !self.has_outbound && is_old(slice, self.present) {
+            it.deliveries.flooded(now);
+        }
+    }
+
+    fn note_delivery(&mut self, now: Instant, link: LinkId, slice: Slice) {
         self.with(link, |it| {
-            let mut open = Vec::from_iter(slices.filter(|&(slice, _)| it.is_open(slice)));
-            // Pulls will cover a backlog. They do not go for the flood's slices, nor for what is in flight.
-            if open.len() > BACKLOG_FROM as usize {
-                open.retain(|(_, theirs)| theirs.is_in_flight);
-            }
-            open.retain(|(slice, _)| it.awaited.iter().all(|other| other.1 != *slice));
-            open.truncate(AWAITED_MAX - it.awaited.len());
-            it.awaited.extend(open.into_iter().map(|(slice, theirs)| (asked_at, slice, theirs.whole)));
+            it.is_known = true;
+            it.differences.delivered(now, slice);
         });
     }
 
-    /// A peer has refused part of a comparison, or is about to be replaced for its silence, so it may hold anything.
-    pub fn refused(&mut self, link: LinkId) {
-        self.with(link, |it| it.would_not_say = true);
-    }
-
-    /// A comparison of all stamps has ended, and no part of it was refused.
-    pub fn compared(&mut self, link: LinkId, look: Look, was_due: bool) {
-        self.with(link, |it| {
-            it.record.compared(look.began_at, look.ended_at);
-            it.would_not_say = false;
-            it.last_look = if was_due { look } else { it.last_look };
-        });
+    /// The pool has admitted something at this position.
+    pub fn admitted(&mut self, position: u64, is_pulled: bool) {
+        self.prover.pulled.note(position, is_pulled);
     }
 
     /// Something that was pulled has not been admitted, so that pull covers nothing.
     pub fn spoil_pull(&mut self, link: LinkId) {
-        self.with(link, |it| it.is_pull_spoilt = true);
+        self.with(link, |it| it.cover.is_pull_spoilt = true);
     }
 
     /// A peer's oldest open pull has ended. It has sent all that it held at that time in these slices, each with what it had claimed.
@@ -181,7 +203,7 @@ impl Readiness {
         done: impl Iterator<Item = (Slice, SliceFingerprint)>,
     ) {
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        if !std::mem::take(&mut witness.is_pull_spoilt) {
+        if !std::mem::take(&mut witness.cover.is_pull_spoilt) {
             // A peer that claimed more than it has sent has lost it, cannot read it, or was lying. The next comparison tells which.
             let met = done.filter(|&(slice, claimed)| {
                 holdings.pool.count(slice) >= claimed.whole.count
@@ -195,38 +217,47 @@ impl Readiness {
     /// A peer has left a claim unmet. It may have said that it had sent all. So does one whose reads fail, but that doubts.
     pub fn fell_short(&mut self, now: Instant, link: LinkId, has_said_done: bool) {
         self.with(link, |it| {
-            it.fell_short(now);
-            if has_said_done && !it.is_doubting() {
-                it.lag.lied(now);
+            it.cover.fell_short_at = Some(now);
+            if has_said_done && !it.word.heard.is_doubting() {
+                it.deliveries.lied(now);
             }
         });
     }
 
     /// A peer has announced submissions with these stamps, the first at this time, and they have not come.
     pub fn announced(&mut self, (link, peer): (LinkId, &Peer), submissions: Option<(SliceRange, Instant)>) {
-        self.with(link, |it| it.delay.note_submissions(peer, submissions));
+        self.with(link, |it| it.record.announced(peer, submissions));
     }
+
+    /// Must come before each tick.
+    pub fn waiting(&mut self, now: Instant, (link, peer): (LinkId, &Peer), waits: &Waits) {
+        let lifetime = self.lifetime;
+        self.with(link, |it| it.record.waiting(now, peer, waits, lifetime));
+    }
+
+    // The end of a link.
 
     /// A peer has said that it is stopping.
     pub fn leaving(&mut self, link: LinkId) {
         self.with(link, |it| it.is_leaving = true);
     }
 
-    /// Must come before each tick.
-    pub fn waiting(&mut self, now: Instant, (link, peer): (LinkId, &Peer), waits: &Waits) {
+    /// It has seen that the node holds all that it does. That covers it.
+    pub fn handed_over(&mut self, now: Instant, link: LinkId) {
         self.with(link, |it| {
-            it.is_silent = now - peer.read_at > LEASE;
-            it.record.heard(peer.link.heard_at, peer.round_trip().least());
-            it.delay.review(now, peer, waits, |time| it.record.is_settled_until(time));
+            it.close(now, now, vec![SliceRange::ALL]);
+            it.has_handed_over = true;
         });
     }
+}
 
-    /// A peer has told the time, which may be [too far ahead](super::outvoted).
-    pub fn note_if_outvoted(&mut self, link: LinkId, is_outvoted: bool) {
-        self.with(link, |it| it.is_outvoted = is_outvoted);
-    }
-
-    pub(super) fn with(&mut self, link: LinkId, change: impl FnOnce(&mut Witness)) {
-        self.witnesses.entry(link).and_modify(change);
-    }
+/// Whether the node has admitted the sample in a peer's fingerprint of a slice.
+fn holds_sample(holdings: &mut Holdings<impl Pool>, salt: &Salt, slice: Slice, sample: u16) -> bool {
+    // In a stuffed slice, most hashes of 16 bits would be found by chance.
+    let mut is_held = holdings.is_stuffed(slice);
+    let is_read =
+        is_held || holdings.for_each_key(slice, |key| is_held = is_held || salt.hash(key) as u16 == sample).is_ok();
+    // No peer has asked for that.
+    holdings.take_work();
+    is_read && is_held
 }

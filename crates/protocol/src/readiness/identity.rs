@@ -12,8 +12,9 @@
 use sha2::{Digest, Sha256};
 use std::net::IpAddr;
 
+use super::Readiness;
 use crate::wire::{Place, Pseudonym};
-use crate::{Address, NodeKey};
+use crate::{Address, LinkId, NodeKey};
 
 /// How a number of a place begins in a debt.
 pub(super) const PLACE_WORD: &str = "0/0/";
@@ -91,6 +92,21 @@ impl Identity {
         };
         let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
         (self.place_dialled, self.place_dialling) = (place(0), place(3));
+    }
+}
+
+impl Readiness {
+    /// A peer has said where it runs. Only the first counts that a link brings.
+    pub(super) fn peer_place(&mut self, link: LinkId, place: Place) {
+        let Some((key, is_outbound)) = self.witnesses.get(&link).map(|it| (it.identity.key, it.is_outbound)) else {
+            return;
+        };
+        for (_, it) in
+            self.witnesses.iter_mut().filter(|(at, it)| **at == link || is_outbound && it.identity.key == key)
+        {
+            let Identity { place_dialled, place_dialling, .. } = &mut it.identity;
+            if is_outbound { place_dialled } else { place_dialling }.get_or_insert(place);
+        }
     }
 }
 

@@ -46,12 +46,14 @@ impl Readiness {
     ///
     /// A peer that is catching up has a pool that changes everywhere.
     pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice) -> Option<Slice> {
-        let witness = self
-            .witnesses
-            .get_mut(&link)
-            .filter(|it| it.identity.dialled.is_some() && !it.is_doubting() && !it.owes_snapshot)?;
-        let may_differ = !witness.record.has_compared || witness.differences.stamps(Weight::Any).is_some();
-        witness.owes_snapshot = may_differ && (!witness.is_covered() || self.absence.is_some() && !self.is_fit);
+        let witness = self.witnesses.get_mut(&link).filter(|it| {
+            (it.is_trusted || it.identity.dialled.is_some()) && !it.word.heard.is_doubting() && !it.owes_snapshot
+        })?;
+        let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
+        witness.owes_snapshot = may_differ
+            && (witness.is_ahead()
+                || witness.cover.is_wanted() && witness.paused_at.is_none()
+                || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
 

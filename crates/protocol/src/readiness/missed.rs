@@ -9,7 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::absence::TIMEOUT;
+use super::TIMEOUT;
 use super::identity::Identity;
 use super::witness::Witness;
 use crate::Instant;
@@ -83,7 +83,7 @@ impl Missed {
         // Those that seem linked after a pause may have given up at its start.
         let longest =
             longest.max((now < self.pause.1).then_some(self.pause.0)).max(has_foreign.then_some(Duration::MAX));
-        let all = linked.filter(|it| !it.is_outbound()).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
+        let all = linked.filter(|it| !it.is_outbound).map(|it| &it.identity).chain(gone.map(|it| &it.peer));
         let mut all = Vec::from_iter(all.take(GONE_MAX + 1).map(|it| Identity::new(it.key, None, it.pseudonym)));
         let has_others = self.unknown.is_some() || has_foreign || all.len() > GONE_MAX;
         // They would all be waited for as long anyway, and the list would keep changing.
@@ -95,7 +95,7 @@ impl Missed {
     /// A link has ended, and its dialler will try again. The peer `is_awaited` if a lapse has yet to be made up with it.
     pub fn add(&mut self, now: Instant, witness: &Witness, is_awaited: bool) {
         let gone_for = if now < self.pause.1 { self.pause.0 } else { Duration::ZERO };
-        let is_outbound = witness.is_outbound();
+        let is_outbound = witness.is_outbound;
         // An outbound one is dialled as a lost peer, almost without pause. A pin is not.
         let time_to_link = if is_outbound && !witness.is_pinned { time_to_redial } else { time_to_be_dialled };
         let mut wait = Wait { is_outbound, time_to_link, gone_for: (gone_for, now), until: now };
@@ -129,8 +129,7 @@ impl Missed {
 
     /// Forgets those that are back, and returns whether this peer is one.
     pub fn is_back(&mut self, witness: &Witness) -> bool {
-        let is_it =
-            |it: &mut Gone| witness.identity.may_be(&it.peer) && (witness.is_outbound() || !it.wait.is_outbound);
+        let is_it = |it: &mut Gone| witness.identity.may_be(&it.peer) && (witness.is_outbound || !it.wait.is_outbound);
         self.gone.extract_if(.., is_it).count() > 0
     }
 

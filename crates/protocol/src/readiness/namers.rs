@@ -42,7 +42,13 @@ impl Readiness {
                 return now - *away_at < REVIEW_INTERVAL;
             }
             let mut returned = self.witnesses.values().filter(|it| it.identity.is(identity));
-            if !returned.any(|it| it.doubt == 0 && !it.is_silent && it.is_covered() && !self.debts.is_debtor(it)) {
+            if !returned.any(|it| {
+                it.word.heard.doubt == 0
+                    && !it.record.is_silent
+                    && !it.is_ahead()
+                    && !it.cover.is_wanted()
+                    && !self.debts.iter().any(|debt| debt.is_of(it))
+            }) {
                 *away_at = now;
             } else if now - *away_at >= LOST_AFTER {
                 named.write_off(now, *link);

@@ -43,6 +43,11 @@ impl Outvoted {
 }
 
 impl Readiness {
+    /// A peer has told the time, which may be too far ahead.
+    pub fn note_if_outvoted(&mut self, link: LinkId, is_outvoted: bool) {
+        self.with(link, |it| it.is_outvoted = is_outvoted);
+    }
+
     /// A peer's clock is further ahead than clocks may differ.
     pub fn note_lead(&mut self, link: LinkId, lead: Lead) {
         let Some(witness) = self.witnesses.get(&link).filter(|it| self.is_believed(it)) else { return };

@@ -1,65 +1,182 @@
-//! What a peer leaves [unproven](super::unproven) while it is linked, and what it would leave as a [debt](super::debts).
+//! What a peer leaves as a [debt](super::debts), and the list of those that is kept for the next run.
+//!
+//! A crash ends every link at once. So that list also has what each linked peer would owe if it left now.
 
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::absence::TIMEOUT;
 use super::differences::Weight;
+use super::prover::Prover;
 use super::record::OVERDUE;
-use super::unproven::{Unproven, hull};
+use super::unproven::Unproven;
 use super::witness::Witness;
-use super::{Debt, Readiness};
-use crate::{Address, Instant, LinkId, SliceRange};
+use super::{Debt, Lapse, Readiness, TIMEOUT};
+use crate::holdings::Holdings;
+use crate::types::range::FLOOD_TIME;
+use crate::{Address, Instant, LinkId, Pool, SliceRange};
 
 /// How often the debts are listed for the next run while there are any.
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
-/// A debt keeps so many counts. They only say when the node is whole again, and the fingerprints say what it may deny.
+/// A debt keeps so many counts. They only say whether something is surely lacking, and the fingerprints say what may be.
 const COUNTS_MAX: usize = 64;
 
+#[derive(Default)]
+pub(super) struct Ledger {
+    saved: Arc<[Debt]>,
+    due_at: Instant,
+    has_new_debtor: bool,
+    /// Those of the last run as they were, for as long as the clock by which they expire may be ahead.
+    recalled: Vec<Debt>,
+    /// When a peer last left a debt.
+    added_at: Instant,
+}
+
+impl Ledger {
+    pub fn new(recalled: Vec<Debt>) -> Self {
+        Self { saved: recalled.as_slice().into(), recalled, ..Self::default() }
+    }
+}
+
 impl Readiness {
-    /// What would be owed if all peers left now.
-    pub(super) fn debts(&self, now: Instant) -> Vec<Debt> {
-        let mut debts = self.debts.clone();
-        debts.restore(&self.recalled);
-        self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
-        debts.iter_mut().for_each(|debt| debt.snapshot = None);
-        debts.into_list().into_iter().chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect()
+    /// What a peer would owe if it left now: for good, and for as long as a heal may take.
+    fn debts_of(&self, now: Instant, it: &Witness) -> Vec<Debt> {
+        let Witness { record, deliveries, differences, .. } = it;
+        let is_decisive = !it.is_minority || self.has_lapsed() && it.is_trusted;
+        let is_certain =
+            self.is_open(it) || self.is_believed(it) && (it.is_ahead() || is_decisive && record.has_count_from(now));
+        let owes_all = is_certain || self.has_more(now, it);
+        // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
+        let least =
+            if owes_all { Some(Weight::Any) } else { self.least_weight(now, it).filter(|_| record.is_unheard()) };
+        let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
+        let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
+
+        let stamps = SliceRange { start: Slice(0), end: differences.end(self.latest_stamp()) };
+        let lasts = if it.is_leaving && record.slow_since().is_none() && !record.is_mute { OVERDUE } else { TIMEOUT };
+        let lapses = Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS));
+        let is_borne_out = deliveries.is_delivering(now) || self.absence.as_ref().is_some_and(|it| it.has_fetched);
+        let mut lasting = Debt { is_borne_out, ..Debt::of(it, stamps.end) };
+        let mut lapsing = Debt { lapses, ..Debt::of(it, stamps.end) };
+        if is_certain || it.is_lost && it.is_trusted && least == Weight::Any {
+            lasting.unproven.extend(record.counts().take(COUNTS_MAX));
+        }
+        for (weight, theirs) in differences.unproven().filter(|&(weight, _)| weight >= least) {
+            let is_lasting = (owes_all || weight > Weight::Any) && (self.is_believed(it) || self.absence.is_some());
+            if is_lasting { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
+        }
+        // It announces a burst only a little ahead, so the rest may reach the present.
+        let burst = record.submissions.map(|it| SliceRange { end: it.end.max(self.present), ..it });
+        lasting.unproven.extend(burst.filter(|_| least == Weight::Any).map(Unproven::all_of));
+        // One that has not said what it holds may only be restarting. Unless it was sending a backlog, it is later one that was
+        // never heard from.
+        if self.is_open(it) && record.would_not_say
+            || it.is_ahead() && (record.is_mute || record.is_stalled) && !it.is_stranger
+        {
+            let was_sending = self.is_believed(it) && deliveries.is_delivering(now)
+                || it.is_trusted && record.is_stalled && deliveries.is_sending(now);
+            if was_sending { &mut lasting } else { &mut lapsing }
+                .unproven
+                .insert(0, Unproven::of_count(stamps, u64::MAX));
+        } else if !it.is_trusted && self.is_fit && deliveries.has_supplied_much(now) {
+            // It is not probed again, so its backlog may lie anywhere.
+            lapsing.unproven = vec![Unproven::all_of(stamps)];
+        }
+        if !is_certain {
+            lasting.end = lasting.unproven.iter().map(|it| it.range.end.min(stamps.end)).max().unwrap_or(stamps.end);
+        }
+        debts.extend([lasting, lapsing].into_iter().filter(|debt| !debt.unproven.is_empty()));
+        debts
     }
 
-    /// What the next run is to have.
+    pub(super) fn keep_debts(&mut self, now: Instant, witness: &Witness) {
+        for debt in self.debts_of(now, witness) {
+            self.ledger.added_at = now;
+            self.debts
+                .add(Debt { snapshot: witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none()), ..debt });
+        }
+        self.debts.index();
+    }
+
+    pub(super) fn review_debts(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
+        let (is_vouched, is_blind) = (self.hearsay.is_vouched, self.latest_stamp() > holdings.span().end);
+        // By a wrong clock, a debtor is covered in another part of history. Stamps beyond its span are not even asked about.
+        if self.refuted_lag.is_some() {
+            return self.witnesses.values_mut().for_each(|it| it.was_out_of_sight |= is_blind);
+        }
+        let settles_from = Vec::from_iter(self.witnesses.values().map(|it| self.settles_from(it)));
+        let is_stale = now - self.ledger.added_at >= TIMEOUT;
+        for (it, from) in self.witnesses.values_mut().zip(settles_from) {
+            it.was_out_of_sight &= !it.cover.is_as_of(self.returned.0);
+            if it.cover.is_as_of(from) {
+                self.debts.settle_with(it, is_stale);
+            }
+        }
+        let alive = SliceRange { start: holdings.span().start, end: self.present };
+        self.unpaid.look(now, self.debts.iter().filter(|it| it.is_believed(is_vouched)), alive);
+        let is_filled = is_vouched && !self.is_behind()
+            || !self.witnesses.is_empty() && !self.trusted().any(|it| self.is_awaited(it));
+        self.debts.prove(holdings, &mut self.prover.turn(now, is_filled));
+        // What only inbound peers have shown has had its time.
+        let are_strangers_out = is_vouched && now - self.returned.0 >= TIMEOUT;
+        self.debts.retain(|it| it.is_believed(are_strangers_out) && it.lapses.is_none_or(|at| self.present < at));
+        if self.grounds.is_whole && self.debts.is_empty() && self.witnesses.values().all(|it| it.unproven.is_none()) {
+            self.prover = Prover::default();
+        }
+    }
+
+    /// The time as of which a debtor has to be covered. It may be back before its last link has ended.
+    pub(super) fn settles_from(&self, witness: &Witness) -> Instant {
+        self.ledger.added_at.max(self.returned.0).max(witness.word.readable_from)
+    }
+
+    // The next run.
+
     pub fn saved_debts(&self) -> Arc<[Debt]> {
-        self.saved_debts.clone()
+        self.ledger.saved.clone()
     }
 
     /// Whether those have gained a debtor since the last call.
     pub fn take_new_debt(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_debt)
+        std::mem::take(&mut self.ledger.has_new_debtor)
     }
 
     /// Brings them up to date, unless it has just done so.
     pub(super) fn record_debts(&mut self, now: Instant) {
-        if now >= self.debts_due_at {
-            let debts = self.debts(now);
-            self.debts_due_at = if debts.is_empty() { now } else { now + RECORD_INTERVAL };
-            self.saved_debts = debts.into();
+        if now < self.ledger.due_at {
+            return;
         }
+        let mut debts = self.debts.clone();
+        debts.restore(&self.ledger.recalled);
+        self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
+        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, ..debt });
+        self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
+        self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
     }
 
-    /// It does so at once for a peer of which it keeps nothing yet. So no crash loses a debt but one that comes before the disk
-    /// has had its time.
+    /// It does so at once for a peer of which it has kept nothing since its return. So no crash loses a debt but one that comes
+    /// before the disk has had its time.
     pub(super) fn record_new_debt(&mut self, now: Instant, link: LinkId) {
-        if self.witnesses.get(&link).is_some_and(|it| !it.is_recorded && self.debts_of(now, it).next().is_some()) {
-            self.witnesses.entry(link).and_modify(|witness| witness.is_recorded = true);
-            (self.debts_due_at, self.has_new_debt) = (now, true);
+        let is_new = |it: &Witness| it.recorded_at < Some(self.returned.0) && !self.debts_of(now, it).is_empty();
+        if self.witnesses.get(&link).is_some_and(is_new) {
+            self.with(link, |it| it.recorded_at = Some(now));
+            (self.ledger.due_at, self.ledger.has_new_debtor) = (now, true);
             self.record_debts(now);
         }
     }
 
-    /// The debtors that are worth a visit. While a backlog is coming, other peers may still settle their debts.
-    pub fn debtors_to_visit(&self, now: Instant) -> Vec<&Address> {
-        let is_time = self.absence.as_ref().is_none_or(|it| it.has_timed_out() || !it.has_backlog(now));
-        self.debts.addresses().filter(|_| is_time).collect()
+    /// The time has moved back, so what had expired of the last run's debts may be owed again.
+    pub fn time_moved_back(&mut self, now: Instant, present: Slice) {
+        if !self.ledger.recalled.is_empty() {
+            self.debts.restore(&self.ledger.recalled);
+            self.debts.index();
+            self.lapse(now, present, Lapse::Absence);
+        }
+    }
+
+    /// It can no longer do that.
+    pub fn time_is_certain(&mut self) {
+        self.ledger.recalled = Vec::new();
     }
 
     /// Where the living stamps began when a debt last expired [unpaid](super::unpaid).
@@ -67,132 +184,28 @@ impl Readiness {
         self.unpaid.expired_before
     }
 
-    /// Whether a peer may be one that has left a debt.
+    // Visits.
+
+    /// The debtors that are worth one. While a backlog is coming, other peers may still settle their debts.
+    pub fn debtors_to_visit(&self, now: Instant) -> Vec<&Address> {
+        let is_time =
+            self.is_fit || now - self.behind.progressed_at.unwrap_or_default().max(self.returned.0) >= FLOOD_TIME;
+        self.debts
+            .iter()
+            .filter(|it| is_time && it.lapses.is_none())
+            .filter_map(|it| it.debtor.dialled.as_ref())
+            .collect()
+    }
+
     pub fn is_debtor(&self, link: LinkId) -> bool {
-        self.witnesses.get(&link).is_some_and(|it| self.debts.is_debtor(it))
+        self.witnesses.get(&link).is_some_and(|it| self.debts.iter().any(|debt| debt.is_of(it)))
     }
 
     /// Whether a peer owes nothing, and would not if it left now.
     pub fn is_settled(&self, now: Instant, link: LinkId) -> bool {
         let is_settled = |it: &Witness| {
-            it.is_covered()
-                && !self.debts.is_debtor(it)
-                && self.debts_of(now, it).next().is_none()
-                && it.differences.stamps(Weight::Any).is_none()
+            !it.cover.is_wanted() && it.differences.stamps(Weight::Any).is_none() && self.debts_of(now, it).is_empty()
         };
-        self.witnesses.get(&link).is_some_and(is_settled)
-    }
-
-    /// A peer that is stopping has seen that the node holds all that it does. That covers it.
-    pub fn handed_over(&mut self, now: Instant, link: LinkId) {
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        witness.close(now, now, vec![SliceRange::ALL]);
-        witness.has_handed_over = true;
-    }
-
-    /// The stamps that a linked peer leaves unproven. If that `is_for_peers`, only what has lasted counts: among late
-    /// stamps, the rest is mostly a false alarm, and each word of one would go to all peers.
-    pub(super) fn unproven_by(&self, now: Instant, it: &Witness, is_for_peers: bool) -> Option<SliceRange> {
-        let is_heeded = it.is_heeded && (!is_for_peers || it.lag.has_long_been_lacking(now));
-        let has_more = (it.was_turned_away() || it.is_flooding || is_heeded || it.is_newcomer) && self.is_believed(it);
-        let spell = it.delay.spell.filter(|it| !is_for_peers || it.until - it.since >= OVERDUE);
-        let is_unheard = !is_for_peers && (it.is_silent || it.record.is_mute());
-        let is_hiding = !is_for_peers && it.hiding_until.is_some();
-        if !has_more && spell.is_none() && !is_unheard && !is_hiding {
-            return None;
-        }
-        let spell = spell.filter(|_| self.heeds_spell(now, it));
-        let least = match self.least_weight(now, it) {
-            _ if has_more => Weight::Any,
-            weight if spell.is_some() || is_unheard => weight?,
-            weight => weight?.max(Weight::Firm),
-        };
-        let stamps = SliceRange { start: Slice(0), end: self.latest_stamp() };
-        let is_everywhere =
-            spell.is_some_and(|it| it.is_everywhere) || has_more && it.is_flooding && it.record.is_mute();
-        let all = [
-            it.differences.stamps(least),
-            spell.and(it.delay.submissions),
-            is_everywhere.then_some(stamps),
-            is_hiding.then_some(SliceRange { end: self.present, ..stamps }),
-        ];
-        hull(all.into_iter().flatten().map(|range| range.within(stamps)))
-    }
-
-    /// What a peer would owe if it left now: for good, and for as long as a heal may take.
-    pub(super) fn debts_of(&self, now: Instant, it: &Witness) -> impl Iterator<Item = Debt> + use<> {
-        let is_open = self.absence.is_some() && !it.is_covered();
-        let is_awaited = is_open || it.was_turned_away() && self.is_believed(it);
-        let is_ahead = (it.record.has_counts() || it.record.is_lacking(now)) && !self.is_excused(it);
-        let owes_all = is_awaited || is_ahead || it.is_newcomer || self.has_backlog(it);
-        // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
-        let is_unheard = it.is_silent || it.record.is_mute() || it.delay.spell.is_some();
-        let least = is_unheard.then(|| self.least_weight(now, it)).flatten();
-        if !owes_all && least.is_none() && !it.was_out_of_sight || it.has_handed_over && !it.record.has_counts() {
-            return Vec::new().into_iter();
-        }
-
-        // A long catch-up has not opened the latest stamps.
-        let is_all_open = is_open && it.record.stamps().is_none_or(|stamps| stamps.end <= self.end);
-        let stamps = SliceRange { start: Slice(0), end: if is_all_open { self.end } else { self.latest_stamp() } };
-        let mut lasting = Debt::of(it, stamps.end);
-        let is_trusted = it.is_trusted(self.has_outbound);
-        let lasts = match it.delay.spell {
-            None if it.is_leaving && !it.record.is_mute() => OVERDUE,
-            _ if is_trusted || it.record.is_mute() => TIMEOUT,
-            _ => it.lag.supply_lasts(now),
-        };
-        let mut lapsing =
-            Debt { lapses: Some(Slice(self.present.0 + lasts.as_millis() as u64 / Slice::MS)), ..lasting.clone() };
-        lasting.is_borne_out = it.is_borne_out || is_open && (self.fetched_at.is_some() || it.has_delivered);
-        if is_awaited || is_ahead || it.has_hung_up && is_trusted && least == Some(Weight::Any) {
-            lasting.shown = it.record.counts(COUNTS_MAX);
-        }
-        lasting.shown.extend((is_open && it.has_delivered && it.is_unheard()).then_some((stamps, u64::MAX)));
-
-        for (weight, theirs) in
-            it.differences.unproven().filter(|&(weight, _)| owes_all || least.is_some_and(|it| weight >= it))
-        {
-            if owes_all || weight > Weight::Any { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
-        }
-        // A catch-up has the peer's fingerprints to go by, unless it has had none.
-        if !is_open || lasting.unproven.is_empty() {
-            let spell = it.delay.spell.filter(|_| self.heeds_spell(now, it));
-            // It announces a burst only a little ahead, so the rest may reach the present.
-            let burst = spell.and(it.delay.submissions).map(|it| SliceRange { end: it.end.max(self.present), ..it });
-            lasting.unproven.extend(burst.map(Unproven::all_of));
-            match spell.filter(|it| it.is_everywhere) {
-                Some(spell) if is_trusted && it.delay.is_slow && it.lag.has_sent_old_since(spell.since) => {
-                    lasting.unproven.push(Unproven::all_of(stamps))
-                }
-                None if !(it.is_binding && it.record.is_mute()) || it.is_stranger => {}
-                _ => lapsing.unproven = vec![Unproven::all_of(stamps)],
-            }
-        }
-        let mut debts = vec![lasting, lapsing];
-        debts.retain(|debt| !debt.shown.is_empty() || !debt.unproven.is_empty());
-        debts.extend(it.was_out_of_sight.then(|| Debt::of_anything(it)));
-        debts.into_iter()
-    }
-
-    /// The least weight at which a peer's [differences](super::differences) count once it is slow, silent or gone, if any do.
-    fn least_weight(&self, now: Instant, it: &Witness) -> Option<Weight> {
-        let is_trusted = it.is_trusted(self.has_outbound);
-        let is_credible = it.lag.is_sending(now) || !it.is_minority && !it.is_stranger;
-        let is_believed = it.is_outbound() || is_trusted && is_credible || self.is_fit && it.lag.is_supplying(now);
-        let is_heeded = is_believed && !it.lag.is_distrusted(now) && !it.is_outvoted;
-        let counts = is_heeded || is_trusted || self.absence.is_some();
-        counts.then_some(if is_heeded { Weight::Any } else { Weight::Firm })
-    }
-
-    /// Being slow shows nothing. So unless the peer is sending old stamps, it counts only for as long as a heal may take.
-    fn heeds_spell(&self, now: Instant, it: &Witness) -> bool {
-        let is_sending = it.lag.is_sending(now) || it.lag.is_supplying(now);
-        it.delay.spell.is_some_and(|spell| is_sending || now - spell.since < TIMEOUT)
-            && self.least_weight(now, it) == Some(Weight::Any)
-    }
-
-    fn has_backlog(&self, it: &Witness) -> bool {
-        (it.is_binding || it.is_flooding || it.is_heeded) && self.is_believed(it)
+        self.witnesses.get(&link).is_some_and(is_settled) && !self.is_debtor(link)
     }
 }

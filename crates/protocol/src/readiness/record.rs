@@ -1,55 +1,55 @@
-//! What one peer surely holds and the node lacks, unless it lies, and whether it has left a question unanswered.
+//! The signs that one peer holds something which should have come by now: counts that the node has not reached, announced
+//! payments that do not arrive, and answers that are slow or refused.
 //!
-//! Every answer is entered, whatever state the node is in, and nothing leaves for its age or for a change of that state.
-//! Time can only make an entry *overdue*. The [gate](super::gate) decides whether it then stops the node's denials.
+//! Every answer is entered, whatever state the node is in. Time removes nothing, and can only make an entry *overdue*.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::unproven::hull;
-use super::{Counts, LEASE};
+use super::LEASE;
+use super::events::Waits;
+use super::unproven::Unproven;
 use crate::holdings::Holdings;
-use crate::types::range::{FLIGHT_TIME, FLOOD_TIME, LEAD_TIME, touches};
-use crate::{Instant, Pool, Salt, SliceRange};
+use crate::links::Peer;
+use crate::types::range::{FLIGHT_TIME, touches};
+use crate::{Instant, Pool, SliceRange};
 
 /// What a peer shows has had the flood's time already, and its claim may have to wait for what is in flight.
 pub(super) const OVERDUE: Duration = FLIGHT_TIME.saturating_add(Duration::from_secs(1));
-pub(super) const ENTRIES_MAX: usize = 512;
-/// How many slices are the flood's, and how many more have only just been.
-const PASSING: u64 = (LEAD_TIME.as_millis() + FLOOD_TIME.as_millis() + FLIGHT_TIME.as_millis()) as u64 / Slice::MS;
-
-#[derive(Clone, Copy)]
-pub(super) struct View {
-    /// Where the flood's slices end.
-    pub present: Slice,
-    /// Each sample costs the reading of a slice, which can wait while the node denies nothing anyway.
-    pub is_behind: bool,
-}
+const COUNTS_MAX: usize = 512;
+/// A longer one is a queue's, which is just what is being looked for.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+/// A peer that was last heard so long before an answer was late has not been seen to keep it waiting.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Record {
-    /// The ranges in which it has more, oldest first. The first has not come.
-    entries: VecDeque<Entry>,
-    /// Of the slices in which it differs, oldest first. They show a backlog where the node has as many of its own.
-    samples: VecDeque<Sample>,
-    lacks_sample: bool,
+    /// Oldest first. The node has not reached the first.
+    counts: VecDeque<Count>,
+    /// The stamps of its own clients' payments, if it has been heard long after it announced them, and they have not come.
+    pub submissions: Option<SliceRange>,
+    /// They wait in a queue, whether or not for that long.
+    pub do_submissions_queue: bool,
     /// When the oldest question was sent that it has not answered in full since.
     asked_at: Option<Instant>,
     /// It is there, and has let that go unanswered for a lease. That is as if it had shown anything.
-    is_mute: bool,
-    /// It has been mute for so long that it no longer counts.
-    pub is_written_off: bool,
-    round_trip: Duration,
-    /// Some comparison of all stamps has ended on this link.
-    pub has_compared: bool,
-    /// From when such a comparison counts [anew](Self::begin_anew), and when the first ended.
-    anew: (Instant, Option<Instant>),
-    /// None has been begun for that.
-    pub is_due_anew: bool,
+    pub is_mute: bool,
+    /// The same of any one question of a comparison.
+    pub is_stalled: bool,
+    /// No whole message has come from it for a lease, or it has gone.
+    pub is_silent: bool,
+    /// Since when its answers have taken longer than a few round trips, and when one last did.
+    slow: Option<(Instant, Instant)>,
+    /// The node has asked it for something that it has announced.
+    pub owes_bodies: bool,
+    /// It has described its pool on this link.
+    pub has_answered: bool,
+    /// It has refused to, since it was last covered.
+    pub would_not_say: bool,
 }
 
-struct Entry {
+struct Count {
     shown_at: Instant,
     range: SliceRange,
     count: u64,
@@ -57,39 +57,35 @@ struct Entry {
     is_in_flight: bool,
 }
 
-/// One transaction that the peer held.
-struct Sample {
-    shown_at: Instant,
-    slice: Slice,
-    hash: u16,
-    /// How many the slice held when it was last searched, so that it is read again only once that has changed.
-    searched: u64,
-}
-
 impl Record {
-    /// It has so many in a range, which is more than the node has. What does not fit is still among its
+    /// The node will have at least so many in a range once it has the peer's. What does not fit is still among the peer's
     /// [differences](super::differences), and the next answer shows it again.
     pub fn shown(&mut self, now: Instant, (range, count): (SliceRange, u64), is_in_flight: bool) {
-        if self.entries.len() < ENTRIES_MAX {
-            self.entries.push_back(Entry { shown_at: now, range, count, is_in_flight });
-        }
-    }
-
-    /// It differs in a slice that the flood has left, and has nothing in flight there. Most such slices lack nothing, so
-    /// those that do not fit are left out.
-    pub fn sampled(&mut self, now: Instant, slice: Slice, hash: u16) {
-        if self.samples.len() < ENTRIES_MAX {
-            self.samples.push_back(Sample { shown_at: now, slice, hash, searched: 0 });
+        if self.counts.len() < COUNTS_MAX {
+            self.counts.push_back(Count { shown_at: now, range, count, is_in_flight });
         }
     }
 
     /// The flood has just brought the peer something in these slices, which are in order. That may be all that a wider
     /// range showed.
     pub fn in_flight(&mut self, slices: &[SliceRange]) {
-        if !slices.is_empty() {
-            let wide = self.entries.iter_mut().filter(|it| it.range.width() > 1);
-            wide.for_each(|it| it.is_in_flight |= touches(slices, it.range));
-        }
+        let wide = self.counts.iter_mut().take_while(|_| !slices.is_empty()).filter(|it| it.range.width() > 1);
+        wide.for_each(|it| it.is_in_flight |= touches(slices, it.range));
+    }
+
+    /// The node has been seen to hold all that the peer did in these ranges, which are in order, at that time or later.
+    pub fn proven(&mut self, as_of: Instant, ranges: &[SliceRange]) {
+        let is_left = |range: SliceRange| {
+            ranges.get(ranges.partition_point(|it| it.end <= range.start)).is_none_or(|&it| range.within(it) != range)
+        };
+        self.counts.retain(|it| it.shown_at > as_of || is_left(it.range));
+    }
+
+    pub fn tick(&mut self, holdings: &mut Holdings<impl Pool>) {
+        // Once part of a range has expired, its count tells nothing.
+        let alive_from = holdings.span().start;
+        let mut is_met = |it: &mut Count| it.range.start < alive_from || holdings.count(it.range) >= it.count;
+        while self.counts.pop_front_if(&mut is_met).is_some() {}
     }
 
     /// It has been asked what it holds.
@@ -99,143 +95,79 @@ impl Record {
 
     /// It has answered, and no part was refused.
     pub fn answered(&mut self) {
-        (self.asked_at, self.is_mute, self.is_written_off) = (None, false, false);
+        (self.asked_at, self.is_mute, self.has_answered) = (None, false, true);
     }
 
-    /// It may be about to gain what it has not shown yet.
-    pub fn begin_anew(&mut self, now: Instant) {
-        (self.anew, self.is_due_anew) = ((now, None), true);
+    /// Takes the stamps of the submissions that it has announced and that have not come, and when the first were announced.
+    pub fn announced(&mut self, peer: &Peer, all: Option<(SliceRange, Instant)>) {
+        let waited = all.map_or(Duration::ZERO, |(_, since)| peer.link.heard_at - since);
+        self.do_submissions_queue = is_queued(peer, waited);
+        self.submissions = all.filter(|_| !is_prompt(peer, waited)).map(|(range, _)| range);
     }
 
-    /// A comparison of all stamps that began then has ended, and no part was refused.
-    pub fn compared(&mut self, began_at: Instant, now: Instant) {
-        (self.anew.1, self.has_compared) = (self.anew.1.or((began_at > self.anew.0).then_some(now)), true);
-    }
-
-    /// Whether there has been one since, and all has come that it had shown by the end of that.
-    pub fn is_settled_anew(&self) -> bool {
-        self.anew.1.is_some_and(|at| self.is_settled_until(at))
-    }
-
-    pub fn is_settled_until(&self, time: Instant) -> bool {
-        !self.has_any_from(time) && self.samples.front().is_none_or(|it| it.shown_at > time)
-    }
-
-    /// Its clock is so far away that no question reaches the stamps that it is taking.
-    pub fn is_out_of_reach(&mut self) {
-        self.is_mute = true;
-    }
-
-    /// Something came from it then. One that is silent altogether is beyond a cut, which the lease is for.
-    pub fn heard(&mut self, at: Instant, round_trip: Duration) {
-        self.round_trip = round_trip;
-        self.is_mute |= self.asked_at.is_some_and(|asked_at| at - asked_at > LEASE + 2 * round_trip);
-    }
-
-    /// The node has been seen to hold all that the peer did in these ranges, which are in order, at that time or later.
-    pub fn proven(&mut self, as_of: Instant, ranges: &[SliceRange]) {
-        let is_left = |range: SliceRange| {
-            ranges.get(ranges.partition_point(|it| it.end <= range.start)).is_none_or(|&it| range.within(it) != range)
-        };
-        if !ranges.is_empty() {
-            self.entries.retain(|it| it.shown_at > as_of || is_left(it.range));
-            self.samples.retain(|it| it.shown_at > as_of || is_left(SliceRange::of_slice(it.slice)));
+    /// Takes what it has yet to answer. One that has been mute for a `lifetime` no longer counts as such: all that it held when it
+    /// last spoke has expired, and an honest node that cannot say what it holds accepts nothing.
+    pub fn waiting(&mut self, now: Instant, peer: &Peer, waits: &Waits, lifetime: Duration) {
+        let (heard_at, patience) = (peer.link.heard_at, LEASE + 2 * peer.round_trip().least());
+        self.is_mute =
+            self.asked_at.is_some_and(|at| (self.is_mute || heard_at - at > patience) && now - at < lifetime);
+        (self.is_silent, self.owes_bodies) = (now - peer.read_at > LEASE, peer.flood.owed > 0);
+        self.is_stalled = waits.comparison.is_some_and(|(_, at)| heard_at - at > patience);
+        let mut open = waits.comparison.map(|(began_at, _)| began_at).into_iter().chain(waits.pull);
+        let still_queues =
+            self.slow.is_some() && waits.comparison.is_some_and(|(_, at)| is_queued(peer, heard_at - at));
+        let is_late = open.any(|since| !is_prompt(peer, now.min(heard_at + SILENT_AFTER) - since));
+        if is_late || still_queues || self.submissions.is_some() {
+            self.note_slow(now);
         }
+        self.slow.take_if(|(_, last_at)| !is_prompt(peer, now - *last_at));
     }
 
-    pub fn tick(
-        &mut self,
-        now: Instant,
-        holdings: &mut Holdings<impl Pool>,
-        salt: &Salt,
-        View { present, is_behind }: View,
-    ) {
-        // Once part of a range has expired, its count tells nothing.
-        let alive_from = holdings.span().start;
-        let mut is_met = |it: &mut Entry| it.range.start < alive_from || holdings.count(it.range) >= it.count;
-        while self.entries.pop_front_if(&mut is_met).is_some() {}
+    pub fn note_slow(&mut self, now: Instant) {
+        self.slow = Some((self.slow_since().unwrap_or(now), now));
+    }
 
-        let is_worth_it = self.lacks_sample || !is_behind && !self.lacks_count(now);
-        // On a long path a claim is given two round trips before it is pulled, and may take two pulls.
-        let due_after = OVERDUE + 4 * self.round_trip;
-        let is_due = |it: &Sample| is_worth_it && now - it.shown_at >= due_after;
-        while let Some(sample @ Sample { slice, hash, .. }) = self.samples.pop_front_if(|it| is_due(it)) {
-            let searched = holdings.pool.count(slice);
-            if slice < alive_from || searched != sample.searched && holds_sample(holdings, salt, slice, hash) {
-                continue;
-            }
-            if !(present.0.saturating_sub(PASSING)..present.0).contains(&slice.0) {
-                self.samples.push_front(Sample { searched, ..sample });
-                break;
-            }
-            // Nothing is pulled while the present passes through it.
-            self.samples.push_back(Sample { shown_at: now, ..sample });
-        }
-        self.lacks_sample = self.samples.front().is_some_and(is_due);
+    pub fn slow_since(&self) -> Option<Instant> {
+        self.slow.map(|(since, _)| since)
+    }
+
+    /// Whether a question may have to do without its reply.
+    pub fn is_unheard(&self) -> bool {
+        self.is_silent || self.is_mute || self.slow.is_some()
     }
 
     /// Whether it may hold something that should have come by now.
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.is_mute() || self.is_lacking(now)
+        self.is_mute || self.is_lacking(now)
     }
 
     /// Whether it surely does, unless it lies.
     pub fn is_lacking(&self, now: Instant) -> bool {
-        self.lacks_sample || self.lacks_count(now)
+        let due_after = |it: &Count| if it.is_in_flight { OVERDUE + FLIGHT_TIME } else { OVERDUE };
+        self.counts.front().is_some_and(|it| now - it.shown_at >= due_after(it))
     }
 
-    pub fn lacks_count(&self, now: Instant) -> bool {
-        let due_after = |it: &Entry| if it.is_in_flight { OVERDUE + FLIGHT_TIME } else { OVERDUE };
-        self.entries.front().is_some_and(|it| now - it.shown_at >= due_after(it))
-    }
-
-    /// Whether it has shown more in a slice, which should have come by now.
-    pub fn awaits(&self, now: Instant, slice: Slice) -> bool {
-        self.lacks_count(now) && self.entries.iter().any(|it| it.range.contains(slice))
+    /// The same, if it has shown more in this slice.
+    pub fn is_lacking_in(&self, now: Instant, slice: Slice) -> bool {
+        self.is_lacking(now) && self.counts.iter().any(|it| it.range.contains(slice))
     }
 
     /// Whether any count is left that it had shown by then.
-    pub fn has_any_from(&self, time: Instant) -> bool {
-        self.entries.front().is_some_and(|it| it.shown_at <= time)
+    pub fn has_count_from(&self, time: Instant) -> bool {
+        self.counts.front().is_some_and(|it| it.shown_at <= time)
     }
 
-    pub fn is_mute(&self) -> bool {
-        self.is_mute && !self.is_written_off
-    }
-
-    pub fn is_answering(&self) -> bool {
-        !self.is_mute
-    }
-
-    pub fn has_been_mute_for(&self, now: Instant, time: Duration) -> bool {
-        self.is_mute() && self.asked_at.is_some_and(|at| now - at > time)
-    }
-
-    pub fn has_counts(&self) -> bool {
-        !self.entries.is_empty()
-    }
-
-    /// How many the node will have once so many of the entries have come. The widest were shown first.
-    pub fn counts(&self, most: usize) -> Counts {
-        let sample = self.samples.front().filter(|_| self.lacks_sample);
-        let sample = sample.map(|it| (SliceRange::of_slice(it.slice), it.searched + 1));
-        self.entries.iter().take(most).map(|it| (it.range, it.count)).chain(sample).collect()
-    }
-
-    /// The stamps of all that.
-    pub fn stamps(&self) -> Option<SliceRange> {
-        let samples = self.samples.iter().filter(|_| self.lacks_sample).map(|it| SliceRange::of_slice(it.slice));
-        hull(self.entries.iter().map(|it| it.range).chain(samples))
+    /// The widest were shown first.
+    pub fn counts(&self) -> impl Iterator<Item = Unproven> {
+        self.counts.iter().map(|it| Unproven::of_count(it.range, it.count))
     }
 }
 
-/// Whether the node has admitted the sample in a peer's fingerprint of a slice.
-pub(super) fn holds_sample(holdings: &mut Holdings<impl Pool>, salt: &Salt, slice: Slice, sample: u16) -> bool {
-    // In a stuffed slice, most hashes of 16 bits would be found by chance.
-    let mut is_held = holdings.is_stuffed(slice);
-    let is_read =
-        is_held || holdings.for_each_key(slice, |key| is_held = is_held || salt.hash(key) as u16 == sample).is_ok();
-    // No peer has asked for that.
-    holdings.take_work();
-    is_read && is_held
+fn is_queued(peer: &Peer, waited: Duration) -> bool {
+    waited > ROUND_TRIP_MAX + peer.round_trip().least().min(ROUND_TRIP_MAX)
+}
+
+/// Whether it has taken no longer than a few splits do.
+fn is_prompt(peer: &Peer, took: Duration) -> bool {
+    took < OVERDUE + 4 * peer.round_trip().least().min(ROUND_TRIP_MAX)
 }

@@ -1,54 +1,159 @@
-//! What [questions](crate::denial) take from readiness.
+//! What the status and the [questions](crate::denial) take from readiness.
 
 use tidewire_transaction::Slice;
 
 use super::Readiness;
+use super::record::Record;
 use super::unproven::hull;
-use super::vouching::BEHIND;
+use super::word::DOUBT_MAX;
 use crate::denial::{Role, Standing};
-
 use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
 
 impl Readiness {
-    /// The stamps in which no ID is denied, whatever the peers say. A node that has caught up leaves its doubts about the
-    /// pools of linked peers to the question, which is exact. What lies beyond them may get no word back to it.
-    pub fn undeniable(&self) -> Option<SliceRange> {
-        if self.has_lapsed() || self.debts.has_any() || self.is_behind() || self.is_being_filled || self.unfed > 0 {
-            let unverified = self.unverified_before().map(|end| SliceRange { start: Slice(0), end });
-            return hull(unverified.into_iter().chain(self.unproven()));
-        }
-        self.unproven_beyond_reach()
+    /// Whether it has caught up, or has waited long enough for peers that deliver nothing.
+    pub fn is_fit(&self) -> bool {
+        self.is_fit
     }
 
-    pub fn standing(&self, now: Instant, asker: LinkId) -> Standing {
-        let witness = &self.witnesses[&asker];
-        let is_unheard = self.awaits_dials || self.debts.binds(now, self.is_vouched(), Some(witness.identity.key));
+    /// Whether nothing but a short pause keeps it from that.
+    pub fn is_resuming(&self) -> bool {
+        self.pause.is_some_and(|it| !it.was_full) && self.absence.is_none()
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind.is_so
+    }
+
+    pub fn has_lease(&self, now: Instant) -> bool {
+        now < self.lease_until
+    }
+
+    /// If the node has reason to think that it lacks something, where the stamps of that end.
+    pub fn unverified_before(&self) -> Option<Slice> {
+        let may_lack_any =
+            self.pause.is_some() || self.hearsay.unfed > 0 || self.witnesses.values().any(|it| it.is_ahead());
+        let owed = self.debts.certain().map(|it| it.end).max();
+        may_lack_any.then(|| self.latest_stamp()).max(self.absence.as_ref().map(|it| it.end)).max(owed)
+    }
+
+    /// Beside those, the stamps of which a peer may have held more.
+    pub fn unproven(&self) -> Option<SliceRange> {
+        let linked = self.witnesses.values().filter_map(|it| Some(it.unproven?.0));
+        let hearsay = self.hearsay.caveat.0.into_iter().flatten().map(|it| it.within(self.all_stamps()));
+        hull(linked.chain(hearsay).chain(self.debts.hull()).chain(self.uncrossed()))
+    }
+
+    /// The stamps of which the node does not even ask its peers, though it is fit for use.
+    pub fn undeniable(&self) -> Option<SliceRange> {
+        hull(self.absence.iter().map(|it| SliceRange { start: Slice(0), end: it.end }).chain(self.uncrossed()))
+    }
+
+    /// Whether the peers' "no" is not enough in a slice: a node that cannot be asked may hold more there, or a backlog is owed.
+    pub fn is_undeniable(&self, now: Instant, slice: Slice) -> bool {
+        let has_it = |ranges: &[Option<SliceRange>]| ranges.iter().flatten().any(|it| it.contains(slice));
+        let is_overruled = || self.witnesses.values().any(|it| self.vouches(it) && !has_it(&it.word.heeded.caveat.0));
+        // A linked peer's reply has its own caveat, and those of others too if it forwards the question.
+        let is_caveated = self.hearsay.unfed == 0 && has_it(&self.hearsay.caveat.0[1..])
+            || self.hearsay.last_words(now).any(|it| has_it(&it.caveat.0));
+        self.is_out_of_reach(now, SliceRange::of_slice(slice))
+            || is_caveated && slice < self.latest_stamp() && !is_overruled()
+            || self.hearsay.unfed > 0 && self.trusted().any(|it| it.is_bypassed())
+            || self.is_behind() && self.trusted().any(|it| it.record.is_lacking_in(now, slice))
+    }
+
+    /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
+    pub fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool {
+        self.debts.touch(stamps)
+            || self.out_of_reach().is_some_and(|it| it.within(stamps).width() > 0)
+            || self.awaits_dials
+            || self.was_full() && self.hearsay.last_words(now).next().is_some()
+            || self.unfed_by_departed(now) > 0
+    }
+
+    /// What may lie beyond a full peer, or has been left out since the node is stopping.
+    pub(super) fn out_of_reach(&self) -> Option<SliceRange> {
+        hull(
+            self.unadmitted_from
+                .map(|start| SliceRange { start, end: self.latest_stamp() })
+                .into_iter()
+                .chain(self.uncrossed()),
+        )
+    }
+
+    pub fn standing(&self, asker: LinkId) -> Standing {
+        let (told, key) = (self.witnesses[&asker].word.told, self.witnesses[&asker].identity.key);
+        let is_unheard = |it: &Record| it.is_silent || it.is_mute || it.is_stalled;
+        let unheard = self.witnesses.iter().filter(|(_, it)| is_unheard(&it.record) && it.identity.key != key);
         Standing {
-            word: if self.is_whole() { Word::Sure } else { Word::Neutral },
-            is_behind: witness.told_unfed == BEHIND,
-            may_lack: self.unverified_before().is_some(),
-            unsure: if is_unheard && !self.is_whole() { Some(SliceRange::ALL) } else { witness.caveats.own_as_told() },
+            word: if self.grounds.is_whole { Word::Sure } else { Word::Neutral },
+            may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
+            is_behind: told.is_behind(),
+            caveat: told.own_caveat(),
+            unheard: hull(unheard.filter(|_| !self.behind.has_quorum).filter_map(|(&link, _)| self.owed_by(link))),
         }
     }
 
     pub fn role(&self, now: Instant, link: LinkId) -> Role {
         let it = &self.witnesses[&link];
-        let is_supplying = if it.is_outbound() { it.lag.is_delivering(now) } else { it.lag.is_supplying(now) };
+        let (word, owes) = (it.word.heeded, self.owed_by(link));
         // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
-        let is_bypassed = it.is_bypassed() && it.caveats.own_as_heard().is_none();
+        let is_bypassed = it.is_bypassed() && word.own_caveat().is_none();
+        let is_optional = self.behind.has_quorum && !it.is_ahead();
+        let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
         Role {
-            owes: if it.is_binding { Some(SliceRange::ALL) } else { it.unproven },
+            owes,
+            is_optional,
+            can_read_all: it.word.unread().is_none(),
             is_stranger: it.is_stranger,
-            is_delivering: is_supplying,
-            is_heeded: if it.is_outbound() { !is_bypassed } else { it.caveats.dates_from_catch_up() },
-            gives_cause: !it.is_stranger && (it.record.is_overdue(now) || it.is_outbound() && it.is_behind()),
-            word: match it.doubt {
-                _ if it.is_behind() => Word::Unsure,
-                0 if it.unfed == 0 => Word::Sure,
+            is_delivering: if it.is_outbound {
+                it.deliveries.is_delivering(now)
+            } else {
+                it.deliveries.is_supplying(now)
+            },
+            is_heeded: if it.is_outbound {
+                !is_bypassed
+            } else {
+                it.caveat_counts_to.is_some() || it.is_trusted && self.hearsay.unfed > 0
+            },
+            gives_cause: (owes.is_some() || !it.is_stranger && may_lead_to_more) && !self.is_outweighed(it),
+            word: match word.doubt {
+                _ if word.unfed > 1 => Word::Unsure,
+                0 if word.unfed == 0 => Word::Sure,
                 _ => Word::Neutral,
             },
-            unsure: it.caveats.own_as_heard(),
+            is_behind: word.is_behind(),
+            unsure: word.own_caveat(),
         }
+    }
+
+    /// The stamps in which a linked peer is believed to hold more.
+    fn owed_by(&self, link: LinkId) -> Option<SliceRange> {
+        let it = &self.witnesses[&link];
+        if it.is_ahead() || self.is_open(it) && self.is_believed(it) {
+            Some(SliceRange::ALL)
+        } else {
+            it.unproven.map(|(stamps, _)| stamps)
+        }
+    }
+
+    /// Whether the node is waiting for this peer.
+    pub fn awaits(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.is_ahead() || self.absence.is_some() && self.doubt_by(it) > 0)
+    }
+
+    /// Whether a peer is one that the node chose, or the node has none such.
+    pub fn is_trusted(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.is_trusted)
+    }
+
+    /// Whether a peer has dialled a node that has better ones to go by, and has never brought it anything. `None` once it has left.
+    pub fn is_unknown(&self, link: LinkId) -> Option<bool> {
+        self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound)
+    }
+
+    /// Whether a peer says that it is catching up.
+    pub fn is_catching_up(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.word.heard.doubt == DOUBT_MAX)
     }
 }

@@ -1,97 +1,53 @@
-//! Telling each peer how the node stands, whenever that changes.
+//! What each peer is told: who the node is, and its [word](super::word) whenever that changes.
 //!
 //! A peer need not wait for what the node is getting from that very peer, so it is left out of what it is told. To work that out
 //! for each would take time by the square of the links. So the two worst are found once, and one of them is the worst of the others.
 
-use super::Readiness;
+use tidewire_transaction::Slice;
+
+use super::record::OVERDUE;
+use super::unproven::hull;
 use super::witness::Witness;
+use super::word::{BEHIND, DOUBT_MAX, Word};
+use super::{Readiness, TIMEOUT};
 use crate::context::Context;
-use crate::wire::Caveat;
+use crate::links::Peer;
+use crate::wire::{Caveat, Folder};
 use crate::{Instant, LinkId, Message, NodeKey, SliceRange};
 
-/// What is the same for all peers that are told at one moment.
+/// What is told of stamps that keep changing is rounded outwards, to so many slices.
+const ROUNDED_TO: u64 = 256;
+/// Of a node that has been shown more after a pause. The most would have peers cover it anew after each hiccup.
+const DOUBT_PAUSED: u8 = 2;
+
+/// What is the same for all peers.
+#[derive(Default)]
 pub(super) struct Grounds {
+    /// The node has caught up, and no peer is ahead.
     pub is_whole: bool,
-    pub is_vouched: bool,
-    pub doubt: Worst<u8>,
-    /// The same for the node's own reasons, which are no linked peer's.
-    pub own_doubt: u8,
-    pub is_binding: Worst<bool>,
-    pub has_more: Worst<bool>,
-    pub passed_on: Caveat,
-    /// What each peer leaves unproven at the node itself.
-    pub unproven: Vec<(NodeKey, SliceRange)>,
+    doubt: Worst<u8>,
+    is_behind: Worst<bool>,
+    unfed: u8,
+    /// Whether the node has a caveat to pass on that has not merely come back to it.
+    has_caveat: Worst<bool>,
+    passed_on: Caveat,
+    /// What each linked peer has long left unproven. Among late stamps, the rest is mostly a false alarm.
+    unproven: Vec<(NodeKey, SliceRange)>,
+    /// All outbound peers are unfed by more than 1.
+    is_still_unfed: bool,
 }
 
-/// The greatest value that any peer has, and the greatest of the other peers.
+/// The greatest value that any peer gives, and the greatest of the other peers. What the node gives itself counts for all.
 #[derive(Default)]
-pub(super) struct Worst<T> {
+struct Worst<T> {
     first: (T, Option<NodeKey>),
     second: T,
 }
 
 impl<T: Ord + Copy + Default> Worst<T> {
-    pub fn except(&self, key: Option<NodeKey>) -> T {
-        if key.is_some() && key == self.first.1 { self.second } else { self.first.0 }
-    }
-}
-
-impl Readiness {
-    /// Tells each peer what has changed.
-    pub fn tell_all(&mut self, context: &mut Context) {
-        let grounds = self.grounds(context.now);
-        for link in Vec::from_iter(self.witnesses.keys().copied()) {
-            self.tell(context, link, &grounds);
-        }
-    }
-
-    /// The same for one. No echo may leave before this.
-    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
-        self.tell(context, link, &self.grounds(context.now));
-    }
-
-    fn tell(&mut self, context: &mut Context, link: LinkId, grounds: &Grounds) {
-        let (now, Some(witness)) = (context.now, self.witnesses.get(&link)) else { return };
-        let key = Some(witness.identity.key);
-        // A lesser doubt waits until the peer has been offered what the node has gained.
-        let doubt = self.doubt_for(now, key, grounds).max(if self.has_gains_for(witness) { witness.told } else { 0 });
-        let (unfed, caveat) = (self.unfed_for(now, key, doubt, grounds), self.caveat_for(now, witness, doubt, grounds));
-        let is_faint = unfed == 1 && self.witnesses.values().all(|it| !it.is_outbound() || it.unfed > 1);
-        let (sources, unread) = (self.sources(now, witness), self.caveats.unread);
-        let Some(witness) = self.witnesses.get_mut(&link) else { return };
-        let mut send = |news: Option<Message>| news.into_iter().for_each(|message| context.send(link, message));
-
-        // What withholds more goes before what withholds less. A caveat limits what the doubt vouches for.
-        let unfed = witness.keep_from_fading(now, unfed, is_faint);
-        let mut unfed = news(&mut witness.told_unfed, unfed);
-        send(unfed.take_if(|unfed| *unfed > 0).map(Message::Unfed));
-        let caveat = news(&mut witness.caveats.told, caveat);
-        send(witness.caveats.unread_news(unread).map(Message::Unread));
-        send(caveat.map(|it| Message::Caveat(Box::new(it))));
-        send(news(&mut witness.told, doubt).map(Message::Doubt));
-        send(unfed.map(Message::Unfed));
-        send(news(&mut witness.bypass.told, sources).map(Message::Sources));
-    }
-
-    pub(super) fn grounds(&self, now: Instant) -> Grounds {
-        let (is_whole, is_vouched) = (self.is_whole(), self.is_vouched());
-        let unproven = self.witnesses.values().filter_map(|it| Some((it.identity.key, it.unproven_for_peers?)));
-        Grounds {
-            is_whole,
-            is_vouched,
-            doubt: self.worst(!is_whole, |it| self.doubt_by(it, is_vouched)),
-            own_doubt: self.own_doubt(now, is_vouched),
-            is_binding: self.worst(!is_whole, |it| it.is_binding),
-            has_more: self.worst(!is_whole, |it| it.record.lacks_count(now)),
-            passed_on: self.caveat_to_pass_on(),
-            unproven: unproven.collect(),
-        }
-    }
-
-    fn worst<T: Ord + Copy + Default>(&self, matters: bool, value_of: impl Fn(&Witness) -> T) -> Worst<T> {
-        let mut worst = Worst::<T>::default();
-        for witness in self.witnesses.values().take_while(|_| matters) {
-            let (value, key) = (value_of(witness), Some(witness.identity.key));
+    fn of(values: impl Iterator<Item = (T, Option<NodeKey>)>) -> Self {
+        let mut worst = Self::default();
+        for (value, key) in values {
             if value > worst.second && key != worst.first.1 {
                 worst.second = value.min(worst.first.0);
             }
@@ -101,12 +57,109 @@ impl Readiness {
         }
         worst
     }
+
+    fn except(&self, key: NodeKey) -> T {
+        if Some(key) == self.first.1 { self.second } else { self.first.0 }
+    }
 }
 
-/// Notes what a peer is to believe, and returns that unless it has been `told` so already.
-fn news<T: Clone + PartialEq>(told: &mut T, word: T) -> Option<T> {
-    (*told != word).then(|| {
-        told.clone_from(&word);
-        word
-    })
+impl Readiness {
+    /// Tells a new peer what it can know the node again by. The place goes first, since it can refute the rest.
+    pub fn introduce(&self, context: &mut Context, link: LinkId, peer: &Peer) {
+        if let Some(place) = context.config.place {
+            context.send(link, Message::Place(place.as_told_to(peer.link.dialled.as_ref())));
+        }
+        if let Some(address) = &peer.link.dialled {
+            context.send(link, Message::Pseudonym(self.secret.pseudonym_at(address)));
+        }
+        // Only peers of the last release go by that. Those that a listener has dialled may have dialled it as well.
+        if context.config.listens {
+            let uptime_s = (context.now - self.started_at).as_secs();
+            let folder = Folder { age_s: self.folder.age_s + uptime_s, ..self.folder };
+            context.send(link, Message::Folder(uptime_s, folder));
+        }
+    }
+
+    /// Tells a peer what has changed. No echo may leave before this.
+    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
+        let (now, Some(witness)) = (context.now, self.witnesses.get(&link)) else { return };
+        let (word, sources) = (self.word_for(witness), self.sources(now, witness));
+        let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        let news = witness.word.tell(now, word, word.unfed == 1 && self.grounds.is_still_unfed, self.unread);
+        news.into_iter().for_each(|message| context.send(link, message));
+        if witness.bypass.told != sources {
+            witness.bypass.told.clone_from(&sources);
+            context.send(link, Message::Sources(sources));
+        }
+    }
+
+    fn word_for(&self, witness: &Witness) -> Word {
+        let (key, grounds) = (witness.identity.key, &self.grounds);
+        let doubt = if grounds.is_whole { 0 } else { grounds.doubt.except(key).max(1) };
+        let unfed = if doubt > 1 || grounds.is_behind.except(key) { BEHIND } else { grounds.unfed };
+        let linked = grounds.unproven.iter().filter(|(of, _)| *of != key && unfed != BEHIND).map(|&(_, range)| range);
+        let changing = hull(linked.chain(self.out_of_reach())).map(|it| SliceRange {
+            start: Slice(it.start.0 / ROUNDED_TO * ROUNDED_TO),
+            end: Slice(it.end.0.next_multiple_of(ROUNDED_TO)).min(SliceRange::END_MAX),
+        });
+        let mut caveat =
+            if !witness.is_outbound && grounds.has_caveat.except(key) { grounds.passed_on } else { Caveat::default() };
+        caveat.0[0] = hull(self.debts.hull().into_iter().chain(self.unread).chain(changing));
+        Word { doubt, unfed, caveat }
+    }
+
+    pub(super) fn grounds(&self, now: Instant) -> Grounds {
+        let each = || self.witnesses.values().map(|it| (it, Some(it.identity.key)));
+        let is_waiting = self.absence.as_ref().is_some_and(|it| !it.has_timed_out);
+        // Later the node is merely unsure of those stamps. If it went on holding its peers up, none could ever vouch for it.
+        let debts = || self.debts.certain().filter(move |_| is_waiting);
+        let by_debts =
+            debts().filter(|it| it.is_believed(self.hearsay.is_vouched)).map(|it| (DOUBT_MAX, Some(it.debtor.key)));
+        // A peer that vouches ends the doubt, but a node that has just returned still waits for what inbound ones have shown.
+        let shown = each()
+            .map(|(it, key)| (it.record.is_lacking(now), key))
+            .chain(debts().map(|it| (true, Some(it.debtor.key))));
+        let lasting = |it: &Witness| {
+            it.unproven.filter(|(_, since)| now - *since >= OVERDUE).map(|(range, _)| (it.identity.key, range))
+        };
+        let caveats = each().map(|(it, key)| {
+            (!it.word.heeded.caveat.is_empty(), key.filter(|_| it.word.heeded.own_caveat().is_none()))
+        });
+        Grounds {
+            is_whole: !self.has_lapsed() && !self.witnesses.values().any(Witness::is_ahead),
+            doubt: Worst::of(
+                each().map(|(it, key)| (self.doubt_by(it), key)).chain(by_debts).chain([(self.own_doubt(now), None)]),
+            ),
+            is_behind: Worst::of(shown.take_while(|_| is_waiting && now - self.returned.0 < TIMEOUT)),
+            // The word of inbound peers would only come back to them.
+            unfed: if self.has_outbound { self.hearsay.unfed } else { self.unfed_by_departed(now) },
+            has_caveat: Worst::of(caveats.chain(self.hearsay.last_words(now).map(|it| (!it.caveat.is_empty(), None)))),
+            passed_on: self.caveat_to_pass_on(),
+            unproven: self.witnesses.values().filter(|it| !self.is_outweighed(it)).filter_map(lasting).collect(),
+            is_still_unfed: self.witnesses.values().all(|it| !it.is_outbound || it.word.heard.unfed > 1),
+        }
+    }
+
+    /// The doubt for which no linked peer is the reason.
+    pub(super) fn own_doubt(&self, now: Instant) -> u8 {
+        if self.witnesses.is_empty() || self.awaits_dials || self.was_full() {
+            return DOUBT_MAX;
+        }
+        let last_words = self.hearsay.last_words(now).filter(|_| !self.hearsay.is_vouched);
+        last_words.map(|it| it.doubt.saturating_sub(1)).max().unwrap_or(0)
+    }
+
+    /// The doubt that a peer gives the node.
+    pub(super) fn doubt_by(&self, it: &Witness) -> u8 {
+        match self.absence {
+            None if it.is_ahead() => DOUBT_MAX,
+            None => {
+                DOUBT_PAUSED * u8::from(it.is_trusted && it.paused_at.is_some() && it.record.counts().next().is_some())
+            }
+            Some(_) if self.is_open(it) && self.is_believed(it) => DOUBT_MAX,
+            // The sources of a bypassed one hold the node up themselves.
+            Some(_) if self.hearsay.is_vouched || it.is_bypassed() => 0,
+            Some(_) => it.word.heeded.doubt.saturating_sub(1),
+        }
+    }
 }

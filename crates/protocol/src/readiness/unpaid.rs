@@ -5,7 +5,7 @@
 
 use tidewire_transaction::Slice;
 
-use super::debts::{Debt, RETURN_TIME};
+use super::{Debt, RETURN_TIME};
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ impl Unpaid {
         self.owed_since = debts.peek().map(|_| self.owed_since.unwrap_or(now));
         let have_lasted = self.owed_since.is_some_and(|since| now - since >= RETURN_TIME);
         let has_expired = |debt: &Debt| {
-            debt.ranges().filter(|it| it.start < debt.end).any(|it| newly.contains(&it.end.min(debt.end)))
+            debt.unproven.iter().any(|it| it.range.start < debt.end && newly.contains(&it.range.end.min(debt.end)))
         };
         // The end of its stamps tells the age of one from an earlier run.
         if debts.any(|debt| (have_lasted || debt.end <= alive.end) && has_expired(debt)) {

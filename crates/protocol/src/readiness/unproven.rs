@@ -1,12 +1,9 @@
 //! The stamps in which a peer held something, and the node has not been seen to hold all of that.
 //!
-//! Other transactions can meet a count, and a peer's own can hide behind a sample that is shared. So a [debt](super::debts)
-//! that has been met proves nothing. Only the same fingerprint does, of all that the node holds there or of a part that it
-//! has [guessed](super::prover), or the peer once it is back. So a peer that was merely behind, or had many late stamps in flight,
-//! can leave some stamps unproven too.
-//! That is why they do not keep the node from being whole. It only calls no transaction with such a stamp absent.
+//! Other transactions can meet a count, so that only tells whether something is surely lacking. What proves a range is the same
+//! fingerprint, of all that the node holds there or of a part that it has [guessed](super::prover). So a peer that was merely
+//! behind, or had many late stamps in flight, can leave some stamps unproven too.
 
-use std::fmt;
 use tidewire_transaction::Slice;
 
 use super::prover::{Attempts, Turn};
@@ -21,7 +18,7 @@ pub(crate) struct Unproven {
     /// What the peer held there, unless that is not known, or part of it has expired.
     theirs: Option<(Method, Salt, Fingerprint)>,
     /// That has been compared with what the node held when it first had as many.
-    is_compared: bool,
+    pub(super) is_compared: bool,
     pub(super) attempts: Attempts,
     /// It was described before the peer's last snapshot.
     pub(super) is_in_snapshot: bool,
@@ -35,6 +32,11 @@ impl Unproven {
     /// A range in which the peer may have held anything.
     pub(super) fn all_of(range: SliceRange) -> Self {
         Self::new(range, None)
+    }
+
+    /// A range of which the node lacks something until it has so many.
+    pub(super) fn of_count(range: SliceRange, count: u64) -> Self {
+        Self::new(range, Some((Method::Count, Salt::default(), Fingerprint { count, hash: 0 })))
     }
 
     /// A range of which it has given its fingerprint.
@@ -52,15 +54,15 @@ impl Unproven {
     pub(super) fn is_met(&mut self, holdings: &mut Holdings<impl Pool>, budget: &mut u64) -> bool {
         let (range, alive_from) = (self.range, holdings.span().start);
         if range.start < alive_from {
-            self.theirs = None;
+            self.theirs = self.theirs.filter(|_| self.is_anything());
             return range.end <= alive_from;
         }
         let Some((method, salt, theirs)) = self.theirs.filter(|_| *budget > 0 && !self.is_compared) else {
             return false;
         };
         let ours = holdings.count(range);
-        let is_met = if ours < theirs.count {
-            return false;
+        let is_met = if ours < theirs.count || method == Method::Count {
+            return ours >= theirs.count;
         } else if ours == theirs.count {
             holdings.fingerprint(Query { range, method }, &salt).map(|ours| ours == theirs)
         } else if method == Method::Sum && range.width() == 1 && !holdings.is_stuffed(range.start) {
@@ -82,16 +84,23 @@ impl Unproven {
         turn.proves(holdings, (Query { range: self.range, method }, salt, theirs), &mut self.attempts)
     }
 
-    /// How many the peer held, if that is known.
-    pub(super) fn count(&self) -> Option<u64> {
-        self.theirs.map(|(_, _, theirs)| theirs.count)
+    pub(super) fn is_count(&self) -> bool {
+        matches!(self.theirs, Some((Method::Count, ..)))
     }
 
-    /// The reverse of its `Display`.
+    /// Whether it is a count that no pool reaches, which stands for a peer that would not say what it held.
+    pub(super) fn is_anything(&self) -> bool {
+        *self == Self::of_count(self.range, u64::MAX)
+    }
+
+    /// Reads one of the [`words`].
     pub(super) fn parse(word: &str) -> Option<Self> {
-        let numbers: Vec<u64> = word.split('?').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        let separator = if word.contains(':') { ':' } else { '?' };
+        let numbers: Vec<u64> = word.split(separator).map(|number| number.parse().ok()).collect::<Option<_>>()?;
         let (&[start, end], rest) = numbers.split_first_chunk()?;
         let theirs = match *rest {
+            [count] if separator == ':' => Some((Method::Count, Salt::default(), Fingerprint { count, hash: 0 })),
+            _ if separator == ':' => return None,
             [] => None,
             [count, is_sum @ (0 | 1), one, other, hash] => {
                 let method = if is_sum == 1 { Method::Sum } else { Method::Tree };
@@ -104,12 +113,6 @@ impl Unproven {
     }
 }
 
-impl fmt::Display for Unproven {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(words(&[*self]).trim_start())
-    }
-}
-
 /// Each as text, after a space. In a heal a listener writes tens of thousands twice a second, and most share their salt.
 pub(super) fn words(parts: &[Unproven]) -> String {
     let (mut text, mut digits, mut last) = (String::new(), itoa::Buffer::new(), (None, String::new()));
@@ -119,6 +122,10 @@ pub(super) fn words(parts: &[Unproven]) -> String {
     };
     for Unproven { range, theirs, .. } in parts {
         push(&mut text, ' ', range.start.0);
+        if let &Some((Method::Count, _, Fingerprint { count, .. })) = theirs {
+            [range.end.0, count].into_iter().for_each(|number| push(&mut text, ':', number));
+            continue;
+        }
         push(&mut text, '?', range.end.0);
         let &Some((method, salt @ Salt([one, other]), Fingerprint { count, hash })) = theirs else { continue };
         if last.0 != Some((method, salt)) {
@@ -138,6 +145,16 @@ pub(super) fn hull(ranges: impl IntoIterator<Item = SliceRange>) -> Option<Slice
         end: one.end.max(other.end),
     };
     ranges.into_iter().filter(|range| range.width() > 0).reduce(join)
+}
+
+/// Puts ranges in order, and joins those that meet.
+pub(super) fn join(ranges: &mut Vec<SliceRange>) {
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, range| {
+        let is_joined = next.start <= range.end;
+        range.end = if is_joined { range.end.max(next.end) } else { range.end };
+        is_joined
+    });
 }
 
 #[cfg(test)]

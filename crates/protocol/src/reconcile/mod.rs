@@ -64,8 +64,6 @@ pub(crate) enum Scope {
 pub(crate) struct Look {
     pub scope: Scope,
     pub began_at: Instant,
-    /// The flood's own slices agreed too.
-    pub is_exact: bool,
     /// Some part that differs has not been split.
     pub is_partial: bool,
     /// The peer may lack something that is no longer in flight.

@@ -3,7 +3,6 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::time::Duration;
-use tidewire_transaction::Slice;
 
 use super::pacing::Pacing;
 use super::pending::{Kind, Part, Pending};
@@ -168,8 +167,7 @@ impl Reconciler {
             self.begin_pass(scope, asked_at);
         }
         if scope >= Scope::All {
-            let is_exact = queries.iter().zip(&answers).any(|(query, it)| query.range == live && *it == Parts::Same);
-            self.look = Some(Look { scope, began_at: asked_at, is_exact, is_partial: false, has_more: false });
+            self.look = Some(Look { scope, began_at: asked_at, is_partial: false, has_more: false });
         }
         let kind = if begins { Kind::Owed } else { Kind::Extra };
         let parts = queries.into_iter().map(|query| Part::new(query, kind));
@@ -444,12 +442,6 @@ impl Reconciler {
     pub fn is_routine(&self) -> bool {
         let scope = self.probe.as_ref().map(|it| it.scope).max(self.look.map(|it| it.scope));
         scope.is_some_and(|it| it != Scope::Proof)
-    }
-
-    /// Whether a look that had begun by then is still splitting some part that begins before this slice.
-    pub fn differs_before(&self, end: Slice, begun_by: Instant) -> bool {
-        let first = self.split.as_ref().and_then(|it| it.parts.first());
-        self.look.is_some_and(|it| it.began_at <= begun_by) && first.is_some_and(|it| it.query.range.start < end)
     }
 
     /// Whether another probe of everything would only repeat what is under way.

@@ -58,10 +58,6 @@ impl<V> LinkMap<V> {
         self.links.is_empty()
     }
 
-    pub fn keys(&self) -> Iter<'_, LinkId> {
-        self.links.iter()
-    }
-
     pub fn values(&self) -> Iter<'_, V> {
         self.values.iter()
     }

@@ -179,7 +179,8 @@ fn a_listener_is_not_ready_while_most_of_its_peers_deliver_a_backlog() {
     network.run_for(seconds(10));
     for _ in 0..100 {
         network.run_for(milliseconds(100));
-        assert!(!network.holds_all(ALICE, &theirs) && network.is_catching_up(ALICE));
+        assert!(!network.holds_all(ALICE, &theirs) && !network.is_ready(ALICE));
+        network.assert_undenied(ALICE, &theirs);
     }
 }
 
@@ -411,6 +412,7 @@ fn a_node_does_not_vouch_for_what_its_pool_cannot_read() {
     network.run_for(seconds(1));
     network.restart(BOB);
     run_undenied(&mut network, &[BOB], &unread, 40);
+    network.await_answers();
     network.pool(ALICE).in_doubt = None;
     network.run_for(seconds(1));
     assert_all_is_well(&network, &[BOB], &[]);

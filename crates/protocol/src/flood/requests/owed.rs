@@ -51,10 +51,6 @@ impl Owed {
         self.slices.contains_key(&slice)
     }
 
-    pub fn oldest(&self) -> Option<Slice> {
-        self.slices.keys().next().copied()
-    }
-
     pub fn lasts(&self, hold: Option<Hold>) -> bool {
         hold.is_some_and(|Hold(number)| self.holds.get(number.wrapping_sub(self.first) as usize) == Some(&true))
     }

@@ -53,23 +53,6 @@ impl Pulls {
         claims.values_mut().chain(open).for_each(|claim| claim.is_owed = false);
     }
 
-    /// Readiness waits for what a peer has just [claimed](Self::claimed) in these slices, unless that is in flight.
-    pub fn offered(&mut self, now: Instant, link: LinkId, slices: &[(Slice, SliceFingerprint)]) {
-        let Some(Source { claims, .. }) = self.sources.get_mut(&link) else { return };
-        for (slice, _) in slices.iter().filter(|(_, theirs)| !theirs.is_in_flight) {
-            let Some(claim) = claims.get_mut(slice) else { continue };
-            (claim.offered_at, claim.ripe_at) = (claim.offered_at.or(Some(now)), now);
-        }
-    }
-
-    /// Whether any is left that it had offered by then.
-    pub fn has_offer(&self, link: LinkId, made_by: Instant) -> bool {
-        self.sources.get(&link).is_some_and(|source| {
-            let open = source.open.iter().flat_map(|open| &open.claims).map(|(_, claim)| claim);
-            source.claims.values().chain(open).any(|claim| claim.offered_at.is_some_and(|at| at <= made_by))
-        })
-    }
-
     /// A peer's latest answer has shown that it has nothing new in these ranges, whatever it claimed there before.
     pub fn settle(&mut self, link: LinkId, ranges: &[SliceRange]) {
         let Some(Source { claims, .. }) = self.sources.get_mut(&link) else { return };

@@ -125,9 +125,7 @@ impl Source {
         let (mut overdue, mut free) = (Vec::new(), Vec::new());
         let is_own = |slice| self.open.iter().flat_map(|open| &open.claims).any(|(open, _)| *open == slice);
         for (&slice, claim) in self.claims.iter().filter(|&(&slice, claim)| is_wanted(slice, claim)) {
-            match claim.ripe_at <= context.now
-                && (claim.is_known || claim.offered_at.is_some() || !live.contains(slice))
-            {
+            match claim.ripe_at <= context.now && (claim.is_known || !live.contains(slice)) {
                 true if !is_busy(slice) => free.push(slice),
                 true if is_overdue(slice, claim) && !is_own(slice) => overdue.push(slice),
                 _ => {}
@@ -170,7 +168,7 @@ impl Source {
             let may_hold_parent = is_supplier && holdings.orphans.may_descend_from(link, slice);
             let prospect = if may_hold_parent { claim.suspect(prospect) } else { prospect };
             let is_speculative = matches!(prospect, Prospect::Speculative { .. });
-            let is_optional = is_speculative && !claim.is_owed && claim.offered_at.is_none();
+            let is_optional = is_speculative && !claim.is_owed;
             if prospect == Prospect::Nothing
                 || is_optional && !self.may_speculate(context, holdings, (slice, &claim), terms)
             {

@@ -122,7 +122,7 @@ fn a_pull_that_is_cut_short_goes_on_only_if_it_brought_something() {
     for (bodies, is_believed) in [(1, true), (0, false)] {
         assert_eq!(node.pull(ALICE), [1]);
         node.end(ALICE, bodies, &[Outcome::Truncated]).unwrap();
-        assert_eq!(node.pulls.has_claim_before(ALICE, slice_before(0), node.bench.now()), is_believed);
+        assert_eq!(node.pulls.claims_of(ALICE) > 0, is_believed);
     }
     assert_eq!((node.pull(ALICE), node.bench.peer(ALICE).repair.owed), (vec![], 0));
 }

@@ -1,0 +1,166 @@
+//! The proof that the node has admitted all that one peer held at some time.
+//!
+//! An attempt begins with every stamp *open*. A range closes on the answer to a later question, or at the end of a later pull.
+//! Pools only grow, so ranges may close one by one. No time closes one, short of its expiry.
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::TIMEOUT;
+use super::unproven::Unproven;
+use crate::holdings::Holdings;
+use crate::types::range::{FLOOD_TIME, intersection, touches};
+use crate::wire::Query;
+use crate::{Instant, Pool, SliceRange};
+
+/// Beyond this, the last open range takes in the rest.
+const RANGES_MAX: usize = 4096;
+/// Each costs the reading of a slice, at most once.
+const AWAITED_MAX: usize = 64;
+/// Between two comparisons of everything. The short one is for the first of an attempt, after a pause, or of only a few slices.
+const INTERVAL: Duration = Duration::from_secs(1);
+const SHORT_INTERVAL: Duration = Duration::from_millis(200);
+/// Comparisons would crowd out the very backlog that fills a thin line. So for each moment that an echo has queued beyond
+/// the first, the next waits so many times as long.
+const QUEUE_TOLERATED: Duration = Duration::from_millis(500);
+const YIELD_FACTOR: u32 = 100;
+const YIELD_MAX: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub(super) struct Cover {
+    /// The time that has been proven, and when it was.
+    as_of: Option<Instant>,
+    pub proven_at: Instant,
+    attempt: Option<Attempt>,
+    /// When the peer was last asked for everything, and for the last few slices.
+    probed_at: Option<Instant>,
+    revisited_at: Instant,
+    /// When it last left a claim unmet, if it has since it was last probed.
+    pub fell_short_at: Option<Instant>,
+    yields_for: Duration,
+    /// It has been asked anything at all.
+    pub was_asked: bool,
+    /// Its oldest open pull has brought something that was not admitted.
+    pub is_pull_spoilt: bool,
+}
+
+struct Attempt {
+    /// No question counts that was sent earlier.
+    counts_from: Instant,
+    /// When the first was sent that has counted. That is the time which it will prove.
+    first_asked_at: Option<Instant>,
+    /// The peer can have held no later stamp.
+    end: Slice,
+    /// In order.
+    open: Vec<SliceRange>,
+    /// The slices that close once just what the peer had there has arrived, each with when that was asked.
+    awaited: Vec<(Instant, Unproven)>,
+}
+
+impl Cover {
+    pub fn is_as_of(&self, time: Instant) -> bool {
+        self.as_of >= Some(time)
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    pub fn is_open(&self, slice: Slice) -> bool {
+        self.attempt.as_ref().is_some_and(|it| slice < it.end && touches(&it.open, SliceRange::of_slice(slice)))
+    }
+
+    /// Sets out to prove a time. An attempt at an earlier one is finished first, or frequent doubts would let none end.
+    pub fn aim(&mut self, as_of: Option<Instant>, end: Slice) {
+        let Some(as_of) = as_of.filter(|&it| !self.is_as_of(it)) else { return self.abandon() };
+        // A question may have left earlier in that very instant.
+        let counts_from = as_of + Duration::from_micros(self.was_asked.into());
+        self.attempt.get_or_insert_with(|| Attempt {
+            counts_from,
+            first_asked_at: None,
+            end,
+            open: vec![SliceRange::ALL],
+            awaited: Vec::new(),
+        });
+    }
+
+    pub fn abandon(&mut self) {
+        self.attempt = None;
+    }
+
+    /// Closes what the answer to a question that was sent then has covered, which is in order. Returns the time that this proves.
+    pub fn close(&mut self, now: Instant, asked_at: Instant, covered: &[SliceRange]) -> Option<Instant> {
+        let Attempt { open, .. } = self.attempt_for(asked_at)?;
+        let starts = [Slice(0)].into_iter().chain(covered.iter().map(|it| it.end));
+        let ends = covered.iter().map(|it| it.start).chain([SliceRange::END_MAX]);
+        let gaps = starts.zip(ends).map(|(start, end)| SliceRange { start, end }).filter(|it| it.width() > 0);
+        *open = intersection(open, &Vec::from_iter(gaps));
+        if open.len() > RANGES_MAX {
+            open[RANGES_MAX - 1].end = open[open.len() - 1].end;
+            open.truncate(RANGES_MAX);
+        }
+        let as_of = self.attempt.take_if(|it| it.open.is_empty())?.first_asked_at;
+        (self.as_of, self.proven_at) = (as_of, now);
+        self.as_of
+    }
+
+    /// The peer had more in an open slice. If just that arrives, it closes. No later answer would close one that keeps gaining.
+    pub fn await_slice(&mut self, asked_at: Instant, theirs: Unproven) {
+        if let Some(Attempt { awaited, .. }) = self.attempt_for(asked_at)
+            && awaited.len() < AWAITED_MAX
+            && awaited.iter().all(|(_, other)| other.range != theirs.range)
+        {
+            awaited.push((asked_at, theirs));
+        }
+    }
+
+    fn attempt_for(&mut self, asked_at: Instant) -> Option<&mut Attempt> {
+        let attempt = self.attempt.as_mut().filter(|it| asked_at >= it.counts_from)?;
+        attempt.first_asked_at = Some(attempt.first_asked_at.map_or(asked_at, |at| at.min(asked_at)));
+        Some(attempt)
+    }
+
+    /// Closes what needs no answer: the awaited slices that have arrived, and what has expired.
+    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
+        let (alive_from, Some(attempt)) = (holdings.span().start, &mut self.attempt) else { return };
+        let (as_of, end) =
+            if attempt.end <= alive_from { (attempt.counts_from, SliceRange::END_MAX) } else { (now, alive_from) };
+        let expired = (attempt.open[0].end <= end).then_some((as_of, SliceRange { start: Slice(0), end }));
+        attempt
+            .awaited
+            .retain(|(at, it)| now - *at <= TIMEOUT && !it.is_compared && !holdings.is_stuffed(it.range.start));
+        let arrived = attempt.awaited.extract_if(.., |(_, it)| it.is_met(holdings, &mut 1));
+        for (asked_at, range) in Vec::from_iter(arrived.map(|(at, it)| (at, it.range)).chain(expired)) {
+            self.close(now, asked_at, &[range]);
+        }
+    }
+
+    // When to ask.
+
+    pub fn probed(&mut self, now: Instant) {
+        (self.probed_at, self.fell_short_at) = (Some(now), None);
+    }
+
+    /// An echo has waited so long, at either end.
+    pub fn queued(&mut self, queued: Duration) {
+        self.yields_for = (queued.saturating_sub(QUEUE_TOLERATED) * YIELD_FACTOR).min(YIELD_MAX);
+    }
+
+    /// Whether it is time to compare everything.
+    pub fn is_due(&self, now: Instant, is_urgent: bool) -> bool {
+        let Some(attempt) = self.attempt.as_ref().filter(|it| now >= it.counts_from) else { return false };
+        let interval = if is_urgent || self.probed_at < Some(attempt.counts_from) { SHORT_INTERVAL } else { INTERVAL };
+        self.probed_at.is_none_or(|at| now - at >= interval.max(self.yields_for))
+            && self.fell_short_at.is_none_or(|at| now - at >= FLOOD_TIME)
+    }
+
+    /// The last few open slices, if it is time to ask for just those. Mostly they were in flight, and agree a moment later.
+    pub fn remainder(&mut self, now: Instant) -> &[SliceRange] {
+        let has_rested = |at: Instant| now - at.max(self.revisited_at) >= SHORT_INTERVAL && now - at >= self.yields_for;
+        let is_time = self.probed_at.is_some_and(has_rested) && self.fell_short_at.is_none();
+        let is_small = |it: &Attempt| it.open.iter().map(SliceRange::width).sum::<u64>() <= Query::SLICES_MAX;
+        let Some(attempt) = self.attempt.as_ref().filter(|it| is_time && is_small(it)) else { return &[] };
+        self.revisited_at = now;
+        &attempt.open
+    }
+}
