@@ -150,7 +150,8 @@ impl Source {
         let is_supplier = terms.is_catching_up && peer.repair.earned(now) > 0;
         for slice in candidates {
             let (mut claim, is_stuffed) = (self.claims.remove(&slice)?, holdings.is_stuffed(slice));
-            let is_idle = draft.is_empty() && peer.repair.owed == 0;
+            // A circuit's round trip is so long that small pulls would never leave it idle for a large slice.
+            let is_idle = draft.is_empty() && (peer.repair.owed == 0 || link.is_circuit() && peer.repair.owed < room);
             let fits = |size: u64| is_idle || (draft.expected + (size as usize).min(WHOLE_MAX)) / overestimate <= room;
             // What is owed and may bring nothing is limited by its bytes. A window would not open on it.
             let is_doubt = |claim: &Claim| claim.is_owed && claim.gain == 0;
