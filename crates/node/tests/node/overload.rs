@@ -143,8 +143,8 @@ impl WallClock for Laborious {
     }
 }
 
+/// It needs two cores, and most of one for a moment.
 #[test]
-#[ignore = "it needs three cores, and one of them to itself"]
 fn a_connection_moves_to_a_helper_to_submit_and_back_to_read_and_loses_no_request() {
     use std::io::{BufRead, BufReader};
     use tidewire_node::{Config, Directory, Node};

@@ -153,7 +153,6 @@ fn nor_do_many_that_have_room_and_pass_nothing_on() {
 
 /// A known issue: `journal/bugs/open/T43-strangers-dilute-the-crossings.md`.
 #[test]
-#[ignore = "its 121 nodes take half a minute"]
 #[should_panic(expected = "they have not crossed")]
 fn nor_should_they_if_they_take_all_other_inbound_slots() {
     cross_among(118);
