@@ -100,12 +100,12 @@ fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
     broken.map(|it| it.promise.to_string()).collect()
 }
 
-/// Seed 2 is expected to fail, and in just this way: `journal/bugs/open/T12-overload-cpu-is-later.md`.
+/// T12.
 #[test]
 fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge() {
     seeds(1..=4, []).into_par_iter().for_each(|seed| {
         let broken = broken_with_32_links(include_str!("../../../scenarios/overload-cpu.toml"), 100, seed);
-        assert_eq!(broken, if seed == 2 { &["busy", "resume"][..] } else { &[] }, "on seed {seed}");
+        assert!(broken.is_empty(), "seed {seed} broke {broken:?}");
     });
 }
 

@@ -22,7 +22,8 @@ const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
 /// Clients start with so many seconds of their usual rate, and can save so many of their limit.
 const FIRST_SECONDS: f64 = 0.5;
 const SAVED_SECONDS: f64 = 2.0;
-/// The first fair rate divides the capacity among so many origins for each listener, and the least one among so many.
+/// The first fair rate divides what the usual flood leaves of the capacity among so many origins for each listener. The least one
+/// divides all of it among so many.
 const FIRST_ORIGINS: f64 = 2.0;
 const ORIGINS_MAX: f64 = 32.0;
 /// Lateness that is over in fewer seconds was a hiccup, and leaves no limit behind.
@@ -114,7 +115,7 @@ impl Limit {
     pub fn new(it: &Reading) -> Self {
         let capacity = it.capacity().unwrap_or(CAPACITY_MIN).max(it.sustained);
         Self {
-            fair_rate: capacity / (FIRST_ORIGINS * it.listeners),
+            fair_rate: (capacity - it.usual.all.min(UNMOVED[1] * capacity)) / (FIRST_ORIGINS * it.listeners),
             proven_rate: capacity,
             capacity,
             ceiling: capacity.max(2.0 * it.usual.own),

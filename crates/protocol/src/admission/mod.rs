@@ -9,6 +9,10 @@
 //! 3. The network is *late* while that is over a second more than its least of the last minute or so. So peers that always lag,
 //!    or always lie, are soon ignored. Under a light flood, reports alone are not enough.
 //! 4. From then on clients have a [limit].
+//! 5. What a node accepts while it is starved of processor time waits on its own links, where no peer can measure it. So it
+//!    accepts only as fast as receipts come.
+//! 6. Half of that lateness, if every outbound peer reports some, makes the flood *slow*. Comparisons then find mostly what is
+//!    on its way, and take the time that it needs, so the node makes fewer. One honest peer keeps liars from staging that.
 
 mod lags;
 mod limit;
@@ -38,6 +42,10 @@ const PATH_MAX: Duration = Duration::from_millis(700);
 const PATHS_MIN: u32 = 8;
 /// A node is starved if it is past its deadlines for this share of the time. That takes several long waits within a second.
 const STARVED_FROM: f64 = 0.3;
+/// From this share on, since one long wait counts for little, a node that sees lateness itself bounds its submissions without a
+/// receipt. They may be so many, and as many more as get one in this time and two round trips.
+const WINDOW_FROM: f64 = 0.1;
+const WINDOW: (f64, Duration) = (256.0, Duration::from_millis(1500));
 /// In bytes a second. Nodes that cannot keep up with less are too slow to be waited for, or are lying.
 const HEAVY_FROM: f64 = 400_000.0;
 /// For how long a heavy or lagging flood makes reports plausible, and a sign of the node's own bears them out.
@@ -72,6 +80,7 @@ pub(crate) struct Admission {
     reported_at: Instant,
     /// The least delay of the period that began then, and of the one before.
     least_delays: (Instant, [Duration; 2]),
+    slow_until: Instant,
     alarmed_until: Instant,
     plausible_until: Instant,
     witnessed_until: Instant,
@@ -82,6 +91,8 @@ pub(crate) struct Admission {
     /// It changes only with a tick, so that a batch is not torn apart.
     is_shut: bool,
     ticked_at: Instant,
+    /// When it last heard none of its outbound peers.
+    pub cut_off_at: Instant,
 }
 
 /// What the node can tell of an overload by itself.
@@ -93,8 +104,16 @@ pub(crate) struct Signs {
     pub is_behind: bool,
     /// The share of the time for which it has lately been past its deadlines, waiting for a processor.
     pub lateness: f64,
-    /// How much longer than the paths explain its submissions have waited for a prompt receipt.
-    pub receipts_late_by: Duration,
+    /// Its submissions since it was [cut off](Admission::cut_off_at) that await a receipt, and how many get one a second.
+    pub unreceipted: usize,
+    pub receipt_rate: f64,
+}
+
+impl Signs {
+    fn fill_window(&self, path: Duration) -> bool {
+        let window = WINDOW.0 + self.receipt_rate * (WINDOW.1 + 2 * path).as_secs_f64();
+        self.lateness > WINDOW_FROM && self.unreceipted as f64 > window
+    }
 }
 
 impl Admission {
@@ -166,14 +185,21 @@ impl Admission {
         if is_heavy || (flood > HEAVY_FROM / 2.0 || signs.is_lagging) && is_limit_common() || self.is_witnessed(now) {
             self.plausible_until = now + PLAUSIBLE_FOR;
         }
+        let is_unanimous = reports().all(|it| it.delay_ms > 0);
         let agreed = middle_third(reports().map(|it| it.fair_rate).filter(|&rate| rate > 0));
         let reported =
             Duration::from_millis(middle_third(reports().map(|it| it.delay_ms)).unwrap_or_default()[0].into());
-        let delay = if is_starved { reported.max(outbound).max(self.delay_of_own(signs)) } else { reported };
+        let delay = if is_starved { reported.max(outbound) } else { reported };
         self.is_late_from_the_start = self.traffic.is_new() && delay > FIRST_USUAL_DELAY;
         let bearable = self.usual_delay(now, delay) + patience;
+        if delay > bearable - patience / 2 && is_unanimous && now < self.plausible_until {
+            self.slow_until = now + 2 * REPORT_INTERVAL;
+        }
         if delay > bearable {
             self.alarmed_until = now + WITNESSED_FOR;
+        }
+        if links.outbound().all(|(_, peer)| now - peer.link.heard_at > CUT_FROM) {
+            self.cut_off_at = now;
         }
         if self.has_limit() || delay > bearable && now < self.plausible_until {
             self.steer(&Reading {
@@ -183,8 +209,8 @@ impl Admission {
                 excess: delay.as_secs_f64() - bearable.as_secs_f64(),
                 is_witnessed: self.is_witnessed(now),
                 is_starved,
-                has_surged: self.traffic.has_surged() || is_starved && signs.receipts_late_by > STARVED_PATIENCE,
-                is_cut_off: links.outbound().all(|(_, peer)| now - peer.link.heard_at > CUT_FROM),
+                has_surged: self.traffic.has_surged(),
+                is_cut_off: self.cut_off_at == now,
                 flood,
                 sustained: self.traffic.sustained(now),
                 usual,
@@ -193,6 +219,8 @@ impl Admission {
                 listeners: links.known_addresses().max(links.outbound_count()).max(1) as f64,
             });
         }
+        let is_window_full = is_heavy && self.is_witnessed(now) && self.cut_off_at < now && signs.fill_window(path);
+        self.is_shut = is_window_full || self.limit.as_ref().is_some_and(|limit| limit.balance <= 0.0);
         let sees_overload = context.config.listens && inbound + outbound > bearable;
         if sees_overload && self.has_limit() {
             self.wary_until = now + WARY_FOR;
@@ -210,6 +238,11 @@ impl Admission {
         !self.is_shut
     }
 
+    /// Whether all outbound peers have just reported that the flood is slow.
+    pub fn is_flood_slow(&self, now: Instant) -> bool {
+        now < self.slow_until
+    }
+
     /// Whether the network has lately been reported to be late.
     pub fn is_alarmed(&self, now: Instant) -> bool {
         now < self.alarmed_until
@@ -220,20 +253,12 @@ impl Admission {
         now < self.witnessed_until
     }
 
-    /// What a starved node accepts waits on its own links, where no peer can measure it. Each second of a surge then adds many of
-    /// work, so a little lateness will do.
-    fn delay_of_own(&self, signs: Signs) -> Duration {
-        let is_swamped = signs.receipts_late_by > STARVED_PATIENCE / 2 && self.traffic.has_surged();
-        (2 * signs.receipts_late_by).max(PRESUMED_LAG * u32::from(is_swamped))
-    }
-
     fn steer(&mut self, reading: &Reading) {
         let limit = self.limit.get_or_insert_with(|| Limit::new(reading));
         if limit.is_confirmed() {
             self.traffic.forget_surge();
         }
         self.limit.take_if(|limit| !limit.steer(reading));
-        self.is_shut = self.limit.as_ref().is_some_and(|limit| limit.balance <= 0.0);
     }
 
     /// Takes note of the delay, and returns what it comes to when nothing is wrong.

@@ -1,7 +1,7 @@
 use super::*;
 use crate::testing::{ALICE, Bench, items, ms};
 
-const CALM: Signs = Signs { is_lagging: false, is_behind: false, lateness: 0.0, receipts_late_by: Duration::ZERO };
+const CALM: Signs = Signs { is_lagging: false, is_behind: false, lateness: 0.0, unreceipted: 0, receipt_rate: 0.0 };
 const LAGGING: Signs = Signs { is_lagging: true, ..CALM };
 const BEHIND: Signs = Signs { is_behind: true, ..LAGGING };
 
@@ -135,6 +135,28 @@ fn a_node_that_waits_for_a_processor_bears_less_delay() {
         node.refused(5, 5000, Signs { lateness, ..CALM })
     };
     assert!(refused(0.1) == 0 && refused(0.4) > 0);
+}
+
+/// T4.
+#[test]
+fn it_accepts_only_as_fast_as_receipts_come_though_no_peer_reports_a_delay() {
+    let refused = |(lateness, unreceipted, receipt_rate)| {
+        Node::new(2, 1000).refused(1, 1000, Signs { lateness, unreceipted, receipt_rate, ..CALM })
+    };
+    let cases = [(0.4, 2000, 1000.0), (0.4, 1500, 1000.0), (0.4, 200, 0.0), (0.0, 9000, 0.0)];
+    assert_eq!(cases.map(refused), [1000, 0, 0, 0]);
+}
+
+/// T12.
+#[test]
+fn the_flood_counts_as_slow_only_if_every_outbound_peer_reports_a_delay() {
+    let is_slow = |reports| {
+        let mut node = Node::new(32, 1000);
+        node.report(reports, 1000);
+        assert_eq!(node.refused(1, 5000, CALM), 0);
+        node.admission.is_flood_slow(node.bench.now())
+    };
+    assert_eq!([32, 31].map(is_slow), [true, false]);
 }
 
 #[test]

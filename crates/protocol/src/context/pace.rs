@@ -50,6 +50,8 @@ pub(crate) struct Conditions {
     pub is_short_of_time: bool,
     /// It limits its clients because the whole network is late.
     pub is_overloaded: bool,
+    /// All its outbound peers report a delay, so most differences are still on their way.
+    pub is_flood_slow: bool,
     /// What the node asks for waits behind its own submissions, on a thin uplink.
     pub are_requests_delayed: bool,
     pub pace: Pace,
