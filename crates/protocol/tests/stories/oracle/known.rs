@@ -57,7 +57,7 @@ fn a_catch_up_does_not_time_out_while_its_backlog_waits_behind_the_flood() {
     assert_eq!(super::run(&World { seed: 5_002_177, size: 7, ingredients }, None, false), Failures::new());
 }
 
-/// A known issue: `journal/bugs/open/T175-late-in-four-worlds.md`.
+/// A known issue: `journal/bugs/open/T175-late-in-four-worlds.md`. About a third of the seeds are late.
 #[test]
 #[should_panic(expected = "Late")]
 fn scattered_stamps_with_many_parents_should_cross_long_links_after_a_cut() {
@@ -66,5 +66,8 @@ fn scattered_stamps_with_many_parents_should_cross_long_links_after_a_cut() {
     let mut ingredients = vec![Dials(2, 1), Dials(3, 2), Dials(3, 4), Dials(5, 4), RoundTrip(400), Dials(6, 1)];
     ingredients.push(fault(5941..17_941, Fault::Cut(vec![6], vec![0, 1, 2, 3, 4, 5, 7])));
     ingredients.extend([Ingredient::Load(6941..17_941, tangle), Ingredient::Load(0..FOR_GOOD, beside)]);
-    assert_eq!(super::run(&World { seed: 8_015_229, size: 8, ingredients }, None, false), Failures::new());
+    for seed in 8_015_229..8_015_249 {
+        let world = World { seed, size: 8, ingredients: ingredients.clone() };
+        assert_eq!(super::run(&world, None, false), Failures::new());
+    }
 }
