@@ -8,8 +8,7 @@ use hashbrown::HashTable;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
-use std::slice::from_ref;
-use tidewire_transaction::{Slice, TransactionId, prefetch};
+use tidewire_transaction::{Slice, TransactionId};
 
 use super::volume::Volume;
 use crate::types::SeenIndex;
@@ -119,17 +118,6 @@ impl Seen {
         let (hash, number) = (self.hasher.hash_one(tag), self.first.wrapping_add(at as u32));
         let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
         row.into_iter().for_each(|row| _ = row.remove());
-    }
-
-    /// Makes it quicker to resolve these. That waits for one cache miss after another, while those of each pass here overlap.
-    pub fn prefetch(&self, short_ids: impl Iterator<Item = ShortId>) {
-        let first_row = |ShortId { slice, tag }| {
-            self.tables.get(&slice)?.rows.iter_hash(self.hasher.hash_one(self.naming.narrow(tag))).next()
-        };
-        let rows = Vec::from_iter(short_ids.filter_map(first_row).inspect(|&row| prefetch(from_ref(row))));
-        rows.iter()
-            .filter_map(|row| self.records.get(self.index_of(row.1)))
-            .for_each(|record| prefetch(from_ref(record)));
     }
 
     /// The long ID of what a peer most likely means by a short ID, and whether the peer has named or pushed that before.

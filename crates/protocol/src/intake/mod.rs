@@ -281,7 +281,7 @@ impl Intake {
 
     /// A transaction has been admitted, or has expired.
     fn release_descendants(&mut self, gate: &mut Gate<impl Pool>, ancestor: TransactionId) {
-        self.release_orphans(gate, ancestor);
+        self.released.push(ancestor);
         self.release(gate);
     }
 
@@ -314,7 +314,6 @@ impl Intake {
         gate.holdings.orphans.forget_descendants(&parent);
         let lookups_before = self.orphan_lookups;
         while self.orphan_lookups < LOOKUPS_MAX
-            && gate.holdings.orphans.awaits(&parent)
             && let Some(child) = gate.holdings.orphans.remove_child_of(&parent)
         {
             self.release_orphan(gate, &child);
