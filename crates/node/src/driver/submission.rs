@@ -111,6 +111,7 @@ impl Driver {
     /// Returns the ticket of its first member, if it has any.
     fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms)> {
         let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply } = submission;
+        self.relay.pool().store.prefetch(&transactions);
         let log_end = self.relay.pool().store.next_position();
         let mut tickets = self.batches.open(&transactions, log_end, for_answers, reply).peekable();
         let (first, admitted_if_all_new) =
