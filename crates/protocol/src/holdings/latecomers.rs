@@ -9,7 +9,7 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::{Holdings, is_subset_within};
 use crate::wire::Fingerprint;
-use crate::{Instant, Key, LinkId, Pool, Salt, Unreadable};
+use crate::{Key, LinkId, Pool, Salt, Unreadable};
 
 /// A stop takes 4 s, in which the peak brings 28,000. These take 16 MB, and those by link as much again.
 const COUNT_MAX: usize = 1 << 17;
@@ -46,18 +46,6 @@ impl<P: Pool> Holdings<P> {
         let its_own = self.latecomers.iter().flat_map(|latecomers| latecomers.ids_from(link, slice));
         hashes.extend(its_own.map(|id| salt.hash(Key::of(&id.hash))));
         Ok(fits(&hashes))
-    }
-
-    /// For the same: a sample of a slice that is another from one moment to the next. A peer that has more there, and
-    /// has the usual sample too, would be slow to find that it lacks anything.
-    pub fn varying_sample(&mut self, slice: Slice, salt: &Salt) -> Option<u16> {
-        let admitted = self.pool.count(slice) as usize;
-        (self.latecomers.is_some() && !self.is_stuffed(slice)).then_some(())?;
-        let draw = ((self.now - Instant::default()).as_millis() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        // A peer is likeliest to lack the last.
-        let among = if draw.is_multiple_of(2) { admitted } else { admitted.min(4) };
-        let at = admitted.checked_sub(1 + (draw as usize / 2).checked_rem(among)?)?;
-        self.hashes(slice, salt).ok()?.get(at).map(|&hash| hash as u16)
     }
 }
 

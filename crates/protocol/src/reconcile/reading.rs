@@ -196,8 +196,7 @@ impl Findings {
         }
         let is_on_its_way = is_covered && ours.whole.count - theirs.whole.count <= in_flight;
         if !is_confirmed && !is_on_its_way && !zones.live().contains(slice) {
-            let sample = holdings.varying_sample(slice, salt).unwrap_or(ours.sample);
-            self.offers.push((slice, SliceFingerprint { sample, ..ours }));
+            self.offers.push((slice, ours));
         }
         Ok(())
     }
