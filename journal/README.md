@@ -137,7 +137,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](decisions/cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](decisions/allocator.md), [profiled-builds](decisions/profiled-builds.md) | What other allocators did not gain, and what the compiler did |
-| [flat-profile](decisions/flat-profile.md) | Many small cuts in CPU, and an aim that was missed |
+| [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
 | [scale](decisions/scale.md) | A full pool and ten times the peak, on real nodes |

@@ -1,6 +1,6 @@
 # Keeping the system's allocator
 
-**Status:** current, but for [the API's helper threads](gateway-threads.md).
+**Status:** current, but for [the API's helper threads](gateway-threads.md). [All of the heap, and the code](cache-misses.md), are now in huge pages.
 
 - **The problem.** The allocator and the rest of libc were 9 to 14% of the relay thread's profile, and I expected another allocator to be an easy gain.
 - **The choice.** The ordinary build keeps glibc's, with one heap, which starts in huge pages. Only [the static build](static-release.md) uses mimalloc, since musl's is slow.

@@ -56,7 +56,7 @@ One connection should get 80% of the disk's appending syncs. It gets 88 to 89% o
 | Of 1,000 | | | 429, 414, 431 |
 | 1 and 64 connections, slow disk | 0.16 and 5.1, three times | | |
 
-**Only one sync shows a gain here.** With 512 connections the helpers lose 3 to 15%. This processor may lack AVX-512, which was not checked.
+**Only one sync shows a gain here.** With 512 connections the helpers lose 3 to 15%. This processor [most likely lacks AVX-512](cache-misses.md#two-changes-that-had-shown-no-gain).
 Both were kept for what they did on a shared machine that has it, where the API's thread was full. These runs are in turn with Redis 7, and from builds without LTO:
 
 | Thousands a second | Redis | Now | Without the two helpers |

@@ -1,6 +1,6 @@
 # Cutting a flat profile
 
-**Status:** current.
+**Status:** current, and [continued](cache-misses.md).
 
 - **The problem.** A payment cost a node 7 µs at 7,000 tx/s, against a floor of about 1. The aim was 70% of that.
 - **The choice.** Many small cuts, since no function has 5% of the time. Most spare cache misses, as [before](cold-caches.md).

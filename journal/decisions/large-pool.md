@@ -13,12 +13,13 @@
     tidewire-lab scale /dev/shm large-pool
 
 It writes two hours of 23,500 a second, with bodies of 18 B, into 14.9 GB. Three linked nodes share those files, and run at 7,000 tx/s beside three with empty pools, while 23,500 a second expire.
-At the end one node's digests of 170 million are compared with what was made, and were right both times. These are dev builds on four cores of a shared machine, which was much busier in the first run. So compare only full with empty.
+At the end one node's digests of 170 million are compared with what was made, and were right each time. These are dev builds on four cores of a shared machine, which was much busier in the first run. So compare only full with empty.
 
 | Three windows of 15 s | Full: µs at the gateway; at the two others | Empty | OK at p99, ms: full; empty | Memory, MB | Answers; is ready, s |
 |---|---|---|---|---|---|
 | Before | 20.2 to 20.8; 7.1 to 8.6 | 15.3 to 15.8; 4.1 to 5.0 | 9.2 to 9.9; 9.6 to 9.8 | 149 to 154 | 0.4; 3.5 to 4.6 |
 | After | 7.5 to 9.1; 3.3 to 4.2 | 6.6 to 8.7; 2.3 to 3.3 | 2.6 to 5.2; 2.3 to 4.2 | 141 to 147 | 0.3; 3.4 to 4.7 |
+| `2b31f20e`, with thin LTO on three cores | 9.6 to 11.2; 3.5 to 5.0 | 10.0 to 11.1; 2.8 to 3.9 | 3.3 to 4.0; 3.4 to 4.2 | 142 to 148 | 0.3; 3.5 to 4.6 |
 
 I expected the catalog's trees, with 114,000 slices and 1,080 segments, to slow the relay's thread. In the profile they did not show. Half of the node's time was the compactor's, for the scrub, which checks the whole pool once an hour.
 And half of that was page faults: it read each index whole, and listed its rows, in 16 MB of fresh memory. It now reads 64 blocks at a time into one buffer, and lists nothing. The check of all files every 5 s no longer opens them.

@@ -1,6 +1,6 @@
 //! A node wakes with a cold TLB, so it asks for its code and its heap in huge pages. Linux may refuse either.
 //!
-//! `journal/decisions/allocator.md` has what each gains.
+//! `journal/decisions/cache-misses.md` has what each gains.
 
 #![allow(unsafe_code, reason = "a running process has no other way to tell the kernel and its allocator")]
 
