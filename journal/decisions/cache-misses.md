@@ -23,7 +23,7 @@ These are from builds with thin LTO, on three shared cores of an AMD Zen 5. A sh
 | 8 s of the index stay in memory in a heavy flood | `2b31f20e` | Heavy: looking up parents 5.4% to 2.0%. It costs up to 150 MB |
 | A submission that another's sync has overtaken is not read back | `fb0a64af` | Heavy: 2.8% to nothing |
 | One system call for each read of a pool in memory, and scattered bodies are hashed together | `1744d761` | Copy: reading 8.2% to 7.6% |
-| *Removed:* prefetching short IDs, and a table for each slice of those that are owed | `LOSER` | Rig: 7.9% to 7.4%, which is not worth its code |
+| *Removed:* prefetching short IDs, and a table for each slice of those that are owed | `c26414d0` | Rig: 7.9% to 7.4%, which is not worth its code |
 
 **The code's pages stay those of the program's file,** which all its processes share. The linker aligns them to 2 MiB, and the node asks Linux to merge them. That takes nine bits from the randomness of their address.
 A kernel that cannot do this for the file system refuses, and nothing changes. Where it works, each process counts all 14 MB as resident, though the machine holds them once.
