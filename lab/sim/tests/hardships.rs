@@ -114,3 +114,28 @@ fn a_heavy_flood_is_prompt_and_costs_few_bytes() {
         limits = { mean_overhead = 4.5, end_to_end_p99 = '2s' }",
     );
 }
+
+fn run(text: &str) -> Report {
+    tidewire_sim::run(Plan::new(Scenario::parse(text, &[]).unwrap(), 1), Machines::default(), None, |_| ())
+}
+
+/// Comparisons and pulls cost more than the flood, so they would keep a network that is short of time from catching up.
+#[test]
+fn a_heavy_flood_that_is_seconds_late_leaves_nothing_to_the_repair() {
+    let report = run("warm_up = '4s'\nduration = '12s'\nnetwork = { nodes = 10, listening = 0.5, cores = 0.3 }
+        node.outbound = 4\nload = { rate = 30000, wallets = 0.1, hot_keys = 0.04 }
+        fault = [{ kind = 'slow-cpu', at = '2s', lasting = '6s', share = 1, degree = 0.5 }]");
+    let count = |name| report.counters.get(name).copied().unwrap_or(0);
+    assert!(count("flooded_transactions") > 3_000_000, "{report}");
+    assert!(count("repaired_transactions") < 3000 && count("times_behind") == 0, "{report}");
+}
+
+#[test]
+fn a_node_that_returns_to_a_heavy_flood_does_not_fetch_its_orphans_over_and_over() {
+    let report = run("warm_up = '2s'\nduration = '9s'\nnetwork = { nodes = 5, listening = 0.8, cores = 4 }
+        node.outbound = 3\nload = { warm_up_rate = 20000, ramp = '1s', rate = 80000, wallets = 0.1, hot_keys = 0.04 }
+        fault = [{ kind = 'outage', at = '2s', lasting = '7s', listeners = true }]");
+    let count = |name| report.counters.get(name).copied().unwrap_or(0);
+    assert!(count("repaired_transactions") > 300_000, "{report}");
+    assert!(count("dropped_orphans") < count("repaired_transactions") / 8, "{report}");
+}

@@ -69,6 +69,8 @@ pub(crate) struct Load {
     pub pulled: f64,
     /// What its upstream peers announce.
     pub offered: f64,
+    /// How much longer than usual that may wait.
+    pub grace: Duration,
 }
 
 /// How far the node is behind a peer.
@@ -118,7 +120,7 @@ impl PaceMeter {
         let is_catching_up = load.pulled > PULLED_SHARE * load.admitted;
         self.pace = match self.pace {
             Pace::Behind if self.is_recovering && !tries_flood => Pace::Behind,
-            _ if lag.waited > BEHIND_FROM && (self.is_recovering || !is_catching_up) => {
+            _ if lag.waited > BEHIND_FROM + load.grace && (self.is_recovering || !is_catching_up) => {
                 context.count(Event::FellBehind, 1);
                 (self.behind_since, self.is_recovering) = (now, true);
                 Pace::Behind
@@ -135,7 +137,7 @@ mod tests {
     use super::*;
     use crate::testing::*;
 
-    const LOAD: Load = Load { admitted: 1000.0, pulled: 0.0, offered: 1000.0 };
+    const LOAD: Load = Load { admitted: 1000.0, pulled: 0.0, offered: 1000.0, grace: Duration::ZERO };
 
     fn update(bench: &mut Bench, meter: &mut PaceMeter, lag: Duration, backlog: u64) -> Pace {
         meter.update(&mut bench.context, Lag { waited: lag, to_clear: lag, queued: lag }, backlog, LOAD);

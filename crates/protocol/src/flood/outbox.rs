@@ -151,8 +151,8 @@ impl Outbox {
         self.links.entry(link).or_default().credit = credit;
     }
 
-    pub fn tick(&mut self, now: Instant, is_uplink_thin: bool) {
-        let life = if is_uplink_thin { super::first_hop::QUEUED_FOR } else { ANNOUNCED_FOR };
+    pub fn tick(&mut self, now: Instant, is_uplink_thin: bool, grace: Duration) {
+        let life = if is_uplink_thin { super::first_hop::QUEUED_FOR } else { ANNOUNCED_FOR + grace };
         for Outlet { announced, first, .. } in self.links.values_mut() {
             while announced.len() > ANNOUNCEMENTS_MAX || announced.front().is_some_and(|it| now - it.at > life) {
                 announced.pop_front();

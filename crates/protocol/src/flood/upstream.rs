@@ -89,6 +89,8 @@ pub(super) struct Outlook<'a> {
     /// A second link to one of these would add nothing.
     pub downstream: &'a [LinkId],
     pub is_lagging: bool,
+    /// The node is short of processor time, or the network is overloaded. No other peer would cure that.
+    pub is_strained: bool,
     /// Admissions a second.
     pub rate: f64,
     pub unix_ms: u64,
@@ -235,7 +237,7 @@ impl Upstream {
         outlook: &Outlook,
         is_worse: impl Fn(&Choice, &Peer, Duration) -> bool,
     ) -> Option<LinkId> {
-        if self.chosen.len() != self.wanted.len() || outlook.is_lagging {
+        if self.chosen.len() != self.wanted.len() || outlook.is_lagging || outlook.is_strained {
             return None;
         }
         let others = self.candidates(context.now, outlook).filter(|(link, _)| !self.passed_over.contains_key(link));
@@ -257,7 +259,8 @@ impl Upstream {
         let (now, listens) = (context.now, context.config.listens);
         let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
-        let wants_trial = supplier.is_some() || outlook.is_lagging && now - self.changed_at > TRIAL;
+        let wants_trial =
+            supplier.is_some() || outlook.is_lagging && !outlook.is_strained && now - self.changed_at > TRIAL;
         let role = self.vacancy().or((may_try && wants_trial).then_some(Role::Trial))?;
         // A peer that was passed over only if there is no other.
         let is_desperate = self.chosen.is_empty() && now - self.changed_at > ANSWERED_WITHIN;

@@ -12,6 +12,8 @@ use crate::wire::Features;
 pub(super) const HEAVY_FROM: usize = 16_000;
 /// Long enough to outlast the death of an upstream peer.
 const MEMORY: Duration = Duration::from_secs(2);
+/// A heavy flood that is held up brings less, and needs its room more than ever. So a peak fades by a factor of e in this time.
+const PEAK_MEMORY: Duration = Duration::from_secs(15);
 /// Tags get a bit more for each doubling of this rate. A full announcement then has a quarter of a false match.
 const RATE_PER_TAG: usize = 4000;
 /// Two false matches in a first hop have all its bodies sent, so its tags get so many more.
@@ -20,13 +22,14 @@ const FIRST_HOP_BITS: u8 = 3;
 pub(super) struct Volume {
     relayed: Rate,
     submitted: Rate,
-    /// Transactions a second, as of the last tick.
+    /// Transactions a second, as of the last tick, or what is left of a recent peak.
     rate: usize,
+    ticked_at: Instant,
 }
 
 impl Default for Volume {
     fn default() -> Self {
-        Self { relayed: Rate::new(MEMORY), submitted: Rate::new(MEMORY), rate: 0 }
+        Self { relayed: Rate::new(MEMORY), submitted: Rate::new(MEMORY), rate: 0, ticked_at: Instant::default() }
     }
 }
 
@@ -41,7 +44,9 @@ impl Volume {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.rate = (self.relayed.per_second(now) + self.submitted.per_second(now)) as usize;
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        let faded = self.heavy_rate() as f64 * (-elapsed.div_duration_f64(PEAK_MEMORY)).exp();
+        self.rate = faded.max(self.relayed.per_second(now) + self.submitted.per_second(now)) as usize;
     }
 
     pub fn rate(&self) -> usize {

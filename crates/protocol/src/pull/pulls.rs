@@ -82,6 +82,8 @@ pub(crate) struct Pulls {
     pub unmet: Unmet,
     /// Older slices are left to the stream.
     pub claims_from: Slice,
+    /// Claims to these slices wait, since a late flood is still filling them.
+    pub left_to_flood: Option<SliceRange>,
     downlink: Downlink,
     ticked_at: Instant,
     aged_at: Instant,
@@ -220,6 +222,7 @@ impl Pulls {
         let mut candidates = self.sources[&link].candidates(context, terms.live, is_wanted, is_overdue, is_busy);
         let left = self.left_to_others(now, link);
         candidates.retain(|slice| left.binary_search(slice).is_err());
+        candidates.retain(|&slice| self.left_to_flood.is_none_or(|it| !it.contains(slice)));
         let Some(source) = self.sources.get_mut(&link) else { return };
         if takes_newest {
             candidates.sort_by_cached_key(|slice| !source.claims[slice].is_urgent() || self.busy.contains_key(slice));

@@ -9,7 +9,7 @@ use tidewire_transaction::Slice;
 use super::Scope;
 use crate::SliceRange;
 use crate::holdings::Arrivals;
-use crate::types::range::{BUCKET, live_at};
+use crate::types::range::{BUCKET, FLOOD_TIME, live_at};
 use crate::wire::{Method, Query};
 
 /// The newest zone has so many slices, and up to a bucket more. A probe of each of 32 peers falls within it.
@@ -51,6 +51,11 @@ impl Zones {
     /// The ranges of a comparison, in order, within the `span` that both ends hold.
     pub(super) fn queries(&self, scope: Scope, span: SliceRange, arrivals: &Arrivals) -> Vec<Query> {
         let (newest, live, reach) = (self.newest(), self.live(), Query::SUM_WIDTH_MAX - BUCKET);
+        // Behind a late flood, the newest zone ends with the span, and next to nothing is in flight.
+        if span.end < live.start {
+            let then = Self { now_ms: span.end.start_ms() + FLOOD_TIME.as_millis() as u64 };
+            return then.queries(scope, span, &Arrivals::default());
+        }
         let past = SliceRange { start: Slice(live.start.0.saturating_sub(reach) / BUCKET * BUCKET), end: live.start };
         let future = SliceRange { start: live.end, end: Slice(live.end.0 + reach) };
         let (mut start, mut end, mut method) = (newest.start, live.end, Method::Tree);

@@ -22,7 +22,7 @@ const FLOOD_QUEUE_MAX: Duration = Duration::from_millis(150);
 
 impl<P: Pool> Relay<P> {
     pub(super) fn advance_stream(&mut self) {
-        let now = self.context.now;
+        let (now, late_flood) = (self.context.now, self.repair.late_flood);
         let are_queues_common = self.links.outbound().nth(1).is_some_and(|(_, it)| it.round_trip().are_queues_common);
         let upstream = || self.links.outbound().filter(|&(link, _)| self.flood.is_upstream(link));
         let around = Surroundings {
@@ -35,7 +35,7 @@ impl<P: Pool> Relay<P> {
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
             is_served: &|link| self.responder.is_sending(now, link),
-            is_owed_in: &|slice| self.flood.is_owed_in(slice),
+            is_owed_in: &|slice| self.flood.is_owed_in(slice) || late_flood.is_some_and(|it| it.contains(slice)),
             is_surveyed: &|link| self.denial.awaits_survey(link),
         };
         self.repair.pulls.advance_stream(&mut self.context, &self.links, &mut self.holdings, &around);

@@ -55,6 +55,7 @@ impl Repair {
         let terms =
             Terms { floor, is_catching_up, is_struggling, is_last_look, sharers, is_only_peer, pace, live, is_owed_in };
         let Some(peer) = links.get_mut(link) else { return };
+        self.pulls.left_to_flood = self.late_flood;
         holdings.limit_work(self.budgets.pulling.budget(link, context.now));
         self.pulls.advance(context, holdings, (link, peer), &terms);
         self.budgets.pulling.charge(link, context.now, holdings.take_work());

@@ -58,7 +58,7 @@ fn numbers_go_on_across_what_is_forgotten_and_wrap() {
     let (mut outbox, batch) = (Outbox::default(), items(1).into());
     outbox.links.entry(ALICE).or_default().first = u16::MAX;
     send(&mut outbox, &batch, None);
-    outbox.tick(Bench::new(0).now() + 2 * ANNOUNCED_FOR, false);
+    outbox.tick(Bench::new(0).now() + 2 * ANNOUNCED_FOR, false, Duration::ZERO);
     send(&mut outbox, &batch, None);
     assert_eq!(
         [u16::MAX, 1, 0].map(|number| outbox.requested(Instant::default(), ALICE, number, &ALL).len()),

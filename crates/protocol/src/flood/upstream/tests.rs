@@ -24,7 +24,8 @@ impl Node {
 
     fn review(&mut self) -> Vec<Change> {
         let links = &self.bench.links;
-        let outlook = Outlook { links, downstream: &[], is_lagging: false, rate: 1000.0, unix_ms: START_MS };
+        let outlook =
+            Outlook { links, downstream: &[], is_lagging: false, is_strained: false, rate: 1000.0, unix_ms: START_MS };
         self.upstream.review(&mut self.bench.context, &outlook)
     }
 
@@ -112,7 +113,14 @@ fn the_random_choice_is_any_but_the_farthest() {
     let mut bench = Bench::new(8);
     let draw = |_| {
         let mut upstream = Upstream { wanted: vec![Role::Random], ..Upstream::new(&mut bench.context) };
-        let outlook = Outlook { links: &bench.links, downstream: &[], is_lagging: false, rate: 0.0, unix_ms: 0 };
+        let outlook = Outlook {
+            links: &bench.links,
+            downstream: &[],
+            is_lagging: false,
+            is_strained: false,
+            rate: 0.0,
+            unix_ms: 0,
+        };
         upstream.review(&mut bench.context, &outlook);
         upstream.first().unwrap().0
     };
@@ -149,7 +157,14 @@ fn upstream_peers_that_quit_in_turn_cannot_hide_a_gap() {
     let mut node = Node::subscribed_to_alice();
     node.upstream.lost(ALICE, node.bench.now());
     let links = &node.bench.links;
-    let later = Outlook { links, downstream: &[], is_lagging: false, rate: 1000.0, unix_ms: START_MS + 2000 };
+    let later = Outlook {
+        links,
+        downstream: &[],
+        is_lagging: false,
+        is_strained: false,
+        rate: 1000.0,
+        unix_ms: START_MS + 2000,
+    };
     assert_eq!(node.upstream.review(&mut node.bench.context, &later), [subscribe(BOB)]);
     assert_eq!(node.try_carol(Some(CAROL)), [Change::Unsubscribe(BOB)]);
 }
@@ -159,7 +174,14 @@ fn a_listener_has_several_and_none_that_has_subscribed_to_it() {
     let mut bench = Bench::new(6);
     bench.context.config.listens = true;
     let mut upstream = Upstream::new(&mut bench.context);
-    let outlook = Outlook { links: &bench.links, downstream: &[ALICE], is_lagging: false, rate: 0.0, unix_ms: 0 };
+    let outlook = Outlook {
+        links: &bench.links,
+        downstream: &[ALICE],
+        is_lagging: false,
+        is_strained: false,
+        rate: 0.0,
+        unix_ms: 0,
+    };
     upstream.review(&mut bench.context, &outlook);
     assert!(upstream.links().count() >= bench.context.config.upstream && !upstream.contains(ALICE));
 }

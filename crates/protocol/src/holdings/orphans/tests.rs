@@ -42,6 +42,20 @@ fn at_the_limit_the_peer_with_the_most_pays_though_another_brings_the_last() {
 }
 
 #[test]
+fn a_heavy_flood_adds_room_that_outlasts_it_while_it_is_in_use() {
+    let mut orphans = Orphans::default();
+    orphans.scale_to(100_000);
+    orphans.credit(LinkId(1), 2 * SIZE_MAX);
+    fill(&mut orphans, 1, SIZE_MAX);
+    orphans.scale_to(0);
+    fill(&mut orphans, 1, SIZE_MAX);
+    assert_eq!(orphans.dropped, 0);
+    orphans.trim(LinkId(1), 0);
+    orphans.scale_to(0);
+    assert_eq!(orphans.room(), SIZE_MAX);
+}
+
+#[test]
 fn strangers_have_one_overdraft_between_them_and_push_out_nothing_that_was_earned() {
     let mut orphans = Orphans::default();
     orphans.credit(LinkId(0), SHARE_MAX);
