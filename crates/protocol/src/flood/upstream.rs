@@ -91,6 +91,8 @@ pub(super) struct Outlook<'a> {
     pub is_lagging: bool,
     /// The node is short of processor time, or the network is overloaded. No other peer would cure that.
     pub is_strained: bool,
+    /// Some peers hold a backlog that the node lacks, so all that they would flood may be orphans.
+    pub is_apart: bool,
     /// Admissions a second.
     pub rate: f64,
     pub unix_ms: u64,
@@ -237,7 +239,7 @@ impl Upstream {
         outlook: &Outlook,
         is_worse: impl Fn(&Choice, &Peer, Duration) -> bool,
     ) -> Option<LinkId> {
-        if self.chosen.len() != self.wanted.len() || outlook.is_lagging || outlook.is_strained {
+        if self.chosen.len() != self.wanted.len() || outlook.is_lagging || outlook.is_strained || outlook.is_apart {
             return None;
         }
         let others = self.candidates(context.now, outlook).filter(|(link, _)| !self.passed_over.contains_key(link));

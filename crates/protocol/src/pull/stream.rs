@@ -42,7 +42,7 @@ use early::Early;
 use recent::Recent;
 use supplier::{Bounds, Pass, Supplier};
 
-/// How many peers are asked at a time for slices that nobody has delivered yet.
+/// How many peers are asked at a time for slices that nobody has delivered yet. Twice as many supply a long history, while that makes no queues.
 const SUPPLIERS_MAX: usize = 4;
 /// The bytes that may be asked for or waiting for parents, give or take a chunk for each supplier.
 const OUTSTANDING_MAX: usize = 12 << 20;
@@ -72,8 +72,11 @@ pub(crate) struct Stream {
     /// Where some peer has delivered all that it had, and where one is being asked.
     fetched: RangeSet<Slice>,
     busy: RangeSet<Slice>,
+    /// Where only the parents of a few are missing. The others do not wait for those.
+    nicked: RangeSet<Slice>,
     early: Early,
     recent: Option<Recent>,
+    sighted_until: Instant,
     flows_until: Instant,
     heavy_until: Instant,
     exclusive_until: Instant,
@@ -106,8 +109,14 @@ impl Stream {
     // Finding suppliers.
 
     /// A peer differs in these wide ranges. Each comes with how many it holds there, and how many the node does.
-    pub fn differs(&mut self, link: LinkId, ranges: impl Iterator<Item = (SliceRange, u64, u64)>) {
+    pub fn differs(&mut self, now: Instant, link: LinkId, ranges: impl Iterator<Item = (SliceRange, u64, u64)>) {
         if survey::is_called_for(ranges) {
+            // Words alone renew that only seldom.
+            if !self.is_flowing(now)
+                && (self.sighted_until == Instant::default() || now > self.sighted_until + IDLE_MAX)
+            {
+                self.sighted_until = now + FLOWING_FOR;
+            }
             self.suppliers.entry(link).or_default().survey.is_wanted = true;
         }
     }
@@ -184,7 +193,7 @@ impl Stream {
         let is_racing = now < holdings.orphans.races_expiry_until;
         if self.ends_at.take_if(|at| now >= *at && self.busy.is_empty() || is_racing).is_some() {
             self.suppliers.values_mut().for_each(Supplier::retire);
-            self.fetched.clear();
+            (self.fetched, self.nicked) = Default::default();
         }
         // A disk that falls behind turns clients away first, so the stream waits for it.
         if holdings.pool.room() != Room::Plenty || holdings.latecomers.is_some() || is_racing {
@@ -222,7 +231,8 @@ impl Stream {
             ranked.retain(|&(_, link)| !((around.carries_flood)(link) && will_do(link)));
         }
         // TCP shares a line by connections, so the flood gets the less of it the more suppliers there are.
-        let places = if around.is_flood_late { 1 } else { SUPPLIERS_MAX };
+        let is_line_free = self.recent.is_some() && !around.are_queues_common && now >= self.congested_until;
+        let places = if around.is_flood_late { 1 } else { SUPPLIERS_MAX << u8::from(is_line_free) };
         let mut placed = Vec::new();
         for (link, peer) in ranked.into_iter().filter_map(|(_, link)| Some((link, links.get(link)?))) {
             self.ask_for_parents(context, holdings, (link, peer), pulls_of(link));
@@ -348,7 +358,12 @@ impl Stream {
     }
 
     fn grace(&self, now: Instant) -> Duration {
-        if now < self.congested_until { OWN_DELAY_MAX } else { Duration::ZERO }
+        // Once children fill the room, all else waits for the chunk with their parents.
+        if now < self.congested_until && self.early.size() < OUTSTANDING_MAX / 2 {
+            OWN_DELAY_MAX
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
@@ -420,14 +435,22 @@ impl Stream {
     /// The last half minute does not wait for what is older.
     fn ripe(&self, now: Instant) -> Option<Slice> {
         self.recent.iter().map(|recent| recent.start).chain([Slice(0)]).find_map(|from| {
-            let mut coming = self.busy.iter().flat_map(|busy| self.fetched.gaps(busy));
-            self.early.ripe(now, from, || coming.find(|it| it.end > from).map(|it| it.start))
+            let promised = self.suppliers.values().flat_map(Supplier::promised);
+            let is_awaited =
+                |slice: &Slice| *slice >= from && !self.fetched.contains(slice) && !self.nicked.contains(slice);
+            self.early.ripe(now, from, || promised.filter_map(|mut chunk| chunk.find(is_awaited)).min())
         })
     }
 
     /// Takes the oldest of those, at most so many. Returns their sender too.
     pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
         self.early.take(self.ripe(now)?, count)
+    }
+
+    /// A few of those still lack parents in these slices.
+    pub fn note_nicked(&mut self, slices: &[Slice]) {
+        let fetched = slices.iter().filter(|slice| self.fetched.contains(slice));
+        self.nicked.extend(fetched.map(|&slice| slice..slice.next()));
     }
 
     /// They still lack parents in these slices, which their sender must hold. Returns whether it is to be asked for any.
@@ -443,6 +466,11 @@ impl Stream {
 
     pub fn is_flowing(&self, now: Instant) -> bool {
         now < self.flows_until
+    }
+
+    /// Whether it is flowing, or a backlog has just been sighted.
+    pub fn is_under_way(&self, now: Instant) -> bool {
+        self.is_flowing(now) || now < self.sighted_until
     }
 
     pub fn is_heavy(&self, now: Instant) -> bool {
@@ -464,7 +492,7 @@ impl Stream {
         self.aftermath_until.min(self.congested_until - HEAVY_FOR_MAX * 3 / 4) > now
     }
 
-    fn is_fast(&self, now: Instant) -> bool {
+    pub fn is_fast(&self, now: Instant) -> bool {
         self.heavy_until - now > HEAVY_FOR_MAX / 8
     }
 

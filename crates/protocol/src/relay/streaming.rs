@@ -86,20 +86,24 @@ impl<P: Pool> Relay<P> {
             let _ = self.take_streamed(link, &bodies, Some(&mut orphans));
             if !orphans.is_empty() {
                 let _ = self.take_streamed(link, &orphans, None);
-                self.seek_parents(link, &orphans);
+                self.seek_parents(link, &orphans, 4 * orphans.len() <= bodies.len());
             }
         }
     }
 
     /// A supplier that was fetching the same backlog has left a hole.
-    fn seek_parents(&mut self, link: LinkId, children: &[Transaction]) {
+    fn seek_parents(&mut self, link: LinkId, children: &[Transaction], are_few: bool) {
         if self.holdings.orphans.is_given_up(link) {
             return;
         }
         let span = self.holdings.span();
         let alive = children.iter().flat_map(Transaction::parents).filter(|parent| span.contains(parent.slice()));
         let missing = alive.filter(|parent| self.holdings.has(parent) == Ok(false)).map(|parent| parent.slice());
-        if self.repair.pulls.stream.go_back(self.context.now, link, missing) {
+        let missing = Vec::from_iter(missing);
+        if are_few && !self.holdings.orphans.is_crowded() {
+            self.repair.pulls.stream.note_nicked(&missing);
+        }
+        if self.repair.pulls.stream.go_back(self.context.now, link, missing.into_iter()) {
             self.advance_stream();
         }
     }
@@ -141,12 +145,11 @@ impl<P: Pool> Relay<P> {
         let gate = &mut Gate { context: &mut self.context, clock: &mut self.clock, holdings: &mut self.holdings };
         let stamps = SliceRange { start, end: last.next() };
         let Some(entries) = self.intake.receive_history(gate, (link, stamps), bodies, early)? else { return Ok(None) };
-        let (mut bytes, count, first_link) = (0, entries.len(), self.links.first_link(link));
+        let (mut bytes, count) = (0, entries.len());
         for entry in &entries {
             self.repair.admitted(now, entry, true);
             self.admission.admitted(now, entry, false, true);
             self.denial.admitted(&mut self.context, &entry.id);
-            self.flood.missed(now, first_link, &entry.id);
             bytes += entry.size as usize;
         }
         let size = |bodies: &[Transaction]| bodies.iter().map(Transaction::size).sum::<usize>();

@@ -24,8 +24,15 @@ impl Node {
 
     fn review(&mut self) -> Vec<Change> {
         let links = &self.bench.links;
-        let outlook =
-            Outlook { links, downstream: &[], is_lagging: false, is_strained: false, rate: 1000.0, unix_ms: START_MS };
+        let outlook = Outlook {
+            links,
+            downstream: &[],
+            is_lagging: false,
+            is_strained: false,
+            is_apart: false,
+            rate: 1000.0,
+            unix_ms: START_MS,
+        };
         self.upstream.review(&mut self.bench.context, &outlook)
     }
 
@@ -118,6 +125,7 @@ fn the_random_choice_is_any_but_the_farthest() {
             downstream: &[],
             is_lagging: false,
             is_strained: false,
+            is_apart: false,
             rate: 0.0,
             unix_ms: 0,
         };
@@ -162,6 +170,7 @@ fn upstream_peers_that_quit_in_turn_cannot_hide_a_gap() {
         downstream: &[],
         is_lagging: false,
         is_strained: false,
+        is_apart: false,
         rate: 1000.0,
         unix_ms: START_MS + 2000,
     };
@@ -179,6 +188,7 @@ fn a_listener_has_several_and_none_that_has_subscribed_to_it() {
         downstream: &[ALICE],
         is_lagging: false,
         is_strained: false,
+        is_apart: false,
         rate: 0.0,
         unix_ms: 0,
     };

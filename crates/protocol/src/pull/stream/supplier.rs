@@ -459,6 +459,17 @@ impl Supplier {
         open.chain([self.wanted.first(), self.refused.first()].into_iter().flatten().map(|range| range.start)).min()
     }
 
+    /// The slices of those chunks that are likely to bring much. Many peers take turns at the others, mostly in vain.
+    pub fn promised(&self) -> impl Iterator<Item = impl Iterator<Item = Slice>> {
+        let is_promising = |chunk: &&Chunk| {
+            let Some(pass) = self.passes.get(chunk.pass as usize) else { return true };
+            let expected = if pass.is_proven { pass.per_slice * chunk.slices.len() as f64 } else { 0.0 };
+            MEMBERS_PER_GAIN * expected as u64 >= chunk.members
+        };
+        let chunks = self.open.iter().filter(|chunk| chunk.is_holding).filter(is_promising);
+        chunks.map(|chunk| chunk.slices.iter().map(|&(slice, _)| slice))
+    }
+
     /// The oldest that nobody has been asked for.
     pub fn next_new(&self, fetched: &RangeSet<Slice>, busy: &RangeSet<Slice>) -> Option<Slice> {
         let mut new = self.wanted.iter().flat_map(|wanted| fetched.gaps(wanted));
