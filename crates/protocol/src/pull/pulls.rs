@@ -216,7 +216,7 @@ impl Pulls {
         let passes_limit = takes_newest && !holdings.orphans.has_overflowed(link);
         let is_streamed = |slice| self.stream.covers(now, link, SliceRange::of_slice(slice));
         let is_wanted = |slice, claim: &Claim| match claim.is_urgent() {
-            true => (slice <= last || passes_limit) && slice >= self.claims_from,
+            true => slice <= last || passes_limit,
             false => slice <= last && !is_streamed(slice),
         };
         let mut candidates = self.sources[&link].candidates(context, terms.live, is_wanted, is_overdue, is_busy);
