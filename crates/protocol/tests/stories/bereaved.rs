@@ -15,7 +15,7 @@ use crate::*;
 const LISTENERS: usize = 4;
 const RATE: u32 = 300;
 /// A death before this is meant to fall within the catch-up. Later ones lie on both sides of its end.
-const CATCH_UP_MIN: Duration = Duration::from_secs(8);
+const CATCH_UP_MIN: Duration = Duration::from_secs(7);
 
 /// Each spends its last payment. Three in ten payments are the first wallet's, and 17 a second are up to a minute off.
 struct Wallets {
@@ -45,7 +45,7 @@ impl Wallets {
     }
 }
 
-/// Returns the newcomer, which takes about ten seconds to catch up. Alice dies so long after it has joined.
+/// Returns the newcomer, which takes about eight seconds to catch up. Alice dies so long after it has joined.
 fn bereave(network: &mut Network, seed: u64, after: Duration, prepare: impl FnOnce(&mut Network)) -> usize {
     let mut wallets = Wallets::new(seed);
     wallets.pay(network, seconds(67 + seed % 7));
@@ -74,7 +74,7 @@ fn assert_nothing_is_left_unproven(seed: u64, features: Features) {
 /// T33. She dies in its first second, just after an echo, and late in the catch-up.
 #[test]
 fn a_listener_that_dies_among_late_stamps_leaves_a_newcomer_nothing_unproven() {
-    [1, 6, 25].into_iter().for_each(|seed| assert_nothing_is_left_unproven(seed, Features::ALL));
+    [1, 6, 22, 25].into_iter().for_each(|seed| assert_nothing_is_left_unproven(seed, Features::ALL));
 }
 
 #[test]
