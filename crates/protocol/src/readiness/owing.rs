@@ -92,8 +92,8 @@ impl Readiness {
     pub(super) fn keep_debts(&mut self, now: Instant, witness: &Witness) {
         for debt in self.debts_of(now, witness) {
             self.ledger.added_at = now;
-            let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
-            self.debts.add(Debt { snapshot, busy_slices: witness.busy_slices.kept.clone(), ..debt });
+            self.debts
+                .add(Debt { snapshot: witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none()), ..debt });
         }
         self.debts.index();
     }
@@ -149,7 +149,7 @@ impl Readiness {
         let mut debts = self.debts.clone();
         debts.restore(&self.ledger.recalled);
         self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
-        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, busy_slices: Vec::new(), ..debt });
+        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, ..debt });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
     }

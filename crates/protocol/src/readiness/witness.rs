@@ -2,7 +2,6 @@
 
 use tidewire_transaction::Slice;
 
-use super::busy_slices::BusySlices;
 use super::bypass::Bypass;
 use super::cover::Cover;
 use super::deliveries::Deliveries;
@@ -55,7 +54,6 @@ pub(super) struct Witness {
     /// The stamps in which those count just now, and since when any have.
     pub unproven: Option<(SliceRange, Instant)>,
     pub owes_snapshot: bool,
-    pub busy_slices: BusySlices,
     /// When the next run was first given a debt of it.
     pub recorded_at: Option<Instant>,
 

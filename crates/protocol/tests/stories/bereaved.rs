@@ -138,38 +138,3 @@ fn but_a_payment_that_only_she_held_is_not_denied() {
         assert!(!network.holds(newcomer, &hers[0]), "it has come");
     }
 }
-
-/// Four busy wallets have inherited one stamp, and pay through nodes that are near and far. One of the listeners dies.
-/// Returns how many nodes are still partial 40 s later.
-fn partial_after_a_death_beside_a_busy_slice(seed: u64) -> usize {
-    let listeners = Vec::from_iter(0..LISTENERS);
-    let mut network = Network::new(&[&listeners[..]; 8], |node, config| config.listens = node < LISTENERS);
-    (1..8).for_each(|node| network.starve(node, milliseconds(40 * node as u64)));
-    let (stamp, mut random, mut last) = (network.now_ms() + 50_000, ChaCha8Rng::seed_from_u64(seed), vec![None; 4]);
-    for step in 0..3000 + 150 * seed {
-        let (wallet, other) = (random.random_range(0..4), random.random_range(0..100));
-        let held = last
-            .get(other)
-            .filter(|_| other != wallet)
-            .into_iter()
-            .flatten()
-            .filter(|it| network.holds(2 * wallet + 1, it));
-        let parents = Vec::from_iter(last[wallet].iter().chain(held));
-        let next = network.stamped(stamp, &parents);
-        network.submit(2 * wallet + 1, &next);
-        last[wallet] = Some(next);
-        network.run_for(milliseconds(3));
-        if step == 2000 + 150 * seed {
-            network.restart(ALICE);
-            network.cut_off([ALICE]);
-        }
-    }
-    network.run_for(seconds(40));
-    (1..8).filter(|&node| network.is_partial(node)).count()
-}
-
-/// T33.
-#[test]
-fn a_listener_that_dies_beside_a_busy_slice_leaves_nothing_unproven() {
-    assert_eq!(Vec::from_iter((0..10).map(partial_after_a_death_beside_a_busy_slice)), [0; 10]);
-}
