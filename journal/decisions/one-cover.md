@@ -24,12 +24,8 @@ A node that fell behind began a full catch-up. So did all the others, none could
 
 - **A node whose outbound peers are all behind asks them.** That had [failed before](every-difference.md#leaving-linked-peers-to-the-question): a peer that the question reached first by another way was neutral, and its doubt was lost. Now an asker with more fuel than the first gets the whole reply. Fuel falls along every wait, so none is circular.
 - **A peer that holds more only has to speak for its own pool.** When it also had to be sure, one listener's doubt went round all nodes in a heal.
-- **Six prompt outbound peers outweigh the slow ones,** if they are the majority. A slow peer's "no" is still needed where it has shown more, for stamps over 10 s old. The cost: a payment that only such a peer holds, and has not shown, is denied after 2.5 s where it was after 30 s.
 
-| Refused 404s, in `stories/behind.rs` | Before | Now |
-|---|---|---|
-| Four listeners of twenty read 1.5, 3 or 5 s late | 91%, 99%, 95% | At most 1% |
-| Three listeners fetch a backlog, and are asked about other stamps | 100% | At most 1% |
+Three listeners that are fetching a backlog refused all 404s for other stamps, and now refuse at most 1% (`stories/behind.rs`).
 
 ## What had to come back
 
@@ -39,3 +35,8 @@ Each of these was left out of the first version, and a story then got a wrong an
 - An unmet count stands for all later stamps of its debt, since the peer had not yet shown those.
 - A peer that is catching up, and has just delivered an old stamp, may hide a backlog for 8 s.
 - A full node is unsure for 10 s after any peer has left.
+
+## What lost
+
+- **Six prompt outbound peers outweigh the slow ones** (`47106c42`). Beside four starved listeners of twenty, refused 404s fell from 91% to under 1%.
+  But the holder of a backlog on a thin line is slow too, and [its payments were denied](../bugs/closed/W261-slow-holder-among-prompt-peers.md). No story with a slow holder had enough nodes to show that.

@@ -39,8 +39,6 @@ pub(crate) struct Standing {
 pub(crate) struct Role {
     /// It has dialled in, and has never been of use.
     pub is_stranger: bool,
-    /// Nothing shows that it holds more, and many others answer promptly.
-    pub is_optional: bool,
     /// It is bringing transactions that should have come before.
     pub is_delivering: bool,
     /// Its being unsure stops a denial, unless an outbound peer is sure. An outbound one that is not heeded is neutral.

@@ -180,7 +180,7 @@ impl Wave {
         let counts = leg.is_outbound || leg.role.is_delivering || !leg.role.is_stranger && !is_vouched();
         let is_excused = is_silent && 2 * spoken >= alike().count()
             || is_tiresome && spoken > 0 && !(leg.is_outbound && leg.role.is_delivering);
-        counts && !is_excused && !(leg.role.is_optional && 2 * spoken > alike().count()) && !self.is_vouched()
+        counts && !is_excused && !self.is_vouched()
     }
 
     /// What the replies say of one range, or of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
@@ -204,8 +204,7 @@ impl Wave {
         let asker = if let Origin::Peer { asker, .. } = self.origin { key_of(asker) } else { None };
         let mut owed = BTreeSet::new();
         for (link, peer) in node.links.iter().filter(|(_, peer)| Some(peer.link.key) != asker) {
-            let role = node.knowledge.role(node.context.now, link);
-            let Some(stamps) = role.owes.filter(|_| role.gives_cause || asker.is_none()) else { continue };
+            let Some(stamps) = node.knowledge.role(node.context.now, link).owes else { continue };
             let legs = self
                 .legs
                 .iter()

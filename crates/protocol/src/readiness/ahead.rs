@@ -24,10 +24,6 @@ use crate::{Instant, Pool, SliceRange};
 const REGAINED_AT_ONE_IN: u32 = 19;
 /// After the first of a backlog that no count shows, it may take so long for any to be overdue.
 const HIDDEN_FOR: Duration = Duration::from_secs(8);
-/// The slices of the 10 s that a delivery may take, and of the second by which the flood's lead.
-const ON_ITS_WAY: u64 = 11_000 / Slice::MS;
-/// So many sound outbound peers, if they are most of them, outweigh those that are only slow.
-const QUORUM: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Behind {
@@ -41,7 +37,6 @@ pub(super) struct Behind {
     history: u64,
     /// That has since doubled. So it caught up with peers that lacked the same.
     is_being_filled: bool,
-    pub has_quorum: bool,
 }
 
 impl Readiness {
@@ -50,9 +45,6 @@ impl Readiness {
         self.witnesses.values_mut().for_each(|it| it.is_trusted = it.is_outbound || !self.has_outbound);
         self.hearsay.is_vouched = self.witnesses.values().any(|it| self.vouches(it));
         let (overdue, all) = self.count_trusted(|it| it.record.is_overdue(now));
-        let (sound, _) =
-            self.count_trusted(|it| it.is_outbound && !it.record.is_unheard() && !it.record.is_lacking(now));
-        self.behind.has_quorum = sound >= QUORUM && 2 * sound > all && !self.has_lapsed();
         let agreeing = self.trusted().filter(|it| it.word.heard.doubt == 0 && !it.record.is_overdue(now));
         let oldest = agreeing.map(|it| it.linked_at).min().filter(|_| !self.has_lapsed());
         for witness in self.witnesses.values_mut() {
@@ -65,13 +57,12 @@ impl Readiness {
     pub(super) fn review_peers(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, signs: &Signs) {
         self.review_history(now, holdings);
         self.rank_peers(now);
-        let (is_full, &Behind { is_being_filled, has_quorum, .. }) = (holdings.is_full(), &self.behind);
+        let (is_full, is_being_filled) = (holdings.is_full(), self.behind.is_being_filled);
         for (&link, it) in &mut self.witnesses {
             let Witness { record, deliveries, cover, is_trusted, .. } = &*it;
-            let is_delivering = deliveries.is_delivering(now) && (*is_trusted && !has_quorum || is_being_filled);
+            let is_delivering = deliveries.is_delivering(now) && (*is_trusted || is_being_filled);
             // The line of one that holds a backlog may be too full for its answers.
             let is_backed_up = *is_trusted
-                && !has_quorum
                 && (record.is_mute || record.is_stalled)
                 && (record.owes_bodies || deliveries.is_sending(now));
             let is_ahead = record.is_overdue(now) && (!it.is_minority || is_delivering)
@@ -160,26 +151,14 @@ impl Readiness {
         let is_slow = record.slow_since().is_some_and(|since| now - since < TIMEOUT || deliveries.is_sending(now));
         // It lacks so much that no count could show a backlog of its own, and has just sent what may be the first of one.
         let may_hide = it.is_trusted && it.word.heard.doubt > 0 && deliveries.has_delivered_within(now, HIDDEN_FOR);
-        let is_outweighed = self.is_outweighed(it);
         let least = match self.least_weight(now, it) {
-            Some(Weight::Any) if is_outweighed => Weight::Pointed,
             _ if self.has_more(now, it) || may_hide => Weight::Any,
             Some(Weight::Any) if is_slow => Weight::Any,
             weight => weight.filter(|_| record.is_silent || record.is_mute)?,
         };
         let stamps = hull(it.differences.stamps(least).into_iter().chain(record.submissions))?;
-        // What such a peer has only just got is still on its way.
-        let end = if is_outweighed {
-            Slice(self.present.0.saturating_sub(ON_ITS_WAY))
-        } else {
-            it.differences.end(self.latest_stamp())
-        };
+        let end = it.differences.end(self.latest_stamp());
         hull([stamps.within(SliceRange { start: Slice(0), end })])
-    }
-
-    /// Whether a peer is merely slow, beside many that are not.
-    pub(super) fn is_outweighed(&self, it: &Witness) -> bool {
-        self.behind.has_quorum && it.record.is_unheard() && !it.is_ahead()
     }
 
     /// Whether the node believes that a peer holds something which should have come by now.

@@ -90,7 +90,7 @@ impl Readiness {
             may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
             is_behind: told.is_behind(),
             caveat: told.own_caveat(),
-            unheard: hull(unheard.filter(|_| !self.behind.has_quorum).filter_map(|(&link, _)| self.owed_by(link))),
+            unheard: hull(unheard.filter_map(|(&link, _)| self.owed_by(link))),
         }
     }
 
@@ -99,11 +99,9 @@ impl Readiness {
         let (word, owes) = (it.word.heeded, self.owed_by(link));
         // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
         let is_bypassed = it.is_bypassed() && word.own_caveat().is_none();
-        let is_optional = self.behind.has_quorum && !it.is_ahead();
         let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
         Role {
             owes,
-            is_optional,
             can_read_all: it.word.unread().is_none(),
             is_stranger: it.is_stranger,
             is_delivering: if it.is_outbound {
@@ -116,7 +114,7 @@ impl Readiness {
             } else {
                 it.caveat_counts_to.is_some() || it.is_trusted && self.hearsay.unfed > 0
             },
-            gives_cause: (owes.is_some() || !it.is_stranger && may_lead_to_more) && !self.is_outweighed(it),
+            gives_cause: owes.is_some() || !it.is_stranger && may_lead_to_more,
             word: match word.doubt {
                 _ if word.unfed > 1 => Word::Unsure,
                 0 if word.unfed == 0 => Word::Sure,

@@ -135,7 +135,7 @@ impl Readiness {
             unfed: if self.has_outbound { self.hearsay.unfed } else { self.unfed_by_departed(now) },
             has_caveat: Worst::of(caveats.chain(self.hearsay.last_words(now).map(|it| (!it.caveat.is_empty(), None)))),
             passed_on: self.caveat_to_pass_on(),
-            unproven: self.witnesses.values().filter(|it| !self.is_outweighed(it)).filter_map(lasting).collect(),
+            unproven: self.witnesses.values().filter_map(lasting).collect(),
             is_still_unfed: self.witnesses.values().all(|it| !it.is_outbound || it.word.heard.unfed > 1),
         }
     }

@@ -18,8 +18,29 @@ fn refused_at(network: &mut Network, nodes: &[usize], time: Duration, mut pay: i
     refused as f64 / tickets.len() as f64
 }
 
-/// T180. Four listeners of twenty read seconds late, and have clients like the others.
+/// W261.
 #[test]
+fn a_slow_holders_backlog_is_not_denied_though_all_other_peers_are_prompt() {
+    for ahead_ms in [0, 85_000] {
+        let (mut network, holder) = (Network::mesh(10, |_, _| {}), 9);
+        let askers = Vec::from_iter((0..holder).filter(|&node| network.upstream(node).contains(&holder)));
+        network.limit_uplink(holder, 20_000);
+        network.send_buffer = 64_000;
+        let backlog = Vec::from_iter((0..6000).map(|at| network.stamped(network.now_ms() + ahead_ms + at / 2, &[])));
+        backlog.iter().for_each(|it| network.accept(holder, it));
+        network.run_for(seconds(5));
+        for _ in 0..40 {
+            askers.iter().for_each(|&node| network.assert_undenied(node, &backlog));
+            network.load(&askers, 200, milliseconds(500));
+        }
+        assert!(!network.holds_all(askers[0], &backlog), "it came too soon");
+    }
+}
+
+/// A known issue: `journal/bugs/open/T180-starved-machines-stop-answers.md`. Four listeners of twenty read seconds late, and have
+/// clients like the others.
+#[test]
+#[should_panic(expected = "are refused")]
 fn a_few_starved_listeners_stop_no_404s_at_the_others() {
     for lag_ms in [1500, 3000, 5000] {
         let (mut network, all) = (Network::mesh(20, |_, _| {}), Vec::from_iter(0..20));

@@ -135,13 +135,13 @@ fn a_node_that_cannot_read_the_whole_load_falls_behind_alone_and_fetches_nothing
     let transactions =
         assert_in_time(&mut network, (30, seconds(3)), rest, |it| it.load_with(rest, 2000, seconds(1), payment));
     let held = network.pool(slow).admitted().len();
-    assert!(network.events(slow, Event::FellBehind) > 0 && !network.status(slow).caught_up);
+    assert!(network.events(slow, Event::FellBehind) > 0 && !network.is_ready(slow));
     assert!(held > transactions.len() * 2 / 3, "it holds {held} of {}", transactions.len());
     network.run_for(seconds(20));
     network.assert_everywhere(&transactions);
     let duplicates = network.received(slow, Traffic::Duplicates);
     assert!(duplicates < 2 * transactions.len() as u64, "{duplicates} B");
-    assert!(network.status(slow).caught_up);
+    assert!(network.is_ready(slow));
 }
 
 #[test]

@@ -1,16 +1,0 @@
-# W261: nodes deny the backlog of a slow peer, if their other peers are prompt
-
-- **State.** Open. It came with [the new readiness](../../decisions/one-cover.md).
-- **How it showed.** One of ten real listeners accepted 6,000 payments during a cut of 15 s, and had an uplink of 40 kB/s. Its peers were asked for them ten times a second.
-  These are their wrong answers from 5 s after the heal, when it was linked and delivering. Each is one run.
-
-  | | `0fd45181` | `e5097e9a`: 404s | Short digests |
-  |---|---|---|---|
-  | As described | None | 10 | 2 |
-  | With four times the queue | None | 14 | 1 |
-  | With stamps 100 s ahead | None | 180, about nine in ten for 25 s | 186 |
-  | With no cut, at 20 kB/s, from 5 s after its last OK | None | 5 | 2 |
-
-- **Cause, by reading.** Beside six prompt outbound peers, a slow one does not count as ahead, and a question does without its reply. What it has shown counts only where it has far more, and for stamps over 11 s old (`readiness/ahead.rs`).
-  No earlier trial with a slow holder had enough nodes for that.
-- **Test.** The case `slow_holder_among_prompt_peers_is_denied`. It gave 97 404s and 151 short digests in 400 tries, and none on `0fd45181`. A first form, with half of the stamps old and a longer queue, passed on both.
