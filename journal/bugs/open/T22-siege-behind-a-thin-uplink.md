@@ -8,3 +8,7 @@
 - **Test:** `glances::the_bound_under_siege_holds_behind_a_thin_uplink`, which is expected to fail.
 - **Cost:** None.
 - **Failed attempts:** Pulling slices in flight over a thin uplink too, which [N15](../closed/N15-late-stamps-hide-a-withheld-payment.md) leaves out, gained nothing in five stories.
+
+## With no attacker
+
+In a story, the only holder of a backlog behind 25 kB/s gets some new payments after 15 s, since its requests wait behind the history. That is what [T183](../closed/T183-requests-wait-behind-history.md) has left.

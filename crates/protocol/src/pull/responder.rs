@@ -74,6 +74,9 @@ impl Responder {
         pull: &Pull,
     ) -> Result<Option<(usize, usize, Entry)>, Violation> {
         let mut answer = self.begin(context.now, link, uploads.room_for_pull(link).min(pull.limit as usize));
+        let path = links.get(link).map(|peer| peer.round_trip().shortest()).unwrap_or_default();
+        answer.bytes_max =
+            answer.bytes_max.min(self.spreading.answer_size_max(context.now, path).unwrap_or(usize::MAX));
         answer.leaves_out_in_flight = links.get(link).is_some_and(|peer| peer.features.has(Features::CHECK));
         let serve = |held| {
             if !budgets.answering.allows(link, context.now) {

@@ -9,6 +9,7 @@
 //!    peers want the same slices, far more leaves that way than the flood brings, and their answers queue. That takes no knowledge
 //!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil. But once an overload
 //!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
+//! 3. **Its answers are short** from then on, since all that it asks of its peers waits behind them.
 //!
 //! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink.
 
@@ -33,6 +34,11 @@ const TRANSACTION_BYTES: usize = 512;
 const DRAINED_FOR: Duration = Duration::from_secs(2);
 /// On a very thin line, what has been served takes this long to leave.
 const SERVED_MEMORY: Duration = Duration::from_secs(10);
+/// One answer to each peer then comes to what leaves in a round trip and this time, but has at least so many bytes.
+const QUEUE: Duration = Duration::from_millis(200);
+const ANSWER_SIZE_MIN: usize = 2048;
+/// Of more peers than these, most are being sent elsewhere and would leave their shares unused.
+const SHARERS_MAX: usize = 6;
 /// All peers together may insist on one byte for so many of first copies.
 const FIRST_COPIES_PER_REPEAT: usize = 4;
 
@@ -47,6 +53,7 @@ pub(crate) struct Spreading {
     served_lately: Rate,
     congested_until: Instant,
     drained_until: Instant,
+    sparing_until: Instant,
     /// The alarm is on, and has shut the node.
     pub is_overloaded: bool,
 }
@@ -60,9 +67,19 @@ struct Taker {
 
 impl Default for Spreading {
     fn default() -> Self {
-        let (sent, takers, first_copies, served, congested_until, drained_until) = Default::default();
+        let (sent, takers, first_copies, served, congested_until, drained_until, sparing_until) = Default::default();
         let served_lately = Rate::new(SERVED_MEMORY);
-        Self { sent, takers, first_copies, served, served_lately, congested_until, drained_until, is_overloaded: false }
+        Self {
+            sent,
+            takers,
+            first_copies,
+            served,
+            served_lately,
+            congested_until,
+            drained_until,
+            sparing_until,
+            is_overloaded: false,
+        }
     }
 }
 
@@ -119,7 +136,7 @@ impl Spreading {
             let takers = || links.outbound().filter(|(link, _)| self.takers.contains_key(link));
             let queueing = takers().filter(|&(link, peer)| is_queueing(link, peer)).count();
             if 2 * takers().count() >= links.outbound_count() && queueing >= 2 {
-                self.drained_until = now + DRAINED_FOR;
+                (self.drained_until, self.sparing_until) = (now + DRAINED_FOR, now + SPREADING_TIME_DRAINED);
             }
         }
         // Others are sent elsewhere only to spare the uplink, which is not short if every outbound peer is heard promptly,
@@ -137,6 +154,13 @@ impl Spreading {
 
     pub fn is_drained(&self, now: Instant) -> bool {
         now < self.drained_until && !self.is_overloaded
+    }
+
+    /// The most bytes that an answer may have, if the node has lately been drained. It grows for as long as the line has room.
+    pub fn answer_size_max(&self, now: Instant, round_trip: Duration) -> Option<usize> {
+        let served = self.served.per_second(now).max(self.served_lately.per_second(now)) * TRANSACTION_BYTES as f64;
+        let share = served * (round_trip + QUEUE).as_secs_f64() / self.takers.len().clamp(1, SHARERS_MAX) as f64;
+        (now < self.sparing_until).then(|| ANSWER_SIZE_MIN.max(share as usize))
     }
 
     fn is_repeat(&self, link: LinkId, slice: Slice) -> bool {

@@ -219,6 +219,22 @@ fn the_only_holder_of_a_backlog_sends_it_about_once() {
     assert!(sent <= 150 * backlog.len(), "{sent} B for a backlog of {} B", 100 * backlog.len());
 }
 
+/// T183.
+#[test]
+fn and_gets_what_is_new_meanwhile_though_its_requests_wait_behind_that() {
+    let mut network = Network::mesh(4, |_, _| {});
+    network.send_buffer = 16 << 10;
+    network.load_with(&[ALICE], 1500, seconds(8), payment);
+    network.run_for(seconds(4));
+    network.limit_uplink(ALICE, 40_000);
+    for node in 1..4 {
+        *network.pool(node) = tidewire_protocol::MemoryPool::default();
+        network.restart(node);
+    }
+    network.run_for(seconds(2));
+    assert_in_time(&mut network, (50, seconds(10)), &[ALICE], |it| it.load_with(&[1, 2, 3], 30, seconds(1), payment));
+}
+
 #[test]
 fn a_burst_at_a_node_that_only_dials_leaves_by_the_first_hop() {
     let (mut network, follower) = network_with_follower();
