@@ -12,6 +12,7 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
+use super::deliveries::POURING_GAP;
 use super::differences::Weight;
 use super::record::OVERDUE;
 use super::unproven::hull;
@@ -72,7 +73,7 @@ impl Readiness {
                 || *is_trusted && signs.is_far_behind && record.has_count_from(now);
             let is_ahead = is_ahead || *is_trusted && (is_full || self.debts.certain().any(|debt| debt.is_of(it)));
             let goes_on = |&at: &Instant| {
-                now - at < OVERDUE
+                now - at < OVERDUE && at - cover.proven_at > POURING_GAP
                     || record.has_count_from(at + OVERDUE)
                     || record.is_overdue(now)
                     || record.is_unheard()
@@ -149,6 +150,12 @@ impl Readiness {
         let Witness { record, deliveries, .. } = it;
         // Being slow shows nothing. So unless the peer is sending old stamps, it counts only for as long as a heal may take.
         let is_slow = record.slow_since().is_some_and(|since| now - since < TIMEOUT || deliveries.is_sending(now));
+        let all = SliceRange { start: Slice(0), end: it.differences.end(self.latest_stamp()) };
+        // One that is not trusted is not probed again, so its backlog may lie anywhere until its line is clear.
+        let is_still_backed_up = is_slow && it.unproven.is_some_and(|(stamps, _)| stamps.start == all.start);
+        if !it.is_trusted && self.is_fit && (deliveries.has_just_supplied(now) || is_still_backed_up) {
+            return Some(all);
+        }
         // It lacks so much that no count could show a backlog of its own, and has just sent what may be the first of one.
         let may_hide = it.is_trusted && it.word.heard.doubt > 0 && deliveries.has_delivered_within(now, HIDDEN_FOR);
         let least = match self.least_weight(now, it) {
@@ -157,8 +164,7 @@ impl Readiness {
             weight => weight.filter(|_| record.is_silent || record.is_mute)?,
         };
         let stamps = hull(it.differences.stamps(least).into_iter().chain(record.submissions))?;
-        let end = it.differences.end(self.latest_stamp());
-        hull([stamps.within(SliceRange { start: Slice(0), end })])
+        hull([stamps.within(all)])
     }
 
     /// Whether the node believes that a peer holds something which should have come by now.

@@ -21,7 +21,7 @@ const EARNED_BY_EACH: Duration = Duration::from_millis(12);
 const SUPPLYING_FROM: Duration = Duration::from_millis(500);
 /// So much ahead is a backlog even if no count shows it, as after an even split, while deliveries are no further apart.
 const POURING_FROM: Duration = Duration::from_secs(5);
-const POURING_GAP: Duration = Duration::from_millis(500);
+pub(super) const POURING_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Deliveries {
@@ -86,6 +86,10 @@ impl Deliveries {
 
     pub fn is_supplying(&self, now: Instant) -> bool {
         self.has_earned_enough && now < self.earned_until
+    }
+
+    pub fn has_just_supplied(&self, now: Instant) -> bool {
+        self.is_supplying(now) && now - self.supplied_at < OVERDUE
     }
 
     pub fn has_supplied_much(&self, now: Instant) -> bool {
