@@ -5,8 +5,9 @@
 //! prompt, however long that takes. Meanwhile the node gives no digest, no 404 without that peer's "no", and owes all that the
 //! peer shows. Of any other peer only the stamps count that it has shown, and only while it has the benefit of the doubt.
 //!
-//! The node is *behind* while a trusted peer that is ahead delivers, most are ahead, or a straggler has yet to be covered after a
-//! pause. That tells a load balancer to go elsewhere. A liar can make up a backlog and let it trickle, and must not keep the node out
+//! The node is *behind* while a trusted peer that is ahead delivers, most are ahead, one has left in the middle of a backlog, or a straggler
+//! has yet to be covered after a pause.
+//! That tells a load balancer to go elsewhere. A liar can make up a backlog and let it trickle, and must not keep the node out
 //! of service by that. So unless most peers deliver, or nearly 100 a second come, it draws on an allowance of 30 s.
 
 use std::time::Duration;
@@ -109,7 +110,9 @@ impl Readiness {
         let (ahead, _) = self.count_trusted(|it| it.is_ahead() && !it.is_stranger);
         let is_source = |it: &&Witness| it.record.is_lacking(now) && it.deliveries.is_delivering(now);
         let is_straggler = |it: &Witness| self.pause.is_none() && it.paused_at.is_some() && !it.record.is_silent;
-        let is_waiting = 2 * overdue > all || self.trusted().any(|it| is_source(&it) || is_straggler(it));
+        let is_waiting = 2 * overdue > all
+            || self.trusted().any(|it| is_source(&it) || is_straggler(it))
+            || self.debts.certain().any(|it| it.is_borne_out);
         let is_certain = is_far_behind
             || 2 * ahead > all && self.behind.progressed_at.is_some_and(|at| now - at < TIMEOUT)
             || self
@@ -152,7 +155,8 @@ impl Readiness {
         let is_slow = record.slow_since().is_some_and(|since| now - since < TIMEOUT || deliveries.is_sending(now));
         let all = SliceRange { start: Slice(0), end: it.differences.end(self.latest_stamp()) };
         // One that is not trusted is not probed again, so its backlog may lie anywhere until its line is clear.
-        let is_still_backed_up = is_slow && it.unproven.is_some_and(|(stamps, _)| stamps.start == all.start);
+        let is_still_backed_up = (is_slow || record.has_count_from(now) && deliveries.is_sending(now))
+            && it.unproven.is_some_and(|(stamps, _)| stamps.start == all.start);
         if !it.is_trusted && self.is_fit && (deliveries.has_just_supplied(now) || is_still_backed_up) {
             return Some(all);
         }
