@@ -86,3 +86,18 @@ fn no_sum_outlasts_the_damage_of_its_slice() {
     holdings.damaged(slice);
     assert_eq!(holdings.slice_fingerprint(slice, salt, false), expected);
 }
+
+#[test]
+fn a_bucket_that_is_compared_as_it_grows_is_read_once_for_a_link() {
+    let (start, salt) = (Slice(slice_before(20).0 / BUCKET * BUCKET), &NAMING.salt);
+    let query = Query { range: SliceRange { start, end: Slice(start.0 + BUCKET) }, method: Method::Sum };
+    let all = transactions(start, 400);
+    let mut holdings = holding(&all[..50]);
+    holdings.fingerprint(query, salt).unwrap();
+    holdings.take_work();
+    for count in 51..=all.len() {
+        holdings.admit(&all[count - 1], START_MS);
+        assert_eq!(holdings.fingerprint(query, salt), holding(&all[..count]).fingerprint(query, salt));
+        assert_eq!(holdings.take_work(), price::RANGE + price::SLICE);
+    }
+}
