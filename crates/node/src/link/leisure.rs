@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::workers::is_on_worker;
+
 /// The batches that may be under way from each queue, and so the most that anything else waits for.
 const BATCHES_MAX: usize = 2;
 /// A link counts as carrying the flood for so long after the node has sent some of that on it, or asked for it.
@@ -44,6 +46,9 @@ impl Leisure {
     /// Waits until the thread has done all else that it can. Keep the result until the batch is finished.
     pub async fn wait(&self, link: &FloodUse) -> OwnedSemaphorePermit {
         let permit = self.0[usize::from(link.is_recent())].clone().acquire_owned().await.expect("it is never closed");
+        if is_on_worker() {
+            return permit;
+        }
         // A task that yields goes on once the others have run out of work and the sockets have been looked at. The second
         // time is for what those have brought.
         tokio::task::yield_now().await;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::Facts;
 use super::lanes::Lanes;
@@ -113,6 +113,11 @@ impl Work {
         });
         goes_on.await.then_some(self)
     }
+}
+
+/// Whether the calling link has left the relay's thread.
+pub(super) fn is_on_worker() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
 }
 
 /// The processor time that this thread has used.
