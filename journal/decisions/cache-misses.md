@@ -4,7 +4,38 @@
 
 - **The problem.** Processor time for each transaction bounds the heal, the surge and the copy of a pool. The profile was flat, so it was read by instruction.
 - **The choice.** Huge pages for the code, look-ups without locks, prefetching for history, wider hashing, and a thread for set hashes.
-- **The numbers.** Eight nodes carry 250,000 tx/s, with the relay's thread half idle. **The aim of 70% of `c1710f9c`'s time at 7,000 tx/s is still missed.**
+- **The numbers.** Eight nodes carry 250,000 tx/s with a p99 of 0.6 to 0.8 s. A pool is copied at about a million a second.
+- **The misses.** At 7,000 tx/s a node takes 84 to 85% of `c1710f9c`'s time, and the aim was 70%. A copy takes 3.5 to 3.8 µs at both ends together, and the aim was 2.5.
+
+## Results
+
+Release builds of `22e4cd2a`'s changes, on a quiet virtual machine with 32 cores of an AMD Zen 3, which has no AVX-512. Most of its memory was touched once beforehand.
+
+| Kestrel's acceptance rig: 120 nodes, seeds 1 to 3, in turn | CPU, µs | p99, s | Overhead, B | OK at p99, ms |
+|---|---|---|---|---|
+| `c1710f9c` | 6.81, 7.92, 7.30 | 1.00, 1.18, 1.01 | 5.12, 5.14, 4.86 | 4.6, 5.2, 4.7 |
+| Now | 5.72, 6.72, 6.14 | 1.06, 1.05, 1.12 | 4.80, 4.80, 4.66 | 3.4, 4.2, 3.5 |
+
+That lies within [the earlier 79 to 90%](flat-profile.md), so **these runs do not show that the changes below gain anything at 7,000 tx/s.** Other changes came in between, and I did not check that this machine gave the code huge pages.
+On another such machine `2b31f20e` took 93% in the one pair that its host did not disturb, and 118 and 84% in the others.
+
+| `highest-rate.toml` | p99 from the first submission | Overhead, B | The busiest relay thread |
+|---|---|---|---|
+| 250,000 tx/s, two seeds | 0.59, 0.79 s | 3.8 | 50, 57% of a core |
+| The same with `2b31f20e`, on the other machine | 1.74 s, and an OK took 1.10 s where the limit is 1 | 4.0 | 48% |
+| 350,000 | **Never:** 2.9% were never accepted, and one node still lacked one payment after 10 s | 4.3 | 74%, beside a thread of the harness at 93% |
+
+I did not trace what fails at 350,000. Runs at 300,000 and 400,000 failed on the other machine, while its cores waited minutes for the host's.
+
+| `tidewire-lab scale FOLDER copy`, one run each, side by side | A second | µs at the node, and at its peers |
+|---|---|---|
+| 20 million in memory, on 12 cores | 925,000 | 2.33 + 1.47 |
+| 10 million on ext4, on 8 cores | 1,026,000 | 2.15 + 1.31 |
+| 4 million from eight peers with `--max-upload 10MiB` each: `2b31f20e`, on the disturbed machine | 82,000 | |
+
+The new node's relay thread is the bound, at 90% of a core. A tenth of that goes on hashing slices for peers' probes while they are still filling.
+So the copy reaches **27% of what that disk takes** from `dd`, which is 1.8 GB/s. The capped one uses **about 55%** of what the flood leaves of the caps. The aim for both was four fifths.
+A peer's largest cost is reading, at 0.25 µs. The members of a slice lie among two seconds of the log in this test, and it reads across the gaps.
 
 ## Each change's own gain
 
@@ -23,6 +54,8 @@ These are from builds with thin LTO, on three shared cores of an AMD Zen 5. A sh
 | 8 s of the index stay in memory in a heavy flood | `2b31f20e` | Heavy: looking up parents 5.4% to 2.0%. It costs up to 150 MB |
 | A submission that another's sync has overtaken is not read back | `fb0a64af` | Heavy: 2.8% to nothing |
 | One system call for each read of a pool in memory, and scattered bodies are hashed together | `1744d761` | Copy: reading 8.2% to 7.6% |
+| A link's worker hashes history before it waits for the relay's thread | `22e4cd2a` | The copy of 20 million above, side by side: 648,000 a second to 925,000. None on three cores |
+| *Not kept:* reading across gaps of 4 KiB at most, in place of 16 | | Copy: none |
 | *Removed:* prefetching short IDs, and a table for each slice of those that are owed | `c26414d0` | Rig: 7.9% to 7.4%, which is not worth its code |
 
 **The code's pages stay those of the program's file,** which all its processes share. The linker aligns them to 2 MiB, and the node asks Linux to merge them. That takes nine bits from the randomness of their address.
@@ -36,6 +69,7 @@ A kernel that cannot do this for the file system refuses, and nothing changes. W
 - **"The writer is slow."** It takes 0.4 µs a transaction where the virtual machine has used its memory before. On a fresh one it took 1.8 µs. [The host's page faults have misled us before](measuring-cpu.md#a-regression-of-9-that-could-not-be-found).
 
 Without random addresses (`setarch -R`), nodes that share cores took another 3 to 4% less. That suits a test network, and nothing else.
+[A profile-guided build](profiled-builds.md#again-on-later-code) saves 12 to 13%, which is more than any change above.
 
 ## What `holdings/` still needs
 

@@ -5,7 +5,7 @@
 - **The problem.** `c1710f9c` collapses in a surge to 100,000 tx/s. Its windows, tags and queues were sized for 7,000, and one thread did all the work on bytes.
 - **The choice.** Keep the flood. From 16,000 tx/s it is *heavy*: its limits grow with the rate, and a link that is opening is given time. Busy links get [more connections](lanes.md), and move to other threads.
 - **The number.** p99 from the first submission is 0.7 s, and 2.1 to 2.6 s while the busiest gateway and a listener lose power. That is two runs of three.
-- **The misses.** The third run was short of processor time, and collapsed. Overhead through the outage is 16 to 21 B, where the limit is 8. And 250,000 tx/s does not hold.
+- **The misses.** The third run was short of processor time, and collapsed. Overhead through the outage is 16 to 21 B, where the limit is 8. And 250,000 tx/s held only [later](cache-misses.md#results).
 
 ## The figures
 
@@ -62,6 +62,6 @@ Three overloaded nodes at 230,000 tx/s answered 1.7 and 2.3% `busy` before, and 
 | 250,000, three runs | Never | 563,000 to 787,000 |
 | 300,000 twice, and 350,000 | Never | 1.0 to 1.8 million |
 
-So the ceiling is about 200,000. The relay's thread bounds it: the busiest three were 95 to 98% busy, while most cores idled.
+So the ceiling was about 200,000. The relay's thread bounds it: the busiest three were 95 to 98% busy, while most cores idled.
 Its largest cost is [the set hash](stuffed-slices.md), which every slice needs above 128,000 tx/s. That takes 1 µs of 3.6 with AVX2, which is what these VMs used. Resolving short IDs and look-ups in sealed segments come next.
 The next step is to add to set hashes on another thread. Beyond the ceiling, p50 was 3 to 10 s and the limit on delivery was broken.

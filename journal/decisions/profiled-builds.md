@@ -40,3 +40,9 @@ On an idle machine of 32 cores, I alternated a plain build of `7b1c108` with a p
 | `033d43b`, profiled | 8.70 | 9.98, 9.18, 9.55 | 9.55 | 1.46, 1.77, 2.01 |
 
 That is 1% less, where one build's runs differ by 12%. The later commit also changes the flood and the repair, so this does not isolate the build.
+
+## Again on later code
+
+Both builds had thin LTO, and were trained as the script does it, with a shorter run. Networks of 13 nodes ran side by side on Kestrel's acceptance rig, on three cores of an AMD Zen 5.
+The profiled one took 4.61 and 4.76 µs, against 5.26 and 5.47. It was not tried among 120 nodes, nor against fat LTO.
+The profile takes 9 MB and fits one version of the compiler, so it is still not part of the ordinary build.
