@@ -65,6 +65,13 @@ The build was `5c6a10be` with the changes of `9a2c3f52` and `a3aed50d`. It lacke
 
 The two fleets took 16 and 41 core-hours.
 
+### On 16 machines and a spare, after the rework
+
+The heal, the flood, [readiness](one-cover.md) and [the processor's cost](cache-misses.md) have since been reworked, and measured only on one machine. That has no tunnels, no slow start, and too few cores for 640 nodes.
+
+**Do those gains hold across machines at the full run's packing, and at which rates should the full runs be made?**
+Runs 11, 12, 13, 15 and 16 are to be repeated with their seeds, on as many machines, so that the figures compare. A heal that misses 30 s is followed by one at a lower rate or packing. The limit is 70 core-hours.
+
 ## The full runs
 
 Rent 256 machines of 8 cores and 32 GB, named `host0` and up: 72 in `america-east`, then 36 in `america-west`, 92 in `europe`, 41 in `asia` and 15 in `america-south`.
