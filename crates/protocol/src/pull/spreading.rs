@@ -56,6 +56,8 @@ pub(crate) struct Spreading {
     sparing_until: Instant,
     /// The alarm is on, and has shut the node.
     pub is_overloaded: bool,
+    /// The node's own submissions wait for the uplink.
+    pub is_line_in_use: bool,
 }
 
 /// A peer that has lately pulled what another had been sent.
@@ -79,6 +81,7 @@ impl Default for Spreading {
             drained_until,
             sparing_until,
             is_overloaded: false,
+            is_line_in_use: false,
         }
     }
 }
@@ -89,10 +92,12 @@ impl Spreading {
         if !self.is_repeat(link, slice) {
             return true;
         }
+        // Once first copies have nearly run out, a share of them would leave the line idle.
+        let is_idle = !self.is_line_in_use && 2.0 * self.served.per_second(now) < self.served_lately.per_second(now);
         let is_drained = self.is_drained(now);
         let taker = self.takers.entry(link).or_insert(Taker { pulled_at: now, may_insist_from: 0 });
         taker.pulled_at = now;
-        let has_share = !is_drained || self.first_copies >= taker.may_insist_from;
+        let has_share = !is_drained || is_idle || self.first_copies >= taker.may_insist_from;
         now >= self.congested_until || insists && has_share
     }
 
