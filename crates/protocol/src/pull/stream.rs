@@ -74,6 +74,8 @@ pub(crate) struct Stream {
     busy: RangeSet<Slice>,
     /// Where only the parents of a few are missing. The others do not wait for those.
     nicked: RangeSet<Slice>,
+    /// Suppliers may be taking turns at sending slowly. Only claims have a timeout for that, so none is left to the stream.
+    pub may_be_withheld: bool,
     early: Early,
     recent: Option<Recent>,
     sighted_until: Instant,
@@ -508,7 +510,7 @@ impl Stream {
             true => self.suppliers.values().any(|it| it.covers(now, range)),
             false => self.suppliers.get(&link).is_some_and(|it| it.covers(now, range)),
         };
-        self.is_flowing(now) && !self.busy.is_empty() && is_covered()
+        self.is_flowing(now) && !self.busy.is_empty() && !self.may_be_withheld && is_covered()
     }
 
     /// Whether a pull of this slice would bring again what is coming, or waits for a parent.
