@@ -1,6 +1,6 @@
 # A backlog comes as a stream, and comparisons yield to it
 
-**Status:** current. It replaces the turns of [yielding](yielding.md), and the waits of `strain.rs` that [T7](../bugs/open/T7-heal-short-of-processor-time.md) and [T37](../bugs/open/T37-long-heal-collapses.md) describe.
+**Status:** current, with [later rules and figures](one-thing-at-a-time.md). It replaces the turns of [yielding](yielding.md), and the waits of `strain.rs` that [T7](../bugs/open/T7-heal-short-of-processor-time.md) and [T37](../bugs/open/T37-long-heal-collapses.md) describe.
 
 - **The problem.** On a fifth of a core each, 80 real nodes took over 30 s to heal a cut of 90 s, and with a little less they never did. Most of their time went on finding out, link by link and slice by slice, what was plain from the counts.
 - **The choice.** Three priorities: the flood, then the backlog, then comparisons. The backlog is asked for in runs of whole slices, from a few peers, oldest first. Meanwhile comparisons have one slow pace for all links together.
