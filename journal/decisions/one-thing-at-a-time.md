@@ -51,6 +51,8 @@ The same network, with `wallets-partition.toml`.
 
 `c02c6c5c` then removed the rule that nothing new is claimed. It made payments that do not descend from the backlog wait 23 s, which two stories forbid.
 
+In the simulator, the case of `chains_heal_as_soon_as_other_payments` went from 30.6 and 27.9 s to 17.9 and 15.7, on seeds 1 and 2.
+
 **What is left.** The side that lacks more must gain on the other's new payments too. Once the other side's nodes are done, they flood it with children that it cannot admit yet. A listener drops those beyond each sender's share, and fetches them again from every neighbour: up to 27,000 duplicates a second at the last few.
 
 ## Under siege

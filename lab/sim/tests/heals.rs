@@ -83,3 +83,14 @@ fn nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds() {
     assert!(is_kept("complete"), "something never arrived\n{report}");
     assert!(is_kept("heal"), "the heal is late\n{report}");
 }
+
+/// T106. If the floods of the two sides mix before their nodes can admit each other's payments, this takes 28 to 31 s.
+#[test]
+fn chains_heal_as_soon_as_other_payments() {
+    let shrunk =
+        ["network.nodes=32", "node.outbound=8", "network.cores=0.185", "load.rate=1000", "network.transaction_cost=7"];
+    let changes: Vec<Override> = shrunk.iter().chain(&["limits.heal='24s'"]).map(|it| it.parse().unwrap()).collect();
+    let scenario = Scenario::parse(include_str!("../../../scenarios/wallets-partition.toml"), &changes).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, 2), Machines::default(), None, |_| ());
+    assert!(report.verdicts.iter().all(|it| it.kept), "{report}");
+}
