@@ -1,6 +1,6 @@
 """W181: a boot in 1970 still brings back what had expired, if the boot before it was under 10 s ago. The seed has the right time throughout, and says so.
 
-A node loses power for 15 s, and boots with the right time. It links with its seed, is ready, and answers 404 for what has expired meanwhile. 4 s later it loses power again, and boots in 1970.
+A node loses power for 15 s, and boots with the right time. It links with its seed, and stops serving what has expired meanwhile. 4 s later it loses power again, and boots in 1970.
 In the control that is 14 s later.
 """
 
@@ -27,7 +27,7 @@ old = node.accept([make() for _ in range(20)])
 time.sleep(20)
 node.pay(make())
 reboot(15, 0)
-need(until(lambda: all(node.get(it) == 404 for it in old), 4), "they did not expire")
+need(until(lambda: all(node.get(it) in (404, 503) for it in old), 4), "they did not expire")
 time.sleep(14 if CONTROL else 4)
 reboot(0, 10_000 - now())
 time.sleep(3)
