@@ -61,6 +61,13 @@ pub(crate) struct Conditions {
     pub rate: f64,
 }
 
+impl Conditions {
+    /// Whether lateness has a cause that no other peer would cure, and that more work would make worse.
+    pub fn is_strained(&self) -> bool {
+        self.is_short_of_time || self.is_overloaded
+    }
+}
+
 /// In transactions a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
