@@ -63,16 +63,10 @@ pub(crate) fn limit_unsent(stream: &TcpStream, bytes: u32) {
     let _ = (stream, bytes);
 }
 
-/// Returns whether the host has BBR, and lets this process use it. A connection that has it already starts it afresh.
+/// Returns whether the host has BBR, and lets this process use it.
 pub(crate) fn ask_for_bbr(stream: &TcpStream) -> bool {
     #[cfg(target_os = "linux")]
-    {
-        let socket = socket2::SockRef::from(stream);
-        if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-            let _ = socket.set_tcp_congestion(b"reno");
-        }
-        socket.set_tcp_congestion(b"bbr").is_ok()
-    }
+    return socket2::SockRef::from(stream).set_tcp_congestion(b"bbr").is_ok();
     #[cfg(not(target_os = "linux"))]
     return (stream, false).1;
 }

@@ -25,8 +25,6 @@ const STEP_PERIODS: u32 = 2;
 /// each is expected to have at least this window.
 const LANES_FOR_BBR: usize = 3;
 const BBR_WINDOW_MIN: usize = BUFFERED_MAX / 4;
-/// BBR is started afresh again at once if the last time raised the rate by this factor.
-const RESTART_GAIN: f64 = 1.25;
 /// After lanes that were asked for have not come.
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 
@@ -49,23 +47,12 @@ pub(super) struct Demand {
     pub has_bbr: Option<bool>,
     /// The last step, and how many lanes there were before it.
     stepped: Option<(Instant, usize)>,
-    /// When BBR was last started afresh, and the rate before that.
-    restarted: Option<(Instant, f64)>,
 }
 
 impl Demand {
     pub fn new(now: Instant, round_trip: Duration, may_ask_for_bbr: bool) -> Self {
         let (blocked_for, has_bbr) = (Duration::ZERO, (!may_ask_for_bbr).then_some(false));
-        Self {
-            round_trip,
-            rate: 0.0,
-            period_began: now,
-            written: 0,
-            blocked_for,
-            has_bbr,
-            stepped: None,
-            restarted: None,
-        }
+        Self { round_trip, rate: 0.0, period_began: now, written: 0, blocked_for, has_bbr, stepped: None }
     }
 
     /// Counts a write. Returns whether it ends a period for most of which the link was blocked.
@@ -90,11 +77,6 @@ impl Demand {
             return Some(Remedy::Bbr);
         }
         let is_misled = first.is_held_back && !first.is_queueing;
-        let has_paid = |(at, rate): (Instant, f64)| self.rate > RESTART_GAIN * rate || now - at > RETRY_AFTER;
-        if is_misled && self.has_bbr == Some(true) && self.restarted.is_none_or(has_paid) {
-            self.restarted = Some((now, self.rate));
-            return Some(Remedy::Bbr);
-        }
         let mean_window = gauges.iter().map(|it| it.window).sum::<usize>() / lanes;
         let (window, least) = match is_misled {
             true if self.has_bbr == Some(true) => (mean_window.max(BBR_WINDOW_MIN), LANES_FOR_BBR),
