@@ -46,7 +46,7 @@ const INSISTING_FROM: Duration = Duration::from_secs(1);
 /// A batch or two on the wire, and a wait for the processor.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
 /// A link that was idle soon carries so many transactions a second. Each doubling of that takes TCP another round trip.
-const RATE_FROM_REST: f64 = 1000.0;
+pub(super) const RATE_FROM_REST: f64 = 1000.0;
 
 pub(super) struct Upstream {
     /// The slots to fill. A trial comes on top.
@@ -225,8 +225,13 @@ impl Upstream {
 
     /// A choice that would now be made much better.
     fn outgrown(&self, context: &Context, outlook: &Outlook) -> Option<LinkId> {
+        // In time, a standing queue passes for a longer path. That is no reason to leave a warm link for a cold one.
+        let path = |peer: &Peer, best| {
+            let excused = time_to_open(peer.flood.delivery_rate(context.now), best);
+            peer.round_trip().shortest().max(distance(peer).saturating_sub(excused))
+        };
         self.find_worse(context, outlook, |choice, peer, best| match choice.role {
-            Role::Near => is_much_longer(distance(peer), best),
+            Role::Near => is_much_longer(path(peer, best), best),
             Role::Random => outlook.links.outbound_count() >= 2 * choice.drawn_among,
             Role::Trial => false,
         })
