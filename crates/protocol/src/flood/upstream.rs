@@ -46,7 +46,7 @@ const INSISTING_FROM: Duration = Duration::from_secs(1);
 /// A batch or two on the wire, and a wait for the processor.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(150);
 /// A link that was idle soon carries so many transactions a second. Each doubling of that takes TCP another round trip.
-pub(super) const RATE_FROM_REST: f64 = 1000.0;
+const RATE_FROM_REST: f64 = 1000.0;
 
 pub(super) struct Upstream {
     /// The slots to fill. A trial comes on top.

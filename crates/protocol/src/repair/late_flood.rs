@@ -18,7 +18,7 @@ const DELAY_MAX: u64 = SEEN_FOR.as_millis() as u64 / Slice::MS;
 /// The flood is late once this share of it is. Wrong clocks scatter their stamps too widely for that.
 const LATE_SHARE: f64 = 0.125;
 /// And so many a second, since fewer are cheap to compare: with processor time to spare, and without.
-const LATE_RATES_MIN: [f64; 2] = [8000.0, 20.0];
+const LATE_RATES_MIN: [f64; 2] = [8000.0, 1000.0];
 /// The oldest one in so many are stragglers, which hold nothing up.
 const STRAGGLERS_ONE_IN: u64 = 64;
 
@@ -26,8 +26,7 @@ const STRAGGLERS_ONE_IN: u64 = 64;
 pub(super) fn slices(arrivals: &Arrivals, live: SliceRange, conditions: Conditions) -> Option<SliceRange> {
     let past = SliceRange { start: Slice(live.start.0.saturating_sub(DELAY_MAX)), end: live.start };
     let late: u64 = arrivals.by_bucket(past).map(|(_, count)| count).sum();
-    let is_strained = conditions.is_strained() || conditions.is_flood_slow;
-    let rate_min = (LATE_SHARE * conditions.rate).max(LATE_RATES_MIN[usize::from(is_strained)]);
+    let rate_min = (LATE_SHARE * conditions.rate).max(LATE_RATES_MIN[usize::from(conditions.is_strained())]);
     if (late as f64) < rate_min * FLIGHT_TIME.as_secs_f64() {
         return None;
     }

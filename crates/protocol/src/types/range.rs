@@ -11,6 +11,8 @@ pub(crate) const LEAD_TIME: Duration = Duration::from_secs(1);
 pub(crate) const FLIGHT_TIME: Duration = Duration::from_millis(1500);
 /// An announcement that has not been asked for after this long is left to the repair.
 pub(crate) const ANNOUNCEMENT_LIFE: Duration = Duration::from_millis(2500);
+/// A heavy flood is given so much longer. Cold links open in that time, and admission control takes effect.
+pub(crate) const HEAVY_GRACE: Duration = Duration::from_millis(2500);
 /// A peer that announces something later than this after it came here makes the node fetch it again.
 pub(crate) const SEEN_FOR: Duration = Duration::from_secs(10);
 
