@@ -240,7 +240,11 @@ async fn nor_that_of_a_payment_that_is_late_or_dated_ahead() {
     networks.plant(0, &[early(&late, 110).unwrap(), early(&ahead, 20).unwrap()]).await;
     networks.pay_on_legacy(0, &[late.clone(), ahead.clone(), last.clone()]).await;
     networks.bridges[0].start();
-    let pool = networks.pool_with(0, &[last.id()]).await;
+    networks.pool_with(0, &[last.id()]).await;
+    // Within a round, those that are dated ahead go last. Only a payment of the next comes after them.
+    let marker = Payment::new(now_ms(), &[], b"marker").unwrap();
+    networks.pay_on_legacy(0, std::slice::from_ref(&marker)).await;
+    let pool = networks.pool_with(0, &[marker.id()]).await;
     for payment in [late, ahead] {
         assert!(pool.iter().any(|it| it.payload() == payment.bytes() && it.id().created_ms == payment.time_ms()));
     }
