@@ -18,6 +18,9 @@ is_healed = True
 need(until(lambda: holder.status()["peers"]["inbound"] == len(nodes)))
 time.sleep(8)
 need(not any(node.is_ready() for node in nodes), "they have not fallen behind")
+if any(node.status()["caught_up"] for node in nodes):
+    say("W263: the status says that it has caught up")
+    raise SystemExit(1)
 
 holder.kill()
 died_at = time.time()
