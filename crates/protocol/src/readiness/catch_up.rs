@@ -206,9 +206,7 @@ impl Readiness {
 
     /// The peers with which only a few slices are left open, and those.
     pub fn remainders(&mut self, now: Instant) -> impl Iterator<Item = (LinkId, &[SliceRange])> {
-        let returned_at = self.absence.as_ref().map(|_| self.returned.0);
-        let is_open = move |it: &Witness| returned_at.is_some_and(|at| !it.cover.is_as_of(at));
-        let open = self.witnesses.iter_mut().filter(move |(_, it)| is_open(it) && !it.record.is_overdue(now));
+        let open = self.witnesses.iter_mut().filter(move |(_, it)| it.cover.is_wanted() && !it.record.is_overdue(now));
         open.map(move |(&link, it)| (link, it.cover.remainder(now)))
     }
 

@@ -71,18 +71,15 @@ impl Cover {
     }
 
     /// Sets out to prove a time. An attempt at an earlier one is finished first, or frequent doubts would let none end.
-    pub fn aim(&mut self, as_of: Option<Instant>, end: Slice, waived: Option<SliceRange>) {
+    pub fn aim(&mut self, as_of: Option<Instant>, end: Slice) {
         let Some(as_of) = as_of.filter(|&it| !self.is_as_of(it)) else { return self.abandon() };
         // A question may have left earlier in that very instant.
         let counts_from = as_of + Duration::from_micros(self.was_asked.into());
         self.attempt.get_or_insert_with(|| Attempt {
             counts_from,
-            // Such an attempt must not pass for a later one that is wanted in full.
-            first_asked_at: waived.map(|_| counts_from),
+            first_asked_at: None,
             end,
-            open: waived.map_or(vec![SliceRange::ALL], |it| {
-                vec![SliceRange { end: it.start, ..SliceRange::ALL }, SliceRange { start: it.end, ..SliceRange::ALL }]
-            }),
+            open: vec![SliceRange::ALL],
             awaited: Vec::new(),
         });
     }

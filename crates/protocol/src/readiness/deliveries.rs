@@ -8,8 +8,8 @@ use tidewire_transaction::Slice;
 
 use super::TIMEOUT;
 use super::record::OVERDUE;
+use crate::Instant;
 use crate::types::range::{FLOOD_TIME, LEAD_TIME};
-use crate::{Instant, SliceRange};
 
 /// What is pulled from so far before the end of the flood's slices is not just one of its usual misses.
 const OLD_FROM: Duration = LEAD_TIME.saturating_add(FLOOD_TIME).saturating_add(OVERDUE);
@@ -103,10 +103,5 @@ impl Deliveries {
 
 /// The flood's slices end at `present`.
 pub(super) fn is_old(slice: Slice, present: Slice) -> bool {
-    !recent(present).contains(slice)
-}
-
-pub(super) fn recent(present: Slice) -> SliceRange {
-    let width = OLD_FROM.as_millis() as u64 / Slice::MS;
-    SliceRange { start: Slice(present.0.saturating_sub(width - 1)), end: Slice(present.0 + width) }
+    slice.0.abs_diff(present.0) >= OLD_FROM.as_millis() as u64 / Slice::MS
 }

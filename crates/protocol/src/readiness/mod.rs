@@ -202,23 +202,15 @@ impl Readiness {
     fn plan(&mut self, now: Instant) {
         let wanted = Vec::from_iter(self.witnesses.values().map(|it| self.cover_wanted(it)));
         let end = self.latest_stamp();
-        self.witnesses.values_mut().zip(wanted).for_each(|(it, (as_of, waived))| it.cover.aim(as_of, end, waived));
+        self.witnesses.values_mut().zip(wanted).for_each(|(it, as_of)| it.cover.aim(as_of, end));
         self.grounds = self.grounds(now);
     }
 
-    /// The time as of which a peer has to be covered, if it has to be, and the stamps that may be left out.
-    fn cover_wanted(&self, it: &Witness) -> (Option<Instant>, Option<SliceRange>) {
+    /// The time as of which a peer has to be covered, if it has to be.
+    fn cover_wanted(&self, it: &Witness) -> Option<Instant> {
         let for_absence = self.absence.as_ref().map(|_| self.returned.0);
         let for_debt = self.debts.may_be_debtor(it).then(|| self.settles_from(it));
-        let in_full = for_absence.max(for_debt).max(it.paused_at);
-        // The last cover is for history that the peer has gained meanwhile. Under load, new stamps would keep it open for seconds.
-        let is_last =
-            self.absence.is_some() && it.word.awaits_last_cover() && in_full.is_some_and(|at| it.cover.is_as_of(at));
-        let recent = deliveries::recent(self.present);
-        (
-            in_full.max(it.word.milder_since()),
-            is_last.then(|| SliceRange { start: self.returned.1.clamp(recent.start, recent.end), ..recent }),
-        )
+        for_absence.max(for_debt).max(it.paused_at).max(it.word.milder_since())
     }
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, peer: &Peer, is_pinned: bool) {

@@ -116,11 +116,6 @@ impl Exchange {
         }
     }
 
-    /// Whether all that the peer has taken back is that it waits for others.
-    pub fn awaits_last_cover(&self) -> bool {
-        self.heeded.doubt < DOUBT_MAX && Word { doubt: self.heard.doubt, ..self.heeded } == self.heard
-    }
-
     pub fn milder_since(&self) -> Option<Instant> {
         self.milder.map(|(_, at)| at)
     }
