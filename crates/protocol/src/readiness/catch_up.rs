@@ -187,8 +187,7 @@ impl Readiness {
 
     /// The peers that are to be compared with in everything.
     pub fn due(&self, now: Instant) -> Vec<LinkId> {
-        let is_choosy =
-            self.absence.is_some() && self.witnesses.values().any(|it| it.is_outbound && it.word.heard.doubt == 0);
+        let is_choosy = self.is_choosy();
         let is_chosen = |link| !is_choosy || !self.is_fit && self.sync_peers().any(|(other, _)| other == link);
         // While what a peer has shown is still coming, another comparison could not cover it.
         let is_fetching =
@@ -196,8 +195,10 @@ impl Readiness {
         let is_futile = |it: &Witness| {
             (is_fetching || it.deliveries.has_delivered_within(now, OVERDUE)) && it.record.is_lacking(now)
         };
-        let due =
-            self.witnesses.iter().filter(|(_, it)| it.cover.is_due(now, it.paused_at.is_some()) && !is_futile(it));
+        let due = self
+            .witnesses
+            .iter()
+            .filter(|(_, it)| it.cover.is_due(now, self.absence.is_none() && it.paused_at.is_some()) && !is_futile(it));
         let is_only_paused = |it: &Witness| self.absence.is_none() && it.paused_at.is_some();
         due.filter(|(link, it)| it.is_trusted || is_chosen(**link) && !is_only_paused(it))
             .map(|(&link, _)| link)
@@ -206,8 +207,15 @@ impl Readiness {
 
     /// The peers with which only a few slices are left open, and those.
     pub fn remainders(&mut self, now: Instant) -> impl Iterator<Item = (LinkId, &[SliceRange])> {
-        let open = self.witnesses.iter_mut().filter(move |(_, it)| it.cover.is_wanted() && !it.record.is_overdue(now));
+        let (returned_at, is_choosy) = (self.absence.as_ref().map(|_| self.returned.0), self.is_choosy());
+        let is_needed = move |it: &Witness| returned_at.is_some_and(|at| !is_choosy || !it.cover.is_as_of(at));
+        let open = self.witnesses.iter_mut().filter(move |(_, it)| is_needed(it) && !it.record.is_overdue(now));
         open.map(move |(&link, it)| (link, it.cover.remainder(now)))
+    }
+
+    /// Whether the node is catching up beside a peer that can vouch for it.
+    fn is_choosy(&self) -> bool {
+        self.absence.is_some() && self.witnesses.values().any(|it| it.is_outbound && it.word.heard.doubt == 0)
     }
 
     /// All outbound peers, and a few others.
