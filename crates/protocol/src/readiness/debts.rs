@@ -95,7 +95,7 @@ impl Debt {
     }
 
     /// Whether the node surely lacks some of it, unless the debtor lied.
-    fn is_certain(&self) -> bool {
+    pub(super) fn is_certain(&self) -> bool {
         self.unproven.first().is_some_and(Unproven::is_count)
     }
 

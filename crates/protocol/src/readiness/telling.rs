@@ -5,6 +5,7 @@
 
 use tidewire_transaction::Slice;
 
+use super::debts::Debt;
 use super::record::OVERDUE;
 use super::unproven::hull;
 use super::witness::Witness;
@@ -104,8 +105,17 @@ impl Readiness {
         });
         let mut caveat =
             if !witness.is_outbound && grounds.has_caveat.except(key) { grounds.passed_on } else { Caveat::default() };
-        caveat.0[0] = hull(self.debts.hull().into_iter().chain(self.unread).chain(changing));
+        caveat.0[0] = hull(self.debts_to_tell().into_iter().chain(self.unread).chain(changing));
         Word { doubt, unfed, caveat }
+    }
+
+    /// A full node cannot settle a debt. A debtor that is back is one of its [sources](super::bypass), and speaks for itself.
+    fn debts_to_tell(&self) -> Option<SliceRange> {
+        if !self.was_full() {
+            return self.debts.hull();
+        }
+        let is_back = |debt: &Debt| debt.is_certain() && self.witnesses.values().any(|it| it.identity.is(&debt.debtor));
+        hull(self.debts.iter().filter(|it| !is_back(it)).flat_map(Debt::ranges))
     }
 
     pub(super) fn grounds(&self, now: Instant) -> Grounds {
