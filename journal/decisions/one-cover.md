@@ -40,3 +40,41 @@ Each of these was left out of the first version, and a story then got a wrong an
 
 - **Six prompt outbound peers outweigh the slow ones** (`47106c42`). Beside four starved listeners of twenty, refused 404s fell from 91% to under 1%.
   But the holder of a backlog on a thin line is slow too, and [its payments were denied](../bugs/closed/W261-slow-holder-among-prompt-peers.md). No story with a slow holder had enough nodes to show that.
+- **Keeping a peer's parities of a busy slice** (`f3bedc30`), to settle its debt after its death. Its own story still failed, and lasting debts remained in ordinary life.
+- **Leaving recent stamps out of a catch-up's last cover** (`14481767`). Slow machines then took 6,755 splits and pulls in place of 11,000, but a backlog that was stamped ahead was denied.
+
+## What it broke
+
+An independent check on real nodes found three more faults, which no story had shown. All are fixed:
+[W262](../bugs/closed/W262-ready-once-a-holder-has-died.md), [W263](../bugs/closed/W263-caught-up-in-a-heal.md), and the return of [H26](../bugs/closed/H26-one-full-peer-unsettles-the-rest.md).
+
+## Results
+
+Readiness went from 5,164 lines to 4,147. The aim was 3,000 fewer. Snapshots, names, the conduit and visits stay, since each cures a bug that has a test.
+
+**Ordinary life missed its target** of 99% of 404s. These are the percentages refused of fresh 404s, old 404s and digests, one run each, by `shared/life/ordinary_life.py BIN --seed N`.
+"After" still had the first two losing designs, and was not run again without them. "Before" is from [an earlier build](catching-up-sooner.md).
+
+| Options | Seed | Before | After |
+|---|---|---|---|
+| Defaults | 1 | 6.5, 5.0, 15.8 | 4.0, 4.8, 16.8. Delivery took 15 s at p99 |
+| | 2 | 14.4, 15.9, 40.8 | 2.0, 1.2, 6.1 |
+| | 3 | 2.9, 4.4, 10.1 | 11.0, 6.7, 23.6. A heal took over 30 s |
+| `--spend-others 0` | 1 | 3.3, 3.2, 5.6 | 0.4, 0.3, 4.0. The only pass |
+| | 2 | 1.3, 1.7, 4.4 | 3.0, 3.8, 12.2 |
+| | 3 | 0.9, 1.0, 1.9 | 2.0, 1.3, 7.4 |
+
+So these runs show no clear gain. Most refusals that are left come from lasting debts of dead listeners, at one to seven nodes.
+
+**A catch-up costs more.** Where no peer vouches, each is covered once more when it stops waiting for others. That replaced the offers of gains.
+In `children_that_set_out_late_in_a_slow_network_cost_few_exchanges`, 100 slow machines start together under load:
+
+| | Splits and pulls (limit 8,000) | Seconds unready, of 1,200 |
+|---|---|---|
+| Before | 6,977 | 580 |
+| `47106c42` | 18,856 | 515 |
+| Open slices are asked for again only where a catch-up needs it (`fec9499e`) | 10,999 | 562 |
+| Only for its first cover | 11,772 | 1,200 |
+| The same without the last cover, which is unsound | 5,933 | 516 |
+
+Most small variants that kept the last cover left all nodes unready for the whole run. So a common start of slow machines under load has little margin.

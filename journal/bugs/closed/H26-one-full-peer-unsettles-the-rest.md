@@ -19,3 +19,4 @@
   - Before that, 7 of the 5,200 had a denial only with the message. All have two full nodes, and deny without it too once one has room. Five of them still do, which was [W35](../open/W35-denied-behind-a-full-peer.md).
   - In one of the 2,100, a listener that had restarted twice denied until 11 s after its acceptance what only a dialler held that had been unlinked for over 8 s of those. That is within the time of a heal.
   - By reading, a forged Sources brings about no denial that a doubt of 0 would not. The fuzzers now send it, with names that match.
+- **Again:** It returned with [the new readiness](../../decisions/one-cover.md), since the full node told its debt of the restarted one as a caveat. It no longer does once the debtor is linked again. Only the case shows that.
