@@ -88,106 +88,56 @@ pub struct PeerStatus {
     pub is_unverified_peer: bool,
 }
 
-/// Something worth counting.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "`describe` says it")]
-pub enum Event {
-    Flooded,
-    Repaired,
-    Orphaned,
-    OrphanDropped,
-    RequestStalled,
-    AnnouncementSkipped,
-    Collision,
-    CollisionUnsolved,
-    PushSuspended,
-    Rebroadcast,
-    UpstreamReplaced,
-    Trial,
-    FellBehind,
-    Split,
-    KeyHashed,
-    Pull,
-    FilterSent,
-    SketchReceived,
-    DecodeFailed,
-    WorkRefused,
-    PeerIncompatible,
-    ExpiredByClock,
-    FoundAbsent,
-    FoundAtPeer,
-    QuestionUnsettled,
-    QuestionForwarded,
+/// Declares [`Event`] from a row for each, with the name of its metric and what that counts.
+macro_rules! events {
+    ($($event:ident: $metric:literal, $meaning:literal;)*) => {
+        /// Something worth counting.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Event {
+            $(#[doc = $meaning] $event,)*
+        }
+
+        impl Event {
+            /// Every event.
+            pub const ALL: [Self; [$($metric),*].len()] = [$(Self::$event),*];
+
+            /// The name of its metric, and what that counts.
+            pub fn describe(self) -> (&'static str, &'static str) {
+                match self {
+                    $(Self::$event => ($metric, $meaning),)*
+                }
+            }
+        }
+    };
 }
 
-impl Event {
-    /// Every event.
-    pub const ALL: [Self; 26] = [
-        Self::Flooded,
-        Self::Repaired,
-        Self::Orphaned,
-        Self::OrphanDropped,
-        Self::RequestStalled,
-        Self::AnnouncementSkipped,
-        Self::Collision,
-        Self::CollisionUnsolved,
-        Self::PushSuspended,
-        Self::Rebroadcast,
-        Self::UpstreamReplaced,
-        Self::Trial,
-        Self::FellBehind,
-        Self::Split,
-        Self::KeyHashed,
-        Self::Pull,
-        Self::FilterSent,
-        Self::SketchReceived,
-        Self::DecodeFailed,
-        Self::WorkRefused,
-        Self::PeerIncompatible,
-        Self::ExpiredByClock,
-        Self::FoundAbsent,
-        Self::FoundAtPeer,
-        Self::QuestionUnsettled,
-        Self::QuestionForwarded,
-    ];
-
-    /// The name of its metric, and what that counts.
-    pub fn describe(self) -> (&'static str, &'static str) {
-        match self {
-            Self::Flooded => ("flooded_transactions", "Transactions that the flood brought"),
-            Self::Repaired => ("repaired_transactions", "Transactions that reconciliation brought"),
-            Self::Orphaned => ("orphaned_transactions", "Transactions that came before a parent"),
-            Self::OrphanDropped => ("dropped_orphans", "Orphans given up, and left to reconciliation"),
-            Self::RequestStalled => ("stalled_requests", "Requests and pulls that others were asked for instead"),
-            Self::AnnouncementSkipped => ("skipped_announcements", "Announcements left to reconciliation"),
-            Self::Collision => ("short_id_collisions", "Transactions that shared a short ID with another"),
-            Self::CollisionUnsolved => {
-                ("unsolved_collisions", "Announcements that were asked for again, since their checksum stayed wrong")
-            }
-            Self::PushSuspended => ("push_suspensions", "Times a peer lost its credit for pushing duplicates"),
-            Self::Rebroadcast => ("rebroadcast_transactions", "Submissions announced again, as no peer had them"),
-            Self::UpstreamReplaced => {
-                ("upstream_replacements", "Upstream peers dropped as silent or congested, or after a trial")
-            }
-            Self::Trial => ("upstream_trials", "Peers subscribed to on trial"),
-            Self::FellBehind => ("times_behind", "Times the node could not keep up with the flood"),
-            Self::Split => ("range_splits", "Rounds of narrowing down where a peer differs"),
-            Self::KeyHashed => ("salted_ids", "IDs salted anew for a fingerprint, a sketch or a filter"),
-            Self::Pull => ("pulls", "Pulls sent"),
-            Self::FilterSent => ("filters", "Slices pulled with a filter and not a sketch"),
-            Self::SketchReceived => ("sketches", "Sketches that peers had the node try to decode"),
-            Self::DecodeFailed => ("failed_decodes", "Sketches that were too small to decode"),
-            Self::WorkRefused => ("refused_work", "Comparisons refused because a peer had asked for too much"),
-            Self::PeerIncompatible => ("incompatible_peers", "Links refused for another network, version or ttl"),
-            Self::FoundAbsent => ("questions_absent", "Questions for clients to which the peers said no"),
-            Self::FoundAtPeer => ("questions_found", "Questions for clients about a transaction that a peer knew"),
-            Self::QuestionUnsettled => {
-                ("questions_unsettled", "Questions for clients that ran out of time or budget, or met doubt")
-            }
-            Self::QuestionForwarded => ("questions_forwarded", "Questions of peers that were passed on"),
-            Self::ExpiredByClock => ("clock_expired_transactions", "Expired by a corrected clock, or while down"),
-        }
-    }
+events! {
+    Flooded: "flooded_transactions", "Transactions that the flood brought";
+    Repaired: "repaired_transactions", "Transactions that reconciliation brought";
+    Orphaned: "orphaned_transactions", "Transactions that came before a parent";
+    OrphanDropped: "dropped_orphans", "Orphans given up, and left to reconciliation";
+    RequestStalled: "stalled_requests", "Requests and pulls that others were asked for instead";
+    AnnouncementSkipped: "skipped_announcements", "Announcements left to reconciliation";
+    Collision: "short_id_collisions", "Transactions that shared a short ID with another";
+    CollisionUnsolved: "unsolved_collisions", "Announcements that were asked for again, since their checksum stayed wrong";
+    PushSuspended: "push_suspensions", "Times a peer lost its credit for pushing duplicates";
+    Rebroadcast: "rebroadcast_transactions", "Submissions announced again, as no peer had them";
+    UpstreamReplaced: "upstream_replacements", "Upstream peers dropped as silent or congested, or after a trial";
+    Trial: "upstream_trials", "Peers subscribed to on trial";
+    FellBehind: "times_behind", "Times the node could not keep up with the flood";
+    Split: "range_splits", "Rounds of narrowing down where a peer differs";
+    KeyHashed: "salted_ids", "IDs salted anew for a fingerprint, a sketch or a filter";
+    Pull: "pulls", "Pulls sent";
+    FilterSent: "filters", "Slices pulled with a filter and not a sketch";
+    SketchReceived: "sketches", "Sketches that peers had the node try to decode";
+    DecodeFailed: "failed_decodes", "Sketches that were too small to decode";
+    WorkRefused: "refused_work", "Comparisons refused because a peer had asked for too much";
+    PeerIncompatible: "incompatible_peers", "Links refused for another network, version or ttl";
+    ExpiredByClock: "clock_expired_transactions", "Expired by a corrected clock, or while down";
+    FoundAbsent: "questions_absent", "Questions for clients to which the peers said no";
+    FoundAtPeer: "questions_found", "Questions for clients about a transaction that a peer knew";
+    QuestionUnsettled: "questions_unsettled", "Questions for clients that ran out of time or budget, or met doubt";
+    QuestionForwarded: "questions_forwarded", "Questions of peers that were passed on";
 }
 
 /// Totals since the node started.
