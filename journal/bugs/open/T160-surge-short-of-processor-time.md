@@ -1,7 +1,7 @@
-# T160: a surge collapses on processors that are nearly enough, and its outage costs too many bytes
+# T160: a surge on processors that are nearly enough recovers slowly from a shortage
 
-- **State:** open.
-- **How it showed:** With both surge scenarios on one busy VM, one run of three had a p90 of 14 and 20 s. The runs of `surge-outage.toml` that were in time had 16 and 21 B of overhead, where the limit is 8. [The figures](../../decisions/heavy-flood.md#the-figures).
-- **Cause:** Not traced. Four to six times a node fell behind, and a payment then cost twice the CPU. The bytes are duplicates, probably of the orphans that returning nodes drop.
-- **Tried:** Nothing.
-- **Test:** `tidewire-lab testnet scenarios/surge-outage.toml --seed 2` fails on overhead. It needs 16 cores, so CI does not run it.
+- **State:** open. [The collapse and the outage's overhead are cured](../../decisions/late-flood.md).
+- **How it shows:** Sixteen nodes on five cores carry 42,000 tx/s, and lose most of their processor time for 5 s. Delivery then takes 4.8 to 6.1 s at p99, and 2 to 3% are never accepted. A lasting load of 1.4 times their capacity took over 10 s at the median, when last tried.
+- **Cause:** A payment still costs 1.5 to 1.9 times the usual. Clients that were turned away come back with old stamps, which scatter over many slices. Neighbours whose announcements wait also announce more to each other.
+- **Tried:** See that page.
+- **Test:** `tidewire-lab testnet scenarios/surge.toml --rate 75000` fails on five cores. Its verdict depends on the machine, so CI does not run it.

@@ -22,3 +22,14 @@
 ## Across machines
 
 Among [1,280 real nodes](../../decisions/full-size.md) with kills and a loss of power, it grew by 32% at listeners and 73% at nodes that only dial. That is one pair of runs, and was not traced.
+
+In the simulator it grows only as processors get short. These are single runs of `fleet-twenty-thousand.toml` on 160 nodes at 2,000 tx/s, in which ten or eleven nodes fail.
+
+| B at listeners; at nodes that only dial | 8 links | 32 links |
+|---|---|---|
+| Kills, with ample processors | 14.7; 2.44 | 14.8; 2.65 |
+| An outage, with 0.05 of a core | 15.8; 2.68 | 18.6; 3.57 |
+| The same with 0.04 | 15.8; 2.65 | **Collapses** as the load begins, on two seeds of two |
+
+What grows in the second row is the repair: fingerprints from 0.3 to 1.1 B, duplicates from nothing to 0.5, and sketches from nothing to 0.3. Announcements do not.
+Probably all peers of a node that comes back walk its gap at once. [Holding the repair back sooner](../../decisions/late-flood.md#what-lost) cured neither row.
