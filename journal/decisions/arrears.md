@@ -1,6 +1,6 @@
 # How far a peer may fall behind what clients submit
 
-**Status:** current.
+**Status:** superseded by [one-queue](one-queue.md).
 
 **The problem** was [N26](../bugs/open/N26-thin-uplink-between-peers.md): a node kept accepting while its peers fell ever further behind, so that after a `ttl` payments would have expired on the way.
 **The choice** is one bound that goes by what has left the node (`flood/uplink/arrears.rs`), in place of the laggards and their part of the ration.

@@ -1,6 +1,6 @@
 # Saying `busy` just when a payment would be late
 
-**Status:** current.
+**Status:** current, but its detectors are superseded by [one-queue](one-queue.md).
 
 - **The problem.** A node [guessed from its receipts](thin-uplinks.md) whether its line was too thin. It could guess wrong for good, either way. And it left to the repair, uncounted, whatever missed its first hop.
 - **The choice.** Count only what is waiting for the line, and all of that.

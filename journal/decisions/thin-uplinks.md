@@ -1,6 +1,6 @@
 # A node that is offered more than its uplink carries
 
-**Status:** current.
+**Status:** current, but its detectors are superseded by [one-queue](one-queue.md).
 
 - **The problem.** A node whose uplink is too thin for its clients must tell them `busy`, or what it accepts takes minutes to leave. But from inside, that looks like being cut off or being surrounded by attackers, and then it must go on accepting.
 - **The choice.** First-hop peers acknowledge each batch with a receipt. If none is prompt even after the node has tried all its peers, it accepts only about as fast as receipts come.

@@ -1,6 +1,6 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Open only [where strangers alone fall behind](#only-strangers-fall-behind), which has a twin with the same inputs. [A test of the line](#a-minority-falls-behind-a-line-with-no-cap) has fixed the form with outbound peers. [A bound on each peer's gap](../../decisions/arrears.md) has replaced the rule under "Peers in arrears".
+- **State.** Open only [where strangers alone fall behind](#only-strangers-fall-behind), which has a twin with the same inputs. The form with outbound peers is fixed. [One queue](#with-one-queue) has replaced the rules under "Peers in arrears", "The bound" and "A minority falls behind".
 - **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Strangers](#only-strangers-fall-behind) have no bound once their copies of the usual load exceed the line.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
@@ -98,6 +98,10 @@ On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the l
 
 ### Late, and not lost
 
-- **A backlog that was accepted before the node noticed** ([T2](T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile. `so_should_they_on_a_very_thin_line` is expected to fail.
+- **A backlog that was accepted before the node noticed** ([T2](T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile.
 - **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.
 - **What is accepted beside a backlog** could wait behind all of it, at a peer that had not yet pulled and so was no follower (seed 110: 63 s). Up to eight outbound peers are now told of each batch meanwhile. Of the search's seeds 0 to 299, 15 are late where 20 were, and no other count changed.
+
+## With one queue
+
+[One queue](../../decisions/one-queue.md) has replaced the bound on each peer's gap and the test of the line. The stories of both still pass, and `so_do_they_on_a_very_thin_line` now does too. The three with strangers are still expected to fail.

@@ -24,3 +24,7 @@ A node with `--max-upload` knows its line, and is late only in corners.
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) does not reach this: one thin uplink is one report, and its own detector is unchanged.
+
+## With one queue
+
+[One queue](../../decisions/one-queue.md) did not help: 50 of 400 worlds are late at first, where 47 were. Until the first receipt, a thin line still looks like a cold link.

@@ -12,3 +12,7 @@
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) stops applying 2.5 s after the last outbound peer was heard. The uplink's 6 s are unchanged.
+
+## With one queue
+
+[One queue](../../decisions/one-queue.md) keeps the same clock for silence, and the test is still expected to fail.

@@ -21,3 +21,7 @@ In the search of thin lines, one world in eighteen still refuses over 1% of half
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) leaves the uplink's detector as it was, and the test is still expected to fail. While a node has a limit, late receipts no longer make it close links.
+
+## With one queue
+
+[One queue](../../decisions/one-queue.md) made the test's four seeds worse: 14, 0, 13 and 3% of `busy`, where they had 0, 0, 16 and 1%. In the search of thin lines, 16 of 400 worlds refuse needlessly, as before.

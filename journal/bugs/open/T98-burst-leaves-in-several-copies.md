@@ -10,3 +10,7 @@
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) does not reach this, and the case was not run again.
+
+## With one queue
+
+[One queue](../../decisions/one-queue.md) does not change who is sent a backlog. Side by side on crowded cores, the case took 44, 73 and 73 s with it, and 73 to 75 s without. 1.7 to 2.8 copies were sent.
