@@ -9,6 +9,8 @@
 
 ## The figures
 
+The collapse and the overhead below [have since been traced](late-flood.md).
+
 Release builds took turns on a VM of 32 AMD cores. The two scenarios ran at the same time, each with its 16 nodes and its harness on 16 cores. The nodes that lose power run the new code in both columns.
 
     tidewire-lab testnet scenarios/surge.toml --seed N --data-dir /dev/shm --binary BUILD

@@ -4,8 +4,8 @@
 
 - **The problem.** One TCP connection bounded a node's whole stream. With 1% of packets lost, 7,000 tx/s took 18 to 24 s at p99, and about half were refused. At 100,000 tx/s, Linux's send buffer of 4 MiB carried too little across an ocean.
 - **The choice.** A link whose writes wait asks for BBR if it has lost packets. If that is refused or not enough, it opens more connections, its *lanes*. Each write goes to the lane that will send it soonest. [The reference](../../docs/transport.md) has the rules.
-- **The number.** At 1% loss p99 is 2.7 to 5.6 s, and nothing is refused. Fourteen nodes carry 100,000 tx/s at 0.8 to 1.3 s.
-- **The misses.** We aimed for 3 s at 1%, which one run of three missed; for 5 s without BBR, which two missed; and for 2 s at 0.1%, which no run of the full size has shown.
+- **The number.** At 1% loss p99 is 2.5 to 3.6 s, and nothing is refused. Fourteen nodes carry 100,000 tx/s at 0.8 to 1.3 s.
+- **The misses.** We aimed for 3 s at 1%, which two runs of six missed; for 5 s without BBR, which two on an overloaded rig missed; and for 2 s at 0.1%, which five missed.
 
 ## The figures
 
@@ -25,6 +25,24 @@ They are from Kestrel's acceptance rig, which is not in this repository. It carr
 
 The rig called the runs with a star overloaded. Five cores are too few for 50 nodes, so the last two rows show mainly that loss on top of starved processors still collapses.
 The first three rows are release builds, and had no `busy`. A dev build with 44 nodes took 1.5 s at 0.1%, and with 30 nodes 2.0 s.
+
+They were timed again on VMs of 32 cores, with thin LTO and 10 to 16 cores for each run. The first two columns took turns.
+
+| p99 in seconds, seeds 1 to 3 | `c1710f9c` | As `d41c4bc9` | As `76999305` |
+|---|---|---|---|
+| 0.1% lost | 7.2\*, 5.8, 13.9\* | 2.8\*, 1.8, 2.3 | 2.3, 2.1\*, 3.0 |
+| 1% lost | Never, 38, 31\*; 48 to 66% never accepted | 2.99, 3.27, 2.96 | 2.8, 3.6\*, 2.5 |
+| The same with `--no-bbr` | | 5.6\*, 4.3, 10.1\* | 4.9, 3.1\*, 3.2 |
+
+The new builds refused nothing, except in the run of 10.1 s, of whose time the host stole half.
+
+## The worst seconds
+
+Most seconds take about 1.2 s at 0.1%, and 2 s at 1%. The p99 comes from single nodes that only dial, for three or four seconds each. Traces of 28 nodes showed three causes:
+
+1. **A node left a warm link for a cold one.** After 10 s, a standing queue passed for a longer path. A peer is now left for a nearer one only if that gains more than a cold link loses.
+2. **It gave up the flood just as a new link had opened.** `76999305` gave such links more time. That hid real overloads, and [was removed](late-flood.md#what-lost), so the last column above is not quite the present code.
+3. **BBR takes some 2 s to regain its rate after a lull,** even on a path of 30 ms. This seems to be why 0.1% misses its aim. Starting it afresh (`b29d75fe`) took 1.2, 2.7, 3.3 and 5.1 s against 2.0, 2.2, 2.4 and 1.9, and was removed.
 
 ## The options
 

@@ -69,7 +69,7 @@ In `surge-outage.toml`, simulated with ample processors, the room for orphans to
 |---|---|---|
 | Room for orphans by the traffic just before their gap | `75b3a428` | No gain beside the stream's rate, in four simulations |
 | A strained node's repair keeps behind a flood of 20 tx/s, in place of 1,000 | `75b3a428` | More was accepted in three collapses at 32 links. But one was later, and an overload that had passed took 16 s |
-| More time for every flood, or for any whose link is opening | `76999305` | A node that could not read the load never noticed, and two stories failed. Tricklers then took 24 s |
+| More time for every flood, or for any whose link is opening | `76999305` | A node that could not read the load never noticed, and two stories failed. With this and the row above, tricklers took 24 s |
 
 I had hoped that more time would make the rules for cold links needless. Each was left out of the simulated outage, at 30,000 tx/s on a quarter of a core. All were kept.
 
