@@ -78,3 +78,6 @@ In `children_that_set_out_late_in_a_slow_network_cost_few_exchanges`, 100 slow m
 | The same without the last cover, which is unsound | 5,933 | 516 |
 
 Most small variants that kept the last cover left all nodes unready for the whole run. So a common start of slow machines under load has little margin.
+
+**The searches found no wrong answer in `9839392d`.** Of 32 real worlds from seed 2300000, 31 passed and 2300022 was unsettled.
+Of the oracle's 1,500 from 9000000, three stayed unsure after a loss (9000073, 9001103, 9001320) and one was late (9000402). 9000073 and 9000402 fail on `0fd45181` too. The other two were not tried there.
