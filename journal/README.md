@@ -50,7 +50,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [mesh](decisions/mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](decisions/windows.md) | How many requests may be open with one peer |
-| [fair-rate](decisions/fair-rate.md), which supersedes [saying-busy](decisions/saying-busy.md); [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md); [one-queue](decisions/one-queue.md), which supersedes [arrears](decisions/arrears.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
+| [fair-rate](decisions/fair-rate.md), which supersedes [saying-busy](decisions/saying-busy.md); [overloaded-processors](decisions/overloaded-processors.md), [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md); [one-queue](decisions/one-queue.md), which supersedes [arrears](decisions/arrears.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair. Superseded |
 | [circuits](decisions/circuits.md) | Linking round a full node, or through it |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |

@@ -988,3 +988,7 @@ Each was planted alone, and never committed. All were found.
 The 14 cases that are expected to fail were run once. Eleven failed with the symptom that they describe, and those of T4, T106 and T112 passed.
 The deleted cases and most deleted tests of the store, the client and the old small files were judged by their names and their authors' reasons.
 Expected failures in Rust were checked only for their messages, and most ordinary tests of the `tidewire` command still take a `GET` for proof that a node holds something.
+
+## With the slow comparing under an overload
+
+`comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge` expected seed 2 to resume late. It now demands that all four seeds pass.

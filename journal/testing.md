@@ -267,8 +267,8 @@ For W35, W155, W187 and N26 a refusal would be safe in both histories, so the pr
 | `a0269a96` | All 438 of `audit/cases`, 16 at once on a crowded machine | 416 passed, and 18 failed as expected. **H8's failed**, with 22% of a core where 20 are allowed, and so it does on `4adbed13`. **One each of T26 and T93 failed**, which are open. T4's could not be set up |
 | `a0269a96` | `peak.toml`, and the two crowds | Growth was -1% at listeners and -13% at nodes that only dial. T55 passed, with 1.6 s. **T37 passed once, with 24.9 s, and failed once, with 40.5 s** |
 | `788cc7cf` | `.ci/run`, with the contract's checks | Passed, in 19 minutes on 26 shared cores |
-| `788cc7cf` | The record of clients' answers (seed 731904), begun beside other work | 49 kept, and **four broken.** A9 and F4 in `storm` (T181). D5 took 20.9 and 23.4 s (T4). D4 took 21.6 s in `wiped-slow`. None was traced |
-| `788cc7cf` | 200 random worlds, from seed 2200000 | 195 passed, 4 had not settled, and **2200197 failed**: after two nodes came back with old disks, a third kept five payments that they lacked, and refused digests. Not traced |
+| `788cc7cf` | The record of clients' answers (seed 731904), begun beside other work | 49 kept, and **four broken.** A9 and F4 in `storm` (T181). D5 took 20.9 and 23.4 s (T4). D4 took 21.6 s in `wiped-slow` (T183). All have since been worked on |
+| `788cc7cf` | 200 random worlds, from seed 2200000 | 195 passed, 4 had not settled, and **2200197 failed**: after two nodes came back with old disks, a third refused digests for payments that no longer existed (T182, since fixed) |
 | `788cc7cf` | The ordinary life of 30 nodes, seed 31 | No OK was missing. **It failed:** p99 was 27.7 s, and healthy nodes refused 10% of fresh 404s and 35% of digests |
 | `788cc7cf` | Busy wallets that inherit one stamp, on real nodes | Passed, with 23 B and no refusal |
 | `788cc7cf` | The three ignored tests that are no searches | T43's failed as expected, and that of a connection's moves passed. **`bereaved::at_whatever_moment_she_dies` failed** on seed 8, with a needless refusal as in T33. Its later seeds did not run |

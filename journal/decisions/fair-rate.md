@@ -1,6 +1,6 @@
 # Steering `busy` by the measured delay and one fair rate
 
-**Status:** current. It supersedes [saying-busy](saying-busy.md).
+**Status:** current. It supersedes [saying-busy](saying-busy.md). The rules for starved nodes have [since changed](overloaded-processors.md).
 
 - **The problem.** Nodes voted on symptoms, and then shut all clients out alike. Beside one flooding gateway, the other nodes refused 48 to 62% of their submissions. A fivefold surge took up to 17 s.
 - **The choice.** Listeners measure how long their peers need for what is new. While most report a delay, each node accepts its usual rate, and one shared rate on top. [The reference](../../docs/protocol.md#overload) has the rules.

@@ -10,3 +10,18 @@
 - **Cost.** In 55 s of that story, a wiped node copies about 4,700 payments at 40 kB/s, and 1,700 at 25 kB/s. With only the failed attempt it copied 4,100 and 2,600.
 - **Failed attempt.** Giving a drained node the wide request window of a thin uplink: two runs of nine still took 9.6 and 15.4 s. Beside the fix it gained nothing on real nodes.
 - **Wrong guess.** That the line should be divided among all who pull. With 32 links, `sole-holder-restarted.toml` then took 40 and 42 s, against 33 and 34 s before. Divided among six at most, it takes 33 s on both seeds.
+
+## The end of the backlog
+
+Those 33 s broke the limit of 30. A trace showed that the holder had sent nearly all first copies after 12 s, and then used a twentieth of its line for 20 s.
+Peers that insist get a part of the first copies, and those had run out. They are now served while pulls take under half of what they lately did, unless the node's own submissions wait for the line.
+
+| On seed 1, with 32 links | Heal |
+|---|---|
+| Before | 33.1 s |
+| Probing all of history four times as often in a catch-up, which was the first guess | 29.9 s |
+| **Serving those that insist on an idle line,** measured without the last condition | 23.1 s |
+| Serving all on an idle line | 21.9 s |
+| Ending *drained* on an idle line, which also shortens the patience with deaf links | 19.9 s |
+
+Without the last condition, seed 284 of the `busy` search had a peer fall behind. It also fails without short answers, so it is marginal. So are new payments in that heal, at 9.8 s of 10.

@@ -28,4 +28,5 @@ It passes again since that message takes the place of another. So its timing has
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) has replaced the votes and the cautious reopening. A peer whose windows are opening tells the rate that it expects, and lateness of under 2 s leaves no limit behind.
-A tenfold load from rest then brought no `busy` on four seeds. The test is still expected to fail, and its seeds have not been traced again.
+A tenfold load from rest then brought no `busy` on four seeds. Of the test's seeds, 18223 now passes, and 19429 and 3350 have 0.75 and 3.3% of `busy`, where 0.1% is allowed.
+So it is still expected to fail. Those two have not been traced again.

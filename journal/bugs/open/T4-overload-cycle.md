@@ -1,7 +1,7 @@
 # T4: admission reopened into the next collapse
 
-- **State.** Partly fixed. The cycle is gone in the simulator. Since [the last fix](#the-first-seconds), eight real nodes have missed the 15 s only at the harshest quota, in one run of seven. One starved node among sound ones has missed it twice, and thirty on Kestrel's rig at 120,000 tx/s [in one run of three](../../decisions/cost-of-the-fixes.md#at-the-end). The case `starved_nodes_deliver_late` is still allowed to fail.
-- **What you may still see.** Thirty overloaded real nodes took 12 to 30 s at p99, and eight once took 17 s at a fortieth of a core each. What one starved node among sound ones accepted has taken 17 to 38 s in about one run of three.
+- **State.** Open for a surge from many small origins. Starved processors now [keep the 15 s with margin](../../decisions/overloaded-processors.md). The case `starved_nodes_deliver_late` is still allowed to fail, and has not been run since.
+- **What you may still see.** `overload-small-origins.toml` takes 26 to 27 s at p99. Thirty overloaded real nodes took 12 to 30 s under the old rules, and have not been measured since.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -75,5 +75,5 @@ In the second it had 0.018 of a core. The late payments were accepted in the fir
 ## With the fair rate
 
 [The fair rate](../../decisions/fair-rate.md) has replaced the votes, the throttle and the rule of the plateau, with their tests. In four runs, eight starved nodes took 5.6 to 12.3 s at p99, and one among sound ones 4.2 to 8.7 s.
-That is too few to close this, and the old rules took 3.2 to 5.0 s in two runs beside those. Earlier forms showed that a starved node can still need 27 s to send what it accepted in its first seconds.
-A heal now costs a node its usual rate only if the delay of new payments keeps rising beyond about 3 s, or if the node is starved and its receipts are a second late. That was not tried on real nodes.
+Later runs took 21 and 23 s. With [a window on receipts](../../decisions/overloaded-processors.md#starved-real-nodes), a starved node no longer accepts thousands that it cannot send.
+A heal now costs a node its usual rate only if the delay of new payments keeps rising beyond about 3 s, or if the node waits for a processor and that window is full. That was not tried on real nodes.

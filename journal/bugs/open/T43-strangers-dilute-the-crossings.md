@@ -10,4 +10,4 @@
 - **Cause:** The node pairs its peers in turn, ten times a second at most. The one pair that matters comes up ever more rarely, and nothing tells those two from the strangers.
 - **Tried:** Each peer is now paired with the one that it has not met for longest, where that was drawn at random. That bounds the wait, but it still grows with the square of the peers.
 - **Not tried:** Giving what one crossing has found to all other peers in turn. Any stranger could then fill the turns with payments of its own.
-- **Test:** `rows::nor_do_many_that_have_room_and_pass_nothing_on` has 40 strangers, and failed with the ferry. `nor_should_they_if_they_take_all_other_inbound_slots` is expected to fail, and runs only with `--ignored`.
+- **Test:** `rows::nor_do_many_that_have_room_and_pass_nothing_on` has 40 strangers, and failed with the ferry. `nor_should_they_if_they_take_all_other_inbound_slots` is expected to fail.
