@@ -88,3 +88,7 @@ One node on eight cores, with clients that open 16,000 connections at most.
 **`busy` misses its second, if that runs from the schedule.** The node gives some 170,000 answers a second, and the rest wait in the client for a connection. In the first run at 300,000, 299 were never sent or never answered.
 To accept four fifths of its capacity and refuse six fifths more, a node that is bound by its processors needs a refusal to cost a sixth of an OK. Reading and writing the socket alone cost more than that.
 It could pass by accepting less than it can at every load, which would help no client, so that was not built.
+
+**A gateway with one core hardly says `busy` at all.** With `singles --cores 1 --duration 4s` at `8751b974`, on a crowded machine, it took 24,000 to 33,000 a second.
+Offered 60,000, it went on taking 26,000 and accepted 99% in the end, after 10 s at p99. Its follower stayed within 0.2 s.
+The excess probably waits in the sockets, where no limit of the node sees it. Refusing by that wait has not been tried. The runs on eight cores have not been repeated.

@@ -4,23 +4,24 @@
 
 - **The problem.** Under the fair rate, eight starved real nodes took 21 s at p99, and one among sound ones 23 s. `overload-cpu.toml` at its own 32 links took 24 and 25 s, where `c1710f9c` takes 10.7. The limit is 15 s.
 - **The choice.** A node that waits for a processor accepts only as fast as receipts come. While every outbound peer reports a delay, a node compares at the slow pace of a stream.
-- **The number.** Real nodes take 4 to 7 s, and the scenario 9 to 11 s.
+- **The number.** Real nodes take 2 to 7 s, and the scenario 9 to 11 s.
 
 ## Starved real nodes
 
 The late payments were accepted in the first 3 s: 50,000 of them, and their first hop took up to 18 s. Admission went by how overdue receipts were, against a round trip that grows with the node's own queue.
 In a trace that figure was 0 while 5,500 submissions had no receipt. It now counts them, and allows 256 plus as many as get a receipt in 1.5 s and two of the shortest round trips.
 
-These are the trials `starved` and `starved-one` of [the record of clients' answers](../testing.md#checks), side by side on four shared cores.
+These are the trials `starved` and `starved-one` of [the record of clients' answers](../testing.md#checks), side by side on four shared cores. All rows but the first are dev builds, and the first ran beside other work.
 
 | p99 | Eight nodes | One of four |
 |---|---|---|
 | Before, a release build | 20.9 s | 23.4 s |
 | Before, a dev build | 14.9 s | 4.3 and 10.1 s |
 | The window alone | 7.0 s | 6.0 s |
-| All changes | @8 | @1 |
+| All changes | 6.7 s | 4.5 s |
+| The same at `26d41601`, on three seeds | 6.9, 7.3 and 6.3 s | 2.3, 3.4 and 4.5 s |
 
-The first guess was that `348bc700` had made `busy` late by asking for receipts that are 0.3 s overdue. The threshold mattered little, but that commit had also dropped the one sign that the queue did not hide.
+The first guess was that `348bc700` had made `busy` late by asking for receipts that are 0.3 s overdue. By that trace the threshold mattered little, but that commit had also dropped the one sign that the queue did not hide.
 The 23 s of one node were not reproduced, so that they have the same cause is an inference: that node went on accepting for 8 s while its first hops took over 14 s.
 
 ## 32 links

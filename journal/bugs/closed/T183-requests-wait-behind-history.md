@@ -5,7 +5,7 @@
 - **Cause.** An answer to a pull could have 1 kB for each payment asked for, whatever the line. Six links so held several seconds of history, and the holder's requests waited behind it.
   After 6 s a peer no longer answers a request, and the repair needs several trips through the same queue.
 - **Fix.** For a minute after a node was drained, one answer to each peer comes to what leaves in a round trip and 0.2 s (`pull/spreading.rs`).
-- **Measured.** 0.1 to 3.0 s on six seeds.
+- **Measured.** 0.1 to 3.0 s on six seeds, and 0.1 to 3.1 s on six at `26d41601`. Both were dev builds.
 - **Test.** `and_gets_what_is_new_meanwhile_though_its_requests_wait_behind_that`, at 40 kB/s. The slowest second took 13 s before, and takes 7. That story at 25 kB/s took up to 21 s, and still takes **15 s** in its worst second.
 - **Cost.** In 55 s of that story, a wiped node copies about 4,700 payments at 40 kB/s, and 1,700 at 25 kB/s. With only the failed attempt it copied 4,100 and 2,600.
 - **Failed attempt.** Giving a drained node the wide request window of a thin uplink: two runs of nine still took 9.6 and 15.4 s. Beside the fix it gained nothing on real nodes.
