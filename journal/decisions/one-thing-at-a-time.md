@@ -68,6 +68,20 @@ These are p99 in seconds, for seeds 1 to 8 of the simulated siege in `tricklers_
 
 The last was left out untried elsewhere, since it lifts the very limits that a crowded heal needs. Subscribing to the best supplier changed nothing, because it was never eligible.
 
+## On a line that is too thin
+
+A node that had fallen behind fetched whole slices twice. Its flood was still working off first hops that were ten seconds old, so claims to those slices timed out, and were pulled beside it. Such a node now leaves stamps that old to its pulls.
+These are duplicates in the story `a_node_that_cannot_read_the_whole_load…`, over ten speeds of its line. It allows 120 kB.
+
+| | kB | Within the limit |
+|---|---|---|
+| Without the last section's rule | 52 to 439 | 2 |
+| With it | 52 to 580 | 2 |
+| *Dropped:* no early hedge for old claims; none at all | 52 to 915; 52 to 742 | 2; 2 |
+| *Dropped:* three times the timeout while answers queue | 52 to 547 | 3 |
+| *Dropped:* a wait is forgotten while the slice is free | 52 to 624 | 4 |
+| **The flood keeps out** | 52 to 272 | 9 |
+
 ## Wrong guesses
 
 - **"Stragglers should fetch before they serve."** The cores were full to the end, so the order mattered little, and waste did.

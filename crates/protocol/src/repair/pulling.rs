@@ -107,6 +107,11 @@ impl Repair {
     /// Nor of another that it is filling: what it left out would be pulled next, and so on for as long as more comes.
     /// Recent stamps that it brings may be what a peer has pulled, and show no such thing.
     pub fn is_pulling(&self, slice: Slice, arrivals: &Arrivals) -> bool {
+        // First hops outlive other announcements. At a node that has fallen behind, they would hold claims up until those hedge.
+        let overdue = SliceRange { start: self.zones.young().start, end: self.zones.newest().start };
+        if self.pulls.stream.may_be_withheld && overdue.contains(slice) {
+            return true;
+        }
         let is_recent =
             self.zones.now_ms.checked_sub(slice.start_ms()).is_some_and(|it| it <= SEEN_FOR.as_millis() as u64);
         self.pulls.is_pulling(slice)
