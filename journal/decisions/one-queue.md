@@ -28,7 +28,7 @@
 | `thin-uplink.toml` with 16 nodes, 6 links and 1,400 a second, seeds 1 to 6 | 5.4 to 9.5 s | 5.0 to 9.2 s, but **11.8 s on seed 2** |
 | `busy` on the four seeds of [T3](../bugs/open/T3-busy-with-an-idle-uplink.md) | 0, 0, 16 and 1% | **14, 0, 13 and 3%** |
 
-On seed 28 a batch that had long left was announced again, and its receipt passed for a prompt one. The next 2 s of silence then passed for a cut, and the window lapsed.
+On seed 28 a batch that had long left was announced again, and its receipt passed for a prompt one. The next 2 s of silence then passed for a cut, and the window lapsed. Such a receipt no longer counts under a window. Seeds 1 to 100 then take 4.6 to 9.7 s, where the old code takes 4.9 to 10.5.
 
 On real nodes the cases of T1, T67, T86, N26 and N41 passed once each, before the last two changes below.
 

@@ -28,4 +28,3 @@ A node with `--max-upload` knows its line, and is late only in corners.
 ## With one queue
 
 [One queue](../../decisions/one-queue.md) did not help: 50 of 400 worlds are late at first, where 47 were. Until the first receipt, a thin line still looks like a cold link.
-It also brought a new form: the window can lapse on a line that is still thin. `tidewire-lab sim scenarios/thin-uplink-one-peer.toml --seed 28` takes 43 s at p99, and no test runs that seed.

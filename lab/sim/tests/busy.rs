@@ -21,7 +21,7 @@ fn a_node_that_a_dip_has_put_behind_gets_out_though_stamps_are_scattered() {
 
 #[test]
 fn a_listener_with_one_inbound_peer_notices_its_thin_uplink() {
-    passes(include_str!("../../../scenarios/thin-uplink-one-peer.toml"), &[3, 4, 5, 6]);
+    passes(include_str!("../../../scenarios/thin-uplink-one-peer.toml"), &[3, 4, 5, 6, 28]);
 }
 
 #[test]
