@@ -37,7 +37,7 @@ const SERVED_MEMORY: Duration = Duration::from_secs(10);
 /// One answer to each peer then comes to what leaves in a round trip and this time, but has at least so many bytes.
 const QUEUE: Duration = Duration::from_millis(200);
 const ANSWER_SIZE_MIN: usize = 2048;
-/// Of more peers than these, most are being sent elsewhere and would leave their shares unused.
+/// Of more peers than these, most are being sent elsewhere. Short answers would then only split slices among them.
 const SHARERS_MAX: usize = 6;
 /// All peers together may insist on one byte for so many of first copies.
 const FIRST_COPIES_PER_REPEAT: usize = 4;
@@ -164,8 +164,8 @@ impl Spreading {
     /// The most bytes that an answer may have, if the node has lately been drained. It grows for as long as the line has room.
     pub fn answer_size_max(&self, now: Instant, round_trip: Duration) -> Option<usize> {
         let served = self.served.per_second(now).max(self.served_lately.per_second(now)) * TRANSACTION_BYTES as f64;
-        let share = served * (round_trip + QUEUE).as_secs_f64() / self.takers.len().clamp(1, SHARERS_MAX) as f64;
-        (now < self.sparing_until).then(|| ANSWER_SIZE_MIN.max(share as usize))
+        let share = served * (round_trip + QUEUE).as_secs_f64() / self.takers.len().max(1) as f64;
+        (now < self.sparing_until && self.takers.len() <= SHARERS_MAX).then(|| ANSWER_SIZE_MIN.max(share as usize))
     }
 
     fn is_repeat(&self, link: LinkId, slice: Slice) -> bool {
