@@ -109,11 +109,13 @@ fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
     let missed = any_stamp(&mut network);
     network.accept(CAROL, &missed);
 
-    let before = network.overhead();
+    let announced = |network: &Network| (0..8).map(|node| network.received(node, Traffic::Announcements)).sum::<u64>();
+    let before = [network.overhead(), announced(&network)];
     transactions.extend(network.load_with(&[ALICE, BOB], 1000, seconds(30), &mut any_stamp));
     network.assert_everywhere(&[missed]);
-    let overhead = (network.overhead() - before) / (8 * 30_000);
-    assert!(overhead < 20, "{overhead} B for each transaction");
+    // Announcements take 11 to 12.5 B, by how the nodes' batches happen to be in phase.
+    let [all, flood] = [network.overhead() - before[0], announced(&network) - before[1]].map(|it| it as f64 / 240e3);
+    assert!(all - flood < 8.9 && flood < 13.0, "{all} B for each transaction, {flood} of them for announcements");
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
 }
