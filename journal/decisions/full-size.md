@@ -4,8 +4,8 @@
 
 - **The problem.** The heal of 10,000 nodes [has never been shown in time](ten-thousand.md), the one run of 20,000 was void, and no surge has crossed a large network. A fleet of that size can be afforded about once.
 - **The choice.** Rehearse each run's script on 8 and then 16 machines, packed as in the full run, and choose the rates from that.
-- **The number.** **The full runs have not been made, and no rehearsal met all of its question's aims.** No restarted node lost an OK.
-  At 40 nodes a machine the heal took 59.5 s at 7,000 tx/s, and 24.5 s at 2,500. At 80, overhead was 7.3 to 10.5 B. The surge took 8.3 s at p99, and 1.8 s when it rose only to 60,000 tx/s.
+- **The number.** **The full runs have not been made. In the last rehearsal only the surge met all its aims,** with 4.1 s at p99. No restarted node lost an OK.
+  At 40 nodes a machine the heal did not end at 7,000 tx/s, and took 24 s at 2,500. At 16 it took 20 s at the full rate. At 80, overhead was 6.8 B with 8 links and 11.7 B with 32.
 
 ## The questions
 
@@ -67,10 +67,52 @@ The two fleets took 16 and 41 core-hours.
 
 ### On 16 machines and a spare, after the rework
 
-The heal, the flood, [readiness](one-cover.md) and [the processor's cost](cache-misses.md) have since been reworked, and measured only on one machine. That has no tunnels, no slow start, and too few cores for 640 nodes.
+[The heal](one-thing-at-a-time.md), the flood, [readiness](one-cover.md) and [the processor's cost](cache-misses.md) have since been reworked, and measured only on one machine. That has no tunnels, no slow start, and too few cores for 640 nodes.
 
 **Do those gains hold across machines at the full run's packing, and at which rates should the full runs be made?**
-Runs 11, 12, 13, 15 and 16 are to be repeated with their seeds, on as many machines, so that the figures compare. A heal that misses 30 s is followed by one at a lower rate or packing. The limit is 70 core-hours.
+
+**The surge's gains hold. The crowded heal's do not, and a restart at 32 links was slower than before.**
+The build was `4e2b3a4e`, which lacks `4f4b94c6`, `6ddd05be`, `e0dbb2cb` and `9698be71`. Each run has the seed of the earlier one beside it, but the machines were rented anew, so small differences mean nothing.
+These are all the runs, and none was void. They took 50 core-hours. The slowest machine of run 21 was left out of the rest.
+
+| Run | Nodes (on a machine) | tx/s | Outcome | Before |
+|---|---|---|---|---|
+| 21. No faults, on all 17 | 1,360 (80) | 3,500 | **Failed**, with two machines overloaded: p99 18.7 s, 42 nodes incomplete 4 s after the load, and 62% of absent IDs and 57% of digests answered | Run 11: 53% and 49% |
+| 22. Heal | 640 (40) | 7,000 | **Failed**, overloaded: **not healed** when the run ended, with 16% `busy`, 4.0% never accepted, and new payments in 53.7 s at the median | Run 12: 59.5 s, 21%, 4.9%, 33.9 s |
+| 23. Surge | 32 (2) | 100,000 | **Passed:** p99 4.10 s, 6.8 B, no `busy`, all absent IDs and 99.5% of digests | Run 13: 8.25 s, 18.9 B |
+| 24. 32 links, 13 kills and a loss of power | 1,280 (80) | 2,000 | Complete, with one machine overloaded. **Missed** with p99 3.38 s, 11.7 B, **79% of absent IDs** and 71% of digests | Run 15: 3.46 s, 10.5 B, 97%, 96% |
+| 25. The same at 8 links | 1,280 (80) | 2,000 | Complete, with one machine overloaded, p99 2.86 s, 99.9% and 99.8%. **Missed** with 6.8 B | Run 16: 2.73 s, 98.9%, 98.8%, 7.3 B |
+| 26. Heal | 640 (40) | 2,500 | Healed in 24.0 s, with three machines full. **Missed** with 0.06% `busy`, new payments in 18.6 s at p99, and 98.1% of absent IDs | Run 17: 24.5 s, 0.2%, 12.7 s |
+| 27. Heal | 256 (16) | 7,000 | Healed in 19.8 s, with no `busy`, new payments in 7.6 s, and over 99% of reads. **Missed** only with 1.12 bytes for each gained, against 1.1 | Run 18: 20.7 s, 10.4 s, 1.11 |
+| 28. Run 22 at 8 links | 640 (40) | 7,000 | **Failed**, overloaded: 48.8 s, with 0.04% `busy`, 1.05% never accepted, new payments in 37.8 s, and three nodes incomplete | |
+| 29. Run 26, slower | 640 (40) | 1,500 | Healed in 19.8 s, with no machine full. **Missed** with 0.03% `busy`, and new payments in 14.8 s | |
+| 30. Run 24, slower | 1,280 (80) | 1,000 | Complete, with one machine overloaded, and p99 2.58 s. **Missed** with 17.1 B, 64% and 59%, 0.16% `busy`, and 1.7% never accepted | |
+
+Runs 22, 26, 28 and 29 received 1.20, 1.13, 1.09 and 1.19 bytes for each gained. Runs 22 and 28 answered 96 to 97% of reads outside the time to heal.
+
+#### What bounds each miss
+
+**The crowded heal now seems to wait for the tunnels, where it used to wait for cores.** This is the median machine, 10 s after the cut's end:
+
+| Run | Cores busy | Unread, MB | Packets a second | Segments resent a second | Probes late, ms |
+|---|---|---|---|---|---|
+| 12, before the rework | 97% | 38.0 | 22,000 | 76 | 41 |
+| 22 | 79% | 1.9 | 26,800 | 3,482 | 178 |
+| 28, at 8 links | 79% | 2.1 | 28,300 | 1,350 | 97 |
+| 26, at 2,500 tx/s | 84% | 1.0 | 32,000 | 1,788 | 86 |
+| 29, at 1,500 | 74% | 0.6 | 33,500 | 831 | 95 |
+| 27, with 16 nodes | 88% | 3.2 | 23,400 | 101 | 39 |
+
+- On the two machines sampled in run 26's heal, the tunnel's busiest thread had 92% of a core, and no node's had over 22%. By then each tunnel had dropped about 300,000 packets.
+  Run 22 had a quarter of run 12's failed decodes, yet its mean node lacked 53,000 at the deadline, against 8,900. **The old build was not run on these machines, so it is not known whether the build or the tunnels made it slower.**
+- **A lower rate does little for new payments.** The first seconds of a heal fill the tunnels at all three rates, with 4,600 to 5,100 segments a second resent.
+- **The packets now outlast the heal.** Run 26 had 38,000 to 43,000 a second from its end to the load's, where run 17 had 10,000. Nodes refused 11 times as much of their peers' work, forwarded 34 times as many questions, and got 57% more bytes of fingerprints.
+  That points to [the covers and questions](one-cover.md), and was not traced.
+- **At 32 links, 80 nodes that restart together starve their machine, even at half the rate.** Its cores were 96 and 99% busy in runs 24 and 30, and it caught up in 23.7 and 28.6 s. That took 11.6 s in run 15, and 4.1 s at 8 links.
+  A starved machine [stops the others' 404s](../bugs/open/T180-starved-machines-stop-answers.md), as in run 21, where the worst had 23% stolen and its packets were 1.4 s late. That a lower rate would cure it was a wrong guess.
+- **From 8 links to 32, overhead grew by 55% at listeners and 116% at dial-only nodes,** against 32 and 73% before. Of the 4.9 B, fingerprints are 1.3, questions 1.0, transport 0.9 and duplicates 0.6.
+  The slow restart is in that figure, and no pair without faults was run to separate it. At 8 links, announcements, framing and transport alone take 5.1 of the 6 B.
+- **The surge's duplicates fell from 11.0 B to 0.8.** Part of its gain in time may be luck: no machine had over 12% stolen, where run 13 had two with 34 and 42%.
 
 ## The full runs
 
@@ -110,7 +152,8 @@ target/fleet/part.sh surge 7 $HOST $DISK $RESULTS --leave-out $SLOW --rate 60000
 | Between runs, a guess | | 0.4 each | 95 |
 | All | | 15 | 840 |
 
-Run 2's rate is an estimate from run 17, and was not itself rehearsed. Nor was run 1 at its rate. Were the heal twice as cheap, run 2 could drop `--rate`: rehearse that first.
+Make the surge first, then runs 3 and 4, since they came nearest to their aims. Run 2's rate lies between two that healed in time, but expect it to miss on `busy` and new payments, as both did.
+Do not lower run 5's rate. If its restarted machine starves, add the pair at `--nodes 10000 --set fault.0.count=100`, for 90 core-hours more. Neither that nor run 1 at its rate was rehearsed.
 To rehearse, pack with `5 2 6 3 1`, keep 16, and add `--nodes 640` to a heal, `--nodes 1280 --set fault.0.count=13` to runs 4 and 5, and `--nodes 32 --set load.gateway_spacing=5` to a surge.
 
 ## The simulator
