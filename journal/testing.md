@@ -202,6 +202,60 @@ Two new tests are ignored, so CI runs neither: T43's, and that of a connection's
 L10, W35, W106, W155, W187 and N26 each have two histories, and an expected failure for each listed form. A test shows that the inputs are the same only for N26 and W35. For the others that is argued, and holds by reading.
 For W35, W155, W187 and N26 a refusal would be safe in both histories, so the product has chosen availability there.
 
+## `b69eb904`: the new readiness, the store's look-ups and the uplink's one queue
+
+Tried by someone who wrote none of it, on real nodes, with three shared cores and both profiles. Each trial ran once on each build unless it says otherwise.
+
+The promises at stake: an OK survives every crash, parents come first, and nothing is stored twice. A node denies nothing that a linked peer holds, or that a departed one has shown, and is ready only once it has caught up.
+A thin uplink brings `busy` or delivery in 10 s. Old folders open whole, and a network upgrades node by node.
+
+No OK was lost while it had a copy. **The new readiness brought four bugs,** and the usual trials met none of them. Each is fixed, and its case passes on `b69eb904`.
+
+| Bug | How it showed | Found by |
+|---|---|---|
+| [W261](bugs/closed/W261-slow-holder-among-prompt-peers.md) | Wrong 404s and digests for a slow peer's backlog | Reading, and then ten nodes. The usual trials have at most eight |
+| [W262](bugs/closed/W262-ready-once-a-holder-has-died.md) | `/readyz` was 200 with a fifth of a backlog, once its holder had died | Heals of twelve nodes, beside the build before |
+| W263 | The status said `caught_up` during a heal, which the bridge goes by | Reading each use of that field |
+| H26, again | Beside a full listener, a restart stopped all 404s and digests | Running 139 old cases, most of which CI leaves out |
+
+| Trial | Builds | Result |
+|---|---|---|
+| The record of clients' answers through 17 trials (seed 2105) | `e5097e9a` | 49 kept, **one broken**: payments took 13.8 s to reach a thin node that its peers were copying. That was 11.3 s on `0fd45181`, and 2.5 s once T183 was fixed |
+| The same through 24 (seed 2150) | `4e2b3a4e` | 50 kept, **one broken**: [a thin listener's payments are late](bugs/open/T2-accepted-before-noticing.md#with-one-queue), which they were not before |
+| The same through six (seed 2208), on overloaded cores | `b69eb904` | **One broken**: a repeat had no answer for 7 s, during a one-way cut, and then a clean stop closed its connection. Not traced |
+| A storm among eleven nodes | `e5097e9a` | None broken |
+| Four nodes, parted for 90 s at 7,000 tx/s | `4e2b3a4e` | Healed in 4.2 s, and none broken |
+| Five heals of twelve nodes over thin lines, with kills, restarts or pauses | `0fd45181`, W261's fix | No 404 or short digest after the first 3 s. Two were late for their thin lines, on both builds |
+| The one in which a side dies, again | `4e2b3a4e`, `b69eb904` | No denial after 3 s. On the latter, two of six nodes were **mostly ready without the backlog**. That looks like W187, and was not traced |
+| 36 fresh worlds, from seed 2200000 | W261's fix | 34 passed, and two had not settled |
+| The audit's `upgrade` | `8751b974`, `4e2b3a4e`, `b69eb904` | None broken. A first run on the last **did not end in time**, beside over a dozen other trials |
+| `absentee` and `trickle`; `payees` | `8751b974`; `4e2b3a4e` | **`payees` broke** "a node says `not_ready` only for a cause", as in T113 |
+| Debts saved by `c1710f9c` and `0fd45181`, through an upgrade and 25 interrupted starts | `e5097e9a`, `4e2b3a4e` | No 404 and no digest until the debtor was back, in eight networks |
+| Folders of those and of `4d7d72a`, one with `.partial` and `.rest` files | The same | Whole, parents first |
+| 115 kills and losses of power, under clients that wait for each OK | `8751b974`, `4e2b3a4e` | None of 83,769 OKs lost, but for those damaged, which were reported |
+| 1.5 million payments of mixed sizes and stamps, with 510,000 repeats and ten kills | The same | None lost or stored twice, and every repeat that was answered was accepted |
+| Ten heals of 300,000 mostly chained payments, each with 25 kills or losses of power | W261's fix, `4e2b3a4e` | Whole, and no 404. Two logged an error: where that was read, `state` was damaged and its second copy served |
+| W260: 54 imports of folders, pools and single segments of three releases | `e5097e9a`, `4e2b3a4e` | Each status was right. `0fd45181` exits with 0 in five where living payments are left behind |
+| The README's nodes and test network, and the runbook's commands, from a fresh clone with built programs | `4e2b3a4e` | They work. A script stood in for systemd. An import in the instant after a start found no API in two runs of four, and exited with 1 |
+
+Of the 139 cases, 131 passed and three failed as expected. Beside H26, H6's failed once on a crowded machine, and passed on `8751b974`. T79's is marginal: it failed in two runs of seven, and in one of six on `0fd45181`.
+Those of W80 and W181 could not be set up, on `0fd45181` either, and are mended.
+
+The store's changes, the table of messages, and the fixes of T181 and T182 were read, and nothing was found.
+
+### Changes to tests
+
+All from `0fd45181` to `b69eb904` were read, the deleted and some mechanical unit tests only by name.
+
+| Commit | Change | State |
+|---|---|---|
+| `b69eb904` | A limit of 20 B among wrong clocks, which turned on the phase of batches, became two limits | As strict on the repair. **The total may now be 21.9 B** |
+| `47106c42` | A story's set-up got a second more to find its line thin. Another stopped judging a returned holder's payments by readiness | The first is undone, and the second now forbids denials |
+| `47106c42` | Four stories of being unready for late arrivals became one, which forbids only denials | As strict as the contract |
+| `47106c42` | Fifteen unit tests went with the old readiness, and a lower bound on a wait fell by 0.4 s | Stands |
+| `8751b974` | A catch-up must still be going on for deaths in its first 7 s, not 8 | Sound: a precondition, and a seed was added |
+| `cc4d194d`, `e5097e9a` | Two expected failures try more cuts or seeds | Sound |
+
 ## Checks
 
 | Commit | Check | Outcome |
