@@ -21,6 +21,13 @@ fn two_nodes_that_alone_hold_a_backlog_spread_it() {
     passes_at_8_and_32_links(include_str!("../../../scenarios/few-holders.toml"));
 }
 
+/// T184.
+#[test]
+#[should_panic(expected = "BROKEN  accepted")]
+fn and_their_clients_should_not_have_to_give_up_meanwhile() {
+    passes(include_str!("../../../scenarios/few-holders.toml"), 2, 32);
+}
+
 #[test]
 fn a_sole_holder_spreads_its_backlog_though_it_has_been_restarted() {
     passes_at_8_and_32_links(include_str!("../../../scenarios/sole-holder-restarted.toml"));

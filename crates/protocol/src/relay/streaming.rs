@@ -27,7 +27,7 @@ impl<P: Pool> Relay<P> {
         let upstream = || self.links.outbound().filter(|&(link, _)| self.flood.is_upstream(link));
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
-            is_flood_late: self.pace.pace == Pace::Lagging
+            is_flood_late: self.pace.pace == Pace::Lagging && !self.repair.pulls.stream.may_be_withheld
                 || self.repair.pulls.stream.is_congested(now)
                     && upstream().any(|(_, peer)| peer.round_trip().queue() > FLOOD_QUEUE_MAX),
             is_short_of_time: self.conditions().is_short_of_time,

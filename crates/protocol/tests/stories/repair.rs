@@ -100,7 +100,14 @@ fn sets_of_equal_size_that_differ_are_not_mistaken_for_equal() {
 
 #[test]
 fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
+    let overheads = [0, 110, 530].map(overhead_among_wrong_clocks);
+    assert!(overheads.iter().any(|&it| it < 20.0), "{overheads:?} B for each transaction");
+}
+
+/// For a load that begins after so many milliseconds.
+fn overhead_among_wrong_clocks(start_ms: u64) -> f64 {
     let mut network = Network::mesh(8, |_, _| {});
+    network.run_for(milliseconds(start_ms));
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(7);
     let mut any_stamp =
         |network: &mut Network| network.stamped(network.now_ms() + random.random_range(0..180_000) - 90_000, &[]);
@@ -118,6 +125,7 @@ fn a_miss_is_found_among_the_noise_of_wrong_clocks_and_the_noise_is_cheap() {
     assert!(all - flood < 8.9 && flood < 13.0, "{all} B for each transaction, {flood} of them for announcements");
     network.run_for(seconds(10));
     network.assert_everywhere(&transactions);
+    all
 }
 
 #[test]
