@@ -75,7 +75,7 @@ pub(crate) struct Stream {
     /// Where only the parents of a few are missing. The others do not wait for those.
     nicked: RangeSet<Slice>,
     /// Suppliers may be taking turns at sending slowly. Only claims have a timeout for that, so none is left to the stream.
-    /// Nor do their queues, or a flood that lags, then show any congestion.
+    /// Nor does a late flood then keep the stream to one of them.
     pub may_be_withheld: bool,
     early: Early,
     recent: Option<Recent>,
@@ -185,8 +185,7 @@ impl Stream {
         if around.is_short_of_time || self.ends_at.is_none() {
             self.heeds_queues_until = now + QUEUES_HEEDED_FOR;
         }
-        if around.is_short_of_time || around.are_queues_common && !self.may_be_withheld && now < self.heeds_queues_until
-        {
+        if around.is_short_of_time || around.are_queues_common && now < self.heeds_queues_until {
             self.congested_until = now + HEAVY_FOR_MAX;
         }
         if self.is_heavy(now) {

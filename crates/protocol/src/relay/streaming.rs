@@ -25,11 +25,12 @@ impl<P: Pool> Relay<P> {
         let (now, late_flood) = (self.context.now, self.repair.late_flood);
         let are_queues_common = self.links.outbound().nth(1).is_some_and(|(_, it)| it.round_trip().are_queues_common);
         let upstream = || self.links.outbound().filter(|&(link, _)| self.flood.is_upstream(link));
+        let is_flood_late = self.pace.pace == Pace::Lagging
+            || self.repair.pulls.stream.is_congested(now)
+                && upstream().any(|(_, peer)| peer.round_trip().queue() > FLOOD_QUEUE_MAX);
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
-            is_flood_late: self.pace.pace == Pace::Lagging && !self.repair.pulls.stream.may_be_withheld
-                || self.repair.pulls.stream.is_congested(now)
-                    && upstream().any(|(_, peer)| peer.round_trip().queue() > FLOOD_QUEUE_MAX),
+            is_flood_late: is_flood_late && !self.repair.pulls.stream.may_be_withheld,
             is_short_of_time: self.conditions().is_short_of_time,
             are_queues_common,
             has_one_peer: self.links.iter().nth(1).is_none(),
