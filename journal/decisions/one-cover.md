@@ -81,3 +81,5 @@ Most small variants that kept the last cover left all nodes unready for the whol
 
 **The searches found no wrong answer in `9839392d`.** Of 32 real worlds from seed 2300000, 31 passed and 2300022 was unsettled.
 Of the oracle's 1,500 from 9000000, three stayed unsure after a loss (9000073, 9001103, 9001320) and one was late (9000402). 9000073 and 9000402 fail on `0fd45181` too. The other two were not tried there.
+
+A node that is short of processor time now does not ask again for open slices at all (`9698be71`), and that test passes. Longer pauses gave 12,500 to 15,900, and never asking again failed the oracle's seed 700878.

@@ -63,10 +63,12 @@ These are p99 in seconds, for seeds 1 to 8 of the simulated siege in `tricklers_
 | | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 |---|---|---|---|---|---|---|---|---|
 | Before | 18.4 | 21.1 | 6.2 | 8.2 | 12.5 | 21.3 | 23.7 | 19.1 |
-| **Claims go on** | 14.1 | 17.3 | 6.2 | 8.2 | 9.0 | 13.5 | 18.7 | 14.7 |
+| Claims go on | 14.1 | 17.3 | 6.2 | 8.2 | 9.0 | 13.5 | 18.7 | 14.7 |
 | Also four suppliers, and no patience for queues | 9.7 | 13.0 | 6.2 | 8.2 | 8.8 | 15.2 | 9.8 | 13.9 |
+| The same on later code (`63732358`), where the second row had come to 20.1 on seed 1 | 8.5 | 13.7 | 8.3 | 6.2 | 7.2 | 12.0 | 11.6 | 11.4 |
+| **There, four suppliers, but the patience kept** | 13.2 | 15.8 | 8.3 | 6.2 | | 11.8 | 13.0 | |
 
-The last was left out untried elsewhere, since it lifts the very limits that a crowded heal needs. Subscribing to the best supplier changed nothing, because it was never eligible.
+Without that patience, a node on a thin line fetched 237 kB twice, where 120 are allowed. Subscribing to the best supplier changed nothing, because it was never eligible.
 
 ## On a line that is too thin
 

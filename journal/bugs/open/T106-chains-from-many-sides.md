@@ -21,3 +21,5 @@
 ## Since the stream
 
 With [the stream](../../decisions/stream.md), the story of nine nodes passes, and that of twenty over long lines still fails. `wallets-partition.toml` on 80 real nodes and 16 cores took 47.7 s in one run.
+
+[Later rules](../../decisions/one-thing-at-a-time.md#chains) keep the sides' floods apart until they can be admitted. The story of twenty nodes over long lines still fails.

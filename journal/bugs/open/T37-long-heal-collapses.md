@@ -167,3 +167,5 @@ Eight more runs on one machine showed that `de78f2c9` collapses too while the ma
 With [the stream](../../decisions/stream.md), which replaces `strain.rs`, the 80 nodes healed in 31, 35 and 36 s, with new payments at 8 to 9 s at p99. On 12 cores they were not done in 48 s, and new payments took 35 s. So it stays open.
 
 The simulated heal on 0.13 of a core takes 25 to 34 s, by the seed and by small changes elsewhere. Its test passed for some commits, and is expected to fail again, with 32.6 s.
+
+[Later rules](../../decisions/one-thing-at-a-time.md#results) have the present figures, and the simulated heal on an eighth of a core is in time. But [640 nodes on 16 machines](../../decisions/full-size.md) did not heal at the peak, so this stays open.

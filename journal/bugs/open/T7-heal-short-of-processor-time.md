@@ -21,3 +21,5 @@
 ## Since the stream
 
 `strain.rs` is gone, and comparisons yield to [the stream](../../decisions/stream.md). Simulated nodes with 0.13 of a core now heal within 30 s, and with 0.115 in 33 to 36 s. Eighty real nodes are no faster than with `c1710f9c`, so this stays open.
+
+[Later rules](../../decisions/one-thing-at-a-time.md#results) have the present figures, and the simulated heal on an eighth of a core is in time. But [640 nodes on 16 machines](../../decisions/full-size.md) did not heal at the peak, so this stays open.

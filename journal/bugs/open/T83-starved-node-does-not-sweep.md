@@ -11,3 +11,5 @@
 ## Since the stream
 
 The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream](../../decisions/stream.md), a node begins a pass every 2 s. But a round then takes 2 s for each link, which is longer than promised. No test shows that yet.
+
+A congested node now [begins no pass at all](../../decisions/one-thing-at-a-time.md) while its stream has 200 transactions a second admitted. What only a pass would find waits until that ends.
