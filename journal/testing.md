@@ -326,6 +326,12 @@ All from `0fd45181` to `b69eb904` were read, the deleted and some mechanical uni
 | `788cc7cf` | The ordinary life of 30 nodes, seed 31 | No OK was missing. **It failed:** p99 was 27.7 s, and healthy nodes refused 10% of fresh 404s and 35% of digests |
 | `788cc7cf` | Busy wallets that inherit one stamp, on real nodes | Passed, with 23 B and no refusal |
 | `788cc7cf` | The three ignored tests that are no searches | T43's failed as expected, and that of a connection's moves passed. **`bereaved::at_whatever_moment_she_dies` failed** on seed 8, with a needless refusal as in T33. Its later seeds did not run |
+| `21361de8`, `b69eb904` | `.ci/run` | **Seven tests failed, and then one** (the siege by tricklers). The first was `14aef5ac` before a rebase |
+| `b69eb904` | The record of clients' answers (seed 917403), on overloaded cores | 52 kept, and **A9 broken** once: a 503 for a listed payment, just after a start with the folder removed |
+| `b69eb904` | The ordinary life of 30 nodes, seed 41, on shared cores | No OK was missing, and p99 was 7.0 s. **It failed:** healthy nodes refused 8% of fresh 404s and 22% of digests |
+| `f74e03bb` | All tests | Passed |
+| `f74e03bb` | The record of clients' answers (seed 660281), on overloaded cores | 51 kept, and **A9 broken** once in `spoilt-folders`: a 503 for a listed payment. Not traced |
+| `f74e03bb` | 200 random worlds, from seed 2400000, on overloaded cores | 174 passed, 22 were starved, 2 had not settled, and **2400024 and 2400035 failed** as slow. Not traced |
 
 Only CI, and the cases and trials that they concern, have been run since the fixes of T108 to T110. Not run at all: 20,000 small worlds on one commit.
 

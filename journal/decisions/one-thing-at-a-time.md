@@ -93,3 +93,17 @@ These are duplicates in the story `a_node_that_cannot_read_the_whole_load…`, o
 
 ## Results
 
+Release builds of `4c23b8f2` and `c1710f9c` ran in turn, on a quiet AMD EPYC with 32 cores and no AVX-512. The chains ran on its other half, 40 s later. The command is that of [the stream's runs](stream.md#results).
+
+| 80 nodes on 16 cores, seeds 1, 2, 3 | `c1710f9c` | Now | Aim |
+|---|---|---|---|
+| Heal, s | 42.2, 36.0, 43.4 | 23.8, 24.3, 24.3 | **20,** and 25 at worst |
+| New payments at p99, s | 15.6, 11.0, 35.3 | 3.8, 4.5, 3.9 | 5 |
+| `busy` answers | 19, 4,712, 44,814 | None | None |
+| Bytes for each gained | 1.063, 1.054, 1.067 | 1.045, 1.059, 1.051 | 1.1 |
+| With chains: heal, s | 43.9 on seed 2 | 49.0, 34.3, 35.7 | **30** |
+| With chains: bytes | 1.54 | 1.93, 1.31, 1.64 | **1.1** |
+| On 12 cores: heal, s | Not run | 40.1, 46.8 | Done |
+| On 12 cores: new payments, s | | 12.6, 38.5 | **10** |
+
+Aims in bold are missed. The harness called the old build's third run overloaded, and its chains on seeds 1 and 3 gave no report within 185 s.
