@@ -49,6 +49,8 @@ pub(super) enum Origin {
         /// Those that have asked since, and are nearer to where the wave began.
         nearer: BTreeSet<LinkId>,
         is_vouched: bool,
+        /// The fuel was too little for all the peers that it should have gone to.
+        is_partial: bool,
         proofs: BTreeSet<(u16, Proof)>,
     },
 }
@@ -187,6 +189,9 @@ impl Wave {
     pub fn word_on(&self, index: u16) -> Word {
         let words = || self.legs.values().filter_map(move |leg| Some((leg, leg.word_on(index)?)));
         let has_dead_end = self.legs.values().any(|leg| leg.is_outbound && leg.role.is_heeded && leg.is_dead_end);
+        if matches!(self.origin, Origin::Peer { is_partial: true, is_vouched: false, .. }) {
+            return Word::Unsure;
+        }
         if self.is_vouched() || !has_dead_end && words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {
             return Word::Sure;
         }
