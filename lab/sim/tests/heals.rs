@@ -23,8 +23,7 @@ fn two_nodes_that_alone_hold_a_backlog_spread_it() {
 
 /// T184.
 #[test]
-#[should_panic(expected = "BROKEN  accepted")]
-fn and_their_clients_should_not_have_to_give_up_meanwhile() {
+fn and_their_clients_do_not_have_to_give_up_meanwhile() {
     passes(include_str!("../../../scenarios/few-holders.toml"), 2, 32);
 }
 

@@ -16,6 +16,8 @@ const YIELDED: f64 = 2.0;
 /// Their share of the line lies between these while pulls go on. Strangers also leave them their usual rate.
 const SHARE_MIN: f64 = 0.05;
 const SHARE_MAX: f64 = 0.7;
+/// So do all peers if that rate is under this share of what they have pulled. Refusing it would gain them next to nothing.
+const LIGHT_SHARE: f64 = 0.25;
 /// Pulls count from this share of the line on, and from so many bytes a second.
 const PULLED_SHARE_FROM: f64 = 0.1;
 const PULLED_FROM: f64 = 1000.0;
@@ -39,6 +41,8 @@ pub(in crate::flood) struct Ration {
     pulled: Rate,
     spell: Option<Range<Instant>>,
     witness_pulled_at: Instant,
+    /// The most bytes a second that have been pulled in that spell. The line carries those too, though no receipt shows it.
+    pulled_most: f64,
     /// The operator's cap is holding back such a pull, which would take all of the line if it could.
     pub is_pull_capped: bool,
     /// The bytes a second that the line carries when it is full.
@@ -94,8 +98,10 @@ impl Ration {
             self.spell.get_or_insert(now..now).end = now;
         }
         self.spell.take_if(|spell| now - spell.end > PAUSE_MAX.min(spell.end - spell.start));
+        self.pulled_most = if self.spell.is_some() { self.pulled_most.max(pulled) } else { 0.0 };
 
-        let usual = if self.is_for_witness(now) { 0.0 } else { self.usual.per_second() };
+        let is_light = self.usual.per_second() < LIGHT_SHARE * self.pulled_most;
+        let usual = if self.is_for_witness(now) && !is_light { 0.0 } else { self.usual.per_second() };
         let rate = (self.line - YIELDED * pulled).clamp(SHARE_MIN * self.line, SHARE_MAX * self.line).max(usual);
         // A false alarm is over before the line has been measured.
         let applies = self.spell.is_some() && window_age.is_some_and(|age| age >= STEP_LIFE);
