@@ -176,6 +176,17 @@ impl Debts {
         }
     }
 
+    /// Each of a peer's links leaves its own debt. The snapshot of one is a good guess for the others, though no proof.
+    pub fn share_snapshot(&mut self, key: NodeKey) {
+        let kept = self.iter().filter(|it| it.debtor.key == key).filter_map(|it| it.snapshot.as_ref());
+        let Some(best) = kept.max_by_key(|it| it.is_final).map(KeptSnapshot::unread) else { return };
+        let is_worse = |debt: &Debt| debt.snapshot.as_ref().is_none_or(|it| best.is_final && !it.is_final);
+        for debt in self.list.iter_mut().filter(|it| it.debtor.key == key && it.lapses.is_none() && is_worse(it)) {
+            debt.unproven.iter_mut().for_each(|it| it.is_in_snapshot = false);
+            debt.snapshot = Some(best.clone()).filter(|_| !debt.is_brief());
+        }
+    }
+
     /// Puts these in the place of whatever is left of them.
     pub fn restore(&mut self, debts: &[Debt]) {
         self.list.retain(|left| debts.iter().all(|debt| (&debt.debtor, debt.end) != (&left.debtor, left.end)));

@@ -6,8 +6,8 @@ use tidewire_transaction::Slice;
 
 use super::Readiness;
 use super::differences::Weight;
-
 use super::snapshot::covered;
+use super::witness::Witness;
 use crate::holdings::{Holdings, Known};
 use crate::wire::Snapshot;
 use crate::{Instant, LinkId, Pool, Salt, SliceRange};
@@ -21,6 +21,8 @@ const PAUSES: [Duration; 4] =
 pub(super) struct KeptSnapshot {
     snapshot: Snapshot,
     salt: Salt,
+    /// The peer was stopping, so its pool has not changed since.
+    pub is_final: bool,
     readings: usize,
     due_at: Instant,
     /// Once it has been read, it is the best guess at what the peer has shown since.
@@ -28,6 +30,10 @@ pub(super) struct KeptSnapshot {
 }
 
 impl KeptSnapshot {
+    pub fn unread(&self) -> Self {
+        Self { readings: 0, due_at: Instant::default(), known: None, ..self.clone() }
+    }
+
     /// The stamps in which the node has admitted all of it.
     pub fn read_if_due(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) -> Option<Vec<SliceRange>> {
         (self.readings <= PAUSES.len() && now >= self.due_at).then_some(())?;
@@ -44,15 +50,22 @@ impl KeptSnapshot {
 impl Readiness {
     /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
     ///
-    /// A peer that is catching up has a pool that changes everywhere.
-    pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice) -> Option<Slice> {
-        let witness = self.witnesses.get_mut(&link).filter(|it| {
-            (it.is_trusted || it.identity.dialled.is_some()) && !it.word.heard.is_doubting() && !it.owes_snapshot
-        })?;
+    /// A peer that is catching up has a pool that changes everywhere. That of one that is stopping changes nowhere, whatever it
+    /// doubts, and it is sure to leave. So it gives one snapshot, even if the node has used up its ration.
+    pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice, has_ration: bool) -> Option<Slice> {
+        let is_worth_it = |it: &Witness| match it.is_leaving {
+            true => it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
+            false => has_ration && !it.word.heard.is_doubting(),
+        };
+        let witness = self
+            .witnesses
+            .get_mut(&link)
+            .filter(|it| (it.is_trusted || it.identity.dialled.is_some()) && is_worth_it(it) && !it.owes_snapshot)?;
         let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = may_differ
             && (witness.is_ahead()
-                || witness.cover.is_wanted() && witness.paused_at.is_none()
+                || witness.cover.is_wanted() && (witness.paused_at.is_none() || witness.is_leaving)
+                || witness.is_leaving && witness.differences.stamps(Weight::Pointed).is_some()
                 || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
@@ -62,8 +75,8 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return false };
         let was_asked = std::mem::take(&mut witness.owes_snapshot);
         if let Some(snapshot) = snapshot.filter(|_| was_asked) {
-            let kept =
-                KeptSnapshot { snapshot, salt: witness.salt, readings: 0, due_at: Instant::default(), known: None };
+            let (salt, is_final) = (witness.salt, witness.is_leaving);
+            let kept = KeptSnapshot { snapshot, salt, is_final, readings: 0, due_at: Instant::default(), known: None };
             witness.differences.keep_snapshot(kept);
         }
         was_asked

@@ -95,6 +95,7 @@ impl Readiness {
             self.debts
                 .add(Debt { snapshot: witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none()), ..debt });
         }
+        self.debts.share_snapshot(witness.identity.key);
         self.debts.index();
     }
 

@@ -48,6 +48,7 @@ pub(crate) struct Snapshots {
     lateness: Rate,
     /// The most in this period and in the one before, and when this one began.
     latest: ([u64; 2], Instant),
+    arrived_at: Instant,
     budget: TokenBucket,
     /// The bytes that have come, and that admissions have not made up for.
     spent: usize,
@@ -56,7 +57,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     pub fn new(now: Instant) -> Self {
         let budget = TokenBucket::full(2.0 * MEMBERS_MAX as f64, MEMBERS_PER_SECOND, now);
-        Self { lateness: Rate::new(MEMORY), latest: ([0; 2], now), budget, spent: 0 }
+        Self { lateness: Rate::new(MEMORY), latest: ([0; 2], now), arrived_at: now, budget, spent: 0 }
     }
 
     pub fn admitted(&mut self) {
@@ -73,6 +74,7 @@ impl Snapshots {
 
     /// The flood, or a client, has brought a transaction.
     pub fn arrived(&mut self, now: Instant, slice: Slice, live: SliceRange) {
+        self.arrived_at = now;
         let late_by @ 1.. = live.start.0.saturating_sub(slice.0) else { return };
         let (most, since) = &mut self.latest;
         if now - *since > MEMORY {
@@ -90,6 +92,9 @@ impl Snapshots {
         salt: &Salt,
         (start, room): (Slice, usize),
     ) -> Option<Snapshot> {
+        // A node that is stopping admits nothing, so its pool is that of an earlier time.
+        let as_of = if holdings.latecomers.is_some() { self.arrived_at } else { now };
+        let now_ms = now_ms.saturating_sub((now - as_of).as_millis() as u64);
         let (live, start) = (live_at(now_ms), start.max(holdings.span().start));
         let reach = self.latest.0[0].max(self.latest.0[1]) * 5 / 4 + SPARE_SLICES;
         let sketched_from = Slice(live.start.0.saturating_sub(reach)).max(start);
@@ -97,7 +102,7 @@ impl Snapshots {
         let [settled, sketched, listed] = Snapshot::ranges([start, sketched_from, listed_from]);
         let members = (self.budget.balance(now) > 0.0).then(|| holdings.count(sketched))?;
         // One client whose stamps are 30 s late will add 30 s of its payments to the past.
-        let expected = (self.lateness.per_second(now) * Slice::MS as f64 / 1000.0) as u64
+        let expected = (self.lateness.per_second(as_of) * Slice::MS as f64 / 1000.0) as u64
             + holdings.count(live.within(sketched)) / STRAGGLERS_ONE_IN;
         let syndromes = (2 * expected.max((members / STRAGGLERS_ONE_IN).min(UNFORESEEN_MAX)) + 1)
             .next_multiple_of(Description::SYNDROMES_MAX as u64);

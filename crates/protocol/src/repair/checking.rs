@@ -52,8 +52,9 @@ impl Repair {
     pub(super) fn ask_for_snapshot(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer), queries: &[Query]) {
         let (live, clock_error) = (self.zones.live(), context.config.lifetime.max_clock_error_ms / Slice::MS);
         let oldest_late = Slice(live.start.0.saturating_sub(clock_error));
-        let may_ask = peer.features.has(Features::CHECK) && self.snapshots.may_ask();
-        if may_ask && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late) {
+        if peer.features.has(Features::CHECK)
+            && let Some(start) = self.readiness.ask_for_snapshot(link, oldest_late, self.snapshots.may_ask())
+        {
             // The echo that is on its way may have a wider part there.
             let parts = queries.iter().filter(|it| !it.is_narrow()).flat_map(Query::parts);
             let start = parts.filter(|it| it.contains(start)).fold(start, |_, part| part.start);

@@ -138,3 +138,28 @@ fn but_a_payment_that_only_she_held_is_not_denied() {
         assert!(!network.holds(newcomer, &hers[0]), "it has come");
     }
 }
+
+/// Whether a node is sure in the end, if it restarts so long after Alice has begun to stop for good.
+fn is_sure_after_a_retirement(after_ms: u64) -> bool {
+    let (mut network, mut wallets) = (Network::mesh(LISTENERS, |_, _| {}), Wallets::new(after_ms));
+    let node = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
+    wallets.pay(&mut network, seconds(5));
+    network.pause(node);
+    wallets.pay(&mut network, seconds(20));
+    network.hand_over(ALICE);
+    wallets.pay(&mut network, milliseconds(after_ms));
+    network.resume(node);
+    network.restart(node);
+    network.limit_downlink(node, 800_000);
+    wallets.pay(&mut network, seconds(1));
+    network.restart(ALICE);
+    network.cut_off([ALICE]);
+    wallets.pay(&mut network, seconds(40));
+    !network.is_partial(node)
+}
+
+/// T33. Her pool has stood still for seconds by the time that she describes it.
+#[test]
+fn a_listener_that_retires_during_a_catch_up_leaves_nothing_unproven() {
+    assert_eq!([500, 1500, 2500, 3000, 3500, 4000].map(is_sure_after_a_retirement), [true; 6]);
+}
