@@ -3,7 +3,6 @@
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::busy_slices::BUSY_FROM;
 use super::deliveries::is_old;
 use super::unproven::Unproven;
 use super::{LEASE, Readiness};
@@ -124,9 +123,6 @@ impl Readiness {
             let is_sure = whole.count > ours || shown.sure.binary_search(&slice).is_ok();
             if !live.contains(slice) {
                 it.differences.note(now, theirs, shown.is_echo, is_sure || is_in_flight && it.word.heard.doubt == 0);
-                if it.is_outbound && holdings.arrivals.in_flight(slice) >= BUSY_FROM && !holdings.is_stuffed(slice) {
-                    it.busy_slice = Some(slice);
-                }
                 if is_sure {
                     it.record.shown(now, (theirs.range, whole.count.max(ours + 1)), is_in_flight);
                 }

@@ -54,9 +54,6 @@ pub(super) struct Witness {
     /// The stamps in which those count just now, and since when any have.
     pub unproven: Option<(SliceRange, Instant)>,
     pub owes_snapshot: bool,
-    /// The last [busy slice](super::busy_slices) that it has shown, until it is asked about that, and when it last was.
-    pub busy_slice: Option<Slice>,
-    pub busy_asked_at: Instant,
     /// When the next run was first given a debt of it.
     pub recorded_at: Option<Instant>,
 
