@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::naming::ID_SIZE;
-use super::{Checks, Node, Standing, barrier};
+use super::{Checks, Node, Standing};
 use crate::context::work::price;
-use crate::holdings::{Holdings, STUFFED_FROM};
+use crate::holdings::{Holdings, STUFFED_FROM, subset};
 use crate::pull::responder;
 use crate::reconcile;
 use crate::wire::{Check, Describe, Described, Outcome, Parts, Pull};
@@ -31,8 +31,7 @@ impl Checks {
         }
         let (holdings, zones) = (&mut *node.holdings, node.zones);
         if let Some(query) = parity.filter(|it| (it.groups - 1) * size_of::<u128>() <= room) {
-            answer.parities =
-                self.paid(now, link, holdings, |it| barrier::parities(it, query).ok()).unwrap_or_default();
+            answer.parities = self.paid(now, link, holdings, |it| subset::parities(it, query).ok()).unwrap_or_default();
         }
         for (query, hash) in queries {
             holdings.asked_from(query.range.start);

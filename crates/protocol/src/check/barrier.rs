@@ -2,7 +2,7 @@
 //!
 //! 1. **All who wait share one round,** which asks every peer about the hull of their ranges. Rounds follow each other, with a
 //!    pause that bounds their bytes.
-//! 2. **Settled stamps are compared by the hash tree, and those in flight by a [parity].** Where that shows no subset, the
+//! 2. **Settled stamps are compared by the hash tree, and those in flight by a [parity](crate::holdings::subset).** Where that shows no subset, the
 //!    peer's [leg] splits the range down to slices, and the peer [names](super::naming) what the node lacks there.
 //! 3. **Any peer's word that it holds more stops the read,** until that has come: a name, a count or a sample.
 //! 4. **An outbound peer that says that it is whole has to finish.** Beside one that has, it is excused once it is silent or
@@ -11,7 +11,6 @@
 //! 5. **If no outbound peer vouches, a full one that is bypassed has to finish, and so do its sources.** None of them is excused.
 
 mod leg;
-mod parity;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,14 +20,13 @@ use super::pause::Pause;
 use super::{Node, Standing};
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
+use crate::holdings::subset::{ARRIVALS_PER_GROUP, Verifier};
 use crate::links::Peer;
 use crate::pull::pulls;
 use crate::reconcile::Pair;
 use crate::wire::{Check, Describe, Described, Features, ParityQuery, Parts, Query};
 use crate::{Finding, Instant, Key, LinkId, Message, Output, Pool, SliceRange, Ticket};
 use leg::{Leg, PARITY_WAIT, Parity};
-pub(super) use parity::parities;
-use parity::{ARRIVALS_PER_GROUP, Verifier};
 
 /// Time for a parity's wait, and then for a split, the names and a pull, on a long path.
 const ROUND_MAX: Duration = Duration::from_secs(4);
@@ -116,6 +114,10 @@ impl Barrier {
         self.questions.remove(&link);
         self.pauses.remove(&link);
         self.held_up_since.remove(&link);
+    }
+
+    pub fn has_asked(&self, link: LinkId) -> bool {
+        self.questions.contains_key(&link)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -117,6 +117,11 @@ impl Checks {
         std::mem::take(&mut self.awaited)
     }
 
+    /// Whether a peer has yet to answer a question for the sake of a read.
+    pub fn has_asked(&self, link: LinkId) -> bool {
+        self.barrier.has_asked(link)
+    }
+
     /// Whether the answer to a split that has just come is to a check. Call it once for each.
     pub fn is_its_split(&mut self, link: LinkId) -> bool {
         self.barrier.is_its_split(link)

@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use tidewire_transaction::Slice;
 
+use super::busy_slices::BusySlice;
 use super::identity::{Identity, PLACE_WORD};
 use super::kept_snapshot::KeptSnapshot;
 use super::outvoted::Lead;
@@ -41,8 +42,9 @@ pub struct Debt {
     pub(super) end: Slice,
     /// The counts come first.
     pub(super) unproven: Vec<Unproven>,
-    /// It is not part of the text.
+    /// These are not part of the text.
     pub(super) snapshot: Option<KeptSnapshot>,
+    pub(super) busy_slices: Vec<BusySlice>,
     /// It counts only once the node's clock has been set forward.
     pub(super) lead: Option<Lead>,
     /// It is a mere difference, which counts only until the present has reached this slice.
@@ -176,6 +178,15 @@ impl Debts {
         }
     }
 
+    /// Gives a peer's debts its snapshot as a proof. They must all be older than that.
+    pub fn renew_snapshot(&mut self, witness: &Witness) {
+        let Some(snapshot) = &witness.differences.snapshot else { return };
+        for debt in self.list.iter_mut().filter(|it| it.is_of(witness) && it.lapses.is_none() && !it.is_brief()) {
+            debt.unproven.iter_mut().for_each(|it| it.is_in_snapshot = true);
+            debt.snapshot = Some(snapshot.clone());
+        }
+    }
+
     /// Each of a peer's links leaves its own debt. The snapshot of one is a good guess for the others, though no proof.
     pub fn share_snapshot(&mut self, key: NodeKey) {
         let kept = self.iter().filter(|it| it.debtor.key == key).filter_map(|it| it.snapshot.as_ref());
@@ -226,6 +237,9 @@ impl Debts {
     pub fn prove(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) {
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
         self.list.iter_mut().for_each(|debt| debt.unproven.retain_mut(|it| !it.is_met(holdings, &mut turn.budget)));
+        for Debt { unproven, busy_slices, .. } in &mut self.list {
+            busy_slices.iter_mut().for_each(|busy| unproven.retain(|it| !it.is_proven_by(turn.now, holdings, busy)));
+        }
         // One snapshot at most, since that may take a tenth of a second.
         self.list.iter_mut().any(|debt| !turn.may_search || debt.read_snapshot(holdings, turn));
         for debt in &mut self.list {
@@ -328,7 +342,7 @@ impl FromStr for Debt {
             let mut debtor = Identity::new(key, dialled, pseudonym);
             debtor.recall_places(&places);
             let lapses = kind.strip_prefix("until:").and_then(slice);
-            Some(Self { debtor, is_borne_out, end, unproven, snapshot: None, lead, lapses })
+            Some(Self { debtor, is_borne_out, end, unproven, lead, lapses, ..Self::default() })
         };
         read().ok_or(MalformedDebt)
     }

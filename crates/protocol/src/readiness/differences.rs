@@ -138,6 +138,18 @@ impl Differences {
         self.snapshot = Some(snapshot);
     }
 
+    /// The slices for which the peer has given a fingerprint, and no [parities](super::busy_slices) since.
+    pub fn without_parities(&self) -> impl Iterator<Item = Slice> {
+        self.parts
+            .values()
+            .filter(|it| it.theirs.range.width() == 1 && !it.theirs.is_in_parities)
+            .map(|it| it.left.start)
+    }
+
+    pub fn note_parities(&mut self, slice: Slice) {
+        self.parts.entry(slice).and_modify(|it| it.theirs.is_in_parities = true);
+    }
+
     fn at(&self, slice: Slice) -> Option<&Part> {
         self.last_in(SliceRange::of_slice(slice))
     }

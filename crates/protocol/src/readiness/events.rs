@@ -123,6 +123,7 @@ impl Readiness {
             let is_sure = whole.count > ours || shown.sure.binary_search(&slice).is_ok();
             if !live.contains(slice) {
                 it.differences.note(now, theirs, shown.is_echo, is_sure || is_in_flight && it.word.heard.doubt == 0);
+                it.busy_slices.is_news |= is_in_flight;
                 if is_sure {
                     it.record.shown(now, (theirs.range, whole.count.max(ours + 1)), is_in_flight);
                 }

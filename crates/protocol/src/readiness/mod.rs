@@ -11,6 +11,7 @@
 //!    The node goes by such [hearsay] only while no outbound peer is sure, and keeps none of it.
 
 mod ahead;
+mod busy_slices;
 mod bypass;
 mod catch_up;
 mod cover;

@@ -90,10 +90,13 @@ impl Readiness {
     }
 
     pub(super) fn keep_debts(&mut self, now: Instant, witness: &Witness) {
+        if witness.linked_at > self.ledger.added_at && self.refuted_lag.is_none() {
+            self.debts.renew_snapshot(witness);
+        }
         for debt in self.debts_of(now, witness) {
             self.ledger.added_at = now;
-            self.debts
-                .add(Debt { snapshot: witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none()), ..debt });
+            let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
+            self.debts.add(Debt { snapshot, busy_slices: witness.busy_slices.kept.clone(), ..debt });
         }
         self.debts.share_snapshot(witness.identity.key);
         self.debts.index();
@@ -150,7 +153,7 @@ impl Readiness {
         let mut debts = self.debts.clone();
         debts.restore(&self.ledger.recalled);
         self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
-        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, ..debt });
+        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, busy_slices: Vec::new(), ..debt });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
     }

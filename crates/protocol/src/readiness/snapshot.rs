@@ -68,6 +68,11 @@ impl Snapshots {
         self.spent += size_of::<u32>() * (snapshot.sketched.words.len() + snapshot.listed.words.len());
     }
 
+    /// The [parities of busy slices](super::busy_slices) come out of the same ration.
+    pub fn spend(&mut self, bytes: usize) {
+        self.spent += bytes;
+    }
+
     pub fn may_ask(&self) -> bool {
         self.spent < RATION_MAX
     }

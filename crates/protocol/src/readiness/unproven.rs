@@ -6,11 +6,11 @@
 
 use tidewire_transaction::Slice;
 
+use super::busy_slices::BusySlice;
 use super::prover::{Attempts, Turn};
-
 use crate::holdings::{self, Holdings};
 use crate::wire::{Fingerprint, Method, Query};
-use crate::{Pool, Salt, SliceRange};
+use crate::{Instant, Pool, Salt, SliceRange};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Unproven {
@@ -22,11 +22,20 @@ pub(crate) struct Unproven {
     pub(super) attempts: Attempts,
     /// It was described before the peer's last snapshot.
     pub(super) is_in_snapshot: bool,
+    /// The same of the [parities](super::busy_slices) of its slice.
+    pub(super) is_in_parities: bool,
 }
 
 impl Unproven {
     fn new(range: SliceRange, theirs: Option<(Method, Salt, Fingerprint)>) -> Self {
-        Self { range, theirs, is_compared: false, attempts: Attempts::default(), is_in_snapshot: false }
+        Self {
+            range,
+            theirs,
+            is_compared: false,
+            attempts: Attempts::default(),
+            is_in_snapshot: false,
+            is_in_parities: false,
+        }
     }
 
     /// A range in which the peer may have held anything.
@@ -82,6 +91,12 @@ impl Unproven {
     pub(super) fn is_outgrown(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) -> bool {
         let Some((method, salt, theirs)) = self.theirs.filter(|_| self.is_compared) else { return false };
         turn.proves(holdings, (Query { range: self.range, method }, salt, theirs), &mut self.attempts)
+    }
+
+    /// The same by a peer's parities.
+    pub(super) fn is_proven_by(&self, now: Instant, holdings: &mut Holdings<impl Pool>, busy: &mut BusySlice) -> bool {
+        let theirs = self.theirs.filter(|_| self.is_in_parities && self.range == busy.query.range);
+        theirs.is_some_and(|(.., theirs)| busy.is_proven(now, holdings, theirs.count))
     }
 
     pub(super) fn is_count(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use tidewire_transaction::Slice;
 
+use super::busy_slices::BusySlices;
 use super::bypass::Bypass;
 use super::cover::Cover;
 use super::deliveries::Deliveries;
@@ -54,6 +55,7 @@ pub(super) struct Witness {
     /// The stamps in which those count just now, and since when any have.
     pub unproven: Option<(SliceRange, Instant)>,
     pub owes_snapshot: bool,
+    pub busy_slices: BusySlices,
     /// When the next run was first given a debt of it.
     pub recorded_at: Option<Instant>,
 
@@ -99,6 +101,10 @@ impl Witness {
         self.paused_at.take_if(|at| self.cover.is_as_of(*at));
         self.record.tick(holdings);
         self.deliveries.tick(now, self.record.is_lacking(now));
+        for busy in &mut self.busy_slices.kept {
+            self.differences.prove(|it| it.is_proven_by(now, holdings, busy));
+        }
+        self.busy_slices.kept.retain(|it| self.differences.contains(it.query.range.start));
         self.differences.tick(now, holdings.span().start);
     }
 

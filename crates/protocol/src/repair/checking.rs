@@ -9,8 +9,11 @@ use crate::context::{Context, Violation};
 use crate::links::Peer;
 use crate::readiness::Readiness;
 use crate::reconcile::Reconciler;
-use crate::wire::{Check, Features, Query};
+use crate::wire::{Check, Describe, Features, Query};
 use crate::{Instant, LinkId, Message, Pool};
+
+/// About what a question for parities and its answer take beside those.
+const DESCRIBED_SIZE: usize = 80;
 
 pub(crate) struct Standings<'a> {
     readiness: &'a Readiness,
@@ -62,6 +65,22 @@ impl Repair {
         }
     }
 
+    /// A node that is short of time has none to spare for that.
+    pub(super) fn ask_for_parities(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>) {
+        if self.is_strained || self.is_streaming() || self.prober.is_uplink_thin {
+            return;
+        }
+        for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK) && self.snapshots.may_ask())
+        {
+            if let parity @ Some(_) =
+                self.readiness.ask_for_parities(context, holdings, link, self.checks.has_asked(link))
+            {
+                context
+                    .send(link, Message::Check(Box::new(Check::Describe(Describe { parity, ..Describe::default() }))));
+            }
+        }
+    }
+
     /// Takes a peer's question or answer. The node has `room` for an answer of about so many bytes.
     pub fn receive_check(
         &mut self,
@@ -86,6 +105,10 @@ impl Repair {
                 snapshot.iter().for_each(|it| self.snapshots.received(it));
                 let was_asked = self.readiness.take_snapshot(link, snapshot);
                 was_asked.then_some(()).ok_or(Violation("an answer to no question"))
+            }
+            Check::Described(answer) if self.readiness.take_parities(link, &answer.parities) => {
+                self.snapshots.spend(DESCRIBED_SIZE + size_of_val(&answer.parities[..]));
+                Ok(())
             }
             other => self.with_checks(parties, |checks, node| checks.receive(node, link, other, room)),
         }

@@ -2,6 +2,9 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 use tidewire_protocol::wire::{Check, Features};
 use tidewire_protocol::{Config, Message};
@@ -78,7 +81,6 @@ fn a_listener_that_dies_among_late_stamps_leaves_a_newcomer_nothing_unproven() {
 }
 
 #[test]
-#[ignore = "takes two minutes"]
 fn at_whatever_moment_she_dies() {
     (0..38).for_each(|seed| assert_nothing_is_left_unproven(seed, Features::ALL));
 }
@@ -119,16 +121,18 @@ fn nor_should_one_of_an_earlier_release() {
     assert_nothing_is_left_unproven(1, Features::ALL.without(Features::CHECK));
 }
 
+fn keep_secret(to: usize, message: Message) -> Option<Message> {
+    let is_name = matches!(&message, Message::Check(it) if matches!(**it, Check::Named(..)));
+    never_announce(to, message).filter(|it| !is_name && !is_delivery(it))
+}
+
 /// One is in the sketch of her snapshots, and one in the list. She delivers nothing, and names nothing.
 #[test]
 fn but_a_payment_that_only_she_held_is_not_denied() {
     for lead_ms in [-20_000, 30_000] {
         let (mut network, mut hers) = (Network::mesh(LISTENERS, |_, _| {}), Vec::new());
         let newcomer = bereave(&mut network, 3, seconds(2), |network| {
-            network.intercept(ALICE, |to, it| {
-                let is_name = matches!(&it, Message::Check(it) if matches!(**it, Check::Named(..)));
-                never_announce(to, it).filter(|it| !is_name && !is_delivery(it))
-            });
+            network.intercept(ALICE, keep_secret);
             hers.push(network.stamped(network.now_ms().saturating_add_signed(lead_ms), &[]));
             network.accept(ALICE, &hers[0]);
         });
@@ -162,4 +166,65 @@ fn is_sure_after_a_retirement(after_ms: u64) -> bool {
 #[test]
 fn a_listener_that_retires_during_a_catch_up_leaves_nothing_unproven() {
     assert_eq!([500, 1500, 2500, 3000, 3500, 4000].map(is_sure_after_a_retirement), [true; 6]);
+}
+
+/// Four busy wallets have inherited one stamp, and pay through nodes that are near and far. One of the listeners dies.
+/// Returns the network 40 s later. `prepare` is given the stamp, five seconds or more before that death.
+fn death_beside_a_busy_slice(seed: u64, mut prepare: impl FnMut(&mut Network, u64)) -> Network {
+    let listeners = Vec::from_iter(0..LISTENERS);
+    let mut network = Network::new(&[&listeners[..]; 8], |node, config| config.listens = node < LISTENERS);
+    (1..8).for_each(|node| network.starve(node, milliseconds(40 * node as u64)));
+    let (stamp, mut random, mut last) = (network.now_ms() + 50_000, ChaCha8Rng::seed_from_u64(seed), vec![None; 4]);
+    for step in 0..3000 + 150 * seed {
+        let (wallet, other) = (random.random_range(0..4), random.random_range(0..100));
+        let held = last
+            .get(other)
+            .filter(|_| other != wallet)
+            .into_iter()
+            .flatten()
+            .filter(|it| network.holds(2 * wallet + 1, it));
+        let parents = Vec::from_iter(last[wallet].iter().chain(held));
+        let next = network.stamped(stamp, &parents);
+        network.submit(2 * wallet + 1, &next);
+        last[wallet] = Some(next);
+        network.run_for(milliseconds(3));
+        if step == 300 {
+            prepare(&mut network, stamp);
+        } else if step == 2000 + 150 * seed {
+            network.restart(ALICE);
+            network.cut_off([ALICE]);
+        }
+    }
+    network.run_for(seconds(40));
+    network
+}
+
+/// T33.
+#[test]
+fn a_listener_that_dies_beside_a_busy_slice_leaves_nothing_unproven() {
+    let networks = (0..10).map(|seed| death_beside_a_busy_slice(seed, |_, _| {}));
+    let partial = networks.map(|network| (1..8).filter(|&node| network.is_partial(node)).count());
+    assert_eq!(Vec::from_iter(partial), [0; 10]);
+}
+
+/// She delivers nothing and names nothing, but gives her parities.
+#[test]
+fn but_her_parities_do_not_hide_a_payment_of_her_own_there() {
+    let (mut hers, told) = (Vec::new(), Rc::new(RefCell::new(BTreeSet::new())));
+    let mut network = death_beside_a_busy_slice(8, |network, stamp| {
+        let told = told.clone();
+        network.intercept(ALICE, move |to, it| {
+            let has_parities = |it: &Check| matches!(it, Check::Described(it) if !it.parities.is_empty());
+            told.borrow_mut().extend(matches!(&it, Message::Check(it) if has_parities(it)).then_some(to));
+            keep_secret(to, it)
+        });
+        hers.push(network.stamped(stamp, &[]));
+        network.accept(ALICE, &hers[0]);
+    });
+    assert!(!told.borrow().is_empty(), "she has given none");
+    for node in told.take() {
+        assert!(!network.holds(node, &hers[0]), "it has come");
+        assert!(!network.pool(node).saved.debts.is_empty(), "her debt has ended at node {node}");
+        network.assert_undenied(node, &hers);
+    }
 }

@@ -1,15 +1,15 @@
 //! One peer's part in a round: the stamps in which it may still hold something that the node lacks.
 //!
-//! A range closes only once an answer has [covered](Findings::covered) it, on an explained [parity](super::parity), or once the peer has named
+//! A range closes only once an answer has [covered](Findings::covered) it, on an explained [parity](crate::holdings::subset), or once the peer has named
 //! all that the node lacks there. Pools only grow, so a later answer covers what the peer held when the round began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::parity::{Residues, Verifier};
 use crate::context::Violation;
 use crate::holdings::Holdings;
+use crate::holdings::subset::{Residues, Verifier};
 use crate::reconcile::{Findings, Pair};
 use crate::wire::{Features, Method, Parts, Query};
 use crate::{Instant, Pool, SliceRange};

@@ -7,17 +7,17 @@
 //! A group takes at most [`RANK_MAX`] recent arrivals, which span at most 2^96 of the 2^128 vectors. So a peer that holds
 //! something else passes once in 2^32. The salt is new for each round, so nobody has the time to grind for that.
 
+use super::Holdings;
 use crate::context::work::price;
-use crate::holdings::Holdings;
 use crate::wire::ParityQuery;
 use crate::{Key, Pool, Salt, Unreadable};
 
 const RANK_MAX: usize = 96;
 /// How many a group is meant to get. The rest is room for chance: four standard deviations.
-pub(super) const ARRIVALS_PER_GROUP: usize = 64;
+pub(crate) const ARRIVALS_PER_GROUP: usize = 64;
 
 /// The node's side of the proof, which serves for all its peers.
-pub(super) struct Verifier {
+pub(crate) struct Verifier {
     pub query: ParityQuery,
     parities: Vec<u128>,
     /// For each group, a basis of its recent arrivals. No vector has the leading bit of an earlier one.
@@ -25,13 +25,10 @@ pub(super) struct Verifier {
 }
 
 /// The groups in which a peer's parity is not explained yet, each with what is left of the difference.
-pub(super) type Residues = Vec<(usize, u128)>;
+pub(crate) type Residues = Vec<(usize, u128)>;
 
 /// The parity of each group of what the node has admitted.
-pub(in crate::check) fn parities(
-    holdings: &mut Holdings<impl Pool>,
-    query: ParityQuery,
-) -> Result<Vec<u128>, Unreadable> {
+pub(crate) fn parities(holdings: &mut Holdings<impl Pool>, query: ParityQuery) -> Result<Vec<u128>, Unreadable> {
     let mut parities = vec![0; query.groups];
     for slice in holdings.held_slices(query.range) {
         holdings.afford(slice)?;
@@ -43,6 +40,27 @@ pub(in crate::check) fn parities(
         holdings.add_work(3 * price::KEY * count);
     }
     Ok(parities)
+}
+
+/// Whether the node holds all that a peer did in one slice, in which that had about so many. Each may lack some of those that the
+/// node admitted at about that count.
+pub(crate) fn is_subset_by_parities(
+    holdings: &mut Holdings<impl Pool>,
+    query: ParityQuery,
+    count: usize,
+    theirs: &[u128],
+) -> bool {
+    let mut keys = Vec::new();
+    let is_read = holdings.for_each_key(query.range.start, |key| keys.push(key)).is_ok();
+    let (earlier, later) = keys.split_at(count.min(keys.len()));
+    let mut verifier = Verifier { query, parities: vec![0; query.groups], bases: vec![Vec::new(); query.groups] };
+    earlier.iter().map(|&key| place(query, key)).for_each(|(group, vector)| verifier.parities[group] ^= vector);
+    for distance in 0..RANK_MAX * query.groups {
+        earlier.iter().nth_back(distance).into_iter().chain(later.get(distance)).for_each(|&key| verifier.allow(key));
+    }
+    let Some(mut residues) = verifier.residues(theirs) else { return false };
+    verifier.explain(&mut residues);
+    is_read && residues.is_empty()
 }
 
 /// A transaction's group and vector.

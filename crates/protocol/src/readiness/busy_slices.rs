@@ -1,0 +1,108 @@
+//! Making a peer's fingerprint of a *busy* slice provable.
+//!
+//! Wallets that inherit one stamp add hundreds of payments a second to its slice. No two nodes ever hold the same there, and no
+//! [guess](super::prover) finds which a peer had. So a trusted peer that shows such a slice is asked for its
+//! [parities](crate::holdings::subset) too. Those prove it once what was in flight has come, even if the peer has gone.
+
+use std::time::Duration;
+
+use super::Readiness;
+use crate::context::Context;
+use crate::holdings::Holdings;
+use crate::holdings::subset::{ARRIVALS_PER_GROUP, is_subset_by_parities};
+use crate::wire::ParityQuery;
+use crate::{Instant, Key, LinkId, Pool, Salt, SliceRange};
+
+/// With fewer in flight, a guess will mostly do.
+const IN_FLIGHT_FROM: u64 = 8;
+/// The parities reach so many flights' worth of arrivals, since children may wait for their parents at either end.
+const FLIGHTS: usize = 4;
+/// So an answer takes 4 kB at most.
+const GROUPS_MAX: usize = 256;
+/// For each peer.
+const KEPT_MAX: usize = 4;
+/// Between the readings. What the node lacks may still be in flight.
+const PAUSES: [Duration; 4] =
+    [Duration::from_secs(1), Duration::from_secs(2), Duration::from_secs(7), Duration::from_secs(30)];
+
+#[derive(Default)]
+pub(super) struct BusySlices {
+    /// The open question, and whether a check's is to be answered first.
+    asked: Option<(ParityQuery, bool)>,
+    /// The peer may have shown one that it has not been asked about.
+    pub is_news: bool,
+    /// Oldest first.
+    pub kept: Vec<BusySlice>,
+}
+
+/// It is kept only in memory.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct BusySlice {
+    pub query: ParityQuery,
+    parities: Vec<u128>,
+    readings: usize,
+    due_at: Instant,
+}
+
+impl BusySlice {
+    /// Whether the node has now been found to hold all that the peer did, which had shown so many just before.
+    pub fn is_proven(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, count: u64) -> bool {
+        if self.readings > PAUSES.len() || now < self.due_at || holdings.count(self.query.range) < count {
+            return false;
+        }
+        (self.due_at, self.readings) =
+            (now + PAUSES.get(self.readings).copied().unwrap_or_default(), self.readings + 1);
+        let is_subset = is_subset_by_parities(holdings, self.query, count as usize, &self.parities);
+        // The peer that has gone cannot pay for that, and no other is to.
+        holdings.take_work();
+        is_subset
+    }
+}
+
+impl Readiness {
+    /// What to ask a peer now, if anything. That `is_behind_check` if the same link has a check's question open.
+    pub fn ask_for_parities(
+        &mut self,
+        context: &Context,
+        holdings: &mut Holdings<impl Pool>,
+        link: LinkId,
+        is_behind_check: bool,
+    ) -> Option<ParityQuery> {
+        let it = self
+            .witnesses
+            .get_mut(&link)
+            .filter(|it| it.is_trusted && it.busy_slices.asked.is_none() && it.busy_slices.is_news)?;
+        let in_flight = |slice| holdings.arrivals.in_flight(slice);
+        it.busy_slices.is_news = false;
+        let slice = it
+            .differences
+            .without_parities()
+            .max_by_key(|&it| in_flight(it))
+            .filter(|&it| in_flight(it) >= IN_FLIGHT_FROM)?;
+        let groups = (FLIGHTS * in_flight(slice) as usize).div_ceil(ARRIVALS_PER_GROUP).min(GROUPS_MAX);
+        if holdings.is_stuffed(slice) {
+            return None;
+        }
+        let salt = Salt([0, 1].map(|half| it.salt.hash(Key([context.now.since_start().as_micros() as u64, !half]))));
+        let query = ParityQuery { range: SliceRange::of_slice(slice), salt, groups };
+        (it.busy_slices.asked, it.busy_slices.is_news) = (Some((query, is_behind_check)), true);
+        Some(query)
+    }
+
+    /// Takes the parities of a description, of which a refusal has none. Returns whether that answers such a question.
+    pub fn take_parities(&mut self, link: LinkId, parities: &[u128]) -> bool {
+        let Some(it) = self.witnesses.get_mut(&link) else { return false };
+        let BusySlices { asked, kept, .. } = &mut it.busy_slices;
+        let Some((query, _)) = asked.take_if(|(_, is_behind_check)| !std::mem::take(is_behind_check)) else {
+            return false;
+        };
+        // A link keeps the order of its messages, so they stand for all that it has shown there so far.
+        it.differences.note_parities(query.range.start);
+        kept.retain(|it| it.query.range != query.range);
+        kept.drain(..kept.len().saturating_sub(KEPT_MAX - 1));
+        if parities.len() == query.groups {
+            kept.push(BusySlice { query, parities: parities.to_vec(), readings: 0, due_at: Instant::default() });
+        }
+        true
+    }
+}
