@@ -8,7 +8,8 @@
 //! The node is *behind* while a trusted peer that is ahead delivers, most are ahead, one has left in the middle of a backlog, or a straggler
 //! has yet to be covered after a pause.
 //! That tells a load balancer to go elsewhere. A liar can make up a backlog and let it trickle, and must not keep the node out
-//! of service by that. So unless most peers deliver, or nearly 100 a second come, it draws on an allowance of 30 s.
+//! of service by that. So it draws on an allowance of 30 s, unless most peers deliver, nearly 100 a second come, or the holder has
+//! left and no outbound peer is sure.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -113,7 +114,11 @@ impl Readiness {
         let is_waiting = 2 * overdue > all
             || self.trusted().any(|it| is_source(&it) || is_straggler(it))
             || self.debts.certain().any(|it| it.is_borne_out);
+        // As in a catch-up, only a peer that is sure can stand in for a holder that had begun to deliver.
+        let is_bereft = self.debts.certain().any(|it| it.is_borne_out && it.debtor.dialled.is_some())
+            && !self.witnesses.values().any(|it| self.vouches(it) && it.word.heeded.own_caveat().is_none());
         let is_certain = is_far_behind
+            || is_bereft
             || 2 * ahead > all && self.behind.progressed_at.is_some_and(|at| now - at < TIMEOUT)
             || self
                 .trusted()

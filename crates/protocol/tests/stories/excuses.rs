@@ -155,6 +155,29 @@ fn yet_it_should_not_be_ready_without_that_backlog() {
     assert!(!network.is_ready(3) || network.holds_all(3, &hers), "it is ready");
 }
 
+/// W187. Bob and Carol dial each other, and are both fetching Alice's backlog when she dies.
+#[test]
+fn nodes_stay_unready_without_a_dead_holders_backlog_while_no_peer_is_sure() {
+    let mut network = Network::new(&[&[], &[CAROL], &[BOB]], |node, config| {
+        config.max_upload = [4000, 0, 0][node].try_into().ok();
+    });
+    let hers = network.load(&[ALICE], 100, seconds(20));
+    network.load(&[BOB], 1000, seconds(5));
+    network.run_for(seconds(30));
+    [BOB, CAROL].into_iter().for_each(|node| network.introduce(node, ALICE));
+    network.run_for(seconds(10));
+    network.restart_with(ALICE, |config| config.max_upload = None);
+    network.cut_off([ALICE]);
+    for second in 0..60 {
+        network.run_for(seconds(1));
+        assert!(!network.holds_all(BOB, &hers), "it has come");
+        assert!(!network.is_ready(BOB) && !network.is_ready(CAROL), "one is ready after {second} s");
+    }
+    network.heal();
+    network.run_for(seconds(30));
+    assert!([BOB, CAROL].into_iter().all(|node| network.is_ready(node) && network.holds_all(node, &hers)));
+}
+
 /// W187 too. Carol's only peer is waiting for Alice's payments.
 #[test]
 #[should_panic(expected = "it is ready")]
