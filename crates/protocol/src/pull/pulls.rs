@@ -214,11 +214,8 @@ impl Pulls {
         };
         let takes_newest = terms.pace != Pace::Behind && holdings.orphans.takes_newest(link);
         let passes_limit = takes_newest && !holdings.orphans.has_overflowed(link);
-        // The stream will bring those in order, and leave no holes.
-        let is_barren = holdings.orphans.is_congested && !holdings.orphans.takes_newest(link);
         let is_streamed = |slice| self.stream.covers(now, link, SliceRange::of_slice(slice));
         let is_wanted = |slice, claim: &Claim| match claim.is_urgent() {
-            true if is_barren => false,
             true => slice <= last || passes_limit,
             false => slice <= last && !is_streamed(slice),
         };

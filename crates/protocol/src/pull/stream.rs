@@ -300,17 +300,14 @@ impl Stream {
         let holders = self.suppliers.values().filter(|it| 2 * it.slices_left() > supplier.slices_left()).count();
         let outstanding = self.early.size() + self.suppliers.values().map(Supplier::owed).sum::<usize>();
         let (start, last) = (edge(context, holdings, peer), last_to_pull(context, holdings, (link, peer)));
-        // Children that fill the room wait for the gaps behind them, which one chunk at a time would take seconds to close.
-        let is_full = (OUTSTANDING_MAX..2 * OUTSTANDING_MAX).contains(&outstanding);
-        let gaps_end = self.early.newest().filter(|_| is_full);
         let bounds = Bounds {
-            range: SliceRange { start, end: gaps_end.map_or(last, |it| it.min(last)).next() },
+            range: SliceRange { start, end: last.next() },
             first_from: self.recent.as_ref().map_or(Slice(0), |recent| recent.start),
             fetched: &self.fetched,
             busy: &self.busy,
             early: &self.early,
             is_owed_in: around.is_owed_in,
-            may_skip: outstanding < OUTSTANDING_MAX || gaps_end.is_some(),
+            may_skip: outstanding < OUTSTANDING_MAX,
             has_place,
             insists: holders > SUPPLIERS_MAX || around.has_one_peer && supplier.was_insisted_with(),
             queue: window::queue((around.carries_flood)(link), (around.is_served)(link)),

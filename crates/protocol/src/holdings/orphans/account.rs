@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::{ORPHANS_PER_ADMITTED, PATIENCE, RETRY_PAUSE, SAMPLE_PAUSE, SAMPLE_SIZE, SHARE_MIN, UNBROKEN_MAX};
+use super::{PATIENCE, RETRY_PAUSE, SAMPLE_PAUSE, SAMPLE_SIZE, SHARE_MIN, UNBROKEN_MAX};
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
@@ -51,32 +51,17 @@ impl Account {
         (self.unbroken_left, self.retry_pause, self.retry_at) = (UNBROKEN_MAX, Some(RETRY_PAUSE), None);
     }
 
-    /// On a congested node, so many bytes of what is new earn only their own multiple, and no retry.
-    pub fn new_earned(&mut self, bytes: usize) {
-        self.unbroken_left = (self.unbroken_left + ORPHANS_PER_ADMITTED * bytes).min(UNBROKEN_MAX);
-        (self.retry_pause, self.retry_at) = (None, None);
-    }
-
-    /// Gives it another run, if one is due. Returns whether it did.
-    pub fn retry(&mut self, now: Instant, is_congested: bool) -> bool {
-        self.retry_pause.take_if(|_| is_congested);
-        let pause = self.retry_pause.unwrap_or(SAMPLE_PAUSE);
-        let is_due = self.unbroken_left == 0 && now >= *self.retry_at.get_or_insert(now + pause);
-        if is_due {
-            self.unbroken_left = if self.retry_pause.is_some() { UNBROKEN_MAX } else { SAMPLE_SIZE };
-            (self.retry_pause, self.retry_at) = (self.retry_pause.map(|pause| 2 * pause), None);
-        }
-        is_due
-    }
-
-    /// Returns whether a catch-up that has got so far may yet bring its orphans' parents.
-    pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) -> bool {
+    pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
         let is_coming = catching_up_at.is_some_and(|slice| slice <= self.newest_awaited);
         let is_stalled = self.is_over(is_crowded) && !is_coming;
         self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
         self.is_given_up = self.stalled_since.is_some_and(|since| now - since >= PATIENCE);
+        let pause = self.retry_pause.unwrap_or(SAMPLE_PAUSE);
+        if is_coming && self.unbroken_left == 0 && now >= *self.retry_at.get_or_insert(now + pause) {
+            self.unbroken_left = if self.retry_pause.is_some() { UNBROKEN_MAX } else { SAMPLE_SIZE };
+            (self.retry_pause, self.retry_at) = (self.retry_pause.map(|pause| 2 * pause), None);
+        }
         self.forgotten.take_if(|&mut (_, left)| self.stubs <= left / 2);
-        is_coming
     }
 }
 

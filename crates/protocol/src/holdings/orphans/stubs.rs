@@ -24,10 +24,6 @@ pub(super) struct Stub {
 }
 
 impl Stubs {
-    pub fn contains(&self, id: &TransactionId) -> bool {
-        self.children.contains_key(id)
-    }
-
     pub fn len(&self) -> usize {
         self.children.len()
     }

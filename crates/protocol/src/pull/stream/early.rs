@@ -37,10 +37,6 @@ impl Early {
         self.size
     }
 
-    pub fn newest(&self) -> Option<Slice> {
-        self.slices.keys().next_back().copied()
-    }
-
     pub fn add(&mut self, now: Instant, link: LinkId, bodies: &[Transaction]) {
         self.size += size(bodies);
         for body in bodies {
