@@ -107,3 +107,22 @@ Release builds of `4c23b8f2` and `c1710f9c` ran in turn, on a quiet AMD EPYC wit
 | On 12 cores: new payments, s | | 12.6, 38.5 | **10** |
 
 Aims in bold are missed. The harness called the old build's third run overloaded, and its chains on seeds 1 and 3 gave no report within 185 s.
+
+## A second try at chains
+
+One run each, of `wallets-partition.toml` on 32 real nodes with 14 links and six cores, beside other work. The harness called all four overloaded. `44163626` has the last row, and the next commit removed it.
+
+| Step | Heal | Bytes for each gained | `busy` |
+|---|---|---|---|
+| A build from the middle of [the first try](#chains) | 41.4 s | 1.53 | 0.01% |
+| Gaps behind waiting children are fetched several at a time, the flood does not ask again for a stub, and upstream peers have a full share of the orphans' room | 45.3 s | 1.52 | 4.5% |
+| Also, a congested node takes new orphans only in proportion to what it can admit, and samples one peer a second | 38.7 s | 1.47 | 3.3% |
+| Also, it pulls no claim to what is new from a peer that has brought only orphans | 37.3 s | 1.55 | 2.2% |
+
+Those differences are within the machine's noise, and the unchanged code was not run beside them. The traces showed three things:
+
+- **The side that lacks more has 520,000 to 620,000 to fetch,** against 180,000 for the other. At 20,000 a second that alone takes the 30 s. The smaller backlog mostly came in 12 to 20 s.
+- **Once waiting children fill their room, only one chunk is on its way.** That stalled the two slowest nodes of the first run for 2 to 6 s at a time.
+- **Claims fetch 2,000 to 8,000 new orphans a second,** since a supplier of the backlog has earned room for them. They leave holes in every slice after the cut, which took the slowest nodes over 20 s to fill.
+
+That refetching was the main cost was a wrong guess. Duplicates fell by half, and the heal was no sooner.

@@ -7,3 +7,13 @@
 - **Fix:** It goes by whether any of its peers' answers wait, as a node with outbound peers goes by those. The case now heals in 16 s, with 1.13 copies.
 - **Test:** `protocol: a_lone_listener_with_a_thin_uplink_sends_little_twice_to_diallers_that_have_each_other`, and the case `lone_listener_sends_every_dialler_a_copy`.
 - **Cost:** None. In the story the last two of 1,000 take just over 20 s, where the line needs 13.5.
+
+## It came back
+
+At `47dae6e4` the case had not healed in 40 s, in three runs of three, and 3.02 copies had been sent. `c1710f9c` takes 21 s and 1.55 copies. The story still passed, and CI did not run the case.
+
+- **Cause.** Only outbound peers could show that a node is *drained*, which puts first copies before those that peers insist on. So a lone listener served all who insisted.
+  That probably began to matter with [the stream](../../decisions/stream.md), which insists after 3 s. It was not bisected.
+- **Fix.** Both signs now go by the same peers: the outbound ones, or all if there is none. The case and its control took 15 and 16 s, with 1.09 and 1.15 copies.
+- **Cost.** Diallers that are half of a lone listener's peers can take its first copies and keep them. The others then get only their share of its uplink.
+- **Wrong guesses.** `e0dbb2cb` and the uplink's one queue. Builds without either failed alike.
