@@ -101,3 +101,9 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
 known_to_fail! {
     a_peer_that_has_gone_leaves_stamps_unproven_in_vain: 8100351 breaks UnsureAfterLoss,
 }
+
+/// W155.
+#[test]
+fn an_unfed_node_heeds_the_doubt_of_an_inbound_peer_that_is_behind() {
+    super::passes(9_500_820);
+}
