@@ -110,7 +110,7 @@ Aims in bold are missed. The harness called the old build's third run overloaded
 
 ## A second try at chains
 
-One run each, of `wallets-partition.toml` on 32 real nodes with 14 links and six cores, beside other work. The harness called all four overloaded. `44163626` has the last row, and the next commit removed it.
+One run each, of `wallets-partition.toml` on 32 real nodes with 14 links and six cores, beside other work. The harness called all four overloaded. `cd614c0c` has the last row, and the next commit removed it.
 
 | Step | Heal | Bytes for each gained | `busy` |
 |---|---|---|---|
