@@ -57,9 +57,9 @@ fn cost_of_questions(network: &mut Network, time: Duration) -> Cost {
     }
 }
 
-/// T185. Each used to pass every question in the network on to all its peers.
+/// T185.
 #[test]
-fn listeners_that_restart_forward_no_more_with_32_links_than_with_8() {
+fn listeners_that_restart_with_32_links_forward_each_question_to_few_peers() {
     let [few, many] = [8, 32].map(|outbound| {
         let mut network = network(outbound);
         for node in 0..4 {
