@@ -108,6 +108,29 @@ A whole node takes no snapshots, so that is where it is likeliest now. It also c
 
 Where busy wallets inherit one stamp, healthy nodes refused 10 to 41% of digests in [four runs](../../decisions/catching-up-sooner.md#measured-at-5326d0bc). In the one that was traced, most of that was this bug.
 
+The stuck nodes' debts were then read in three runs of 30 real nodes:
+
+| The debt | Why nothing proved it | Now |
+|---|---|---|
+| One slice of 1,300 to 5,600 payments, which busy wallets were filling | Too many were in flight for a guess | The peer is asked for its parities (`readiness/busy_slices.rs`). In a story, ten deaths leave no debt, where they left 15 |
+| All that a retiring listener had shown to a node in a catch-up | By reading, a stopping peer doubts, so it was asked for no snapshot. Nor did its sketch allow for a pool that had stood still | It gives a final snapshot, which also serves for its other debts. The gain of that alone was not measured |
+| What the node had saved at its own stop, if the peer then left for good | Snapshots and parities are kept only in memory | **Open.** Saving them was not tried |
+
+Those parities had [failed before](../../decisions/one-cover.md#what-lost), when they were read only after the peer's death. Now they are read while it is linked too.
+Asking again at once about the slice (`7d08115a`) left 12 debts of 15, since the last fingerprint is the one that is owed.
+
+**Real nodes show no gain, and ordinary life still fails** its limit of 5%. Each row is one run. All but the first used the dev profile, and the last two shared seven cores with each other and with tests.
+
+| Build | Seed | Refused: fresh 404s | Old 404s | Digests | Nodes refusing at the end |
+|---|---|---|---|---|---|
+| Before | 41 | 5.3% | 7.5% | 14.2% | 3 |
+| Final snapshots | 41 | 1.9% | 2.3% | 10.4% | 1 |
+| And parities | 41 | 9.2% | 9.6% | 18.6% | 2 |
+| | 42 | 4.1% | 4.5% | 27.7% | 6 |
+
+In the last run, busy slices were still owed, alone or within a wider range, for which no parities are asked. A node that is short of time asks for none at all.
+Debts are not the only cause. A heal leaves nearly every node unsure for about 15 s. In the third run, a listener was cut off in its catch-up, and the caveats of its peers reached all 30 nodes.
+
 ## Since only proof of identity settles a debt
 
 A debtor without a `key-file` that is back after a reboot, or on a new volume, [counts as gone for good](../../decisions/who-settles-a-debt.md). `and_should_settle_its_debt` is expected to fail in `places.rs` and in `balanced_debts.rs`, and so is the case `new_volume_is_never_known_again`.

@@ -8,6 +8,13 @@
 - **Test:** `protocol: a_node_is_not_ready_while_one_outbound_peer_of_three_delivers_a_backlog` and the one after it, and the case `ready_while_one_peer_of_three_delivers_a_backlog`.
 - **Cost:** A lying outbound peer can take a node out of service for 30 s, and then for a twentieth of the time. With 100 valid old transactions a second, it can for as long as it has those.
 
+## After the holder's death
+
+Twelve real nodes healed over thin lines, and one side was killed 8 s later, for 36 s. In three runs, one, two and one of the other six became ready without the backlog, about 30 s after the deaths. Each said `partial`.
+
+That was the allowance of [W262](../closed/W262-ready-once-a-holder-has-died.md)'s fix, which a node in a catch-up does not have. Now neither is ready until an outbound peer is sure, if the holder was an outbound peer.
+The test is `nodes_stay_unready_without_a_dead_holders_backlog_while_no_peer_is_sure`. The cost: a listener that all nodes dial, and that leaves for good in the middle of a backlog, can keep them all unready until that expires. So can a liar.
+
 ## Left
 
 In each, two histories look the same to the node, and in one of them it lacks nothing or is being lied to. A client that needs more finds it as `partial` in `/v1/status`, and in each page.
