@@ -180,15 +180,7 @@ A price for each transaction that is caught up, `network.repair_cost`, does not 
 | `sim-churn.toml --nodes 2000 --rate 500 --set network.transaction_cost=14` | 1.90 s | Means nothing at that rate | 9 minutes, 3 GB |
 | `fleet-surge.toml --nodes 36 --set load.gateway_spacing=5 --set network.cores=2` | 2.49 s from the first submission | 18.2 B | 7 minutes, 7 GB |
 
-**These have not been run.** In proportion to the above, the first two need 85 to 95 GB, and 1.5 and 4.5 core-hours. The cut lasts five times as long as the churn, and the surge needs about 60 GB.
-
-```sh
-sim() { tidewire-lab sim "$@" --seed 1 --set network.idle_cores=0.006; }
-sim scenarios/sim-kestrel.toml
-sim scenarios/sim-churn.toml --nodes 60000 --rate 500 --set network.transaction_cost=14
-sim scenarios/fleet-heal.toml --nodes 60000 --rate 125 --set network.transaction_cost=56 --set network.listener_mbit=18 --set network.dial_only_mbit=3.6
-sim scenarios/fleet-surge.toml --set network.cores=2
-```
+[Larger simulations](predictions.md), of up to 60,000 nodes, came later.
 
 ## What the harness needed
 
