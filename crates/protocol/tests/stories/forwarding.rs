@@ -57,18 +57,28 @@ fn cost_of_questions(network: &mut Network, time: Duration) -> Cost {
     }
 }
 
+fn cost_beside_four_restarts(outbound: usize) -> Cost {
+    let mut network = network(outbound);
+    for node in 0..4 {
+        network.restart(node);
+        network.starve(node, milliseconds(400));
+    }
+    network.run_for(seconds(1));
+    cost_of_questions(&mut network, seconds(3))
+}
+
+/// A known issue: `journal/bugs/open/T185-untraced-under-load.md`.
+#[test]
+#[should_panic(expected = "are forwarded")]
+fn listeners_that_restart_are_forwarded_no_more_questions_with_32_links_than_with_8() {
+    let [few, many] = [8, 32].map(|outbound| cost_beside_four_restarts(outbound).all - outbound);
+    assert!(10 * many <= 13 * few, "{many} are forwarded, against {few}");
+}
+
 /// T185.
 #[test]
 fn listeners_that_restart_with_32_links_forward_each_question_to_few_peers() {
-    let [few, many] = [8, 32].map(|outbound| {
-        let mut network = network(outbound);
-        for node in 0..4 {
-            network.restart(node);
-            network.starve(node, milliseconds(400));
-        }
-        network.run_for(seconds(1));
-        cost_of_questions(&mut network, seconds(3))
-    });
+    let [few, many] = [8, 32].map(cost_beside_four_restarts);
     println!("{few:?} with 8 links, and {many:?} with 32");
     assert!(many.most <= 8 && many.all <= 512 && many.refused <= few.refused);
 }
