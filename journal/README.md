@@ -71,6 +71,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
 | [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place settles a debt |
 | [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
+| [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

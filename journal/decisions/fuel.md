@@ -36,6 +36,7 @@ Questions sent for each of a client's, among the 80 nodes of `stories/forwarding
 
 On 40 real nodes, of which 34 listen, with 32 links. Each is one run of a development build that counted received messages by kind.
 In the restart, six nodes that share one core are down for 4 s at 300 tx/s, and each node is asked for an absent ID and a digest once a second. That is the reads of 800 nodes of the fleet.
+The heal follows a cut into halves of 30 s, at 1,000 tx/s and a quarter of those reads. The harness called both heals overloaded.
 
 | | Before | After |
 |---|---|---|
@@ -43,13 +44,19 @@ In the restart, six nodes that share one core are down for 4 s at 300 tx/s, and 
 | Restart: the same at the other 34. Usually 15,000 | 29,592 | 20,019 |
 | Restart: sketches | 4,349 | 419 |
 | Restart: time to catch up | 2.40 s | 1.98 s |
+| Heal: questions about IDs a second, in the worst 4 s. Usually 370 | 12,802 | 1,200 |
+| Heal: all messages a second, likewise. Usually 12,000 | 50,435 | 28,421 |
+| Heal: the same in the next 4 s | 35,568 | 18,401 |
+| Heal: 404s refused | 66 | 64 |
+| Heal: time | 5.16 s | 5.15 s |
 
-That core was not starved, so the rehearsal's 24 s were not reproduced.
+That core was not starved, so the rehearsal's 24 s were not reproduced. The extra messages outlasted the heal by about 5 s, and not until the load's end.
 
 ## Wrong guesses, and what is left
 
 - **The covers were suspected.** At the restarted nodes, probes and splits were 216 of those 16,838 messages, and questions and their replies over 14,000.
 - **A listener that catches up still gets the questions of all its peers' peers:** 2,798 a second at the six, where 224 are usual.
+- **Caveats are over a third of a heal's extra messages:** 6,635 a second. Nothing limits how often a node tells a changed one. Telling a wider one at once and a narrower one only once a second has not been tried.
 - **Each read still goes to every peer of its node,** since what any of them holds must not be denied.
 - **A common start on too few cores never ends.** With 100 nodes of 32 links and the harness on six cores, at 1,000 and 1,500 tx/s, no node became ready in 38 and 72 s. That was before this change, and no question was sent.
-  At the worst, half of all messages were changes of a caveat, 26,000 a second. Nothing limits how often a node tells those.
+  At the worst, half of all messages were changes of a caveat, 26,000 a second.

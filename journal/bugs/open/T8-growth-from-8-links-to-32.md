@@ -1,6 +1,6 @@
 # T8: overhead grows by over 30% from 8 links to 32
 
-- **State.** Open without the flood: 15.0 B at 8 links and 32.4 B at 32, at nodes that only dial. With wrong clocks, [one walk](../../decisions/one-walk.md) gives 6.09 and 6.66 B. That is 9%, but because 8 links have become dearer, and not 32 cheaper. The glances and sweeps below are gone.
+- **State.** Open without the flood, with many reads, and with faults on short processors. [The latest figures](#the-latest-figures) are last. Since [one walk](../../decisions/one-walk.md), the glances and sweeps below are gone.
 - **How it showed.** With every client's clock wrong, overhead at nodes that only dial grew by 47% in the test's run, and [the sweeps](../closed/N9-old-stamps-hide-a-backlog.md) made that 85%. In `peak.toml` it is under 1%.
 - **Cause.** Late stamps are always in flight in the newest zone, so every look at it was answered slice by slice, and 32 links make three times as many looks as 8. A node with 32 links also makes a third more sweeps.
   And late stamps end the agreement of all peers at once, so all those sweeps come within 3 s of each 12, and the test's 10 s have a whole round.
@@ -33,3 +33,18 @@ In the simulator it grows only as processors get short. These are single runs of
 
 What grows in the second row is the repair: fingerprints from 0.3 to 1.1 B, duplicates from nothing to 0.5, and sketches from nothing to 0.3. Announcements do not.
 Probably all peers of a node that comes back walk its gap at once. [Holding the repair back sooner](../../decisions/late-flood.md#what-lost) cured neither row.
+
+## The latest figures
+
+Each is one run of seed 1. The simulations are of `47dae6e4`, and have no reads. The real nodes ran `33eb2415`.
+
+| B at listeners; at nodes that only dial | 8 links | 32 links | Growth, % |
+|---|---|---|---|
+| `fleet-twenty-thousand.toml` on 160 nodes at 2,000 tx/s, with no faults | 14.42; 2.14 | 14.16; 2.08 | -2; -3 |
+| The same with 11 kills | 14.71; 2.43 | 14.77; 2.68 | 0; 10 |
+| `odd-clocks-clients.toml`, as in the test | 32.41; 6.15 | 33.63; 7.06 | 4; 15 |
+| `no-upstream.toml`, as in the test | 44.78; 18.98 | 80.28; 51.46 | **79; 171** |
+| [40 real nodes](../../decisions/fuel.md#results) at 300 tx/s, with six kills, and two reads a second at each | 44.29; 15.95 | 74.78; 34.63 | **69; 117** |
+
+Without the flood it has become worse: nodes that only dial had paid 15.0 and 32.4 B. That has not been traced.
+Each 404 and digest asks every peer, so reads cost in proportion to the links. In the last row, questions grew from 3.9 to 9.5 B and fingerprints from 4.6 to 15.5. The fleet has 130 times fewer reads for each transaction.
