@@ -61,3 +61,22 @@ The drafts were not committed.
 | Two round trips of patience do for any path | On paths of 750 ms, 0.5% were refused | At least six, and four more of queue. Measuring at the last receipt did not help |
 
 Not cut: `flood/first_hop` still has 1,090 lines, and the guards against cuts, hiccups and cold links remain, in `uplink/hearing.rs`.
+
+## The thin listener
+
+The ration starved light loads beside a backlog, which was [T184](../bugs/closed/T184-holders-turn-clients-away.md). The other regression, [a thin listener's first seconds](../bugs/open/T2-accepted-before-noticing.md#with-one-queue), is not cured.
+
+In three traces, clients got their window 1.4 to 1.6 s into the stall, with 600 to 640 kB queued. The line needs 5 s for that, but it took 8 to 9, with gaps of up to 2.5 s between receipts. What fills those gaps was not found.
+
+These are real nodes in the dev profile, on six shared cores. The second and third rows ran side by side.
+
+| Design | Seeds | p99 | At 10 s or over |
+|---|---|---|---|
+| One queue, with a draft of T184's cure (`bd7a6e2e`) | 1 to 8 | 7.8 to **10.6 s** | 1 of 8 |
+| The same | 11 to 18 | 8.8 to **10.0 s**, mean 9.5 | 1 of 8 |
+| The earlier design restored (`885dee7f`) | 11 to 18 | 7.9 to 9.2 s, mean 8.6 | None |
+| One queue, refusing all pulls but the first hop's and followers' until the queue has drained (`8472a8f8`) | 1 to 8, and 1 to 6 again | 8.1 to **13.2 s** | 9 of 14 |
+
+The last row was a wrong guess: that other peers' pulls fill the gaps with second copies.
+
+The earlier design is better in this trial. It was not restored, since it is late in 31 of the search's 400 worlds against 14, and its tests had not been run on the later pulls and readiness.

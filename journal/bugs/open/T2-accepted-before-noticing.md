@@ -29,7 +29,7 @@ A node with `--max-upload` knows its line, and is late only in corners.
 
 [One queue](../../decisions/one-queue.md) did not help: 50 of 400 worlds are late at first, where 47 were. Until the first receipt, a thin line still looks like a cold link.
 
-**On real nodes it is worse for a listener.** One with six peers, linked both ways, is offered 3.2 Mbit/s while its line falls to 1. These are the seconds at p99 for what it accepts, where 10 are promised. The cause was not traced.
+**On real nodes it is worse for a listener.** One with six peers, linked both ways, is offered 3.2 Mbit/s while its line falls to 1. These are the seconds at p99 for what it accepts, where 10 are promised.
 
 | Build | Six runs | Over 10 s |
 |---|---|---|
@@ -37,3 +37,6 @@ A node with `--max-upload` knows its line, and is late only in corners.
 | `8751b974`, with one queue | 9.5, 9.1, **10.9**, 8.8, 8.7, 9.5 | One |
 | `4e2b3a4e`, with its two later changes | **10.6**, **13.8**, **10.4**, **11.2**, 8.1, 9.3 | **Four** |
 | `b69eb904`, in the dev profile on overloaded cores | **12.4**, 8.5, **10.0**, 9.6, 9.8, **14.4** | **Three** |
+| `47dae6e4`, in the dev profile | 8.3, 9.0, 8.9, 8.3, 8.8, 8.1 | None |
+
+[Side by side](../../decisions/one-queue.md#the-thin-listener), the earlier design is 0.9 s quicker. The release keeps one queue, so this trial can miss its 10 s.
