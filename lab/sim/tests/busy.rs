@@ -67,6 +67,13 @@ fn a_burst_on_cold_links_does_not_pass_for_an_overload() {
     }
 }
 
+/// A known issue: `journal/bugs/open/T4-overload-cycle.md`.
+#[test]
+#[should_panic(expected = "BROKEN  delivery")]
+fn a_surge_from_many_small_origins_should_be_delivered_in_time() {
+    passes(include_str!("../../../scenarios/overload-small-origins.toml"), &[1]);
+}
+
 /// An overload is slow to simulate. So unless `ALL_SEEDS` is set, only those are run that have failed before.
 fn seeds<const N: usize>(all: RangeInclusive<u64>, hard: [u64; N]) -> Vec<u64> {
     if std::env::var_os("ALL_SEEDS").is_some() { all.collect() } else { hard.into() }
