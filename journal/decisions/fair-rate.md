@@ -94,3 +94,17 @@ Each variant of the first five rows ran on seeds 1 to 5 and 15, and the others o
 - `overload-small-origins.toml` took 61 to 66 s under the old rules, and still breaks its limit. Three seconds pass before all 150 origins have shut, and by then they have accepted 13 s of the capacity. Heeding reports under a lighter flood gave 21.5 s, and resumed late.
 - **The uplink's ack clock was not rewritten,** and admission has more code than before. With its guards against cuts, cold links and slow peers, the trial's form would have saved about 100 lines, by reading. The uplink now closes no links while the node has a limit.
 - Two stories are marginal in their timing. `and_does_so_whenever_its_line_turns_thin` fails on 2 of 48 timings even without samples, neither among its own 15. The duplicates in `a_node_that_cannot_read_the_whole_load…` vary from 0 to 94 kB without them, where 120 are allowed.
+
+## Measured again
+
+This is `1cf242ba`, with the command under [Results](#results), on seeds 21 to 23. The last column is one run of `92e40d89` with only `--nodes 30 --outbound 8 --seed 1`. The old rules were not run beside these.
+
+| `NAME` | p99 | Used | Resumed after | 30 nodes |
+|---|---|---|---|---|
+| `mild-surge` | 5.9 to 6.3 s | 87 to 91% | 2 to 6 s | 7.1 s, **75%**, 6 s |
+| `mild-start` | 5.5 to 6.3 s | **76**, **76** and 82% | 6 to 10 s | 8.1 s, **75%**, 6 s |
+| `fivefold-surge` | 11.0 to 11.6 s | 80 to 82% | 5 to 10 s | 13.3 s, 73%, 5 s |
+| `fivefold-start` | 13.1, 13.9 and **16.1 s** | 72 to 77% | 7 to 9 s | **15.2 s**, 70%, **12 s** |
+| `one-gateway` | 10.6 to 11.4 s | 99 to 101% | 2 to 3 s | **15.6 s**, 96%, 3 s |
+
+The aims are 10 s and 80% at 1.5 times the capacity, 15 s in the others, and resuming in 10 s. Beside the flooding gateway, 0.1 to 0.4% of answers were `busy` without cause.

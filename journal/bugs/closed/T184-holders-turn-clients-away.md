@@ -16,3 +16,7 @@
 - **Cost.** Seed 2 heals 3 s later.
 - **Failed attempt.** `bd7a6e2e` counted the pulls as part of the line. That cured the same seeds, but two stories of loads beyond the line failed, in one of which a peer fell 55 s behind. That is seed 284, which is marginal, and no other seeds were compared.
 - **Test.** `and_their_clients_do_not_have_to_give_up_meanwhile`.
+
+## At `1cf242ba`
+
+Seeds 11 to 13, which took no part in the choice, accept everything and heal in 18.6 to 23.9 s. Seed 2 leaves 0.14% unaccepted, where 1% is allowed, and heals in 22.5 s.

@@ -1,6 +1,6 @@
 # T12: `overload-cpu.toml` missed limits that it used to keep
 
-- **State.** Nearly fixed. With 32 links, `busy` outlasts the surge by 11 s on one seed of four, where 10 are allowed. Delivery and throughput [keep their limits](#with-the-fair-rate).
+- **State.** Nearly fixed. With 32 links, `busy` outlasts the surge by 14 s on one seed of four, where 10 are allowed. Delivery and throughput [keep their limits](#with-the-fair-rate).
 - **What you may still see.** It takes a usual load of half what the processors carry. If the load stays and it is the network that recovers, reopening can take 45 s, which no test shows. One test that runs only with `ALL_SEEDS=1` fails for that.
 - **How it showed.** At 30 nodes and 8 links, seeds 1 to 4 passed at `4d7d72a`, with p99 at 13.0 to 14.1 s. Then it was 13.6 to 19.6 s, and two broke a limit.
   After T4's fixes, seed 15 resumed late, and seed 13 had too little throughput at some commits. With 32 links it did not resume at all.
@@ -38,3 +38,7 @@ So the test with 32 links fails if all seeds are asked for. It has been left as 
 [The fair rate](../../decisions/fair-rate.md) has replaced the throttle, and gives the usual rate back as soon as the network is in time. At 30 nodes and 8 links, seeds 1, 2 and 15 resumed in 2 to 4 s.
 With 32 links it took 24 and 25 s at p99, since comparing took the processors. Since [nodes compare less while the flood is slow](../../decisions/overloaded-processors.md#32-links), seeds 1 to 4 take 9.1 to 11.3 s, with a throughput of 1.5 to 1.6.
 They resume after 3, 7, **11** and 5 s. Their test now demands all four, so it fails on seed 3 if all seeds are asked for.
+
+## At `1cf242ba`
+
+Seed 3 takes 10.8 s at p99, with a throughput of 1.54. It resumes after **14 s**, with 1.3% of needless `busy`. The other seeds were not run again.

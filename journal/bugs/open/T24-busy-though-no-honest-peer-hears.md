@@ -16,3 +16,7 @@
 ## With one queue
 
 [One queue](../../decisions/one-queue.md) keeps the same clock for silence, and the test is still expected to fail.
+
+## At `1cf242ba`
+
+`and_sooner` still fails as expected.

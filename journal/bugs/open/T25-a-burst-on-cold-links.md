@@ -30,3 +30,7 @@ It passes again since that message takes the place of another. So its timing has
 [The fair rate](../../decisions/fair-rate.md) has replaced the votes and the cautious reopening. A peer whose windows are opening tells the rate that it expects, and lateness of under 2 s leaves no limit behind.
 A tenfold load from rest then brought no `busy` on four seeds. Of the test's seeds, 18223 now passes, and 19429 and 3350 have 0.75 and 3.3% of `busy`, where 0.1% is allowed.
 So it is still expected to fail. Those two have not been traced again.
+
+## At `1cf242ba`
+
+Seed 18223 passes. Seeds 19429 and 3350 have 3.7 and 3.3% of `busy` without cause.

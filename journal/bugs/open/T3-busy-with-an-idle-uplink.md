@@ -1,6 +1,6 @@
 # T3: a healthy node turned clients away while its uplink idled
 
-- **State.** Partly fixed. A fault that holds up all of a busy node's first hops for over a second, on long paths, can still pass for a line that has turned thin. Of twelve hard seeds of the search, five still have 2 to 13% of `busy`.
+- **State.** Partly fixed. A fault that holds up all of a busy node's first hops for over a second, on long paths, can still pass for a line that has turned thin. Three of the test's four hard seeds have 1 to 29% of `busy`.
 - **How it showed.** A step in the load of a far listener: 90% of answers were `busy`, and 22% of payments were never accepted. Now none is.
 - **Cause.** TCP's slow start passed for a thin uplink. Links were closed, and batches that would never get a receipt held the window shut for 20 s.
 - **Fix.** The node waits while receipts come ever faster, or what is held up would leave in 4 s, or peers take nothing. It starts afresh when a first hop's link is lost. The window comes six round trips before any link is closed, and doubles while receipts are prompt.
@@ -25,3 +25,7 @@ In the search of thin lines, one world in eighteen still refuses over 1% of half
 ## With one queue
 
 [One queue](../../decisions/one-queue.md) made the test's four seeds worse: 14, 0, 13 and 3% of `busy`, where they had 0, 0, 16 and 1%. In the search of thin lines, 16 of 400 worlds refuse needlessly, as before.
+
+## At `1cf242ba`
+
+The test's four seeds have 0.9, 0, **28.7** and 1.6% of `busy` without cause. The third has doubled, and has not been traced.

@@ -1,7 +1,7 @@
 # T4: admission reopened into the next collapse
 
 - **State.** Open for a surge from many small origins. Starved processors now [keep the 15 s with margin](../../decisions/overloaded-processors.md). The case `starved_nodes_deliver_late` is still allowed to fail, and has not been run since.
-- **What you may still see.** `overload-small-origins.toml` takes 26 to 27 s at p99. Thirty overloaded real nodes took 12 to 30 s under the old rules, and have not been measured since.
+- **What you may still see.** `overload-small-origins.toml` takes 26 to 28 s at p99. A fivefold overload from the start, or one flooding gateway, can take 16 s. Thirty overloaded real nodes took 12 to 30 s under the old rules, and have not been measured since.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.
 - **Cause.** Traces of each node's pace, backlog and throttle, real and simulated, showed five:
   1. The alarm came after 4 to 5 s. While listeners' processors are the limit, the excess waits at the first hop, where no lag shows it.
@@ -77,3 +77,8 @@ In the second it had 0.018 of a core. The late payments were accepted in the fir
 [The fair rate](../../decisions/fair-rate.md) has replaced the votes, the throttle and the rule of the plateau, with their tests. In four runs, eight starved nodes took 5.6 to 12.3 s at p99, and one among sound ones 4.2 to 8.7 s.
 Later runs took 21 and 23 s. With [a window on receipts](../../decisions/overloaded-processors.md#starved-real-nodes), a starved node no longer accepts thousands that it cannot send.
 A heal now costs a node its usual rate only if the delay of new payments keeps rising beyond about 3 s, or if the node waits for a processor and that window is full. That was not tried on real nodes.
+
+## At `1cf242ba`
+
+`overload-small-origins.toml` takes 27.6 s at p99 on seed 1, and `busy` ends 15 s after the surge. `a_surge_from_many_small_origins_should_be_delivered_in_time` is expected to fail.
+[The other overloads](../../decisions/fair-rate.md#measured-again) broke their 15 s in three runs of twenty.

@@ -14,3 +14,7 @@
 ## With one queue
 
 [One queue](../../decisions/one-queue.md) does not change who is sent a backlog. Side by side on crowded cores, the case took 44, 73 and 73 s with it, and 73 to 75 s without. 1.7 to 2.8 copies were sent.
+
+## At `1cf242ba`
+
+One run on crowded cores took 73 s, and sent 1.9 copies.
