@@ -74,7 +74,7 @@ class History:
             was_struck = any({node} == origins and 0 < at - accepted_at < DELIVERY_S for node, at in self.destructions)
             return was_struck and not any(id in ids for node, ids in heard.items() if node not in origins)
 
-        return {id: first_ok for id, first_ok in self.accepted.items() if not is_lost(id, *first_ok)}
+        return {id: first_ok for id, first_ok in list(self.accepted.items()) if not is_lost(id, *first_ok)}
 
     def judge_stream(self, node, held):
         """A follower that always resumed at its cursor must have heard each folder's whole log, in a proper order."""

@@ -168,6 +168,7 @@ class Network:
             absent = (entry for entry in old if entry[0] not in held)
             due = (id for id, at, origins in absent if (history.excused_until(origins, at) or 0) <= began)
             lacking = history.unexpired(due, margin_s=1)
+            lacking = lacking and history.owed().keys() & lacking  # An only copy may have gone with its folder.
             check("a ready node has caught up", not lacking, (node, f"lacks {len(lacking)} of {len(old)}"))
 
     def finish(self, busy_share_max=0.001):
