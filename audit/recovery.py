@@ -212,7 +212,7 @@ def fail_reads_at_a_heal(network, node, old):
 def fail_reads(network, node, old, seconds):
     """Gives how long it then takes the node to give a digest."""
     history, path = network.history, f"/v1/digest?to_ms={max(map(stamp, old)) + 1}"
-    whole = network.nodes[-1].json(path)
+    whole = network.nodes[-1].json(path + "&partial=true")  # Without that, it would wait for the node that is cut off.
     with network.fault("failing reads", node):
         node.unreadable_until, deadline, refusals = math.inf, now() + seconds, 0
         node.afflict(reads_fail=True)
