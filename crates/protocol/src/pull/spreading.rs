@@ -9,7 +9,6 @@
 //!    peers want the same slices, far more leaves that way than the flood brings, and their answers queue. That takes no knowledge
 //!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil. But once an overload
 //!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
-//!    A node without outbound peers goes by its diallers.
 //! 3. **Its answers are short** from then on, since all that it asks of its peers waits behind them.
 //!
 //! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink.
@@ -137,17 +136,18 @@ impl Spreading {
             true => (self.served_lately.per_second(now).max(self.served.per_second(now)), flooded),
             false => (self.served.per_second(now), DRAINED_FROM.max(DRAINED_FROM_TIMES * flooded)),
         };
-        let witnesses = || links.iter().filter(|(_, peer)| peer.is_outbound() || links.outbound_count() == 0);
         // A node that is pulling too has its queue in its downlink, and is one of many holders.
         if served > served_min.max(10.0 * pulled) {
-            let takers = || witnesses().filter(|(link, _)| self.takers.contains_key(link));
+            let takers = || links.outbound().filter(|(link, _)| self.takers.contains_key(link));
             let queueing = takers().filter(|&(link, peer)| is_queueing(link, peer)).count();
-            if 2 * takers().count() >= witnesses().count() && queueing >= 2 {
+            if 2 * takers().count() >= links.outbound_count() && queueing >= 2 {
                 (self.drained_until, self.sparing_until) = (now + DRAINED_FOR, now + SPREADING_TIME_DRAINED);
             }
         }
-        // Others are sent elsewhere only to spare the uplink, which is not short if every witness is heard promptly.
-        let has_room = || !witnesses().any(|(link, peer)| is_queueing(link, peer));
+        // Others are sent elsewhere only to spare the uplink, which is not short if every outbound peer is heard promptly,
+        // or every peer if there is none.
+        let mut witnesses = links.iter().filter(|(_, peer)| peer.is_outbound() || links.outbound_count() == 0);
+        let mut has_room = || !witnesses.any(|(link, peer)| is_queueing(link, peer));
         if is_congested && !has_room() || self.is_drained(now) {
             self.congested_until = now + SPREADING_TIME;
         }
