@@ -112,8 +112,8 @@ impl Readiness {
             is_heeded: if it.is_outbound {
                 !is_bypassed
             } else {
-                // One that is behind gives its whole reply only to the nearest asker, so no outbound peer passes that on.
-                let speaks_for_others = it.is_trusted || it.is_familiar() && word.is_behind();
+                // One that forwards gives its whole reply only to the nearest asker, so no outbound peer passes that on.
+                let speaks_for_others = it.is_trusted || it.is_familiar() && word.unfed > 0;
                 it.caveat_counts_to.is_some() || speaks_for_others && self.hearsay.unfed > 0
             },
             gives_cause: owes.is_some() || !it.is_stranger && may_lead_to_more,

@@ -108,9 +108,8 @@ fn an_unfed_node_heeds_the_doubt_of_an_inbound_peer_that_is_behind() {
     super::passes(9_500_820);
 }
 
-/// A known issue: `journal/bugs/open/W155-more-worlds-that-fail.md`.
+/// W155.
 #[test]
-#[should_panic(expected = "breaks a promise")]
-fn so_it_should_if_that_peer_is_only_unfed() {
+fn and_that_of_one_that_is_only_unfed() {
     super::passes(9_500_951);
 }
