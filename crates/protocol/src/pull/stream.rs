@@ -130,13 +130,13 @@ impl Stream {
         let runs = supplier::runs(slices.iter().copied());
         // One large slice is no sign of more.
         self.suppliers.entry(link).or_default().pulled(now, &runs, count.min(slices.len() * 64));
-        self.note_fetched(&runs);
+        self.note_fetched(now, &runs);
         self.ends_at.get_or_insert(now + IDLE_MAX);
     }
 
-    fn note_fetched(&mut self, runs: &[Range<Slice>]) {
+    fn note_fetched(&mut self, now: Instant, runs: &[Range<Slice>]) {
         for run in runs {
-            self.suppliers.values_mut().for_each(|other| other.leave_to_others(run));
+            self.suppliers.values_mut().for_each(|other| other.leave_to_others(now, run));
             self.fetched.insert(run.clone());
         }
     }
@@ -426,7 +426,7 @@ impl Stream {
         if now < self.congested_until {
             supplier.window.spare_processor();
         }
-        self.note_fetched(&delivered);
+        self.note_fetched(now, &delivered);
         Ok(delivered)
     }
 

@@ -48,6 +48,8 @@ const OWED_MAX: usize = 24_000;
 const LEAD_FROM: f64 = 160.0;
 /// The size of a transaction, until some have come.
 const USUAL_SIZE: usize = 512;
+/// While others deliver what a peer has refused at a slice in this time, the node does not insist. That outruns the present.
+const PATIENCE_PER_SLICE: Duration = Duration::from_millis(Slice::MS / 2);
 /// For how long comparisons leave out a part in which the peer counts very differently, though it is not to be asked for that.
 const SUSPENDED_MAX: Duration = Duration::from_secs(20);
 
@@ -205,7 +207,11 @@ impl Supplier {
     }
 
     /// Another peer has delivered these slices.
-    pub fn leave_to_others(&mut self, run: &Range<Slice>) {
+    pub fn leave_to_others(&mut self, now: Instant, run: &Range<Slice>) {
+        // What it sent elsewhere is spreading, so insisting can wait. Each slice earns only a little of that.
+        let spread: u64 =
+            self.refused.overlapping(run).map(|it| it.end.min(run.end).0 - it.start.max(run.start).0).sum();
+        self.refused_at = now.min(self.refused_at + PATIENCE_PER_SLICE * spread as u32);
         self.refused.remove(run.clone());
         if self.is_alike {
             self.wanted.remove(run.clone());
