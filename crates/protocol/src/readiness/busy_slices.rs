@@ -61,11 +61,13 @@ impl BusySlice {
 
 impl Readiness {
     /// What to ask a peer now, if anything. That `is_behind_check` if the same link has a check's question open.
+    /// The slices that are still being `flooded` are left out. In a heavy flood all of those look busy, and they soon settle.
     pub fn ask_for_parities(
         &mut self,
         context: &Context,
         holdings: &mut Holdings<impl Pool>,
         link: LinkId,
+        flooded: SliceRange,
         is_behind_check: bool,
     ) -> Option<ParityQuery> {
         let it = self
@@ -77,6 +79,7 @@ impl Readiness {
         let slice = it
             .differences
             .without_parities()
+            .filter(|&it| !flooded.contains(it))
             .max_by_key(|&it| in_flight(it))
             .filter(|&it| in_flight(it) >= IN_FLIGHT_FROM)?;
         let groups = (FLIGHTS * in_flight(slice) as usize).div_ceil(ARRIVALS_PER_GROUP).min(GROUPS_MAX);

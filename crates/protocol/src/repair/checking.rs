@@ -10,7 +10,7 @@ use crate::links::Peer;
 use crate::readiness::Readiness;
 use crate::reconcile::Reconciler;
 use crate::wire::{Check, Describe, Features, Query};
-use crate::{Instant, LinkId, Message, Pool};
+use crate::{Instant, LinkId, Message, Pool, SliceRange};
 
 /// About what a question for parities and its answer take beside those.
 const DESCRIBED_SIZE: usize = 80;
@@ -70,10 +70,11 @@ impl Repair {
         if self.is_strained || self.is_streaming() || self.prober.is_uplink_thin {
             return;
         }
+        let flooded = SliceRange { start: self.zones.young().start, end: self.zones.live().end };
         for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK) && self.snapshots.may_ask())
         {
             if let parity @ Some(_) =
-                self.readiness.ask_for_parities(context, holdings, link, self.checks.has_asked(link))
+                self.readiness.ask_for_parities(context, holdings, link, flooded, self.checks.has_asked(link))
             {
                 context
                     .send(link, Message::Check(Box::new(Check::Describe(Describe { parity, ..Describe::default() }))));
