@@ -24,8 +24,6 @@ const PATIENCE_WITH_NO_RECEIPT: (Duration, u32) = (Duration::from_millis(1100), 
 /// The last also allows for a search to try each peer in so long, and so many of them.
 const SEARCH_STEP: Duration = Duration::from_millis(15);
 const SEARCHED_MAX: usize = 32;
-/// Any load may have to move to another first hop. Giving up the old one, announcing to the new and opening its window take two each.
-const ROUND_TRIPS_MIN: u32 = 6;
 
 #[derive(Default)]
 pub(in crate::flood) struct Hearing {
@@ -101,7 +99,7 @@ impl Hearing {
             true => (PATIENCE_WITH_NEW_LOAD, 0),
             false => (PATIENCE_WITH_NO_RECEIPT, self.witnesses.min(SEARCHED_MAX)),
         };
-        (base + round_trips * self.path() + SEARCH_STEP * searched as u32).max(ROUND_TRIPS_MIN * self.path())
+        base + round_trips * self.path() + SEARCH_STEP * searched as u32
     }
 }
 

@@ -102,11 +102,6 @@ impl Ration {
         self.balance = applies.then(|| rate.min(self.balance.unwrap_or(rate) + rate * elapsed));
     }
 
-    /// The bytes a second that are pulled late. They take the line too, but get no receipts.
-    pub(super) fn pulled_per_second(&self, now: Instant) -> f64 {
-        self.pulled.per_second(now)
-    }
-
     /// For how long peers have been pulling late submissions.
     pub fn pulled_for(&self) -> Duration {
         self.spell.as_ref().map_or(Duration::ZERO, |spell| spell.end - spell.start)
