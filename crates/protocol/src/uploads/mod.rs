@@ -70,6 +70,8 @@ pub(crate) struct Uploads {
     awaited: BTreeSet<LinkId>,
     /// Until when pulls count as waiting for the cap.
     pulls_wait_until: Instant,
+    /// The bytes of all the bodies that have been handed to the network.
+    pub sent_total: u64,
     /// The flood's transactions a second, while it is heavy.
     pub heavy_rate: usize,
 }
@@ -86,6 +88,7 @@ struct Queue {
 /// A body batch that is with the driver.
 struct Leaving {
     since: Instant,
+    size: usize,
     class: Class,
     is_requested: bool,
     /// That of the first hop which it ends.
@@ -135,7 +138,8 @@ impl Uploads {
 
     /// The driver has handed a link's oldest body batch to the network. Returns the receipt of the first hop that it ends.
     pub fn served(&mut self, context: &mut Context, link: LinkId) -> Option<Receipt> {
-        let Leaving { is_requested, receipt, .. } = self.links.get_mut(&link)?.leaving.pop_front()?;
+        let Leaving { size, is_requested, receipt, .. } = self.links.get_mut(&link)?.leaving.pop_front()?;
+        self.sent_total += size as u64;
         if is_requested {
             self.requested_at.insert(link, context.now);
         }
@@ -168,6 +172,13 @@ impl Uploads {
     /// Whether a peer's last pull was of submissions that are waiting for it.
     pub fn is_awaited(&self, link: LinkId) -> bool {
         self.awaited.contains(&link)
+    }
+
+    /// Whether some of the answer to a peer's pull has yet to be handed to the network.
+    pub fn is_answering_pull(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|queue| {
+            !queue.jobs[Class::Repair as usize].is_empty() || queue.leaving.iter().any(|it| it.class == Class::Repair)
+        })
     }
 
     pub fn set_awaited(&mut self, link: LinkId, is_awaited: bool) {
@@ -270,7 +281,7 @@ impl Queue {
                 Purpose::Pull(_) | Purpose::Fetch => None,
             };
             let is_requested = matches!(job.purpose, Purpose::Request(_));
-            self.leaving.push_back(Leaving { since: context.now, class, is_requested, receipt });
+            self.leaving.push_back(Leaving { since: context.now, size, class, is_requested, receipt });
             context.output(Output::Serve { link, body_batch: BodyBatch { entries, reason, cell: None } });
         }
         if let Some(Job { purpose: Purpose::Pull(outcomes), .. }) = jobs.pop_front_if(|_| is_last) {

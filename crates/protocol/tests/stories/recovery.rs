@@ -93,17 +93,13 @@ fn a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three() {
     }
 }
 
-/// A known issue: `journal/bugs/open/T11-slow-after-failed-reads.md`. The audit's `disks` has these times, and a cut of 4.5 s.
+/// A known issue: `journal/bugs/open/T11-slow-after-failed-reads.md`. These are the times of the audit's `disks`.
 #[test]
 #[should_panic(expected = "it is not whole yet")]
 fn so_should_it_be_if_it_had_been_cut_off_too() {
-    (4000..=6000).step_by(250).for_each(assert_whole_soon_after_a_cut_and_a_full_pool);
-}
-
-fn assert_whole_soon_after_a_cut_and_a_full_pool(cut_ms: u64) {
     let mut network = Network::mesh(4, |_, _| {});
     network.load(&[ALICE, CAROL], 360, seconds(10));
-    network.hold_up(milliseconds(cut_ms));
+    network.hold_up(milliseconds(4500));
     network.load(&[ALICE, CAROL], 360, seconds(4));
     network.pool(BOB).room = Room::Full;
     network.load(&[ALICE, CAROL], 360, seconds(3));

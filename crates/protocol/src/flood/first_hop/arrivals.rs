@@ -32,6 +32,7 @@ impl FirstHop {
         let told_at = told.at;
         if told.role == Role::Follower {
             self.followers.took(now, link);
+            self.uplink.copied(now, sent.size);
         } else if !sent.is_confirmed() {
             let requeued = if sent.is_queued() { 0 } else { sent.size };
             sent.queued_at.get_or_insert(told_at);
@@ -59,15 +60,15 @@ impl FirstHop {
         };
         for sent in &mut self.batches {
             sent.told.iter_mut().filter(|told| told.is_open && is_over(told)).for_each(|told| told.is_open = false);
-            if !sent.is_queued() || sent.told.iter().any(|told| told.is_open) {
+            let Some(queued_at) = sent.queued_at.filter(|_| sent.told.iter().all(|told| !told.is_open)) else {
                 continue;
-            }
+            };
             // One that no peer knows of is waiting for room at a first hop.
             let hops = || self.hops.iter().map(|hop| hop.link).filter(|&link| links.get(link).is_some());
             let is_unwanted = || hops().next().is_some() && hops().all(|link| is_idle(link, sent.at));
             if sent.told.iter().any(|told| is_linked(&told)) || is_unwanted() {
-                let was_taken = sent.told.iter().filter(is_linked).any(|told| told.left_at.is_some());
-                self.uplink.dequeued(now, sent.size, was_taken);
+                let left_at = sent.told.iter().filter(is_linked).filter_map(|told| told.left_at).min();
+                self.uplink.arrived(now, sent.size, left_at.map(|at| at - queued_at));
                 sent.queued_at = None;
             }
         }

@@ -61,7 +61,7 @@ fn one_without_a_receipt_goes_to_other_peers_and_in_the_end_is_left_to_the_repai
     let (told, end, mut repeats) = (links_of(&submit(&bench, &mut first_hop, 400)), bench.now() + SEEN_FOR, Vec::new());
     while bench.now() < end {
         bench.pass(STEP);
-        first_hop.uplink.hearing.answered(bench.now());
+        first_hop.uplink.answered(bench.now());
         repeats.extend(tick(&bench, &mut first_hop));
     }
     assert!(!repeats.is_empty() && links_of(&repeats).is_disjoint(&told));
@@ -97,12 +97,12 @@ fn a_first_hop_that_is_adopted_is_told_once_of_what_went_to_others_before_its_ti
 /// Whether clients are ever turned away while they submit a megabyte a second.
 fn turns_clients_away(is_cut_off: bool, gives_receipts: impl Fn(LinkId) -> bool) -> bool {
     let (mut bench, mut first_hop) = (Bench::new(5), FirstHop::default());
-    first_hop.uplink.hearing.answered(bench.now());
+    first_hop.uplink.answered(bench.now());
     (0..100).any(|_| {
         let dispatches = submit(&bench, &mut first_hop, 100_000);
         bench.pass(STEP);
         if !is_cut_off {
-            first_hop.uplink.hearing.answered(bench.now());
+            first_hop.uplink.answered(bench.now());
         }
         for dispatch in dispatches.iter().filter(|dispatch| gives_receipts(dispatch.link)) {
             confirm(&bench, &mut first_hop, dispatch.link, dispatch.receipt);
@@ -127,7 +127,7 @@ fn no_cut_passes_for_a_thin_uplink_however_long_the_last_answers_take_or_short_i
         for step in 0..30 {
             submit(&bench, &mut first_hop, 100_000);
             if !is_cut(step) {
-                first_hop.uplink.hearing.answered(bench.now());
+                first_hop.uplink.answered(bench.now());
             }
             bench.pass(STEP);
             tick(&bench, &mut first_hop);

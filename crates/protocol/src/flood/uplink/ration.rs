@@ -1,127 +1,150 @@
-//! How much of a full line clients may have while peers are pulling late submissions.
+//! How much of a full line clients may have while older submissions are waiting for it.
 //!
 //! The clients' window keeps the line full of what is new. Whatever has missed its first hop has to be pulled, behind that,
-//! and would stay here for good with all its descendants. So **clients yield two bytes of the line for each that is pulled late.**
-//! Pulls that are short of room then double until they have all of it, and a peer that is slow by its own fault costs little.
+//! and would stay here for good with all its descendants. So clients then get only a share of what the line has been seen to
+//! carry, and pay for each copy that has to leave. A peer that is merely slow cannot lower that share.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use super::usual::Usual;
-use super::{LATE_FROM, STEP_LIFE};
 use crate::Instant;
 use crate::measure::Rate;
 
-const YIELDED: f64 = 2.0;
-/// Their share of the line lies between these while pulls go on. Strangers also leave them their usual rate.
-const SHARE_MIN: f64 = 0.05;
-const SHARE_MAX: f64 = 0.7;
-/// Pulls count from this share of the line on, and from so many bytes a second.
-const PULLED_SHARE_FROM: f64 = 0.1;
-const PULLED_FROM: f64 = 1000.0;
-/// A peer that is far behind pauses to compare. So a spell of pulls outlasts a pause of its own length, up to this.
-const PAUSE_MAX: Duration = Duration::from_secs(20);
-/// A longer spell is no mere hiccup.
-const LASTING_FROM: Duration = Duration::from_secs(10);
+/// While peers are pulling submissions, and while one is on its way to being late.
+const SHARE_BESIDE_PULLS: f64 = 0.7;
+const SHARE_BESIDE_LATE: f64 = 0.33;
 /// Copies of the clients' usual load may take so much of the line, beyond those for a few strangers.
 const SHARE_FOR_STRANGERS: f64 = 0.5;
-/// Clients pay for each copy that followers take, up to so many.
-const COPIES_MAX: f64 = 8.0;
+/// For how long after the last sign each holds. Pulls follow each other closely unless they wait in a queue.
+const PULLED_WITHIN: Duration = Duration::from_millis(1500);
+const QUEUED_PULLS_WITHIN: Duration = Duration::from_secs(5);
+const LATE_WITHIN: Duration = Duration::from_secs(2);
+/// What a peer drops has to be pulled later, and costs so much more. So a backlog shrinks even if all its children are dropped.
+const SURCHARGE: f64 = 0.5;
+/// Clients can save what the line carries in so many seconds, and owe so many.
+const SAVED_SECONDS: f64 = 1.0;
+const OWED_SECONDS: f64 = 3.0;
+const MEASURED_OVER: Duration = Duration::from_secs(2);
 /// The line may have been measured while something else held it up. So it is taken to grow by this each second until it is full,
 /// and by this while nothing waits on it at all.
 const GAIN: f64 = 0.05;
 const CLEAR_GAIN: f64 = 1.0;
 const LINE_MAX: f64 = 1e10;
+/// With fewer copies of each submission, the first receipts show well enough how full the line is.
+const COPIES_FROM: f64 = 1.5;
 
-#[derive(Default)]
 pub(in crate::flood) struct Ration {
-    /// The bytes that have lately been pulled late, the spell in which those have counted, and when a witness last pulled some.
-    pulled: Rate,
-    spell: Option<Range<Instant>>,
-    witness_pulled_at: Instant,
-    /// The operator's cap is holding back such a pull, which would take all of the line if it could.
-    pub is_pull_capped: bool,
-    /// The bytes a second that the line carries when it is full.
+    /// The bytes of all copies that have lately reached peers, and how many that is a second when the line is full.
+    carried: Rate,
     line: f64,
-    /// How many copies leave of each submission.
+    /// A cap that is not always full, of which clients can save as much more for their bursts.
+    pub for_bursts: f64,
+    /// The bytes that have lately reached a first hop, and followers, and so how many copies leave of each.
+    firsts: Rate,
+    repeats: Rate,
     copies: f64,
-    usual: Usual,
-    /// The bytes that clients may still use, if they are rationed. They can save those of one second.
+    /// The bytes a second that clients usually submit.
+    pub usual: f64,
+    pulled_at: Option<Instant>,
+    late_until: Instant,
+    /// The bytes that clients may still use, if they are rationed.
     balance: Option<f64>,
     paid_at: Instant,
 }
 
-/// What the receipts show at one tick.
-#[derive(Clone, Copy)]
-pub(super) struct Line {
-    /// The bytes since the last tick.
-    pub accepted: usize,
-    /// The bytes a second that get receipts, and how many of those are first copies.
-    pub leaving: f64,
-    pub first_copies: f64,
-    /// The bytes a second that it carries, if it is full.
-    pub full: Option<f64>,
-    /// Nothing waits on it.
-    pub is_clear: bool,
+impl Default for Ration {
+    fn default() -> Self {
+        let (carried, [firsts, repeats]) = (Rate::new(MEASURED_OVER), [Rate::new(2 * MEASURED_OVER); 2]);
+        let (pulled_at, late_until, paid_at) = Default::default();
+        Self {
+            carried,
+            line: 0.0,
+            for_bursts: 0.0,
+            firsts,
+            repeats,
+            copies: 1.0,
+            usual: 0.0,
+            pulled_at,
+            late_until,
+            balance: None,
+            paid_at,
+        }
+    }
 }
 
 impl Ration {
-    pub fn spend(&mut self, bytes: usize) {
-        self.balance.iter_mut().for_each(|balance| *balance -= self.copies * bytes as f64);
+    pub fn accepted(&mut self, bytes: usize) {
+        self.spend(self.copies * bytes as f64);
     }
 
-    pub fn pulled_late(&mut self, now: Instant, bytes: usize, is_witness: bool) {
-        self.pulled.add(now, bytes);
-        if is_witness {
-            self.witness_pulled_at = now;
-        }
+    /// So many bytes of submissions have reached a peer, in any way.
+    pub fn carried(&mut self, now: Instant, bytes: usize) {
+        self.carried.add(now, bytes);
     }
 
-    pub(super) fn tick(&mut self, now: Instant, line: Line, window_age: Option<Duration>) {
-        let elapsed = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64().min(1.0);
-        self.usual.tick(now, line.accepted, window_age.is_none() && line.full.is_none());
-        self.copies = (line.leaving / (1.0 + line.first_copies)).clamp(1.0, COPIES_MAX);
-        self.pulled.memory = STEP_LIFE;
-        self.pulled.add(now, if self.is_pull_capped { (self.line * elapsed) as usize } else { 0 });
-        let (pulled, gain) =
-            (self.pulled.per_second(now), if line.is_clear && !self.is_lasting() { CLEAR_GAIN } else { GAIN });
-        self.line = match line.full {
-            full if window_age.is_none() => full.unwrap_or(line.leaving + pulled),
-            Some(full) => self.line + (full - self.line) * elapsed,
-            None => line.leaving.max(LINE_MAX.min(self.line * (1.0 + gain * elapsed))),
+    pub fn confirmed(&mut self, now: Instant, bytes: usize) {
+        self.firsts.add(now, bytes);
+    }
+
+    pub fn copied(&mut self, now: Instant, bytes: usize) {
+        self.repeats.add(now, bytes);
+    }
+
+    /// No peer has kept so many. Whatever the line could carry, clients must not get ahead of what it does.
+    pub fn dropped(&mut self, now: Instant, bytes: usize) {
+        self.line = self.carried.per_second(now);
+        self.spend(SURCHARGE * bytes as f64);
+    }
+
+    /// A peer is pulling submissions.
+    pub fn note_pull(&mut self, now: Instant) {
+        self.pulled_at = Some(now);
+    }
+
+    /// A peer lacks one that is on its way to being late.
+    pub fn note_late(&mut self, now: Instant) {
+        self.late_until = now + LATE_WITHIN;
+    }
+
+    /// Unless the line `is_full`, what it carries is no measure of what it could. `presumed` is the least that is believed.
+    pub fn measure(&mut self, now: Instant, is_full: bool, presumed: f64, followers: usize) {
+        self.line = self.carried.per_second(now).max(if is_full { presumed } else { self.line });
+        self.copies = 1.0 + (self.repeats.count(now) / (1.0 + self.firsts.count(now))).min(followers as f64);
+    }
+
+    /// It `applies` only while the line is known to be the bottleneck.
+    pub fn tick(&mut self, now: Instant, applies: bool, is_flowing: bool, is_clear: bool) {
+        let elapsed = (now - std::mem::replace(&mut self.paid_at, now)).as_secs_f64();
+        let gain = if is_clear { CLEAR_GAIN } else { GAIN };
+        self.line = LINE_MAX.min(self.line * (1.0 + gain * elapsed));
+        let within = if is_flowing { PULLED_WITHIN } else { QUEUED_PULLS_WITHIN };
+        let is_pulled = self.pulled_at.is_some_and(|at| now - at < within) || self.copies > COPIES_FROM;
+        let share =
+            if now < self.late_until { Some(SHARE_BESIDE_LATE) } else { is_pulled.then_some(SHARE_BESIDE_PULLS) };
+        let (least, most) = (-OWED_SECONDS * self.line - 1.0, SAVED_SECONDS * (self.line + self.for_bursts));
+        let pay = |share: f64| {
+            (self.balance.unwrap_or(SAVED_SECONDS * self.line) + share * self.line * elapsed).clamp(least, most)
         };
-        if pulled > PULLED_FROM.max(PULLED_SHARE_FROM * self.line) {
-            self.spell.get_or_insert(now..now).end = now;
-        }
-        self.spell.take_if(|spell| now - spell.end > PAUSE_MAX.min(spell.end - spell.start));
-
-        let usual = if self.is_for_witness(now) { 0.0 } else { self.usual.per_second() };
-        let rate = (self.line - YIELDED * pulled).clamp(SHARE_MIN * self.line, SHARE_MAX * self.line).max(usual);
-        // A false alarm is over before the line has been measured.
-        let applies = self.spell.is_some() && window_age.is_some_and(|age| age >= STEP_LIFE);
-        self.balance = applies.then(|| rate.min(self.balance.unwrap_or(rate) + rate * elapsed));
+        self.balance = share.filter(|_| applies).map(pay);
     }
 
-    /// For how long peers have been pulling late submissions.
-    pub fn pulled_for(&self) -> Duration {
-        self.spell.as_ref().map_or(Duration::ZERO, |spell| spell.end - spell.start)
-    }
-
-    pub fn is_lasting(&self) -> bool {
-        self.pulled_for() > LASTING_FROM
-    }
-
-    /// Whether one of them is no stranger.
-    pub fn is_for_witness(&self, now: Instant) -> bool {
-        now - self.witness_pulled_at <= LATE_FROM
+    pub fn is_line_in_use(&self, now: Instant) -> bool {
+        self.carried.per_second(now) > SHARE_BESIDE_PULLS * self.line
     }
 
     /// For how many copies of their usual load the line has room.
     pub fn affordable_copies(&self) -> usize {
-        (SHARE_FOR_STRANGERS * (1.0 + self.line) / self.usual.per_second()) as usize
+        (SHARE_FOR_STRANGERS * (1.0 + self.line) / self.usual) as usize
+    }
+
+    pub fn applies(&self) -> bool {
+        self.balance.is_some()
     }
 
     pub fn is_used_up(&self) -> bool {
         self.balance.is_some_and(|balance| balance < 0.0)
+    }
+
+    fn spend(&mut self, bytes: f64) {
+        self.balance.iter_mut().for_each(|balance| *balance -= bytes);
     }
 }
