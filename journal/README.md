@@ -154,7 +154,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 cost together |
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
-| [one-page-of-results](decisions/one-page-of-results.md) | Why a script writes the page of results |
+| [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |

@@ -13,7 +13,7 @@ The journal says which tests show these: [T7](bugs/open/T7-heal-short-of-process
 Unless they speak of real nodes, these were simulated, on networks shrunk by `tidewire-lab sweep` or drawn by `tidewire-lab sim search`. All that was accepted there did arrive.
 
 - **A heal is short of processor time.** [10,000 real nodes](decisions/ten-thousand.md) with a fifth of a core each took 44 s at 3,500 tx/s, and 14 of them had not finished when the run ended.
-  A hundred that fill 32 cores take 13 s, or [25 to 27 s on Kestrel's rig](../results/rig.md). Those figures are of 0.1.0. With 32 links and a fifth of a core, [this release does worse](bugs/open/T37-long-heal-collapses.md).
+  A hundred that fill 32 cores take 13 s, or [25 to 27 s on Kestrel's rig](../results/archive/rig.md). Those figures are of 0.1.0. With 32 links and a fifth of a core, [this release does worse](bugs/open/T37-long-heal-collapses.md).
 - **A heal may take over 30 s if the flood is crippled.** It took 30 to 47 s in 17 of 20,000 seeds of the search. Each had narrowed the short IDs, or switched part of the flood off.
   The 16 that were recorded [now take 9 to 24 s](bugs/closed/N11-thin-backlog-heals-late.md), but so large a search has not been run again.
 - **What a listener accepts just as its uplink turns too thin** can take [over 10 s at p99](bugs/open/T2-accepted-before-noticing.md), once 25 s on crowded processors, and far longer if a hundred links share a line of 160 kbit/s.
@@ -26,7 +26,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
 - **A heal or a catch-up on crowded processors** can [pass for an overload](bugs/open/T4-overload-cycle.md#what-that-rule-does-on-crowded-processors). Five real nodes at 1,250 tx/s were `busy` for 3% of requests.
 - **A burst on cold links**, in a small network, can [pass for an overload](bugs/open/T25-a-burst-on-cold-links.md), and make nodes `busy` without cause for up to half a minute.
 - **Under an overload**, `busy` can [outlast it by more than 10 s](bugs/open/T12-overload-cpu-is-later.md). What one starved node among sound ones accepted has taken 16.5 to 37.9 s at p99.
-  Thirty real nodes on four cores, whose clients try for a minute, took 20 s at p99 before the last rule was added. Before [the fix of T4](bugs/open/T4-overload-cycle.md), and not measured at that size since, thirty real nodes that were offered 120,000 tx/s took 20 to 47 s, which is [worse than the first design](../results/rig.md). Those runs ended before all had arrived. One that was left to finish was complete, with the slowest at 106 s.
+  Thirty real nodes on four cores, whose clients try for a minute, took 20 s at p99 before the last rule was added. Before [the fix of T4](bugs/open/T4-overload-cycle.md), and not measured at that size since, thirty real nodes that were offered 120,000 tx/s took 20 to 47 s, which is [worse than the first design](../results/archive/rig.md). Those runs ended before all had arrived. One that was left to finish was complete, with the slowest at 106 s.
 - **Nodes that are short of processor time** raise the others' p99 to 1.1 to 1.8 s in `slow-cpu.toml`, where a fifth more than usual is allowed.
 - **Faults that follow each other for minutes** took p99 to between 10 and 14 s during one of them, in 4 of 100 runs of [a much harsher `churn.toml`](decisions/readiness.md#the-last-two-causes).
 - **A heal can cost over 1.1 bytes for each that it gains** at the worst node, in the uneven partitions.
@@ -37,7 +37,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
 
 - **[Overhead grows by over 30%](bugs/open/T8-growth-from-8-links-to-32.md) from 8 links to 32** in two shrunk scenarios: `sim-uneven.toml`, on one seed of two, and `no-upstream.toml`, which switches the flood off. In `odd-clocks-clients.toml` it is 43% over 10 s, and 23% over 24 s.
 - **Strangers can make a node exceed a low `--max-upload`** [for some seconds](bugs/open/T21-comparisons-exceed-the-cap.md) on each new link, and by as many short refusals as they send questions. Peers that are only catching up do not.
-- **At 70 tx/s, listeners with 8 links pay more than they did:** [60 B, where the first design took 41](../results/rig.md). Probes keep one pace however many links there are. That is why overhead no longer grows there. Nodes that only dial pay 8 B in place of 21.
+- **At 70 tx/s, listeners with 8 links pay more than they did:** [60 B, where the first design took 41](../results/archive/rig.md). Probes keep one pace however many links there are. That is why overhead no longer grows there. Nodes that only dial pay 8 B in place of 21.
 
 ### Attacks
 

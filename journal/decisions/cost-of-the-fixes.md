@@ -3,7 +3,7 @@
 **Status:** current.
 
 Each [bug's file](../README.md#bugs) has the cost of its own fix. This is `4d7d72a` beside `b78c7ed`, which has all but the last few fixes, on
-[Kestrel's rig](../../results/rig.md): 120 real nodes at 7,000 tx/s, `rig tidewire --tmpfs`. The figures are medians of three runs each, made in turn on 32 idle cores. All twelve passed.
+[Kestrel's rig](../../results/archive/rig.md): 120 real nodes at 7,000 tx/s, `rig tidewire --tmpfs`. The figures are medians of three runs each, made in turn on 32 idle cores. All twelve passed.
 
 | | 32 links, before | After | 8 links, before | After |
 |---|---|---|---|---|

@@ -7,7 +7,7 @@
 - **The number.** 7.4 to 8.4 µs, where the first commit takes 12.5 to 14 on the same machines. **The aim was missed.** Two more changes would about reach it, and each would delay payments to save half a percent of a core.
 - **The lesson.** The largest gain was not in the profile's top lines. It was to stop reconciling slices whose transactions were still in flight.
 
-The figures are of the first design (`d40050c`). [A later entry](cold-caches.md) takes the store further, and [the results](../../docs/results.md) have today's cost. Each comparison is [a pair of networks that ran at the same time](measuring-cpu.md),
+The figures are of the first design (`d40050c`). [A later entry](cold-caches.md) takes the store further, and [the results](../../results/archive/0.1.0/README.md) have today's cost. Each comparison is [a pair of networks that ran at the same time](measuring-cpu.md),
 so compare only within a row. [The allocator](allocator.md) and [the compiler](profiled-builds.md) have entries of their own.
 
 ## The profile is flat

@@ -6,7 +6,7 @@
 - **The choice.** Run its real code under our load and our checker, with its settings tuned in its favour.
 - **The number.** Its leanest mesh costs 323 to 378 B and 25 µs for each transaction, against our 7 B and about 10 µs. But GossipSub delivered several times faster.
 
-Tidewire's figures here are of the first design. [The results](../../docs/results.md#real-beside-gossipsub) have the second's. Commands and every run are in
+Tidewire's figures here are of the first design. [The results](../../results/archive/0.1.0/README.md#real-beside-gossipsub) have the second's. Commands and every run are in
 [benchmarks/gossipsub](../../benchmarks/gossipsub/README.md).
 
 ## One harness for both

@@ -90,4 +90,4 @@ The p99 was 0.89 to 0.97 s before and 0.92 to 0.94 after. At 32 links the busies
   links for up to 12 s, until it pulled the same slices elsewhere. At eight speeds of its line it got 81 to 244 kB of duplicates. Now that it is replaced, it gets 28 to 70.
 - **That wide tags could replace the rule for repeated short IDs.** With 8-bit IDs, three stories failed without it.
 
-[The figures of that time](../../results/archive/simulated.md#the-flood-at-scale) are archived, and [the results](../../docs/results.md#simulated-up-to-60000-nodes) have the present ones.
+[The figures of that time](../../results/archive/simulated.md#the-flood-at-scale) are archived, and [the results](../../results/archive/0.1.0/README.md#simulated-up-to-60000-nodes) have the present ones.

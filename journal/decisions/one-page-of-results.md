@@ -1,9 +1,10 @@
 # A page of results that nobody writes
 
-**Status:** current.
+**Status:** replaced. Making all its runs took some 80 core-hours, so the page stayed at 0.1.0 while the product changed. [The present page](../../docs/results.md) is short, and written from the journal.
+The script and the generator are in `fc53bb51`.
 
 - **The problem.** Figures were copied by hand into three pages as they came. Those grew to 12,000 words, from dozens of commits and two designs, and called a run a failure whether it had broken a promise or missed a tighter aim of ours.
-- **The choice.** One script keeps each report under its name and commit, and `tidewire-lab results` writes [the page](../../docs/results.md) from all that are there. A test fails if the page and the reports differ.
+- **The choice.** One script keeps each report under its name and commit, and `tidewire-lab results` writes [the page](../../results/archive/0.1.0/README.md) from all that are there. A test fails if the page and the reports differ.
 - **The evidence.** No measurement settled it. The README had come to leave out a heal of 35 s and a growth of 46%, both of which were on those pages.
 
 ## The options

@@ -85,7 +85,7 @@ that lingers:
 **A heal is short of processor time.** On 60 real nodes that shared 32 cores, at the peak and with 8 links, the last node healed a 90 s partition in 32.6 s, with the
 cores full. Twenty nodes healed one of 60 s in 13 s.
 
-[The results](../../docs/results.md) have the sweep of the present code.
+[The results](../../results/archive/0.1.0/README.md) have the sweep of the present code.
 
 ## Tests that ask less
 

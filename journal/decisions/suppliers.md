@@ -31,7 +31,7 @@ The table gives the time to heal three simulated partitions, on one seed, at 1,0
 | Any peer lists as much as is pulled in two seconds (`d4f77a7`) | 10.2 s | 8.2 s | 23.6 s |
 | **Remember which ranges have been pulled, and keep no position for each peer** (`41c9ee3`, and [the next step](yielding.md)) | 11.8 s | 8.2 s | 10.7 s |
 
-The real runs were single, on a machine with other work: 19.7 s with the first row, 10.7 s with the second, and 12.2 s with `a6a4d5a`. [The results](../../docs/results.md) have the full size.
+The real runs were single, on a machine with other work: 19.7 s with the first row, 10.7 s with the second, and 12.2 s with `a6a4d5a`. [The results](../../results/archive/0.1.0/README.md) have the full size.
 
 ## What failed
 

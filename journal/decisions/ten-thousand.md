@@ -7,7 +7,7 @@
 - **The number.** 10,000 nodes carried 7,000 tx/s, and lost nothing. The last node had a transaction after 4.4 s at p99 with 8 links, and 7.0 s with 32 and faults, where the aim was 3 s.
   **Their heal took 44 s at half that rate, which breaks the promise.** One or two machines set each of these figures, and the trial had not found them.
 
-All of it is `6b4470a`, one run each. Delays were made between five sites, and traffic went through tunnels that use the machines' own cores. [The page of results](../../docs/results.md#fleet-many-machines) has the reports.
+All of it is `6b4470a`, one run each. Delays were made between five sites, and traffic went through tunnels that use the machines' own cores. [The page of results](../../results/archive/0.1.0/README.md#fleet-many-machines) has the reports.
 
 ## The runs
 

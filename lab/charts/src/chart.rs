@@ -6,7 +6,6 @@ use plotters::prelude::*;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-const SIZE: (u32, u32) = (800, 460);
 /// Narrow enough for its text to be legible when a phone has shrunk it.
 const INLINE_SIZE: (u32, u32) = (520, 330);
 const FONT: &str = "sans-serif";
@@ -79,18 +78,6 @@ impl Series {
 }
 
 impl Chart {
-    /// As a file of its own.
-    pub fn to_svg(&self) -> Result<String> {
-        render(SIZE, |area| {
-            area.fill(&WHITE)?;
-            let mut frame = ChartBuilder::on(area);
-            let mut plot = self.draw(frame.caption(&self.title, (FONT, 22)).margin(16).y_label_area_size(76), 10)?;
-            let mut legend = plot.configure_series_labels();
-            legend.position(SeriesLabelPosition::UpperLeft).label_font((FONT, 15)).background_style(WHITE);
-            Ok(legend.draw()?)
-        })
-    }
-
     /// For a page, which supplies the background, the title and the legend.
     pub fn to_inline_svg(&self) -> Result<String> {
         render(INLINE_SIZE, |area| {

@@ -1,8 +1,6 @@
-//! Reports for the eye: a [chart] of lines, the HTML [`page()`] of some runs, and [the page of results](write_results).
+//! Reports for the eye: a [chart] of lines, and the HTML [`page()`] of some runs.
 
 pub mod chart;
 mod page;
-mod results;
 
 pub use page::page;
-pub use results::write_results;

@@ -36,8 +36,6 @@ enum Command {
     Scale(tidewire_scale::Flags),
     /// Make an HTML page from the JSON report of a run. Several runs are set side by side
     Report(report::Flags),
-    /// Write docs/results.md and its charts from the reports in results/, both under the current folder
-    Results,
     /// A node whose disk and clock obey `tidewire-lab testnet`
     #[command(hide = true)]
     FaultyNode(Box<node::Flags>),
@@ -61,7 +59,6 @@ fn run(command: Command, listing: &Listing) -> Result<ExitCode> {
         Command::Sweep(flags) => sweep::run(flags).or_else(|error| Ok(experiment::exit_status(Err(error)))),
         Command::Scale(flags) => tidewire_scale::measure(flags).map(|()| ExitCode::SUCCESS),
         Command::Report(flags) => report::run(flags),
-        Command::Results => tidewire_charts::write_results(".".as_ref()).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(flags) => node::run(*flags, listing, tidewire_testnet::start_faulty_node),
         Command::HostileNode(flags) => node::run(*flags, listing, tidewire_testnet::start_hostile_node),
         Command::Node(flags) => node::run(*flags, listing, |config| Ok(Node::start(config)?)),
