@@ -14,6 +14,13 @@ At `47dae6e4` the case had not healed in 40 s, in three runs of three, and 3.02 
 
 - **Cause.** Only outbound peers could show that a node is *drained*, which puts first copies before those that peers insist on. So a lone listener served all who insisted.
   That probably began to matter with [the stream](../../decisions/stream.md), which insists after 3 s. It was not bisected.
-- **Fix.** Both signs now go by the same peers: the outbound ones, or all if there is none. The case and its control took 15 and 16 s, with 1.09 and 1.15 copies.
-- **Cost.** Diallers that are half of a lone listener's peers can take its first copies and keep them. The others then get only their share of its uplink.
+- **Fix.** The stream does not insist while other peers deliver what the supplier has refused (`pull/stream/supplier.rs`, `8c62f4b5`).
 - **Wrong guesses.** `e0dbb2cb` and the uplink's one queue. Builds without either failed alike.
+
+| Design | Time, in one run | Copies | Outcome |
+|---|---|---|---|
+| Diallers can show that a lone listener is drained (`dd324850`) | 15 s | 1.09 | Removed in `d0c48482`, since diallers could starve a newcomer |
+| **Not insisting while others deliver** | 16 s | 1.15 | Kept |
+| Also not insisting when there are many holders | 18 s | 1.28 | Dropped |
+
+The first was landed without running the stories. It broke `peers_that_pull_everything_and_read_nothing_only_delay_a_catch_up` and `a_lone_listener_with_an_idle_uplink_sends_none_of_its_diallers_elsewhere`.

@@ -7,3 +7,4 @@
 - **Failed attempt:** Counting only what the debtor has itself delivered. That mends the story, but nodes that had part of an honest holder's backlog then said ready without the rest, after 30 s of a partition
   (`what_a_peer_has_shown_is_not_denied_during_a_partition_of_90_s` and `what_a_peer_has_shown_is_still_owed_after_a_restart` fail). That is the worse mistake.
 - **Test:** `protocol: nor_does_a_claim_to_a_node_that_has_fetched_something_else` is expected to fail.
+- **An honest holder** that leaves for good in the middle of a backlog has the same effect, while no outbound peer is sure. Since `cb94b148` that also holds for nodes that had only fallen behind, which used to be [ready without the rest](W187-ready-though-behind.md) after 30 s.

@@ -119,6 +119,9 @@ The stuck nodes' debts were then read in three runs of 30 real nodes:
 Those parities had [failed before](../../decisions/one-cover.md#what-lost), when they were read only after the peer's death. Now they are read while it is linked too.
 Asking again at once about the slice (`7d08115a`) left 12 debts of 15, since the last fingerprint is the one that is owed.
 
+In a heavy flood, every slice that is still filling looks busy. Asking about those made `a_heavy_flood_that_is_seconds_late_leaves_nothing_to_the_repair` fail, with 2.72 million flooded where 3 million are needed.
+Leaving them out only once the flood is seen to be late changed nothing. The young and live zones are now always left out (`6eadfde7`), and the story passes.
+
 **Real nodes show no gain, and ordinary life still fails** its limit of 5%. Each row is one run. All but the first used the dev profile, and the last two shared seven cores with each other and with tests.
 
 | Build | Seed | Refused: fresh 404s | Old 404s | Digests | Nodes refusing at the end |

@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** [seed 9500951](#doubt-that-reaches-only-the-nearest-asker) gives a wrong 404, and has a fix that is not in this release. All other known seeds are cured. One more form is open, with [two histories](#every-difference-is-kept): `nor_should_one_be_whose_holder_has_only_seemed_to_be_behind` is expected to fail. The two seeds that give a wrong `/readyz` are now part of [W187](W187-ready-though-behind.md).
+- **State:** All known seeds are cured. One form is open, with [two histories](#every-difference-is-kept): `nor_should_one_be_whose_holder_has_only_seemed_to_be_behind` is expected to fail. The two seeds that give a wrong `/readyz` are now part of [W187](W187-ready-though-behind.md).
 - **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](../closed/W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -107,5 +107,4 @@ The node dropped its doubt, as that of an inbound peer, and took their "no".
 
 A node whose outbound peers are all behind now heeds a familiar inbound peer that is behind too (`021c9cae`). That cures the first and the third. Such a peer can stop its 404s for that long.
 
-**Open:** in 9500951 the inbound peer is by then merely unfed. Heeding that too cures it: in `readiness/standing.rs`, `speaks_for_others` has to test `word.unfed > 0`. That was found after the release's code was fixed.
-To see the bug, run `SEEDS=9500951 SHRINK=0 cargo test --test stories promises_in_any_world -- --ignored --nocapture`.
+In 9500951 the inbound peer is by then merely unfed. The node now heeds that too (`d5fed1f8`), which cures it. Its test is `and_that_of_one_that_is_only_unfed`.
