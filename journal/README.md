@@ -157,6 +157,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
+| [predictions](decisions/predictions.md) | What the simulator predicts at full size |
+| [final-comparison](decisions/final-comparison.md) | The release beside its two baselines |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |
 | [fleet-real-network](decisions/fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](decisions/fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |

@@ -394,3 +394,14 @@ Without their test files, the crates have grown from 61,202 lines to 64,390. The
 - `ledger.py --sponsored` crashes on books that already hold a doubled payment, and once warned falsely of expiry.
 - A backup of an earlier release that is restored after `adopt` runs under the other settings. `adopt` refuses a longer `ttl` while expired records are on the disk.
 - The simulators and stories do not pass what they send through `Omissions`. Upgrading does not replace 0.1.0's systemd unit.
+
+## `6eadfde7`: the last checks
+
+| Check | Result |
+|---|---|
+| The record of clients' answers, seed 106455 | All 53 kept. Two further seeds are not recorded here |
+| The first 610 fresh worlds | None failed. The rest of 1,000 are not recorded here |
+| Ordinary life, seed 51 | **Failed:** 7.2% of digests and 6.2% of listings refused. No OK was missing |
+| Seed 52, with `--spend-others 0` | **Failed:** 10.4% and 9.2%. Eight OKs went with their only holder, and no other was missing |
+| All cases, on `fc53bb51` | 388 passed, and **N1, T26 and T93 failed.** N1 is a regression: 40 to 50 s, where `c1710f9c` takes under 30 |
+| The audit, on `fc53bb51` | 40 of 49 were clean. **The rest had needless refusals or warnings, or failed in their set-up** |

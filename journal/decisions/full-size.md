@@ -4,7 +4,7 @@
 
 - **The problem.** The heal of 10,000 nodes [has never been shown in time](ten-thousand.md), the one run of 20,000 was void, and no surge has crossed a large network. A fleet of that size can be afforded about once.
 - **The choice.** Rehearse each run's script on 8 and then 16 machines, packed as in the full run, and choose the rates from that.
-- **The number.** **The full runs have not been made. In the last rehearsal only the surge met all its aims,** with 4.1 s at p99. No restarted node lost an OK.
+- **The number.** **[All six full runs failed](#their-outcome). In the last rehearsal only the surge met all its aims,** with 4.1 s at p99. No restarted node lost an OK.
   At 40 nodes a machine the heal did not end at 7,000 tx/s, and took 24 s at 2,500. At 16 it took 20 s at the full rate. At 80, overhead was 6.8 B with 8 links and 11.7 B with 32.
 
 ## The questions
@@ -155,6 +155,16 @@ target/fleet/part.sh surge 7 $HOST $DISK $RESULTS --leave-out $SLOW --rate 60000
 Make the surge first, then runs 3 and 4, since they came nearest to their aims. Run 2's rate lies between two that healed in time, but expect it to miss on `busy` and new payments, as both did.
 Do not lower run 5's rate. If its restarted machine starves, add the pair at `--nodes 10000 --set fault.0.count=100`, for 90 core-hours more. Neither that nor run 1 at its rate was rehearsed.
 To rehearse, pack with `5 2 6 3 1`, keep 16, and add `--nodes 640` to a heal, `--nodes 1280 --set fault.0.count=13` to runs 4 and 5, and `--nodes 32 --set load.gateway_spacing=5` to a surge.
+
+### Their outcome
+
+The answer to all three questions is no. [The page of results](../../docs/results.md#many-machines) has all six runs, 41 to 46, which are lines 1, 6, 3, 4, 2 and 5 above. They took 895 core-hours, and line 7 was not run.
+
+- **The median machine had 12 to 19% stolen, and the worst over half.** In runs 42 to 44 it was under 2 s behind, and starved ones set the result. The surge's median to the last healthy node was 21 s.
+- **At 32 links, 80 nodes a machine collapse.** In runs 41 and 46 the load began after 60 s with machines not yet ready, and 53 and 127 were overloaded. No 404 or digest was given.
+- **In run 45, machines were 90 to 110 s behind on payments made during the cut.** So 2,000 tx/s was already too much for them.
+- **Wrong guesses.** That 16 machines show the stolen time of 256, and that leaving out six would do. The runs were queued together, so run 41's warning lowered no later rate.
+- **Not known:** whether the incomplete nodes would have caught up, the rate that these machines carry, and how `c1710f9c` does on them. 0.1.0 did better among 10,000, so a regression is not excluded.
 
 ## The simulator
 
