@@ -81,6 +81,9 @@ pub struct Report {
     pub orphan_bytes: usize,
     /// Why it would answer `busy`, or null.
     pub busy: Option<String>,
+    /// Whether it would answer `busy` because its clock is refuted. Stamp nothing by its time then.
+    #[serde(default)]
+    pub clock_refuted: bool,
     /// Why `/readyz` would fail, or null.
     pub not_ready: Option<String>,
 }
