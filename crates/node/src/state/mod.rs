@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | If it is lost | Module |
 //! |---|---|---|---|
-//! | `state` | What the protocol has learnt: the time, debts, missing IDs, unbroadcast submissions, diallers | The node assumes the worst | `record`, `copies`, `saver` |
+//! | `state` | What the protocol has learnt: the time, debts, missing IDs, unbroadcast submissions, diallers | The node assumes the worst | `record`, `copies`, `saver`, `superseded` |
 //! | `network`, `bans.txt` | What the operator has decided | The node does not start | `network_file`, `ban_file` |
 //! | `addresses.txt`, `secret` | What helps it to find its peers, and to be known by them | That costs only time | `address_file`, `secret_file` |
 //!
@@ -20,6 +20,7 @@ mod saver;
 pub mod second_copy;
 pub mod secret_file;
 pub mod small_file;
+mod superseded;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -29,4 +30,5 @@ mod verify;
 pub use forget::{Memory, forget};
 pub(crate) use record::Record;
 pub(crate) use saver::{FirstRecord, Saver};
+pub(crate) use superseded::syncer_of;
 pub use verify::verify;

@@ -11,6 +11,7 @@ use tracing::warn;
 use super::copies::Copies;
 use super::downtime::Uptime;
 use super::record::{Lines, Record};
+use super::superseded::{self, SyncPool};
 use super::unsaved::Pending;
 use super::{migrate, time};
 
@@ -20,6 +21,9 @@ const TIME_INTERVAL: Duration = Duration::from_secs(1);
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Missing IDs and strays wait so long for each byte of the last save, or they would have a heal's debts written with each change.
 const PAUSE_PER_BYTE: Duration = Duration::from_micros(1);
+/// How long new evidence waits for a sync of the pool, and how long a save waits after that to leave out the old.
+const SYNC_WAIT: Duration = Duration::from_millis(100);
+const LONG_SYNC_WAIT: Duration = Duration::from_millis(900);
 
 pub(crate) struct Saver {
     lifetime: Lifetime,
@@ -40,8 +44,11 @@ struct Writer {
     data_dir: PathBuf,
     copies: Copies,
     lines: Lines,
+    sync_pool: SyncPool,
     /// What the disk has.
     kept: Record,
+    /// That has evidence which only waits for a sync of the pool.
+    has_superseded: bool,
     /// Whether this run has saved anything.
     has_saved: bool,
     is_failing: bool,
@@ -51,10 +58,19 @@ struct Writer {
 
 impl Saver {
     /// It begins with what [`Record::load`] has given.
-    pub fn new(data_dir: &Path, lifetime: Lifetime, (kept, copies): (Record, Copies)) -> Self {
+    pub fn new(data_dir: &Path, lifetime: Lifetime, (kept, copies): (Record, Copies), sync_pool: SyncPool) -> Self {
         let (latest, lines) = ((kept.clone(), Instant::now()), Lines::default());
-        let writer =
-            Writer { data_dir: data_dir.into(), copies, lines, kept, has_saved: false, is_failing: false, size: 0 };
+        let writer = Writer {
+            data_dir: data_dir.into(),
+            copies,
+            lines,
+            sync_pool,
+            kept,
+            has_superseded: false,
+            has_saved: false,
+            is_failing: false,
+            size: 0,
+        };
         let (saving, is_urgent, first_record, pending) = Default::default();
         Self {
             lifetime,
@@ -93,13 +109,13 @@ impl Saver {
         if self.saving.as_ref().is_some_and(|it| !it.is_finished()) {
             return;
         }
-        let Writer { is_failing, size, .. } = *self.writer.lock().expect("panics abort");
+        let Writer { is_failing, has_superseded, size, .. } = *self.writer.lock().expect("panics abort");
         let age = *at - *given_at;
         let is_due = self.is_urgent
             || is_weighty
             || now.saved.evidence.told != then.saved.evidence.told
             || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
-            || age >= INTERVAL && (is_failing || now.saved.diallers != then.saved.diallers)
+            || age >= INTERVAL && (is_failing || has_superseded || now.saved.diallers != then.saved.diallers)
             || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
             || age > Duration::from_millis(time::lag_max_ms(&self.lifetime));
         if is_due {
@@ -139,20 +155,35 @@ impl Saver {
     fn saver(&mut self) -> impl FnOnce() + use<> {
         (self.given, self.is_urgent) = (self.latest.clone(), false);
         let ((record, at), writer, pending) = (self.latest.clone(), self.writer.clone(), self.pending.take());
-        let waiting = Some(self.first_record.clone()).filter(FirstRecord::is_awaited);
+        let mut waiting = Some(self.first_record.clone()).filter(FirstRecord::is_awaited);
         move || {
             let uptime = Uptime::now().map(|uptime| uptime.before(at.elapsed().as_millis() as u64));
-            if writer.lock().expect("panics abort").save(record, uptime) {
-                waiting.iter().for_each(FirstRecord::release);
-            }
+            let release = || waiting.take().iter().for_each(FirstRecord::release);
+            writer.lock().expect("panics abort").save(record, uptime, release);
             drop(pending);
         }
     }
 }
 
 impl Writer {
+    /// Calls `when_saved` as soon as the disk has all that is in the record.
+    fn save(&mut self, record: Record, uptime: Option<Uptime>, mut when_saved: impl FnMut()) {
+        let sync = superseded::lacks_any(&record.saved, &self.kept.saved).then(|| (self.sync_pool)());
+        let is_synced_within = |time| sync.as_ref().is_none_or(|sync| sync.recv_timeout(time).is_ok());
+        self.has_superseded = !is_synced_within(SYNC_WAIT);
+        if self.has_superseded {
+            if self.write(superseded::with_all_of(record.clone(), &self.kept.saved), uptime.clone()) {
+                when_saved();
+            }
+            self.has_superseded = !is_synced_within(LONG_SYNC_WAIT);
+        }
+        if !self.has_superseded && self.write(record, uptime) {
+            when_saved();
+        }
+    }
+
     /// Returns whether it has succeeded.
-    fn save(&mut self, record: Record, uptime: Option<Uptime>) -> bool {
+    fn write(&mut self, record: Record, uptime: Option<Uptime>) -> bool {
         let (mut text_within, mut size) = (self.lines.of(&record, uptime), 0);
         let mut measured = |room| {
             let text = text_within(room);

@@ -49,7 +49,18 @@ impl Folder {
     }
 
     fn saver(&self) -> Saver {
-        Saver::new(self.path(), Lifetime::default(), Record::load(self.path(), &Lifetime::default(), NOW_MS))
+        self.saver_with(Arc::new(true.into()))
+    }
+
+    fn saver_with(&self, can_sync_pool: Arc<AtomicBool>) -> Saver {
+        let sync_pool = Box::new(move || {
+            let (done, synced) = std::sync::mpsc::channel();
+            if can_sync_pool.load(SeqCst) {
+                done.send(()).unwrap();
+            }
+            synced
+        });
+        Saver::new(self.path(), Lifetime::default(), Record::load(self.path(), &Lifetime::default(), NOW_MS), sync_pool)
     }
 
     fn run(&self, saved: Saved) -> Saver {
@@ -118,6 +129,24 @@ fn sample() -> Saved {
         diallers: "linked".parse().ok(),
         ..at(NOW_MS)
     }
+}
+
+#[test]
+fn debts_and_missing_ids_leave_the_record_only_once_the_pool_is_synced() {
+    let (folder, can_sync_pool) = (Folder::with(sample()), Arc::new(AtomicBool::new(false)));
+    let (mut saver, later) =
+        (folder.saver_with(can_sync_pool.clone()), Saved { debts: [debt(2, 1)].into(), ..at(NOW_MS + 1) });
+    saver.begin(later.clone(), Instant::now());
+    assert_eq!(folder.kept(), Saved { debts: [debt(2, 1), debt(1, 2)].into(), names: sample().names, ..later.clone() });
+    can_sync_pool.store(true, SeqCst);
+    saver.begin(later.clone(), Instant::now());
+    assert_eq!(folder.kept(), later);
+}
+
+#[test]
+fn too_many_of_those_give_way_to_a_doubt_of_everything() {
+    let last = Saved { debts: (0..1000).map(|peer| debt(peer, 1)).collect(), ..Saved::default() };
+    assert_eq!(*superseded::with_all_of(Record::default(), &last).saved.debts, [Debt::forgotten()]);
 }
 
 #[test]

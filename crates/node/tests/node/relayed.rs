@@ -10,7 +10,7 @@ use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{TestNode, answer, eventually, forward, framed, payment};
+use crate::harness::{Health, TestNode, answer, eventually, forward, framed, payment};
 
 const PATH: &str = "/v1/transactions?until=relayed";
 
@@ -121,4 +121,49 @@ fn a_receipt_waits_for_no_timer_at_either_end() {
             (0..5).all(|_| is_relayed(origin, &payment(100))) && began.elapsed() < Duration::from_millis(100)
         });
     }
+}
+
+/// The two are linked, and the peer's disk then syncs nothing more.
+fn beside_a_peer_that_cannot_sync() -> (TestNode, TestNode) {
+    let peer = TestNode::start(|_| {});
+    let node = peer.start_dialler(None);
+    eventually("they are linked", || is_relayed(&node, &payment(100)));
+    peer.faults.set_disk(Health::SyncsHang);
+    (node, peer)
+}
+
+#[test]
+fn nothing_is_relayed_until_a_peer_has_synced_it() {
+    let ((node, peer), transaction) = (beside_a_peer_that_cannot_sync(), payment(100));
+    let was_relayed = is_relayed(&node, &transaction);
+    peer.faults.set_disk(Health::Sound);
+    assert!(!was_relayed);
+    eventually("it is relayed", || is_relayed(&node, &transaction));
+}
+
+#[test]
+fn nor_is_a_repeat_whose_receipt_no_client_waited_for() {
+    let peer = TestNode::start(|_| {});
+    let (node, transaction) = (peer.start_dialler(None), payment(100));
+    peer.faults.set_disk(Health::SyncsHang);
+    node.accept(&transaction);
+    peer.wait_for(&transaction);
+    let was_relayed = is_relayed(&node, &transaction);
+    peer.faults.set_disk(Health::Sound);
+    assert!(!was_relayed);
+    eventually("it is relayed", || is_relayed(&node, &transaction));
+}
+
+#[test]
+fn a_peer_counts_as_holding_only_what_it_has_synced() {
+    let ((node, peer), transaction) = (beside_a_peer_that_cannot_sync(), payment(100));
+    node.accept(&transaction);
+    peer.wait_for(&transaction);
+    let question = format!(r#"{{"ids": ["{}"]}}"#, transaction.id());
+    let holding =
+        || node.json("POST", "/v1/lookups?peers=true", question.as_bytes())["results"][0]["peers_holding"].take();
+    let before_the_sync = holding();
+    peer.faults.set_disk(Health::Sound);
+    assert_eq!(before_the_sync, 0);
+    eventually("it is counted", || holding() == 1);
 }

@@ -1,4 +1,5 @@
-//! Whether a peer holds what a client has repeated with `until=relayed`, once its receipt has been forgotten.
+//! Whether a peer holds what a client has repeated with `until=relayed`, once its receipt has been forgotten, or if
+//! no client waited for that, so that it proves no sync.
 //!
 //! To announce it again would have a peer fetch the body again, at the pace of a window that such bodies do not open. So one
 //! peer is asked first, by the question that also precedes a 404. Its "yes" counts as a receipt, and the rest is announced.
@@ -85,8 +86,7 @@ impl Repeats {
         let mut entries = Vec::from_iter(entries.iter().map(|&entry| (entry, false)));
         entries.sort_unstable_by_key(|(entry, _)| HalfId::of(&entry.id));
         let topic = Topic::Ids(entries.iter().map(|(entry, _)| HalfId::of(&entry.id)).collect());
-        // With no fuel it is not forwarded.
-        let (wave, terms) = (context.random.random(), Terms { fuel: 0, within_ms: 0, is_sole_source: false });
+        let (wave, terms) = (context.random.random(), Terms::SYNCED);
         context.send(link, Message::Inquiry(Box::new(Inquiry::Ask { wave, terms, topic })));
         self.questions.push(Question { link, wave, ends_at: context.now + REPLY_TIME, entries });
     }

@@ -33,7 +33,7 @@ const RECORD_PAUSE_EACH: Duration = Duration::from_micros(100);
 const LOOKUPS: usize = 32;
 
 /// An ID that a peer has named, as it is kept for the next run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct NamedId {
     id: TransactionId,
     is_inbound: bool,

@@ -40,6 +40,12 @@ pub struct Terms {
     pub is_sole_source: bool,
 }
 
+impl Terms {
+    /// Those of a question on which a payer may drop its copy. It is not forwarded, and the receiver syncs what it holds
+    /// before it says so.
+    pub const SYNCED: Self = Self { fuel: 0, within_ms: 0, is_sole_source: false };
+}
+
 /// What is asked.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Topic {

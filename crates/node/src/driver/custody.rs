@@ -1,0 +1,141 @@
+//! Holds back what the node tells a peer that it holds, until that is synced, if a payer may drop its copy on that word.
+//!
+//! Those are the receipts of a peer whose clients wait for them, and the replies to [`Terms::SYNCED`]. No other message waits
+//! for the disk, and all who wait share one sync.
+
+use std::collections::BTreeMap;
+use tidewire_protocol::wire::{Inquiry, Terms, Word};
+use tidewire_protocol::{LinkId, Message, Now};
+use tokio::sync::oneshot;
+
+use super::Driver;
+
+/// The messages that may wait for each link: a second's receipts. Those beyond leave at once, and claim nothing.
+const WAITING_MAX: usize = 256;
+/// The receipts and remarks in them, which take 200 kB at most.
+const CLAIMS_MAX: usize = 16 * Inquiry::IDS_MAX;
+
+#[derive(Default)]
+pub(super) struct Custody {
+    /// Only the links that have asked for it.
+    accounts: BTreeMap<LinkId, Account>,
+    has_waiting: bool,
+    /// Tells whether the sync that is under way has succeeded.
+    sync: Option<oneshot::Receiver<bool>>,
+}
+
+#[derive(Default)]
+struct Account {
+    /// It has sent an [`AckNow`](Message::AckNow). That never lapses here, since a batch may take any time to cross.
+    awaits_receipts: bool,
+    /// Its last question on those terms. The protocol replies before it hears the next.
+    wave: Option<u64>,
+    /// The latest, which an ack that has waited must not undo.
+    credit: u64,
+    /// What the sync that is under way covers, and what needs the next.
+    covered: Vec<Message>,
+    waiting: Vec<Message>,
+}
+
+impl Custody {
+    pub fn received(&mut self, link: LinkId, message: &Message) {
+        match message {
+            Message::AckNow => self.accounts.entry(link).or_default().awaits_receipts = true,
+            Message::Inquiry(inquiry) => {
+                if let Inquiry::Ask { wave, terms: Terms::SYNCED, .. } = **inquiry {
+                    self.accounts.entry(link).or_default().wave = Some(wave);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what may leave now.
+    pub fn hold(&mut self, link: LinkId, message: Message) -> Option<Message> {
+        let Some(account) = self.accounts.get_mut(&link) else { return Some(message) };
+        let is_relied_on = match &message {
+            Message::Ack { credit, .. } => {
+                account.credit = *credit;
+                account.awaits_receipts
+            }
+            Message::Inquiry(inquiry) => matches!(**inquiry, Inquiry::Reply { wave, .. } if account.wave == Some(wave)),
+            _ => false,
+        };
+        if !is_relied_on || claims(&message) == 0 {
+            return Some(message);
+        }
+        if account.waiting.len() >= WAITING_MAX || account.waiting.iter().map(claims).sum::<usize>() >= CLAIMS_MAX {
+            return Some(account.release(message, false));
+        }
+        account.waiting.push(message);
+        self.has_waiting = true;
+        None
+    }
+
+    /// Ends with the sync that is under way, if there is one, and tells whether that has succeeded.
+    pub async fn synced(&mut self) -> bool {
+        let Some(sync) = &mut self.sync else { return std::future::pending().await };
+        let is_synced = sync.await == Ok(true);
+        self.sync = None;
+        is_synced
+    }
+
+    pub fn retain(&mut self, is_open: impl Fn(&LinkId) -> bool) {
+        self.accounts.retain(|link, _| is_open(link));
+    }
+}
+
+impl Account {
+    fn release(&self, mut message: Message, is_synced: bool) -> Message {
+        match &mut message {
+            Message::Ack { credit, receipts } => {
+                *credit = self.credit;
+                receipts.retain(|_| is_synced);
+            }
+            Message::Inquiry(inquiry) if !is_synced => {
+                if let Inquiry::Reply { word, remarks, .. } = &mut **inquiry {
+                    (*word, *remarks) = (Word::Unable, Vec::new());
+                }
+            }
+            _ => {}
+        }
+        message
+    }
+}
+
+fn claims(message: &Message) -> usize {
+    match message {
+        Message::Ack { receipts, .. } => receipts.len(),
+        Message::Inquiry(inquiry) => match &**inquiry {
+            Inquiry::Reply { remarks, .. } => remarks.len(),
+            _ => 0,
+        },
+        _ => 0,
+    }
+}
+
+impl Driver {
+    /// Asks for a sync if any message waits for one, and none is under way.
+    pub(super) fn sync_for_peers(&mut self) {
+        if self.custody.sync.is_none() && std::mem::take(&mut self.custody.has_waiting) {
+            self.custody.accounts.values_mut().for_each(|it| it.covered.append(&mut it.waiting));
+            let ((done, sync), pace) = (oneshot::channel(), self.network.pace.clone());
+            self.custody.sync = Some(sync);
+            self.relay.pool_mut().store.flush().when_synced(move |outcome| {
+                _ = done.send(outcome.is_ok());
+                pace.interrupt();
+            });
+        }
+    }
+
+    /// Sends what has waited for that.
+    pub(super) fn send_synced(&mut self, now: Now, is_synced: bool) {
+        let mut released = Vec::new();
+        for (&link, account) in &mut self.custody.accounts {
+            let covered = std::mem::take(&mut account.covered).into_iter();
+            released.extend(covered.map(|message| (link, account.release(message, is_synced))));
+        }
+        released.into_iter().for_each(|(link, message)| self.send(now, link, message.into()));
+        self.carry_out(now);
+    }
+}
