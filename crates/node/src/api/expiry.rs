@@ -3,16 +3,28 @@
 //! Only the relay's thread moves expiry on. After a pause the API may run first, and that thread can also hang on the disk.
 
 use std::time::Duration;
-use tidewire_store::Admission;
+use tidewire_protocol::wire::HalfId;
+use tidewire_store::{Admission, Reader};
+use tidewire_transaction::TransactionId;
 use tokio::time::sleep;
 
 use super::Api;
 use super::answer::Problem;
 use super::stall::unless_stalled;
+use crate::milestones::Milestones;
 
 /// Expiry may be so late before anyone waits for it.
 const LAG_MAX: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Whether a transaction may be one that is hidden, and that the node keeps since it may have accepted it less than a `ttl` ago.
+/// It reads the disk.
+pub(super) fn is_cut_short(pool: &Reader, milestones: &Milestones, id: &TransactionId) -> bool {
+    let HalfId { slice, prefix } = HalfId::of(id);
+    pool.has_expired(id.created_ms)
+        && milestones.cut_short_ms().contains(&id.created_ms)
+        && !pool.kept().find_by_prefix(slice, prefix).is_ok_and(|found| found.is_empty())
+}
 
 impl Api {
     /// Leaves out of what has just been read all that has expired, once expiry has caught up with it.

@@ -1,11 +1,12 @@
 //! Finding transactions by their IDs. A `GET` and a lookup both end here, so `absent` takes exactly what a 404 does.
 
-use tidewire_protocol::{Finding, Subject};
+use tidewire_protocol::{Busy, Finding, Subject};
 use tidewire_store::{ReadError, Reader};
 use tidewire_transaction::TransactionId;
 use tokio::sync::Semaphore;
 
 use super::answer::{Code, Problem};
+use super::expiry::is_cut_short;
 use super::stall::unless_stalled;
 use super::{Api, NOT_CAUGHT_UP, stopping};
 use crate::driver::Asker;
@@ -90,9 +91,17 @@ impl<T: Send + 'static> Finder<'_, T> {
             }
         }
         let (pool, wanted, fetch) = (api.pool.clone(), ids.to_vec(), self.fetch);
-        let found = api.off_thread(move || fetch(&pool, &wanted)).await?;
-        let outcomes = ids.iter().zip(disputes).zip(found).map(|((&id, dispute), found)| {
+        let milestones = api.milestones.clone();
+        let read = move || {
+            let found = fetch(&pool, &wanted).into_iter().zip(&wanted);
+            Vec::from_iter(found.map(|(found, id)| (found, is_cut_short(&pool, &milestones, id))))
+        };
+        let found = api.off_thread(read).await?;
+        let outcomes = ids.iter().zip(disputes).zip(found).map(|((&id, dispute), (found, is_cut_short))| {
             dispute?;
+            if is_cut_short {
+                return Err(Problem::not_ready(Busy::CutShort).into());
+            }
             let held = found.map_err(Problem::busy)?.ok_or_else(|| Miss::of(api, id, caught_up))?;
             api.require_undisputed(id.created_ms)?;
             Ok(held)

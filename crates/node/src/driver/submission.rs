@@ -6,6 +6,7 @@
 
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewire_protocol::{Input, Now, Ticket};
 use tidewire_transaction::Transaction;
 use tokio::sync::{Notify, oneshot};
@@ -17,6 +18,8 @@ use crate::pace::Pace;
 
 /// A turn takes no further submission once it has had so much.
 const TURN_WEIGHT: u64 = 256 * USUAL_WEIGHT;
+/// With this wait, `busy` still comes within a second.
+const FREEZE_WAIT: Duration = Duration::from_millis(700);
 
 /// The loans go with it, since work that the driver has begun goes on even if the client hangs up.
 pub(crate) struct Submission {
@@ -87,6 +90,11 @@ impl Claim {
 }
 
 impl Driver {
+    /// Whether submissions are better left waiting, since the node is about to learn that its machine was not frozen.
+    pub(super) fn awaits_the_time(&self) -> bool {
+        self.relay.suspects_a_freeze_since().is_some_and(|since| self.clocks.now().instant - since < FREEZE_WAIT)
+    }
+
     /// Judges one turn's worth. A turn of all links is long when the processor is short, so that is more than one request.
     /// They enter the pool together, and share one wait for the disk.
     pub(super) fn take_in(&mut self, intake: &Intake) {

@@ -24,7 +24,9 @@ impl Network {
             Ok(channel) => self.report(News::Connected { channel, dialled: Some(address) }).await,
             Err(error) => {
                 debug!(%address, %error, "cannot dial");
-                self.report(News::DialFailed(address, error.to_string())).await;
+                let was_refused =
+                    matches!(&error, LinkError::Io(it) if it.kind() == std::io::ErrorKind::ConnectionRefused);
+                self.report(News::DialFailed { address, reason: error.to_string(), was_refused }).await;
             }
         }
     }

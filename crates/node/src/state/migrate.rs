@@ -193,6 +193,7 @@ fn evidence(data_dir: &Path) -> Option<Evidence> {
             passed_over_ms,
             gained_ms,
             testimonies,
+            acceptances: Vec::new(),
             told,
             age_ms,
         })

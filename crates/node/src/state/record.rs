@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use tidewire_protocol::{Debt, Evidence, Saved, Stance, Testimony, TimeSource, Told, Voters};
+use tidewire_protocol::{Acceptance, Debt, Evidence, Saved, Stance, Testimony, TimeSource, Told, Voters};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
@@ -140,6 +140,9 @@ fn head_of(Record { saved, has_had_peers }: &Record, uptime: Option<Uptime>) -> 
     for Testimony { source, time_ms, lasts_ms } in testimonies {
         let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", source_text(*source));
     }
+    for Acceptance { time_ms, before_ms, lasts_ms } in &saved.evidence.acceptances {
+        let _ = writeln!(text, "accepted {time_ms} {before_ms} {lasts_ms}");
+    }
     text + &line("has-had-peers", has_had_peers) + &lines("diallers", &saved.diallers)
 }
 
@@ -152,9 +155,15 @@ fn parse_evidence(text: &str) -> Option<Evidence> {
         passed_over_ms: number("passed-over")?,
         gained_ms: number("gained")?,
         testimonies: values(text, "testimony").map(parse_testimony).collect::<Option<_>>()?,
+        acceptances: values(text, "accepted").filter_map(parse_acceptance).collect(),
         told: named(&TOLD, values(text, "told").next()?)?,
         age_ms: values(text, "uptime").next().and_then(Uptime::age_of),
     })
+}
+
+fn parse_acceptance(text: &str) -> Option<Acceptance> {
+    let mut numbers = text.split(' ').map(|it| it.parse().ok());
+    Some(Acceptance { time_ms: numbers.next()??, before_ms: numbers.next()??, lasts_ms: numbers.next()?? })
 }
 
 /// A list, and then those of the others that are not in it.

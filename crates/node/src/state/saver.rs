@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tidewire_protocol::Saved;
+use tidewire_protocol::{Evidence, Saved};
 use tidewire_transaction::Lifetime;
 use tokio::task::JoinHandle;
 use tracing::warn;
@@ -117,7 +117,7 @@ impl Saver {
             || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
             || age >= INTERVAL && (is_failing || has_superseded || now.saved.diallers != then.saved.diallers)
             || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
-            || age > Duration::from_millis(time::lag_max_ms(&self.lifetime));
+            || age > Duration::from_millis(Evidence::lag_max_ms(&self.lifetime));
         if is_due {
             self.saving = Some(tokio::task::spawn_blocking(self.saver()));
         }

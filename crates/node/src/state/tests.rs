@@ -118,6 +118,7 @@ fn sample() -> Saved {
         passed_over_ms: 3,
         gained_ms: 2,
         testimonies: own.into_iter().chain(said).map(testimony).collect(),
+        acceptances: Vec::new(),
         told: Told::SinceBoot,
         age_ms: None,
     };
@@ -144,7 +145,15 @@ fn debts_and_missing_ids_leave_the_record_only_once_the_pool_is_synced() {
 }
 
 #[test]
-fn too_many_of_those_give_way_to_a_doubt_of_everything() {
+fn the_clocks_by_which_it_has_accepted_are_kept() {
+    let mut saved = sample();
+    saved.evidence.acceptances =
+        [1, 4].map(|time_ms| tidewire_protocol::Acceptance { time_ms, before_ms: 2, lasts_ms: 3 }).into();
+    assert_eq!(Folder::with(saved.clone()).kept(), saved);
+}
+
+#[test]
+fn too_many_unsynced_debts_give_way_to_a_doubt_of_everything() {
     let last = Saved { debts: (0..1000).map(|peer| debt(peer, 1)).collect(), ..Saved::default() };
     assert_eq!(*superseded::with_all_of(Record::default(), &last).saved.debts, [Debt::forgotten()]);
 }

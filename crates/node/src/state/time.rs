@@ -11,7 +11,7 @@ const DRIFT_DIVISOR: u64 = 1000;
 
 /// Carries the last run's times forward, as far as the downtime is known. The wall clock shows `wall_ms`.
 pub(super) fn add_downtime(saved: &mut Saved, lifetime: &Lifetime, wall_ms: u64) {
-    let (recalled, lag_max_ms) = (&mut saved.evidence, lag_max_ms(lifetime));
+    let (recalled, lag_max_ms) = (&mut saved.evidence, Evidence::lag_max_ms(lifetime));
     if let Some((time_ms, downtime_ms)) = saved.time_ms.as_mut().zip(recalled.age_ms) {
         *time_ms = after_downtime(*time_ms, downtime_ms, wall_ms, lifetime);
     }
@@ -42,8 +42,9 @@ pub(super) fn earliest_ms(saved: &Saved) -> Option<u64> {
 /// since it counts from when it was last said.
 pub(super) fn has_news(now: &Saved, then: &Saved, passed: Duration, lifetime: &Lifetime) -> bool {
     let passed_ms = passed.as_millis() as u64;
-    let is_same =
-        |now_ms: u64, then_ms: u64| now_ms.abs_diff(then_ms.saturating_add(passed_ms)) <= lag_max_ms(lifetime);
+    let is_same = |now_ms: u64, then_ms: u64| {
+        now_ms.abs_diff(then_ms.saturating_add(passed_ms)) <= Evidence::lag_max_ms(lifetime)
+    };
     let is_reckoning_same = match (now.time_ms, then.time_ms) {
         (Some(now_ms), Some(then_ms)) => is_same(now_ms, then_ms),
         (now_ms, then_ms) => now_ms == then_ms,
@@ -72,11 +73,6 @@ fn after_downtime(saved_ms: u64, downtime_ms: u64, wall_ms: u64, lifetime: &Life
     let surely_ms = saved_ms.saturating_add(downtime_ms - downtime_ms / DRIFT_DIVISOR);
     let is_set_back = surely_ms.saturating_sub(wall_ms) > lifetime.max_clock_error_ms.max(1000);
     if is_set_back { surely_ms } else { saved_ms + downtime_ms.min(wall_ms.saturating_sub(saved_ms)) }
-}
-
-/// How stale the record may be: well within what clocks may differ by anyway.
-pub(super) fn lag_max_ms(lifetime: &Lifetime) -> u64 {
-    (lifetime.max_clock_error_ms / 4).max(1000)
 }
 
 #[cfg(test)]

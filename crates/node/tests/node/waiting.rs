@@ -202,6 +202,7 @@ fn nor_if_that_came_before_the_time_of_its_first_payment_was_saved() {
 }
 
 /// L10. No peer has told it the time, so the clock may as well have been put right, or have come up ahead.
+/// It may also be right, so the payment is not served either (W265). A repeat shows that it is kept.
 #[test]
 fn nor_if_that_came_with_a_reboot() {
     let (mut node, held) = (TestNode::start(|config| config.listen = None), payment(100));
@@ -212,9 +213,28 @@ fn nor_if_that_came_with_a_reboot() {
             faults.clock_ahead_ms.store(days * DAY_MS, SeqCst);
             is_reboot.then(|| crate::harness::reboot(&config.data_dir));
         });
-        assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 200);
+        assert_eq!(node.request("GET", &path(&held, "0s"), b"").0, 503);
         node.accept(&Transaction::new(SystemClock.unix_ms() + days * DAY_MS, &[], b"").unwrap());
+        node.repeat(&held, |_, _| false);
     }
+}
+
+/// L10. No peer can take it any more, but its OK has promised a `ttl`.
+#[test]
+fn nor_does_it_deny_that_once_a_peer_has_confirmed_the_later_time() {
+    let (node, held, unknown) = (TestNode::start(|_| {}), payment(100), payment(100));
+    node.accept(&held);
+    let faults = node.faults.clone();
+    let node = node.restart(|config| {
+        faults.clock_ahead_ms.store(DAY_MS, SeqCst);
+        crate::harness::reboot(&config.data_dir);
+    });
+    let seeds = vec![node.node.listen_address().unwrap().into()];
+    let _peer = TestNode::start_ahead(DAY_MS, |config| config.seeds = seeds);
+    eventually("it has expired", || node.metric("tidewire_clock_expired_transactions_total") == 1);
+    assert_eq!(node.get_when_ready(&path(&unknown, "0s")).0, 404);
+    let (status, body) = node.request("GET", &path(&held, "0s"), b"");
+    assert!(status == 503 && String::from_utf8_lossy(&body).contains("less than a ttl ago"), "{status}");
 }
 
 #[test]

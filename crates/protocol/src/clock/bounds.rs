@@ -1,6 +1,6 @@
 //! The times that the rest of the node goes by. Each is the end of the credible range that is safe for one action.
 
-use super::{Clock, JITTER_MS, Told, offset};
+use super::{Clock, JITTER_MS, Offset, offset};
 use crate::wire::Keeping;
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -28,10 +28,9 @@ impl Clock {
         let hidden_by = self.wall.max(offset(expiry_ms, self.now.instant));
         let earliest_ms = self.poll.earlier_than(hidden_by).map_or(expiry_ms, |said| self.read(said).min(expiry_ms));
 
-        // A step forward does not count, since the steady clock shows how much time has really passed. Nor does a downtime,
-        // until a peer has told the time.
-        let own = if self.told == Told::Never { self.settings[0].clock } else { self.first_credible_setting() };
-        let latest_ms = self.read(self.poll.latest(own.max(self.floor()), self.wall));
+        // A step forward does not count, since the steady clock shows how much time has really passed.
+        let own = self.first_credible_setting().max(self.floor());
+        let latest_ms = self.read(self.poll.latest(own, self.wall).max(self.upheld().unwrap_or(Offset::MIN)));
 
         let is_gainsaid =
             || self.tolerance.is_ahead(hidden_by, self.wall) || self.poll.any_earlier_than(hidden_by).is_some();
@@ -51,6 +50,13 @@ impl Clock {
                 false => Keeping::No,
             },
         };
+    }
+
+    /// The time by both of the node's clocks, if even a quorum against it leaves a dispute: an outbound peer still confirms it,
+    /// or it is the peers' time that has jumped back.
+    fn upheld(&self) -> Option<Offset> {
+        let own = self.reckoned.filter(|_| !self.is_reckoning_borrowed)?.min(self.wall);
+        (self.poll.earlier_than(own).is_some() && self.poll.upholds(own)).then_some(own)
     }
 
     pub(super) fn may_move_back(&self) -> bool {

@@ -34,6 +34,7 @@ impl Clock {
             passed_over_ms: 0,
             gained_ms: self.gained_ms,
             testimonies: own.chain(promise).chain(self.poll.words().iter().map(said)).collect(),
+            acceptances: self.acceptances(),
             told: self.told,
             age_ms: None,
         }
@@ -42,6 +43,7 @@ impl Clock {
     pub(super) fn recall(&mut self, evidence: &Evidence) {
         let Evidence { wall_ms, testimonies, age_ms, .. } = evidence;
         self.gained_ms = evidence.gained_ms.saturating_add(evidence.gain_until(self.now.unix_ms));
+        self.recall_acceptances(&evidence.acceptances, age_ms.unwrap_or(0));
         if let Some(age_ms) = *age_ms {
             testimonies.iter().for_each(|it| self.carry_forward(it, age_ms));
         } else {
@@ -102,11 +104,11 @@ impl Clock {
     }
 
     /// A smaller difference between two runs' clocks is no step.
-    fn step_min_ms(&self) -> i64 {
+    pub(super) fn step_min_ms(&self) -> i64 {
         self.tolerance.error_ms.max(2 * JITTER_MS)
     }
 
-    fn lapse_in(&self, lasts_ms: u64) -> Instant {
+    pub(super) fn lapse_in(&self, lasts_ms: u64) -> Instant {
         self.now.instant + Duration::from_millis(lasts_ms).min(longest_life(&self.lifetime))
     }
 }

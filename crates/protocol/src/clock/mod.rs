@@ -16,6 +16,7 @@
 //! - It serves clients only what is alive by the latest, unless a quorum of its peers settles the time.
 //!
 //! A machine can boot with any time. So a node that knows of others accepts nothing until one of them has told it the time.
+//! Nor does one that may be [waking] from a freeze. What it has [accepted] it keeps for a lifetime of its own running.
 //!
 //! Evidence widens the range at once. It narrows only when that evidence is withdrawn, outvoted by the peers that are
 //! present, or a lifetime old. All of it is [kept](Evidence) for the next run.
@@ -26,6 +27,7 @@
 //! Timers are another matter. A paused process wakes to find every one overdue, and the answers it was waiting for still
 //! unread, so the time for which it did not run is taken out of [`Clock::running`].
 
+mod accepted;
 mod bounds;
 mod memory;
 mod poll;
@@ -33,6 +35,7 @@ mod poll;
 mod tests;
 mod tolerance;
 mod votes;
+mod waking;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -41,11 +44,13 @@ use tidewire_transaction::Lifetime;
 use crate::io::{Evidence, Stance, Testimony, TimeSource, Told, Voters};
 use crate::wire::Keeping;
 use crate::{Busy, Instant, LinkId, Now};
+use accepted::AcceptedBy;
 use bounds::Bounds;
 use poll::Poll;
 use tolerance::{Own, Tolerance};
 pub(crate) use votes::Voter;
 use votes::{Estimate, Reading};
+use waking::Waking;
 
 /// The node is woken every 100 ms, so it was not running for the part of a gap that is longer than this.
 const GAP_MAX: Duration = Duration::from_millis(600);
@@ -109,7 +114,10 @@ pub(crate) struct Clock {
     told: Told,
     /// The same, when it last accepted, or else at the start.
     accepted_as: Told,
+    accepted_by: Vec<AcceptedBy>,
     poll: Poll,
+    /// It goes by [`Self::running`].
+    pub waking: Waking,
     certain_ms: u64,
     expiry_ms: u64,
     /// The same as a clock, which at the start is the last run's.
@@ -152,7 +160,9 @@ impl Clock {
             is_first_seed: false,
             told: evidence.told,
             accepted_as: Told::Never,
+            accepted_by: Vec::new(),
             poll: Poll::new(&lifetime),
+            waking: Waking::default(),
             certain_ms: evidence.certain_ms,
             expiry_ms: 0,
             hidden_by: offset(evidence.expiry_ms.saturating_add(evidence.age_ms.unwrap_or(0)), now.instant),
@@ -171,7 +181,10 @@ impl Clock {
         if recorded_ms.is_some() {
             clock.is_expiry_unconfirmed =
                 evidence.certain_ms.saturating_add(lifetime.max_clock_error_ms) < evidence.expiry_ms;
-            clock.expiry_ms = clock.unless_wandered(evidence.expiry_ms);
+            // Hiding went on after the last save, unless it was waiting for the wall clock.
+            let unsaved_ms = evidence.age_ms.unwrap_or(0).min(Evidence::lag_max_ms(&lifetime) + JITTER_MS as u64);
+            let reached_ms = evidence.expiry_ms.min(evidence.wall_ms).saturating_add(unsaved_ms);
+            clock.expiry_ms = clock.unless_wandered(evidence.expiry_ms).max(clock.unless_wandered(reached_ms));
         }
         clock.set_bounds();
         clock
@@ -189,6 +202,8 @@ impl Clock {
         }
         (self.now, self.wall) = (now, offset(now.unix_ms, now.instant));
         self.poll.count_if_due(now.instant);
+        self.waking.advance(self.running(), (self.tolerance, self.wall), longest_life(&self.lifetime));
+        self.forget_old_acceptances();
         self.reckon();
         self.note_setting();
         self.move_certain();
@@ -213,7 +228,9 @@ impl Clock {
             let Self { tolerance, wall, unchanged_from, .. } = *self;
             let reckoned = self.reckoned.filter(|_| !self.is_reckoning_borrowed);
             let reading = Reading { voter, clock, heard_at: now, keeping };
-            self.poll.heard(link, reading, Own { tolerance, wall, unchanged_from, reckoned });
+            let own = Own { tolerance, wall, unchanged_from, reckoned };
+            self.waking.heard(self.running(), (link, reading), own, || self.poll.votes_contested_by(link, voter, own));
+            self.poll.heard(link, reading, own);
             if unix_ms >= EARLIEST_MS {
                 self.told = Told::SinceBoot;
             }
@@ -235,6 +252,7 @@ impl Clock {
     /// Returns whether the promise is new [evidence](Self::evidence).
     pub fn accepted(&mut self) -> bool {
         let mut is_news = std::mem::replace(&mut self.accepted_as, self.told) != self.told || self.reckoned.is_none();
+        is_news |= self.note_acceptance();
         let reckoned = *self.reckoned.get_or_insert(self.poll.earlier_than(self.wall).unwrap_or(self.wall));
         // After a step forward, it is the setting before that which the clock may return to, if no later one is promised.
         let first = self.first_credible_setting();
@@ -297,7 +315,7 @@ impl Clock {
     /// The promise would be kept if the clock is said to be ahead, by no more than peers allow a stamp to be. What is
     /// accepted then spreads at once, and is only kept for longer.
     pub fn refusal(&self) -> Option<Busy> {
-        let untold = self.is_untold().then_some(Busy::TimeUntold);
+        let untold = self.want_of_a_word();
         let Some(refutation) = self.refutation() else { return untold };
         let lead_ms = self.poll.earlier_than(self.wall).map_or(0, |clock| self.wall.abs_diff(clock));
         let would_last = lead_ms <= self.lifetime.ttl_ms.saturating_sub(self.lifetime.max_clock_error_ms)
@@ -333,7 +351,12 @@ impl Clock {
         Some(self.wall - self.poll.time_of_inbound()?)
     }
 
-    /// Whether it waits for a peer to tell the time.
+    /// Why it waits for a peer's word, if it does.
+    pub fn want_of_a_word(&self) -> Option<Busy> {
+        self.is_untold().then_some(Busy::TimeUntold).or(self.waking.doubt().map(|(reason, _)| reason))
+    }
+
+    /// Whether it waits for the first since the boot.
     pub fn is_untold(&self) -> bool {
         match self.told {
             Told::Never => self.knows_of_others && !self.is_first_seed,

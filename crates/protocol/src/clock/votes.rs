@@ -119,6 +119,13 @@ impl Votes {
         readings.any(|it| it.heard_at >= own.unchanged_from && !own.agrees(it.clock))
     }
 
+    /// How many other links of that kind agree with the wall clock.
+    pub fn others_for(&self, link: LinkId, is_outbound: bool, own: Own) -> usize {
+        let others =
+            self.readings.iter().filter(|(other, it)| **other != link && (it.voter != Voter::Inbound) == is_outbound);
+        others.filter(|(_, it)| own.agrees(it.clock)).count()
+    }
+
     /// What it takes to confirm a clock: most outbound votes, with the inbound one and without. That says only what every
     /// inbound peer says, so strangers cannot outnumber an honest peer.
     pub fn confirmed(&self) -> Option<Estimate> {

@@ -12,6 +12,7 @@ use crate::clock::Clock;
 use crate::context::{Context, Violation};
 use crate::holdings::{Child, Holdings, Source, Waiting};
 use crate::types::range::SEEN_FOR;
+use crate::wire::HalfId;
 use crate::{Arrival, Busy, Event, Instant, LinkId, Output, Pool, Room, SliceRange, Ticket, Unreadable, Verdict, Way};
 
 /// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
@@ -98,6 +99,8 @@ impl Intake {
             Verdict::Invalid(invalid)
         } else if let Some(verdict) = gate.verdict_on_repeat(&id) {
             verdict
+        } else if terms == Terms::Client && gate.is_cut_short(&id) {
+            Verdict::Busy(Busy::CutShort)
         } else if !gate.takes_stamp(&id, terms) {
             gate.verdict_on_stamp(&id, terms)
         } else if let Some(busy) = busy {
@@ -477,6 +480,13 @@ impl<P: Pool> Gate<'_, P> {
     fn verdict_on_repeat(&mut self, id: &TransactionId) -> Option<Verdict> {
         let is_held = self.holdings.pool.contains(id);
         is_held.map_or(Some(Verdict::Busy(Busy::Unreadable)), |is_held| is_held.then_some(Verdict::Held))
+    }
+
+    /// Whether it may be one that has expired by its stamp, and that the node [keeps](Clock::cut_short_ms) all the same.
+    fn is_cut_short(&mut self, id: &TransactionId) -> bool {
+        id.slice() < self.holdings.span().start
+            && self.clock.cut_short_ms().is_some_and(|it| it.contains(&id.created_ms))
+            && !self.holdings.pool.find(HalfId::of(id)).is_ok_and(|found| found.is_empty())
     }
 
     fn missing_parents(&mut self, child: &Transaction, terms: Terms) -> Result<Vec<TransactionId>, Unreadable> {

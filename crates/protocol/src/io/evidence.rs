@@ -1,5 +1,7 @@
 //! What one run tells the next about the time.
 
+use tidewire_transaction::Lifetime;
+
 /// Every time for which a node has evidence, as of one moment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Evidence {
@@ -15,6 +17,8 @@ pub struct Evidence {
     pub gained_ms: u64,
     /// What time it was by the wall clock's settings, and by the node's peers.
     pub testimonies: Vec<Testimony>,
+    /// The clocks by which it has lately accepted.
+    pub acceptances: Vec<Acceptance>,
     /// When a peer last told the node the time.
     pub told: Told,
     /// How long ago that moment was, if the machine's uptime shows it. Only a record that has been read back has this.
@@ -22,10 +26,26 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// How stale a driver may let its record get: well within what clocks may differ by anyway.
+    pub fn lag_max_ms(lifetime: &Lifetime) -> u64 {
+        (lifetime.max_clock_error_ms / 4).max(1000)
+    }
+
     /// How far the wall clock may have been set forward since, if it now shows this. After a reboot, that includes the downtime.
     pub(crate) fn gain_until(&self, unix_ms: u64) -> u64 {
         unix_ms.saturating_sub(self.wall_ms.saturating_add(self.age_ms.unwrap_or(0)))
     }
+}
+
+/// A clock by which a node has accepted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Acceptance {
+    /// What it would show, had it not been stepped since, and stood still while the machine was down.
+    pub time_ms: u64,
+    /// All stamps that were taken by it are earlier.
+    pub before_ms: u64,
+    /// For how much longer some of those are to be kept.
+    pub lasts_ms: u64,
 }
 
 /// When a peer last told a node the time.

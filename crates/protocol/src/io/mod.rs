@@ -14,7 +14,7 @@ use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, Transac
 use crate::wire::{Cell, Message, Reason, Step};
 use crate::{Address, LinkId, NetworkName, NodeKey, Policy, Ticket};
 pub use config::Config;
-pub use evidence::{Evidence, Stance, Testimony, TimeSource, Told, Voters};
+pub use evidence::{Acceptance, Evidence, Stance, Testimony, TimeSource, Told, Voters};
 pub use omissions::Omissions;
 pub use pool::{Pool, Room, Unreadable};
 pub(crate) use remembered::Trust;
@@ -211,6 +211,12 @@ pub enum Busy {
     ClockSetBack,
     #[error("no peer has told this node the time since its machine was booted")]
     TimeUntold,
+    #[error("all links of this node have just been reset, as after a freeze, and it is dialling to ask the time")]
+    LinksReset,
+    #[error("a peer has just told this node a later time, and others have yet to confirm its clock")]
+    ClockContested,
+    #[error("its stamp has expired, but this node may have accepted it less than a ttl ago, before its time leapt")]
+    CutShort,
 }
 
 /// What a peer has that differs from this node's.

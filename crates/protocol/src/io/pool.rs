@@ -54,6 +54,10 @@ pub trait Pool {
     /// it is not denied either. It is 0 if there is no such dispute. Called just before [`Self::hide_before`].
     fn dispute_before(&mut self, _created_ms: u64) {}
 
+    /// What is hidden with these stamps, and not yet forgotten, is not denied: the node may have accepted it less than a `ttl`
+    /// ago, by a clock that has since been left behind. Called just before [`Self::hide_before`].
+    fn note_cut_short(&mut self, _created_ms: std::ops::Range<u64>) {}
+
     /// Forgets everything stamped before this slice, which is hidden already. Called as often.
     fn expire_before(&mut self, slice: Slice);
 

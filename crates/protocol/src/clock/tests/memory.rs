@@ -422,7 +422,8 @@ fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
     }
 }
 
-/// W181 and L10. It cannot tell that downtime from a correction, or from a boot with the clock ahead.
+/// W181, W265 and L10. It cannot tell that downtime from a correction, or from a boot with the clock ahead. So what has expired
+/// only by its clock is neither hidden nor served.
 #[test]
 fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
     let mut bench = Bench::start(0, None);
@@ -431,7 +432,7 @@ fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
         bench.error_ms = error_ms;
         bench.restart(downtime_ms as u64, true);
         bench.run(4);
-        assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, -HOUR_MS), "{error_ms}");
+        assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, error_ms.max(-HOUR_MS)), "{error_ms}");
     }
     bench.set_peers(&[0], &[]);
     bench.run(1);
@@ -467,4 +468,36 @@ fn a_boot_in_1970_ends_what_a_boot_that_was_ahead_has_hidden() {
     bench.error_ms = LOST_MS;
     bench.restart(0, true);
     assert_eq!(bench.errors().0, 0);
+}
+
+/// W266.
+#[test]
+fn a_kill_and_a_small_step_back_bring_back_nothing_that_was_hidden_since_the_last_save() {
+    let mut bench = Bench::start(0, Some(0));
+    bench.run(5);
+    let evidence = Evidence { age_ms: Some(2000), ..bench.clock.evidence() };
+    bench.run(2);
+    let now = Now { unix_ms: bench.time_ms(-5000), ..bench.clock.now };
+    bench.clock = Clock::new(now, LIFETIME, Some(now.unix_ms), evidence, false);
+    assert_eq!(bench.errors().0, 0);
+}
+
+/// L10.
+#[test]
+fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_whoever_confirms_a_later_time() {
+    for is_reboot in [false, true] {
+        let mut bench = Bench::start(-HOUR_MS, None);
+        bench.set_peers(&[-HOUR_MS; 3], &[]);
+        bench.run(15);
+        bench.clock.accepted();
+        let stamp_ms = bench.time_ms(-HOUR_MS);
+        assert_eq!(bench.clock.cut_short_ms(), None);
+        bench.error_ms = 0;
+        bench.restart(1000, is_reboot);
+        bench.set_peers(&[0; 3], &[]);
+        bench.run(LIFETIME.ttl_ms / 1000);
+        assert!(bench.clock.cut_short_ms().is_some_and(|it| it.contains(&stamp_ms)));
+        bench.run(21);
+        assert_eq!((bench.errors(), bench.clock.cut_short_ms()), ((0, 0), None));
+    }
 }
