@@ -9,7 +9,7 @@
 | Rule | Its case on real nodes fails at `c1710f9c`, and passes now | What it costs |
 |---|---|---|
 | 1. A node that knows of others is `busy` until a peer has told it the time since the boot | `stale_clock_accepts_before_the_seed_answers` | One that boots during a cut takes nothing |
-| 2. At a node that was never told, a reboot's downtime counts as a step of the clock | `lone_node_counts_a_reboots_downtime` | A lone node may serve a payment tomorrow |
+| 2. At a node that was never told, a reboot's downtime counts as a step of the clock | `lone_node_counts_a_reboots_downtime` | A lone node may keep a payment until tomorrow, and [answers 503](../bugs/closed/W265-lone-reboot-serves-the-expired.md) for it |
 | 3. Peers that were stepped too confirm no step | `nodes_stepped_together_confirm_each_other` | Nodes on a machine that has slept serve what expired meanwhile, for the life that it had left |
 | 4. What has expired by the latest credible time gets 503, unless most of two or more outbound votes settle the time | `expired_is_served_on_one_peers_word` | One wrong clock of three makes the others refuse what it calls expired |
 
@@ -37,7 +37,7 @@ A trial patch had the same four rules. These are the differences.
 
 ## What is left
 
-In each row the node and its client read and hear exactly the same in both histories.
+[L10](../bugs/open/L10-one-wrong-clock.md) and [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md) have the rules that were added since, which narrow these. In each row the node and its client read and hear exactly the same in both histories.
 
 | Form | One history | The other | Expected to fail |
 |---|---|---|---|

@@ -1,6 +1,7 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
-- **State:** open in three forms, for which [the clock rules](../../decisions/clock-rules.md) show two histories each: a network of one that later joins others, a machine that is frozen with its client, and most peers sharing the error. `and_should_reach_the_first_peer_of_that_node` is expected to fail.
+- **State:** open, but narrower. The node that accepted such a payment now keeps it and answers 503, but it reaches no other node, and no payee gets it. Three forms are left, for which [the clock rules](../../decisions/clock-rules.md) show two histories each:
+  a network of one that later joins others, a machine that is frozen with its client and sees no sign of that, and most peers sharing the error. The case `lone_node_hours_behind_loses_an_ok`, `and_should_reach_the_first_peer_of_that_node` and two tests in `clock/tests/open.rs` are expected to fail.
 - **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.
 - **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
   node restarts with the right time, or peers confirm that. The documents said that the client refuses.
@@ -31,3 +32,20 @@
 - **It has a second form**, with the same proof: a machine that is paused with its clocks, from when it resumes until a peer has told it the time. It reads just what a node does whose links have been cut, and that must accept. See [L37](../closed/L37-paused-machine.md).
 - **It was wider than this page said, and the proof rested on our own contract.** Two nodes on one machine lost a payment to a correction with no reboot, and a node without a battery accepted before its seed answered.
   Both are fixed, and so is the lone node's reboot, which this page began with. The cases are `nodes_stepped_together_confirm_each_other`, `stale_clock_accepts_before_the_seed_answers` and `lone_node_counts_a_reboots_downtime`.
+
+## The attempts that were built after `16d6c9c3`
+
+Testing against a record of clients' requests showed two forms on real processes.
+
+1. **Refusing after a reset** (`clock/waking.rs`). Once the other ends have closed all its links, a node dials at once, and accepts nothing until a redial has told it the time or each has failed. That mends the case `frozen_machine_loses_an_ok`
+   (`protocol: after_its_links_are_reset_a_node_accepts_nothing_until_a_redial_has_told_it_the_time`).
+   - *Wrong guess:* that any failed redial shows a cut. In that case the network wakes after the program, and the first redials fail within milliseconds. So if several links were reset, a failure in the first second counts only if the host has refused the connection.
+   - *Cost:* a submission waits up to 0.7 s, and then gets `busy`. If a cut resets several links, that lasts about 1.5 s, and if the redials hang, 2.5 s. Peers that die, or are reached again, bring none.
+   - *What it leaves:* what is accepted before the resets are read, links that die silently, a network that takes longer to wake, and a listener that has only diallers. Each reads just as a cut does, in which a node must accept.
+2. **No vote outlives a fresh word against it.** That is [L85](../closed/L85-dead-links-outvote.md), and is fixed.
+3. **Keeping what it has accepted for a lifetime of its own running** (`clock/accepted.rs`). The node records each clock by which it has accepted, also across reboots. What hiding leaps over stays on its disk, and gets 503, `unknown` or `busy` when asked for by its ID.
+   In `lone_node_hours_behind_loses_an_ok` the three nodes gave 404, and the bytes were gone. Now they give 503, 404 and 404, and the bytes are there. So **the case still fails**
+   (`node: nor_does_it_deny_that_once_a_peer_has_confirmed_the_later_time` shows what is gained).
+   - *Why it cannot spread:* the peers get the same bytes and the same story from a node that revives a payment of three hours ago. They must turn that down, and 503 is no answer for them either, since they cannot tell it from any other expired ID. To refuse the submission would stop every first node.
+   - Digests and listings leave it out, or they would differ from those of all other nodes. A pool that is over four fifths full deletes it all the same: after an ordinary reboot the rule covers all that has expired meanwhile, which would have kept the living out for two hours.
+   - *Cost:* after a reboot or a sleep of over `max-clock-error`, a node that had accepted anything keeps what expired meanwhile for the life that it had left, and answers 503 for those IDs in place of 404.
