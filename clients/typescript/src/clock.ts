@@ -3,62 +3,94 @@
 import { NodeError, Rejected, Unavailable } from "./errors.js";
 import type { Node } from "./node.js";
 
-const STATUS_TIMEOUT_MS = 5000;
+export const STATUS_TIMEOUT_MS = 5000;
 const REFRESH_AFTER_MS = 30_000;
 /** A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that. */
 const PEERS_WORD_LIFE_MS = 4000;
+const DRIFT_MAX_MS = 1000;
+
+/** A node's time, and this machine's two clocks when it came. */
+class Reading {
+  readonly steady = performance.now();
+  readonly wall = Date.now();
+
+  constructor(
+    readonly timeMs: number,
+    readonly errorMaxMs: number,
+  ) {}
+
+  /** The monotonic clock halts while the machine sleeps, and the system's does not. */
+  get stillCounts(): boolean {
+    return Math.abs(Date.now() - this.wall - (performance.now() - this.steady)) <= DRIFT_MAX_MS;
+  }
+
+  get nowMs(): number {
+    return this.timeMs + performance.now() - this.steady;
+  }
+}
 
 /** Counts on from a node's time, once a second clock has confirmed that. */
 export class Clock {
-  #leadMs: number | undefined;
-  #askedAt = 0;
-  #asking: Promise<number> | undefined;
+  #reading: Reading | undefined;
+  #asking: Promise<Reading> | undefined;
 
   async nowMs(nodes: readonly Node[]): Promise<number> {
-    // The monotonic clock halts while the machine sleeps, so the system's says when to ask again.
-    if (this.#leadMs === undefined || Math.abs(Date.now() - this.#askedAt) > REFRESH_AFTER_MS) {
-      this.#asking ??= this.#ask(nodes).finally(() => {
-        this.#asking = undefined;
-      });
-      this.#leadMs = await this.#asking;
-      this.#askedAt = Date.now();
+    const reading = this.#reading;
+    if (reading?.stillCounts && performance.now() - reading.steady <= REFRESH_AFTER_MS) return reading.nowMs;
+    this.#asking ??= this.#ask(nodes).finally(() => {
+      this.#asking = undefined;
+    });
+    try {
+      return (await this.#asking).nowMs;
+    } catch (error) {
+      if (!(error instanceof Unavailable && reading?.stillCounts)) throw error;
+      this.#reading = new Reading(reading.nowMs, reading.errorMaxMs);
+      return reading.nowMs;
     }
-    return this.#leadMs + performance.now();
   }
 
-  async #ask(nodes: readonly Node[]): Promise<number> {
+  /** The IDs whose refused stamps are too old by a confirmed clock as well. The node's own may be the wrong one. */
+  async tooOld(refused: ReadonlyMap<string, number>, nodes: readonly Node[]): Promise<Set<string>> {
+    const reading = refused.size > 0 && (await this.#ask(nodes).catch(() => undefined));
+    const oldestMs = reading ? reading.timeMs - reading.errorMaxMs : 0;
+    return new Set([...refused].flatMap(([id, stampMs]) => (stampMs < oldestMs ? id : [])));
+  }
+
+  async #ask(nodes: readonly Node[]): Promise<Reading> {
     const troubles = [];
     for (const node of nodes) {
       try {
-        return (await confirmedTimeMs(node)) - performance.now();
+        this.#reading = await confirmedReading(node);
+        return this.#reading;
       } catch (error) {
         troubles.push(NodeError.of(error));
       }
     }
     const words = troubles.map((trouble) => trouble.message).join("; ");
     if (troubles.every((trouble) => trouble.isFinal)) throw new Rejected(words);
-    if (this.#leadMs !== undefined) return this.#leadMs;
     throw new Unavailable(`nothing was sent, since no node has told the time: ${words}`);
   }
 }
 
 /** This machine's clock can confirm a node's. So can its peers, once they have spoken since the node was first asked. */
-async function confirmedTimeMs(node: Node): Promise<number> {
+async function confirmedReading(node: Node): Promise<Reading> {
   let firstLeadMs: number | undefined;
   for (let waits = 0; ; waits++) {
     const status = await node.status(STATUS_TIMEOUT_MS);
     const { max_clock_error_ms: errorMs, clock_ahead_ms: aheadMs, busy } = status;
     const peersAgree = aheadMs !== null && Math.abs(aheadMs) <= errorMs;
-    if (busy?.includes("clock") || (aheadMs && !peersAgree && (busy || aheadMs < 0))) {
+    // A node of an earlier release does not say whether it is busy for its clock.
+    const isRefuted = status.clock_refuted ?? (busy && !peersAgree);
+    if (isRefuted || (aheadMs && !peersAgree && (busy || aheadMs < 0))) {
       throw new NodeError(`${node.url}: its clock is disputed`);
     }
     const leadMs = status.time_ms - Date.now();
     firstLeadMs ??= leadMs;
-    if (Math.abs(leadMs) <= errorMs) return status.time_ms;
+    if (Math.abs(leadMs) <= errorMs) return new Reading(status.time_ms, errorMs);
     if (!peersAgree || Math.abs(leadMs - firstLeadMs) > errorMs) {
       throw new NodeError(`${node.url}: neither this machine nor its peers confirm its clock`);
     }
-    if (waits >= (status.caught_up ? 1 : 3)) return status.time_ms;
+    if (waits >= (status.caught_up ? 1 : 3)) return new Reading(status.time_ms, errorMs);
     await sleep(PEERS_WORD_LIFE_MS);
   }
 }

@@ -12,6 +12,13 @@ export class Unavailable extends TidewireError {}
 /** The payment may spread or may not. It is safe to submit the same transaction again. */
 export class Unconfirmed extends TidewireError {}
 
+/**
+ * Its stamp, or a lost ancestor's, has grown too old, so only a new `submit` can get the payment through.
+ *
+ * The old transaction spreads too if a node that is out of reach holds it.
+ */
+export class Outdated extends Unconfirmed {}
+
 /** One node has refused one request, or has not answered it. */
 export class NodeError extends TidewireError {
   constructor(

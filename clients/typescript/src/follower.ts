@@ -11,6 +11,7 @@ const PATH = "/v1/admissions/page";
 /** Half of it is over a minute of the peak. A move repeats seconds. */
 const REMEMBERED_MAX = 1_000_000;
 const GLANCE_TIMEOUT_MS = 1500;
+const MARGIN_MIN_MS = 20;
 
 export interface FollowerOptions {
   /** A saved cursor. */
@@ -48,6 +49,11 @@ interface Answer {
   overdue?: boolean;
 }
 
+interface CheckedAnswer extends Answer {
+  /** Those that have not been given before. */
+  fresh: Transaction[];
+}
+
 /**
  * Iterates over pages of transactions, parents first. It drops repeats of the last 500,000 that it has given.
  *
@@ -56,8 +62,9 @@ interface Answer {
 export class Follower {
   readonly #nodes: Rotation;
   readonly #options: FollowerOptions;
+  readonly #filter: Query;
   readonly #keys: Bytes | undefined;
-  readonly #given = new Recent<true>(REMEMBERED_MAX);
+  readonly #given = new Recent<string, true>(REMEMBERED_MAX);
   readonly #madeAt = performance.now();
   #cursor: string | undefined;
   #wholeAt = performance.now();
@@ -68,7 +75,9 @@ export class Follower {
     if (new Set(options.keys?.map((key) => key.length)).size > 1)
       throw new RangeError("the keys are not all of one size");
     this.#nodes = new Rotation(nodes);
-    this.#options = options;
+    this.#options = { ...options };
+    const { shard, shardBy, keys } = options;
+    this.#filter = { bodies: true, shard: shard?.join("/"), shard_by: shardBy, key_size: keys?.[0]?.length };
     this.#cursor = options.after;
     this.#keys = options.keys && concat(options.keys);
   }
@@ -81,7 +90,9 @@ export class Follower {
     while (true) {
       tried.add(this.#nodes.current);
       // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
-      const page: Answer | NodeError = await this.#read(isAtEnd && follow).catch(NodeError.of);
+      const isListing: boolean = isAtEnd && !follow;
+      const reading: Promise<Answer> = isListing ? this.#listTheRest() : this.#read(isAtEnd);
+      const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
       failingSince ??= performance.now();
       if (page instanceof NodeError) {
@@ -93,7 +104,11 @@ export class Follower {
         yield this.#take(page);
         const isFruitless = page.partial && page.admissions.length === 0;
         [isAtEnd, misses, refusals] = [!page.more && !page.partial, isFruitless ? misses + 1 : 0, 0];
-        if (isAtEnd && !follow) return;
+        if (isAtEnd && !follow) {
+          // A node checks an empty page with its peers, but not always one that has admissions.
+          if (isListing || page.admissions.length === 0) return;
+          continue;
+        }
         // A node that lacks something is still better than none, unless the end is wanted.
         if (follow || (page.more && !isFruitless)) {
           failingSince = undefined;
@@ -114,32 +129,53 @@ export class Follower {
   async #read(waits: boolean): Promise<Answer> {
     if (this.#cursor) return this.#page({ after: this.#cursor, wait: waits ? "5s" : undefined });
     if (this.#options.start !== "now") return this.#page({ from: this.#options.start });
-    while (true) {
+    for (let tookMs = 0; ;) {
       // "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
       const askedAt = performance.now();
       const agoMs = askedAt - this.#madeAt;
-      const marginMs = agoMs >= 500 ? Math.min(agoMs, TIMEOUT_MS) : 0;
+      const marginMs = MARGIN_MIN_MS + Math.max(Math.min(agoMs, TIMEOUT_MS), 1.5 * tookMs);
       const page = await this.#page({ from: `now-${Math.ceil(agoMs + marginMs)}` });
-      if (performance.now() - askedAt <= Math.max(marginMs, 500)) return page;
+      tookMs = performance.now() - askedAt;
+      if (tookMs <= marginMs) return page;
     }
   }
 
   #page(place: Query): Promise<Answer> {
-    const { shard, shardBy, keys, signal } = this.#options;
-    const query = { bodies: true, shard: shard?.join("/"), shard_by: shardBy, key_size: keys?.[0]?.length, ...place };
-    return this.#nodes.current.request(PATH, "next", { query, body: this.#keys, signal });
+    const request = { query: { ...this.#filter, ...place }, body: this.#keys, signal: this.#options.signal };
+    return this.#nodes.current.request(PATH, "next", request);
   }
 
-  #take({ admissions, next, overdue = false }: Answer): Page {
+  /** A listing is checked with the node's peers, and is whole or fails. */
+  async #listTheRest(): Promise<Answer> {
+    const query = { ...this.#filter, follow: false, portable: true, heartbeats: true, after: this.#cursor };
+    const request = { query, body: this.#keys, signal: this.#options.signal };
+    const text = await this.#nodes.current.download("/v1/admissions", request);
+    const lines = (text.match(/.+/g) ?? []).map((line) => JSON.parse(line));
+    const [admissions, overdue] = [lines.filter((it) => it.id), lines.some((it) => it.overdue)];
+    const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
+    return { admissions, next, overdue, more: false, partial: false, behind: false };
+  }
+
+  async #check(answer: Answer): Promise<CheckedAnswer> {
+    const bodies = new Map(
+      answer.admissions.filter(({ id }) => !this.#given.get(id)).map(({ id, body }) => [id, body]),
+    );
+    const fresh = Array.from(bodies, async ([id, body]) => {
+      const transaction = await Transaction.parse(fromBase64(body));
+      if (transaction.id === id) return transaction;
+      throw new NodeError(`${this.#nodes.current.url}: the bytes served as ${id} do not match it`);
+    });
+    return { ...answer, fresh: await Promise.all(fresh) };
+  }
+
+  #take({ fresh, next, overdue = false }: CheckedAnswer): Page {
     if (overdue) {
       this.#warnAt = 0;
       this.#warn("the follower has been behind what was expiring, so payments may have expired unread");
     }
-    const fresh = new Map(admissions.filter(({ id }) => !this.#given.get(id)).map(({ id, body }) => [id, body]));
-    for (const id of fresh.keys()) this.#given.set(id, true);
+    for (const { id } of fresh) this.#given.set(id, true);
     this.#cursor = next;
-    const transactions = Array.from(fresh, ([id, body]) => new Transaction(fromBase64(body), id));
-    return { transactions, cursor: next, mayHaveMissed: overdue };
+    return { transactions: fresh, cursor: next, mayHaveMissed: overdue };
   }
 
   /** One that lacks something may still give a part of the traffic, so a full page does not show that all is well. */

@@ -3,6 +3,7 @@ import { type Bytes, concat, type Transaction } from "./transaction.js";
 
 export const BATCH_MAX = 1000;
 export const TIMEOUT_MS = 15_000;
+const ANSWER_BYTES_MAX = 128 << 20;
 const SLOWEST_BYTES_PER_MS = 16;
 
 /** The members of `/v1/status` that clients need. */
@@ -13,6 +14,7 @@ export interface Status {
   transactions: number;
   caught_up: boolean;
   busy: string | null;
+  clock_refuted?: boolean;
 }
 
 /** What became of a payment. `unknown` means: ask again later, or elsewhere. */
@@ -49,8 +51,12 @@ export class Node {
 
   /** `address` is `HOST:PORT`, or the URL of a proxy in front of the node. */
   constructor(address: string, token?: string) {
+    if (/^([a-z]+:\/\/)?[^/]*@/i.test(address))
+      throw new RangeError("an address cannot have a user or a password; pass the token by itself");
     this.url = new URL(address.includes("://") ? address : `http://${address}`).href.replace(/\/+$/, "");
-    this.#token = token;
+    // As a file has it, with a byte order mark or a line end.
+    this.#token = token?.trim();
+    if (/[^ -~]/.test(this.#token ?? "")) throw new RangeError("a token must be one line of printable ASCII");
   }
 
   status(timeoutMs = TIMEOUT_MS): Promise<Status> {
@@ -79,6 +85,16 @@ export class Node {
 
   /** An answer without the member `expected` is not a node's, but that of a proxy or a wrong address. */
   async request<Answer>(path: string, expected: keyof Answer, request: Request): Promise<Answer> {
+    const text = await this.download(path, request);
+    try {
+      const answer = JSON.parse(text);
+      if (answer[expected] !== undefined) return answer;
+    } catch {}
+    throw new NodeError(`${this.url}: the answer is not a Tidewire node's`);
+  }
+
+  /** The whole answer. The timeout is of silence. */
+  async download(path: string, request: Request): Promise<string> {
     const { query = {}, body, timeoutMs = TIMEOUT_MS, signal } = request;
     const url = new URL(this.url + path);
     for (const [name, value] of Object.entries(query)) {
@@ -87,14 +103,22 @@ export class Node {
     const headers = new Headers(this.#token ? { Authorization: `Bearer ${this.#token}` } : {});
     if (body) headers.set("Content-Type", typeof body === "string" ? "application/json" : "application/octet-stream");
     const timeout = new AbortController();
-    const timer = setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);
+    const startTimer = () => setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);
+    let timer = startTimer();
     try {
       const either = signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal;
       const response = await fetch(url, { method: body ? "POST" : "GET", headers, body: body ?? null, signal: either });
       if (!response.ok) throw await this.#refusal(response);
-      const answer = await response.json();
-      if (answer?.[expected] === undefined) throw new Error("the answer is not a Tidewire node's");
-      return answer;
+      const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+      for (let text = ""; text.length <= ANSWER_BYTES_MAX;) {
+        clearTimeout(timer);
+        timer = startTimer();
+        const chunk = (await reader?.read())?.value;
+        if (!chunk) return text;
+        text += decoder.decode(chunk, { stream: true });
+      }
+      await reader?.cancel();
+      throw new Error("the answer is too long");
     } catch (error) {
       throw error instanceof NodeError ? error : new NodeError(`${this.url}: ${(error as Error)?.cause ?? error}`);
     } finally {

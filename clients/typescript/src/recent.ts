@@ -1,20 +1,20 @@
-/** The newest entries by their IDs: at least half of `weightMax`, and at most all of it. */
-export class Recent<Value> {
-  #young = new Map<string, Value>();
-  #old = new Map<string, Value>();
+/** The newest entries: at least half of `weightMax`, and at most all of it. */
+export class Recent<Key, Value> {
+  #young = new Map<Key, Value>();
+  #old = new Map<Key, Value>();
   #youngWeight = 0;
 
   constructor(readonly weightMax: number) {}
 
-  get(id: string): Value | undefined {
-    return this.#young.get(id) ?? this.#old.get(id);
+  get(key: Key): Value | undefined {
+    return this.#young.get(key) ?? this.#old.get(key);
   }
 
-  set(id: string, value: Value, weight = 1): void {
+  set(key: Key, value: Value, weight = 1): void {
     if (this.#youngWeight >= this.weightMax / 2) {
       [this.#old, this.#young, this.#youngWeight] = [this.#young, new Map(), 0];
     }
-    this.#young.set(id, value);
+    this.#young.set(key, value);
     this.#youngWeight += weight;
   }
 }

@@ -4,61 +4,30 @@
  * Every try sends the same bytes, to whichever node, so nothing that a submitter does can double a payment.
  */
 
-import { Clock, sleep } from "./clock.js";
-import { NodeError, Rejected, Unconfirmed } from "./errors.js";
-import { BATCH_MAX, type Node } from "./node.js";
+import { Resending } from "./ancestors.js";
+import { Uplink } from "./batches.js";
+import { Clock, STATUS_TIMEOUT_MS, sleep } from "./clock.js";
+import { NodeError, Rejected } from "./errors.js";
+import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
+import { Pending, type Setback, type Submission } from "./pending.js";
+import { Recent } from "./recent.js";
 import { Rotation } from "./rotation.js";
-import { Transaction } from "./transaction.js";
+import { Stamps } from "./stamps.js";
+import { envelope, Transaction } from "./transaction.js";
 
-/** Within what proxies allow by default. */
-const BATCH_BYTES_MAX = 512 << 10;
 const PENDING_MAX = 20_000;
 const PENDING_BYTES_MAX = 32 << 20;
-const REST_MAX_MS = 8000;
-/** A customer's allowance is saved up for one second at most, so a longer rest would waste it. */
-const REST_AT_A_LIMIT_MAX_MS = 600;
+const REJECTED_MAX = 100_000;
+/** While one node takes payments, another has only so long to show that it is there. */
+const GLANCE_TIMEOUT_MS = 700;
 const POLL_MS = 10;
-const UNRELAYED = "it was accepted, but no second node is known to have it and its parents";
 
 export interface SubmitterOptions {
   /** By default a payment is sent until a second node has it. A network of one has to be content with `"accepted"`. */
   until?: "relayed" | "accepted";
-  /** When a payment is given up, once every node has been tried. A minute by default. */
+  /** A payment is given up once every node has been tried, and nothing ahead of it has got through for so long. A minute by default. */
   patienceMs?: number;
-}
-
-/** A payment on its way. Its `id` can be a parent at once. */
-export interface Submission {
-  readonly id: string;
-  readonly transaction: Transaction;
-  /** Gives the ID, or fails with `Rejected` or `Unconfirmed`. */
-  readonly result: Promise<string>;
-}
-
-class Pending {
-  readonly submission: Submission;
-  finish: (error?: Error) => void = () => {};
-  hasSucceeded = false;
-  dueAt = 0;
-  tries = 0;
-  refusals = 0;
-
-  /** A peer's receipt for a child says nothing of its `parents`, so they have to succeed first. */
-  constructor(
-    readonly transaction: Transaction,
-    public parents: Pending[],
-    readonly deadline: number,
-    /** Any other may have been sent before, so a refused request does not show that it will not spread. */
-    readonly isNew: boolean,
-  ) {
-    const result = new Promise<string>((resolve, reject) => {
-      this.finish = (error) => (error ? reject(error) : resolve(transaction.id));
-    });
-    // A caller may submit many before it looks at any result, and a failure must not end its process meanwhile.
-    result.catch(() => {});
-    this.submission = { id: transaction.id, transaction, result };
-  }
 }
 
 /** Sends payments in batches, and to the next node whenever one will not serve. */
@@ -68,39 +37,49 @@ export class Submitter {
   readonly #patienceMs: number;
   readonly #outbox = new Outbox();
   readonly #clock = new Clock();
+  readonly #stamps = new Stamps();
+  readonly #uplink = new Uplink();
+  readonly #rejected = new Recent<string, boolean>(REJECTED_MAX);
   readonly #pending = new Map<string, Pending>();
   #pendingBytes = 0;
   #isSending = false;
+  #answering: Node | undefined;
+  #servedAt = Number.NEGATIVE_INFINITY;
 
   constructor(nodes: readonly (Node | string)[], { until = "relayed", patienceMs = 60_000 }: SubmitterOptions = {}) {
     if (until !== "relayed" && until !== "accepted") throw new RangeError('`until` must be "relayed" or "accepted"');
     this.#nodes = new Rotation(nodes);
+    this.#answering = this.#nodes.current;
     this.#untilRelayed = until === "relayed";
     this.#patienceMs = patienceMs;
   }
 
-  /** Waits only to learn the time, and while 20,000 payments or 32 MiB are on their way. */
+  /** Each call is a payment. It waits to learn the time, and while 20,000 payments or 32 MiB are on their way. */
   async submit(payload: Uint8Array, parents: readonly string[] = []): Promise<Submission> {
     return this.#enqueue(await this.wrap(payload, parents), { isNew: true });
   }
 
   /** For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it. */
   async wrap(payload: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    return Transaction.wrap(payload, parents, await this.#clock.nowMs(this.#nodes.all));
+    // That is a copy, made before anything is awaited, since the caller may fill its buffer again.
+    const draft = envelope(payload, parents, 0);
+    return this.#stamps.stamp(draft, await this.#clock.nowMs(this.#nodes.all));
   }
 
-  /** It may have been sent before, so it is `Rejected` only if it is invalid. */
-  submitTransaction(transaction: Transaction): Promise<Submission> {
-    return this.#enqueue(transaction, { isNew: false });
+  /** It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected. */
+  async submitTransaction(transaction: Transaction): Promise<Submission> {
+    return this.#enqueue(await Transaction.parse(transaction.raw), { isNew: false });
   }
 
   async #enqueue(transaction: Transaction, { isNew }: { isNew: boolean }): Promise<Submission> {
     while (this.#pending.size >= PENDING_MAX || this.#pendingBytes >= PENDING_BYTES_MAX) await sleep(POLL_MS);
     const repeated = this.#pending.get(transaction.id);
-    if (repeated) return repeated.submission;
-    const parents = transaction.parents.flatMap((id) => this.#pending.get(id) ?? []);
-    const pending = new Pending(transaction, parents, performance.now() + this.#patienceMs, isNew);
-    this.#outbox.keep(transaction);
+    if (repeated) {
+      repeated.isNew = false;
+      return repeated.submission;
+    }
+    if (this.#rejected.get(transaction.id)) this.#rejected.set(transaction.id, false);
+    const pending = new Pending(transaction, this.#newDeadline(), isNew);
     this.#pending.set(transaction.id, pending);
     this.#pendingBytes += transaction.raw.length;
     if (!this.#isSending) void this.#run();
@@ -110,92 +89,146 @@ export class Submitter {
   async #run(): Promise<void> {
     this.#isSending = true;
     while (this.#pending.size > 0) {
-      const [due = []] = batches(this.#due());
-      const batch = due.flatMap(({ id }) => this.#pending.get(id) ?? []);
+      const [node, batch] = [this.#nodes.current, this.#nextBatch()];
       try {
         if (batch.length === 0) await sleep(POLL_MS);
-        else if (!(await this.#send(this.#nodes.current, batch))) this.#nodes.advance();
+        else if (!((await this.#isThere(node)) && (await this.#send(node, batch)))) this.#nodes.advance();
       } catch (error) {
+        const trouble = NodeError.of(error);
         const unfinished = batch.filter((it) => this.#pending.get(it.transaction.id) === it);
-        this.#tryLater(unfinished.map((it) => [it, NodeError.of(error)]));
+        this.#answering = trouble.status ? node : undefined;
+        this.#tryLater(
+          node,
+          unfinished.map((it) => [it, setbackOf(trouble)]),
+        );
         this.#nodes.advance();
       }
     }
     this.#isSending = false;
   }
 
-  /** A child rests while its parent does. If it were tried meanwhile, each link of a chain would add a rest. */
-  *#due(): Generator<Transaction> {
-    const [now, resting] = [performance.now(), new Set<Pending>()];
-    for (const pending of this.#pending.values()) {
-      if (pending.dueAt <= now && !pending.parents.some((it) => resting.has(it))) yield pending.transaction;
-      else resting.add(pending);
+  #nextBatch(): Pending[] {
+    return this.#uplink.firstBatch(this.#due()).filter((pending) => {
+      const parent = pending.parents.find((id) => this.#rejected.get(id));
+      if (parent) this.#finish(pending, new Rejected(`its parent ${parent} was rejected`));
+      return !parent;
+    });
+  }
+
+  /** A child rests while its parent does, or each link of a chain would add a rest. At a limit, none overtakes another. */
+  *#due(): Generator<Pending> {
+    const [now, resting] = [performance.now(), new Set<string>()];
+    for (const [id, pending] of this.#pending) {
+      if (pending.dueAt <= now && !pending.parents.some((it) => resting.has(it))) yield pending;
+      else if (pending.dueAt > now && pending.isLimited) return;
+      else resting.add(id);
     }
+  }
+
+  /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
+  async #isThere(node: Node): Promise<boolean> {
+    if (node === this.#answering) return true;
+    const timeoutMs = performance.now() - this.#servedAt < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS;
+    const answer = await node.status(timeoutMs).catch(NodeError.of);
+    if (!(answer instanceof NodeError) || answer.status) return true;
+    this.#tryLater(
+      node,
+      Array.from(this.#due(), (it) => [it, setbackOf(answer)]),
+    );
+    return false;
   }
 
   /** Returns whether to stay with this node. */
   async #send(node: Node, batch: Pending[]): Promise<boolean> {
-    const transactions = batch.map((it) => it.transaction);
-    const verdicts = await node.submit(transactions, { untilRelayed: this.#untilRelayed });
-    const failures: [Pending, NodeError][] = [];
-    for (const [place, pending] of batch.entries()) {
-      const { code, detail = UNRELAYED, relayed = true } = verdicts[place] ?? { code: "busy", detail: "no answer" };
-      if (code === "accepted" && relayed && pending.parents.every((it) => it.hasSucceeded)) this.#finish(pending);
-      else if (code === "invalid") this.#finish(pending, new Rejected(detail));
-      else failures.push([pending, new NodeError(`${node.url}: ${detail}`, verdicts[place]?.limit && 429)]);
-    }
-    this.#tryLater(failures);
-    // A node names only the parents that it lacks, and not theirs. Link by link, the stamps would grow too old.
-    const sent = new Set(transactions.map((it) => it.id));
-    const missing = verdicts.flatMap((it) => it.missing ?? []).filter((id) => !sent.has(id));
+    const answered = this.#settle(await this.#uplink.send(node, batch, this.#untilRelayed));
+    const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
+    const judged = new Set(answered.flatMap(([it, { limit }]) => (limit ? [] : it.transaction.id)));
+    const isUnjudged = (id: string) => !judged.has(id);
     try {
-      for (const ancestors of batches(this.#outbox.chains(missing))) await node.submit(ancestors);
+      await resending.restore(answered.flatMap(([, { missing = [] }]) => missing).filter(isUnjudged));
+      await resending.confirm(answered.flatMap(([it, { relayed }]) => (relayed ? it.parents : [])).filter(isUnjudged));
+      this.#answering = node;
     } catch {
       // That is no refusal of the batch, some of which the node may have accepted.
-      return false;
+      this.#answering = undefined;
     }
-    return failures.length === verdicts.filter((it) => it.code === "missing_parents").length;
+    for (const pending of resending.timeWellSpentMs > 0 ? this.#pending.values() : []) {
+      pending.deadline = Math.min(pending.deadline + resending.timeWellSpentMs, this.#newDeadline());
+    }
+    const unsettled = this.#settle(answered);
+    for (const [{ transaction }, verdict] of unsettled) resending.noteStamp(transaction, verdict);
+    const tooOld = await this.#clock.tooOld(resending.tooOld, this.#nodes.all);
+    this.#tryLater(
+      node,
+      unsettled.map(([it, verdict]) => [it, setbackIn(node, verdict, tooOld.has(it.transaction.id))]),
+    );
+    return this.#answering === node && tooOld.size === 0 && unsettled.every(([, it]) => it.code === "missing_parents");
   }
 
-  #tryLater(failures: [Pending, NodeError][]): void {
-    const [now, jitter, nodes] = [performance.now(), 1 + Math.random() / 2, this.#nodes.all.length];
-    for (const [pending, trouble] of failures) {
-      pending.tries++;
-      if (trouble.isFinal) pending.refusals++;
-      const rounds = Math.floor(pending.tries / nodes);
-      const isRefused = pending.refusals === pending.tries;
-      if (rounds > 0 && isRefused && pending.isNew) {
-        this.#finish(pending, new Rejected(trouble.message));
-      } else if (rounds > 0 && (isRefused || now >= pending.deadline)) {
-        this.#finish(pending, new Unconfirmed(`${pending.transaction.id} may still spread: ${trouble.message}`));
-      } else if (pending.tries % nodes === 0) {
-        const longestMs = trouble.status === 429 ? REST_AT_A_LIMIT_MAX_MS : REST_MAX_MS;
-        const restMs = Math.max(trouble.retryAfterMs, Math.min(50 * rounds ** 3, longestMs)) * jitter;
-        pending.dueAt = Math.min(now + restMs, pending.deadline);
+  #newDeadline(): number {
+    return performance.now() + this.#patienceMs;
+  }
+
+  /** Returns those that are still without a result. */
+  #settle(answered: [Pending, Verdict][]): [Pending, Verdict][] {
+    let isFirst = true;
+    return answered.filter(([pending, { code, detail, relayed = true }]) => {
+      if (code === "accepted" && relayed && this.#areConfirmed(pending.parents)) {
+        if (isFirst) this.#renewPatienceBehind(pending);
+        isFirst = false;
+        this.#finish(pending);
+      } else if (code === "invalid" && !pending.wasAccepted) {
+        this.#finish(pending, new Rejected(detail));
       }
+      return this.#pending.has(pending.transaction.id);
+    });
+  }
+
+  /** An OK speaks for the ancestors too, but a peer's receipt does not. */
+  #areConfirmed(parents: string[]): boolean {
+    return !this.#untilRelayed || !parents.some((id) => this.#pending.has(id) || this.#outbox.isUnconfirmed(id));
+  }
+
+  /** Only so many are ahead of each, so each still ends in time. */
+  #renewPatienceBehind(served: Pending): void {
+    this.#servedAt = performance.now();
+    let isBehind = false;
+    for (const pending of this.#pending.values()) {
+      isBehind ||= pending === served;
+      if (isBehind) pending.deadline = this.#servedAt + this.#patienceMs;
     }
   }
 
+  #tryLater(node: Node, failures: [Pending, Setback][]): void {
+    const [jitter, nodes] = [1 + Math.random() / 2, this.#nodes.all.length];
+    for (const [pending, setback] of failures) {
+      const error = pending.note(node, setback, nodes, jitter);
+      if (error) this.#finish(pending, error);
+      else if (pending.wasAccepted) this.#outbox.keep(pending.transaction, { isUnconfirmed: true });
+    }
+  }
+
+  /** Nothing enters the outbox while it can still be rejected. */
   #finish(pending: Pending, error?: Error): void {
-    this.#pending.delete(pending.transaction.id);
-    this.#pendingBytes -= pending.transaction.raw.length;
-    // Or an endless chain would never be freed.
-    pending.parents = [];
-    pending.hasSucceeded = !error;
+    const { transaction } = pending;
+    if (error instanceof Rejected) this.#rejected.set(transaction.id, true);
+    else this.#outbox.keep(transaction, { isUnconfirmed: error !== undefined });
+    this.#pending.delete(transaction.id);
+    this.#pendingBytes -= transaction.raw.length;
     pending.finish(error);
   }
 }
 
-function* batches(transactions: Iterable<Transaction>): Generator<Transaction[]> {
-  let batch: Transaction[] = [];
-  let size = 0;
-  for (const transaction of transactions) {
-    if (batch.length === BATCH_MAX || size + transaction.raw.length > BATCH_BYTES_MAX) {
-      yield batch;
-      [batch, size] = [[], 0];
-    }
-    batch.push(transaction);
-    size += transaction.raw.length;
+function setbackOf({ isFinal, message, retryAfterMs }: NodeError): Setback {
+  return { obstacle: isFinal ? "refused" : "other", words: message, retryAfterMs };
+}
+
+function setbackIn(node: Node, { code, detail = code, limit }: Verdict, isTooOld: boolean): Setback {
+  if (code === "accepted") {
+    const words = `${node.url}: it was accepted, but no second node is known to have it and its parents`;
+    return { obstacle: "unrelayed", words };
   }
-  if (batch.length > 0) yield batch;
+  const words = `${node.url}: ${detail}`;
+  if (limit) return { obstacle: "limited", words, retryAfterMs: limit.retry_after_ms };
+  return { obstacle: isTooOld ? "too old" : "other", words };
 }

@@ -1,7 +1,7 @@
 const HEADER_SIZE = 10;
 const ID_SIZE = 40;
 const PARENTS_MAX = 64;
-const SIZE_MAX = 65_536;
+export const SIZE_MAX = 65_536;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
 interface Host {
@@ -23,18 +23,12 @@ export class Transaction {
 
   /** Stamps a payload with the time, or with its latest parent's stamp if that is later. */
   static async wrap(payload: Uint8Array, parents: readonly string[], nowMs: number): Promise<Transaction> {
-    if (!ArrayBuffer.isView(payload)) throw new TypeError("the payload must be a Uint8Array");
-    if (!Array.isArray(parents) || parents.length > PARENTS_MAX || !parents.every((id) => /^[0-9a-f]{80}$/.test(id))) {
-      throw new RangeError(`the parents must be an array of at most ${PARENTS_MAX} IDs of 80 lower-case hex digits`);
-    }
-    const createdMs = Math.max(Math.floor(nowMs), ...parents.map(stampOf));
-    const head = `01${createdMs.toString(16).padStart(16, "0")}${HEX[parents.length]}${parents.join("")}`;
-    const bytes = Uint8Array.from(head.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
-    return Transaction.parse(concat([bytes, payload]));
+    return Transaction.parse(envelope(payload, parents, nowMs));
   }
 
-  /** Takes up a transaction whose `raw` was saved. */
-  static async parse(raw: Bytes): Promise<Transaction> {
+  /** Takes up a transaction whose `raw` was saved. It keeps a copy. */
+  static async parse(saved: Uint8Array): Promise<Transaction> {
+    const raw = new Uint8Array(saved);
     if (raw.length > SIZE_MAX)
       throw new RangeError(`the transaction has ${raw.length} bytes, and the limit is ${SIZE_MAX}`);
     if (raw.length < payloadAt(raw)) throw new RangeError("the transaction ends before its payload begins");
@@ -53,6 +47,17 @@ export class Transaction {
   get payload(): Bytes {
     return this.raw.subarray(payloadAt(this.raw));
   }
+}
+
+export function envelope(payload: Uint8Array, parents: readonly string[], nowMs: number): Bytes {
+  if (!ArrayBuffer.isView(payload)) throw new TypeError("the payload must be a Uint8Array");
+  if (!Array.isArray(parents) || parents.length > PARENTS_MAX || !parents.every((id) => /^[0-9a-f]{80}$/.test(id))) {
+    throw new RangeError(`the parents must be an array of at most ${PARENTS_MAX} IDs of 80 lower-case hex digits`);
+  }
+  const createdMs = Math.max(Math.floor(nowMs), ...parents.map(stampOf));
+  const head = `01${createdMs.toString(16).padStart(16, "0")}${HEX[parents.length]}${parents.join("")}`;
+  const bytes = Uint8Array.from(head.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
+  return concat([bytes, new Uint8Array(payload.buffer, payload.byteOffset, payload.byteLength)]);
 }
 
 export function concat(parts: readonly Uint8Array[]): Bytes {

@@ -1,6 +1,6 @@
 """Submit payments to a Tidewire network, and follow what it relays."""
 
-from .errors import NodeError, Rejected, TidewireError, Unavailable, Unconfirmed
+from .errors import NodeError, Outdated, Rejected, TidewireError, Unavailable, Unconfirmed
 from .follower import Follower, Page
 from .node import Lookup, Node, nodes_from_environment
 from .outbox import Outbox
@@ -13,6 +13,7 @@ __all__ = [
     "Node",
     "NodeError",
     "Outbox",
+    "Outdated",
     "Page",
     "Rejected",
     "Submission",

@@ -17,6 +17,13 @@ class Unconfirmed(TidewireError):
     """The payment may spread or may not. It is safe to submit the same transaction again."""
 
 
+class Outdated(Unconfirmed):
+    """Its stamp, or a lost ancestor's, has grown too old, so only a new `submit` can get the payment through.
+
+    The old transaction spreads too if a node that is out of reach holds it.
+    """
+
+
 class NodeError(TidewireError):
     """One node has refused one request, or has not answered it."""
 

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import json
 import logging
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Collection, Iterator, Sequence
@@ -20,6 +22,7 @@ log = logging.getLogger("tidewire")
 # About 100 MB, and over a minute of the peak. A move repeats seconds.
 REMEMBERED_MAX = 500_000
 GLANCE_TIMEOUT = 1.5
+MARGIN_MIN = 0.02
 
 
 @dataclass(frozen=True)
@@ -73,7 +76,9 @@ class Follower:
             tried.add(self._nodes[0])
             try:
                 # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
-                page = self._read(wait=is_at_end and self._follow)
+                is_listing = is_at_end and not self._follow
+                page = self._list_the_rest() if is_listing else self._read(wait=is_at_end)
+                taken = self._take(page)
             except NodeError as error:
                 refusals = refusals + 1 if error.is_final else 0
                 if refusals == len(self._nodes):
@@ -82,11 +87,14 @@ class Follower:
                 self._nodes.append(self._nodes.pop(0))
                 is_at_end, is_served, misses = False, False, misses + 1
             else:
-                yield self._take(page)
+                yield taken
                 refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
                 is_at_end = not page["more"] and not page["partial"]
                 if is_at_end and not self._follow:
-                    return
+                    # A node checks an empty page with its peers, but not always one that has admissions.
+                    if is_listing or not page["admissions"]:
+                        return
+                    continue
                 is_fruitless = page["partial"] and not page["admissions"]
                 # A node that lacks something is still better than none, unless the end is wanted.
                 is_served = self._follow or (page["more"] and not is_fruitless)
@@ -104,12 +112,13 @@ class Follower:
             return self._page({"after": self._cursor, "wait": "5s" if wait else None})
         if self._start != "now":
             return self._page({"from": self._start})
+        took = 0.0
         while True:
             # "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
             ago = (asked_at := time.monotonic()) - self._made_at
-            margin = min(ago, TIMEOUT) if ago >= 0.5 else 0
-            page = self._page({"from": f"now-{int(1000 * (ago + margin))}"})
-            if time.monotonic() - asked_at <= max(margin, 0.5):
+            margin = MARGIN_MIN + max(min(ago, TIMEOUT), 1.5 * took)
+            page = self._page({"from": f"now-{math.ceil(1000 * (ago + margin))}"})
+            if (took := time.monotonic() - asked_at) <= margin:
                 return page
 
     def _page(self, place: Json) -> Json:
@@ -117,17 +126,37 @@ class Follower:
             "/v1/admissions/page", "next", {"bodies": True, **self._filter, **place}, self._keys
         )
 
+    def _list_the_rest(self) -> Json:
+        """A listing is checked with the node's peers, and is whole or fails."""
+        manner = {"follow": False, "bodies": True, "portable": True, "heartbeats": True}
+        text = self._nodes[0].download("/v1/admissions", {**manner, **self._filter, "after": self._cursor}, self._keys)
+        try:
+            lines = [dict(json.loads(line)) for line in text.splitlines()]
+        except (ValueError, TypeError):
+            raise NodeError(f"{self._nodes[0].url}: the answer is not a Tidewire node's") from None
+        return {
+            "admissions": [it for it in lines if "id" in it],
+            "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
+            "overdue": any(it.get("overdue") for it in lines),
+            **dict.fromkeys(["more", "partial", "behind"], False),
+        }
+
     def _take(self, page: Json) -> Page:
+        """Takes all of it, or none."""
+        new = {it["id"]: self._checked(it) for it in page["admissions"] if it["id"] not in self._given}
         if page.get("overdue"):
             log.warning("WARNING: the follower has been behind what was expiring, so payments may have expired unread")
-        new = {it["id"]: it["body"] for it in page["admissions"] if it["id"] not in self._given}
         self._given.update(dict.fromkeys(new))
         while len(self._given) > REMEMBERED_MAX:
             self._given.popitem(last=False)
         self._cursor = page["next"]
-        return Page(
-            [Transaction(base64.b64decode(body)) for body in new.values()], page["next"], bool(page.get("overdue"))
-        )
+        return Page(list(new.values()), page["next"], bool(page.get("overdue")))
+
+    def _checked(self, admission: Json) -> Transaction:
+        with contextlib.suppress(ValueError, KeyError):
+            if (transaction := Transaction(base64.b64decode(admission["body"]))).id == admission["id"]:
+                return transaction
+        raise NodeError(f"{self._nodes[0].url}: the bytes served as {admission['id']} do not match it")
 
     def _prefer_a_better_node(self, page: Json) -> None:
         """One that lacks something may still give a part of the traffic, so a full page does not show that all is well."""

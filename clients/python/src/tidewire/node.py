@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import os
@@ -18,6 +19,7 @@ from .transaction import Transaction
 
 BATCH_MAX = 1000
 TIMEOUT = 15.0
+ANSWER_BYTES_MAX = 128 << 20
 SLOWEST_BYTES_PER_SECOND = 16_000
 
 Json = dict[str, Any]
@@ -38,7 +40,12 @@ class Node:
 
     def __init__(self, address: str, token: str | None = None) -> None:
         self.url = (address if "://" in address else f"http://{address}").rstrip("/")
-        self._token = token
+        if "@" in urllib.parse.urlsplit(self.url).netloc:
+            raise ValueError("an address cannot have a user or a password; pass the token by itself")
+        # As a file has it, with a byte order mark or a line end.
+        self._token = token and token.removeprefix("\ufeff").strip()
+        if self._token and not (self._token.isascii() and self._token.isprintable()):
+            raise ValueError("a token must be one line of printable ASCII")
 
     def status(self, timeout: float = TIMEOUT) -> Json:
         return self.request("/v1/status", "time_ms", timeout=timeout)
@@ -68,6 +75,16 @@ class Node:
         timeout: float = TIMEOUT,
     ) -> Json:
         """An answer without the member `expected` is not a node's, but that of a proxy or a wrong address."""
+        text = self.download(path, query, body, timeout)
+        with contextlib.suppress(ValueError):
+            if isinstance(answer := json.loads(text), dict) and expected in answer:
+                return answer
+        raise NodeError(f"{self.url}: the answer is not a Tidewire node's")
+
+    def download(
+        self, path: str, query: Mapping[str, object] | None, body: bytes | Json | None, timeout: float = TIMEOUT
+    ) -> bytes:
+        """The whole answer. The timeout is of silence."""
         pairs = {
             name: json.dumps(it) if isinstance(it, bool) else it for name, it in (query or {}).items() if it is not None
         }
@@ -78,13 +95,13 @@ class Node:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         try:
             with urllib.request.urlopen(request, timeout=timeout) as response:
-                answer = json.load(response)
+                answer: bytes = response.read(ANSWER_BYTES_MAX)
+                if response.read(1) or response.length:
+                    raise ValueError("the answer is too long, or was cut short")
         except urllib.error.HTTPError as error:
             raise self._refusal(error) from None
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise NodeError(f"{self.url}: {error}") from error
-        if not isinstance(answer, dict) or expected not in answer:
-            raise NodeError(f"{self.url}: the answer is not a Tidewire node's")
         return answer
 
     def _refusal(self, error: urllib.error.HTTPError) -> NodeError:

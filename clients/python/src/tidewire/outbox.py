@@ -6,10 +6,11 @@ import contextlib
 import logging
 import threading
 import time
-from collections import OrderedDict
-from collections.abc import Iterable
+from collections import OrderedDict, deque
+from collections.abc import Callable, Collection
 from pathlib import Path
 
+from . import forks
 from .transaction import ID_PATTERN, Transaction
 
 log = logging.getLogger("tidewire")
@@ -28,34 +29,61 @@ class Outbox:
         self._kept: OrderedDict[str, Transaction] = OrderedDict()
         self._bytes = 0
         self._clean_at = 0.0
+        self._unconfirmed: set[str] = set()
+        self._lock = threading.Lock()
+        forks.watch(self)
+
+    def _after_fork(self) -> None:
         self._lock = threading.Lock()
 
-    def keep(self, transaction: Transaction) -> None:
+    def keep(self, transaction: Transaction, *, is_unconfirmed: bool = False) -> None:
         with self._lock:
             if transaction.id not in self._kept:
                 self._kept[transaction.id] = transaction
                 self._bytes += len(transaction.raw) + ENTRY_BYTES
+            (self._unconfirmed.add if is_unconfirmed else self._unconfirmed.discard)(transaction.id)
             while self._bytes > MEMORY_BYTES_MAX:
-                self._bytes -= len(self._kept.popitem(last=False)[1].raw) + ENTRY_BYTES
+                id, oldest = self._kept.popitem(last=False)
+                self._bytes -= len(oldest.raw) + ENTRY_BYTES
+                self._unconfirmed.discard(id)
         if self._folder:
             try:
                 self._write(self._folder, transaction)
             except OSError as error:
                 log.warning("%s cannot be kept, so a later run cannot send it again: %s", transaction.id, error)
 
-    def chains(self, ids: Iterable[str]) -> list[Transaction]:
-        """These transactions and their ancestors, as far as they are kept, parents first."""
-        chain, seen = [], set()
+    def is_unconfirmed(self, id: str) -> bool:
+        """Whether it is kept, and no second node is known to have it."""
+        return id in self._unconfirmed
+
+    def note_confirmed(self, id: str) -> None:
+        self._unconfirmed.discard(id)
+
+    def nearest(
+        self, ids: Collection[str], bytes_max: int | None, is_wanted: Callable[[str], bool]
+    ) -> tuple[list[Transaction], set[str]]:
+        """These and about so many bytes of their nearest ancestors, parents first; and the kept parents that are left out."""
+        chosen: dict[str, Transaction] = {}
+        left_out, size, queue = set(), 0, deque((id, True) for id in ids)
+        while queue:
+            id, is_named = queue.popleft()
+            if id in chosen or not is_wanted(id) or not (transaction := self._kept.get(id) or self._read(id)):
+                continue
+            if is_named or bytes_max is None or size < bytes_max:
+                size += 0 if is_named else len(transaction.raw) + ENTRY_BYTES
+                chosen[id] = transaction
+                queue.extend((parent, False) for parent in transaction.parents)
+            else:
+                left_out.add(id)
+        chain = []
         stack: list[str | Transaction] = list(ids)
         while stack:
             item = stack.pop()
             if isinstance(item, Transaction):
                 chain.append(item)
-            elif item not in seen:
-                seen.add(item)
-                if transaction := self._kept.get(item) or self._read(item):
-                    stack += [transaction, *transaction.parents]
-        return chain
+            elif transaction := chosen.pop(item, None):
+                stack += [transaction, *transaction.parents]
+        return chain, left_out
 
     def _write(self, folder: Path, transaction: Transaction) -> None:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -5,63 +5,42 @@ Every try sends the same bytes, to whichever node, so nothing that a submitter d
 
 from __future__ import annotations
 
+import contextlib
+import logging
 import random
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import Future
-from dataclasses import dataclass
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
 
-from .clock import Clock
-from .errors import NodeError, Rejected, Unconfirmed
-from .node import BATCH_MAX, Json, Node, as_nodes
+from . import forks
+from .ancestors import Resending
+from .batches import Uplink
+from .clock import STATUS_TIMEOUT, Clock
+from .errors import NodeError, Rejected, TidewireError
+from .node import Json, Node, as_nodes
 from .outbox import Outbox
+from .pending import Obstacle, Pending, Setback, Submission
+from .recent import Recent
+from .stamps import Stamps
 from .transaction import Transaction
 
-# Within what proxies allow by default.
-BATCH_BYTES_MAX = 512 << 10
+log = logging.getLogger("tidewire")
+
 PENDING_MAX = 20_000
 PENDING_BYTES_MAX = 32 << 20
-REST_MAX = 8.0
-# A customer's allowance is saved up for one second at most, so a longer rest would waste it.
-REST_AT_A_LIMIT_MAX = 0.6
-
-
-class Submission(Future[str]):
-    """A payment on its way. Its `id` can be a parent at once.
-
-    `result()` waits for it and returns the ID, or raises `Rejected` or `Unconfirmed`.
-    """
-
-    def __init__(self, transaction: Transaction) -> None:
-        super().__init__()
-        self.transaction = transaction
-        self.id = transaction.id
-        self.set_running_or_notify_cancel()
-
-
-@dataclass
-class _Pending:
-    submission: Submission
-    # A peer's receipt for a child says nothing of its parents, so these have to succeed first.
-    parents: list[Submission]
-    deadline: float
-    # Any other may have been sent before, so a refused request does not show that it will not spread.
-    is_new: bool
-    due_at: float = 0
-    tries: int = 0
-    refusals: int = 0
-
-    def are_parents_done(self) -> bool:
-        return all(parent.done() and not parent.exception() for parent in self.parents)
+REJECTED_MAX = 100_000
+# While one node takes payments, another has only so long to show that it is there.
+GLANCE_TIMEOUT = 0.7
 
 
 class Submitter:
-    """Sends payments in batches, and to the next node whenever one will not serve. Any thread may use it.
+    """Sends payments in batches, and to the next node whenever one will not serve. Any thread may use it, also after a fork.
 
     With `until="relayed"`, it keeps sending a payment until a second node has it. `"accepted"` is content with one
-    node's disk, as a network of one has to be. It gives a payment up after `patience` seconds, once it has tried every node.
+    node's disk, as a network of one has to be. It gives a payment up once it has tried every node, and nothing ahead of that
+    payment has got through for `patience` seconds. A program does not end before each has its result.
     """
 
     def __init__(
@@ -78,51 +57,45 @@ class Submitter:
         self._until_relayed = until == "relayed"
         self._patience = patience
         self._outbox = outbox or Outbox()
-        self._clock = Clock()
-        self._pending: dict[str, _Pending] = {}
-        self._pending_bytes = 0
-        self._changed = threading.Condition()
+        self._clock, self._uplink = Clock(), Uplink()
+        self._rejected: Recent[str, bool] = Recent(REJECTED_MAX)
+        self._answering: Node | None = self._nodes[0]
+        self._served_at = float("-inf")
         self._is_closed = False
-        self._sender = threading.Thread(target=self._run, name="tidewire-submitter", daemon=True)
-        self._sender.start()
+        self._start_afresh()
+        forks.watch(self)
+
+    def _start_afresh(self) -> None:
+        self._pending: dict[str, Pending] = {}
+        self._pending_bytes = 0
+        self._callbacks: deque[Callable[[], object]] = deque()
+        self._stamps = Stamps()
+        self._changed = threading.Condition()
+        self._sender: threading.Thread | None = None
+        self._caller: threading.Thread | None = None
+
+    def _after_fork(self) -> None:
+        for pending in self._pending.values():
+            pending.submission._leave_to_the_parent_process()
+        self._start_afresh()
 
     def submit(self, payload: bytes, parents: Sequence[str] = ()) -> Submission:
-        """Blocks only to learn the time, and while 20,000 payments or 32 MiB are on their way."""
+        """Each call is a payment. It blocks to learn the time, and while 20,000 payments or 32 MiB are on their way."""
         return self._enqueue(self.wrap(payload, parents), is_new=True)
 
     def wrap(self, payload: bytes, parents: Sequence[str] = ()) -> Transaction:
         """For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it."""
-        return Transaction.wrap(payload, parents, self._clock.now_ms(self._nodes))
+        return self._stamps.stamp(Transaction.wrap(payload, parents, 0), self._clock.now_ms(self._nodes))
 
     def submit_transaction(self, transaction: Transaction) -> Submission:
-        """It may have been sent before, so it is `Rejected` only if it is invalid."""
+        """It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected."""
         return self._enqueue(transaction, is_new=False)
 
-    def _enqueue(self, transaction: Transaction, is_new: bool) -> Submission:
-        self._outbox.keep(transaction)
-        with self._changed:
-            # A submission's callback runs on the thread that makes room.
-            if threading.current_thread() is not self._sender:
-                self._changed.wait_for(
-                    lambda: len(self._pending) < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX
-                )
-                if self._is_closed:
-                    raise RuntimeError("the submitter is closed")
-            if transaction.id not in self._pending:
-                parents = [self._pending[id].submission for id in transaction.parents if id in self._pending]
-                self._pending[transaction.id] = _Pending(
-                    Submission(transaction), parents, time.monotonic() + self._patience, is_new
-                )
-                self._pending_bytes += len(transaction.raw)
-                self._changed.notify_all()
-            return self._pending[transaction.id].submission
-
     def close(self) -> None:
-        """Waits until every submission has its result."""
+        """Waits until every submission has its result, and its callbacks have run."""
         with self._changed:
             self._is_closed = True
-            self._changed.notify_all()
-        self._sender.join()
+            self._changed.wait_for(lambda: not self._unfinished())
 
     def __enter__(self) -> Submitter:  # noqa: PYI034 (Python 3.10 has no `Self`)
         return self
@@ -130,98 +103,209 @@ class Submitter:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _unfinished(self) -> int:
+        """A callback cannot wait for those behind it."""
+        return len(self._pending) + (0 if threading.current_thread() is self._caller else len(self._callbacks))
+
+    def _enqueue(self, transaction: Transaction, is_new: bool) -> Submission:
+        with self._changed:
+            self._changed.wait_for(lambda: self._unfinished() < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX)
+            if self._is_closed and threading.current_thread() is not self._caller:
+                raise RuntimeError("the submitter is closed")
+            self._start_threads()
+            if pending := self._pending.get(transaction.id):
+                pending.is_new = False
+                return pending.submission
+            self._rejected.forget(transaction.id)
+            submission, deadline = Submission(transaction, self._dispatch), time.monotonic() + self._patience
+            self._pending[transaction.id] = Pending(submission, transaction.parents, deadline, is_new)
+            self._pending_bytes += len(transaction.raw)
+            self._changed.notify_all()
+            return submission
+
+    def _start_threads(self) -> None:
+        """Both run for just as long as there is work, and are no daemons, so the interpreter waits for that at its exit."""
+
+        def started(name: str, work: Callable[[], None]) -> threading.Thread:
+            thread = threading.Thread(target=work, name=name, daemon=False)
+            thread.start()
+            return thread
+
+        self._sender = self._sender or started("tidewire-submitter", self._run)
+        self._caller = self._caller or started("tidewire-callbacks", self._run_callbacks)
+
+    def _dispatch(self, callback: Callable[[], object]) -> None:
+        if threading.current_thread() is self._sender:
+            self._callbacks.append(callback)
+        else:
+            callback()
+
+    def _run_callbacks(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._callbacks or not self._pending)
+                if not (callbacks := list(self._callbacks)):
+                    self._caller = None
+                    return
+            for callback in callbacks:
+                try:
+                    callback()
+                except BaseException:
+                    log.exception("a submission's callback has failed")
+            with self._changed:
+                for _ in callbacks:
+                    self._callbacks.popleft()
+                self._changed.notify_all()
+
     def _run(self) -> None:
         while batch := self._next_batch():
+            node = self._nodes[0]
             try:
-                is_node_sound = self._send(self._nodes[0], batch)
+                is_node_sound = self._is_there(node) and self._send(node, batch)
             except Exception as error:  # noqa: BLE001 (no caller may be left waiting)
                 is_node_sound = False
-                trouble = error if isinstance(error, NodeError) else NodeError(f"{self._nodes[0].url}: {error!r}")
-                self._try_later([(it, trouble) for it in batch if not it.submission.done()])
+                trouble = error if isinstance(error, NodeError) else NodeError(f"{node.url}: {error!r}")
+                self._answering = node if trouble.status else None
+                self._try_later(node, [(it, setback_of(trouble)) for it in batch if not it.submission.done()])
             if not is_node_sound:
-                self._nodes = [*self._nodes[1:], self._nodes[0]]
+                self._nodes = [*self._nodes[1:], node]
 
-    def _next_batch(self) -> list[_Pending]:
+    def _next_batch(self) -> list[Pending]:
         with self._changed:
-            while self._pending or not self._is_closed:
+            while self._pending or self._callbacks:
                 now = time.monotonic()
-                if batch := next(batches(self._due(now)), None):
-                    return [self._pending[transaction.id] for transaction in batch]
-                rests = [it.due_at - now for it in self._pending.values() if it.due_at > now]
-                self._changed.wait(min(rests, default=None))
+                transactions = self._uplink.first_batch(it.submission.transaction for it in self._due(now))
+                batch = [self._pending[transaction.id] for transaction in transactions]
+                for pending in batch:
+                    if parent := next(filter(self._rejected.get, pending.parents), None):
+                        self._finish(pending, Rejected(f"its parent {parent} was rejected"))
+                if unfinished := [it for it in batch if it.submission.id in self._pending]:
+                    return unfinished
+                if not batch:
+                    rests = [it.due_at - now for it in self._pending.values() if it.due_at > now]
+                    self._changed.wait(min(rests, default=None))
+            self._sender = None
             return []
 
-    def _due(self, now: float) -> Iterator[Transaction]:
-        """A child rests while its parent does. If it were tried meanwhile, each link of a chain would add a rest."""
-        resting: set[Submission] = set()
-        for pending in self._pending.values():
+    def _due(self, now: float) -> Iterator[Pending]:
+        """A child rests while its parent does, or each link of a chain would add a rest. At a limit, none overtakes another."""
+        resting: set[str] = set()
+        for id, pending in self._pending.items():
             if pending.due_at <= now and resting.isdisjoint(pending.parents):
-                yield pending.submission.transaction
+                yield pending
+            elif pending.due_at > now and pending.is_limited:
+                return
             else:
-                resting.add(pending.submission)
+                resting.add(id)
 
-    def _send(self, node: Node, batch: list[_Pending]) -> bool:
-        """Returns whether to stay with this node."""
-        results = node.submit([it.submission.transaction for it in batch], until_relayed=self._until_relayed)
-        unsettled = [(it, result) for it, result in zip(batch, results, strict=True) if not self._settle(it, result)]
-        self._try_later([(it, trouble_of(node, result)) for it, result in unsettled])
-        # A node names only the parents that it lacks, and not theirs. Link by link, the stamps would grow too old.
-        missing = {id for _, result in unsettled for id in result.get("missing", ())}
+    def _is_there(self, node: Node) -> bool:
+        """A batch has long to be answered, so a node that has not answered the last one is first asked something short."""
+        if node is self._answering:
+            return True
         try:
-            for ancestors in batches(self._outbox.chains(missing - {it.submission.id for it in batch})):
-                node.submit(ancestors)
-        except NodeError:
-            # That is no refusal of the batch, some of which the node may have accepted.
-            return False
-        return all(result["code"] == "missing_parents" for _, result in unsettled)
+            node.status(GLANCE_TIMEOUT if time.monotonic() - self._served_at < GLANCE_TIMEOUT else STATUS_TIMEOUT)
+        except NodeError as error:
+            if not error.status:
+                with self._changed:
+                    due = list(self._due(time.monotonic()))
+                self._try_later(node, [(it, setback_of(error)) for it in due])
+                return False
+        return True
 
-    def _settle(self, pending: _Pending, result: Json) -> bool:
-        if result["code"] == "accepted" and result.get("relayed", True) and pending.are_parents_done():
-            self._finish(pending, None)
-        elif result["code"] == "invalid":
-            self._finish(pending, Rejected(result["detail"]))
-        return pending.submission.done()
+    def _send(self, node: Node, batch: list[Pending]) -> bool:
+        """Returns whether to stay with this node."""
+        results = self._uplink.send(node, [it.submission.transaction for it in batch], self._until_relayed)
+        resending = Resending(node, self._uplink, self._outbox, self._patience)
+        unsettled = self._settle(list(zip(batch, results, strict=True)))
+        missing = {id for _, result in unsettled for id in result.get("missing", ())}
+        judged = {it.submission.id for it, result in unsettled if "limit" not in result}
+        # That is no refusal of the batch, some of which the node may have accepted.
+        with contextlib.suppress(NodeError):
+            self._answering = None
+            resending.restore(missing - judged)
+            resending.confirm({id for it, result in unsettled if result.get("relayed") for id in it.parents} - judged)
+            self._answering = node
+        if resending.time_well_spent:
+            with self._changed:
+                for pending in self._pending.values():
+                    pending.deadline = min(pending.deadline + resending.time_well_spent, self._new_deadline())
+        unsettled = self._settle(unsettled)
+        for pending, result in unsettled:
+            resending.note_stamp(pending.submission.transaction, result)
+        too_old = self._clock.too_old(resending.too_old, self._nodes)
+        self._try_later(node, [(it, setback_in(node, result, it.submission.id in too_old)) for it, result in unsettled])
+        has_other_trouble = too_old or any(result["code"] != "missing_parents" for _, result in unsettled)
+        return self._answering is node and not has_other_trouble
 
-    def _try_later(self, failures: list[tuple[_Pending, NodeError]]) -> None:
-        now, jitter = time.monotonic(), random.uniform(1, 1.5)
-        for pending, trouble in failures:
-            pending.tries += 1
-            pending.refusals += trouble.is_final
-            rounds, place = divmod(pending.tries, len(self._nodes))
-            is_refused = pending.refusals == pending.tries
-            if rounds and is_refused and pending.is_new:
-                self._finish(pending, Rejected(str(trouble)))
-            elif rounds and (is_refused or now >= pending.deadline):
-                self._finish(pending, Unconfirmed(f"{pending.submission.id} may still spread: {trouble}"))
-            elif place == 0:
-                longest = REST_AT_A_LIMIT_MAX if trouble.status == 429 else REST_MAX
-                rest = max(trouble.retry_after, min(0.05 * rounds**3, longest)) * jitter
-                pending.due_at = min(now + rest, pending.deadline)
+    def _new_deadline(self) -> float:
+        return time.monotonic() + self._patience
 
-    def _finish(self, pending: _Pending, error: Exception | None) -> None:
+    def _settle(self, answered: list[tuple[Pending, Json]]) -> list[tuple[Pending, Json]]:
+        """Returns those that are still without a result."""
+        unsettled, is_first = [], True
+        for pending, result in answered:
+            if result["code"] == "accepted" and result.get("relayed", True) and self._are_confirmed(pending.parents):
+                if is_first:
+                    self._renew_patience_behind(pending)
+                is_first = False
+                self._finish(pending, None)
+            elif result["code"] == "invalid" and not pending.was_accepted:
+                self._finish(pending, Rejected(result["detail"]))
+            else:
+                unsettled.append((pending, result))
+        return unsettled
+
+    def _are_confirmed(self, parents: list[str]) -> bool:
+        """An OK speaks for the ancestors too, but a peer's receipt does not."""
+        return not self._until_relayed or not any(
+            id in self._pending or self._outbox.is_unconfirmed(id) for id in parents
+        )
+
+    def _renew_patience_behind(self, served: Pending) -> None:
+        """Only so many are ahead of each, so each still ends in time."""
+        self._served_at, deadline = time.monotonic(), self._new_deadline()
         with self._changed:
-            del self._pending[pending.submission.id]
-            self._pending_bytes -= len(pending.submission.transaction.raw)
+            for pending in reversed(self._pending.values()):
+                if pending is served:
+                    return
+                pending.deadline = deadline
+
+    def _try_later(self, node: Node, failures: list[tuple[Pending, Setback]]) -> None:
+        jitter = random.uniform(1, 1.5)
+        for pending, setback in failures:
+            if error := pending.note(node, setback, len(self._nodes), jitter):
+                self._finish(pending, error)
+            elif pending.was_accepted:
+                self._outbox.keep(pending.submission.transaction, is_unconfirmed=True)
+
+    def _finish(self, pending: Pending, error: TidewireError | None) -> None:
+        """Nothing enters the outbox while it can still be rejected, since another process may send what is there."""
+        submission = pending.submission
+        if not isinstance(error, Rejected):
+            self._outbox.keep(submission.transaction, is_unconfirmed=error is not None)
+        if error and not threading.main_thread().is_alive():
+            log.error("the program ends, and %s is %s: %s", submission.id, type(error).__name__, error)
+        with self._changed:
+            if isinstance(error, Rejected):
+                self._rejected.set(submission.id, True)
+            if error:
+                submission.set_exception(error)
+            else:
+                submission.set_result(submission.id)
+            del self._pending[submission.id]
+            self._pending_bytes -= len(submission.transaction.raw)
             self._changed.notify_all()
-        if error:
-            pending.submission.set_exception(error)
-        else:
-            pending.submission.set_result(pending.submission.id)
 
 
-def trouble_of(node: Node, result: Json) -> NodeError:
-    unrelayed = "it was accepted, but no second node is known to have it and its parents"
-    return NodeError(f"{node.url}: {result.get('detail', unrelayed)}", 429 if "limit" in result else None)
+def setback_of(error: NodeError) -> Setback:
+    return Setback(Obstacle.REFUSED if error.is_final else Obstacle.OTHER, str(error), error.retry_after)
 
 
-def batches(transactions: Iterable[Transaction]) -> Iterator[list[Transaction]]:
-    batch: list[Transaction] = []
-    size = 0
-    for transaction in transactions:
-        if len(batch) == BATCH_MAX or size + len(transaction.raw) > BATCH_BYTES_MAX:
-            yield batch
-            batch, size = [], 0
-        batch.append(transaction)
-        size += len(transaction.raw)
-    if batch:
-        yield batch
+def setback_in(node: Node, result: Json, is_too_old: bool) -> Setback:
+    if result["code"] == "accepted":
+        words = "it was accepted, but no second node is known to have it and its parents"
+        return Setback(Obstacle.UNRELAYED, f"{node.url}: {words}")
+    words = f"{node.url}: {str(result.get('detail', result['code'])).removeprefix(f'{node.url}: ')}"
+    if "limit" in result:
+        return Setback(Obstacle.LIMITED, words, result["limit"]["retry_after_ms"] / 1000)
+    return Setback(Obstacle.TOO_OLD if is_too_old else Obstacle.OTHER, words)

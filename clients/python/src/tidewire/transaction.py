@@ -23,6 +23,9 @@ class Transaction:
     raw: bytes
 
     def __post_init__(self) -> None:
+        if not isinstance(self.raw, bytes):
+            # Its owner may fill a buffer again.
+            object.__setattr__(self, "raw", bytes(memoryview(self.raw)))
         if len(self.raw) > SIZE_MAX:
             raise ValueError(f"the transaction has {len(self.raw)} bytes, and the limit is {SIZE_MAX}")
         if len(self.raw) < HEADER.size or len(self.raw) < self._payload_at:

@@ -1,0 +1,102 @@
+"""A payment on its way: what each node has said of it, when it is tried again, and how it ends."""
+
+from __future__ import annotations
+
+import enum
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+from .ancestors import REST_AT_A_LIMIT
+from .errors import Outdated, Rejected, TidewireError, Unconfirmed
+from .node import Node
+from .transaction import Transaction
+
+REST_MAX = 8.0
+
+
+class Submission(Future[str]):
+    """A payment on its way. Its `id` can be a parent at once.
+
+    `result()` waits for it and returns the ID, or raises `Rejected`, `Unconfirmed` or `Outdated`. Callbacks run one after
+    another, on a thread that sends nothing, so they may submit and wait.
+    """
+
+    def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
+        super().__init__()
+        self.transaction = transaction
+        self.id = transaction.id
+        self._dispatch = dispatch
+        self.set_running_or_notify_cancel()
+
+    def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
+        super().add_done_callback(lambda done: self._dispatch(lambda: fn(done)))
+
+    def _leave_to_the_parent_process(self) -> None:
+        """After a fork, its lock and its callbacks are the other process's."""
+        Future.__init__(self)
+        self.set_exception(Unconfirmed(f"{self.id} is being sent by process {os.getppid()}, which has its result"))
+
+
+class Obstacle(enum.Enum):
+    REFUSED = enum.auto()
+    LIMITED = enum.auto()
+    TOO_OLD = enum.auto()
+    UNRELAYED = enum.auto()
+    OTHER = enum.auto()
+
+
+@dataclass(frozen=True)
+class Setback:
+    obstacle: Obstacle
+    words: str
+    retry_after: float = 0
+
+
+@dataclass
+class Pending:
+    submission: Submission
+    parents: list[str]
+    deadline: float
+    # Any other may have been sent before, so a refused request does not show that it will not spread.
+    is_new: bool
+    was_accepted: bool = False
+    due_at: float = 0
+    tries: int = 0
+    refusals: int = 0
+    last_obstacles: dict[Node, Obstacle] = field(default_factory=dict)
+
+    @property
+    def may_spread(self) -> bool:
+        return not self.is_new or self.refusals < self.tries
+
+    @property
+    def is_limited(self) -> bool:
+        return Obstacle.LIMITED in self.last_obstacles.values()
+
+    def note(self, node: Node, setback: Setback, node_count: int, jitter: float) -> TidewireError | None:
+        """Returns what it ends with, unless it is to be tried again."""
+        now, id = time.monotonic(), self.submission.id
+        self.tries += 1
+        self.refusals += setback.obstacle is Obstacle.REFUSED
+        self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
+        self.last_obstacles[node] = setback.obstacle
+        rounds, place = divmod(self.tries, node_count)
+        if not rounds:
+            return None
+        if not self.may_spread:
+            return Rejected(setback.words)
+        obstacles = list(self.last_obstacles.values())
+        if now >= self.deadline or self.refusals == self.tries or obstacles.count(Obstacle.TOO_OLD) == node_count:
+            if Obstacle.TOO_OLD in obstacles and Obstacle.UNRELAYED not in obstacles:
+                return Outdated(
+                    f"{id}, or an ancestor that the nodes lack, is too old to be accepted. Submit the payload anew."
+                    " The old transaction spreads too if a node that is out of reach holds it"
+                )
+            return Unconfirmed(f"{id} may still spread: {setback.words}")
+        if place == 0:
+            rest = REST_AT_A_LIMIT if self.is_limited else min(0.05 * rounds**3, REST_MAX)
+            self.due_at = min(now + max(setback.retry_after, rest) * jitter, self.deadline)
+        return None

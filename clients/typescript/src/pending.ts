@@ -1,0 +1,90 @@
+/** A payment on its way: what each node has said of it, when it is tried again, and how it ends. */
+
+import { REST_AT_A_LIMIT_MS } from "./ancestors.js";
+import { Outdated, Rejected, Unconfirmed } from "./errors.js";
+import type { Node } from "./node.js";
+import type { Transaction } from "./transaction.js";
+import { nameAtExit, spareAtExit } from "./unheeded.js";
+
+const REST_MAX_MS = 8000;
+
+/** A payment on its way. Its `id` can be a parent at once. */
+export interface Submission {
+  readonly id: string;
+  readonly transaction: Transaction;
+  /** Gives the ID, or fails with `Rejected`, `Unconfirmed` or `Outdated`. */
+  readonly result: Promise<string>;
+}
+
+export interface Setback {
+  obstacle: "refused" | "limited" | "too old" | "unrelayed" | "other";
+  words: string;
+  retryAfterMs?: number;
+}
+
+export class Pending {
+  readonly submission: Submission;
+  readonly parents: string[];
+  finish: (error?: Error) => void = () => {};
+  wasAccepted = false;
+  dueAt = 0;
+  #tries = 0;
+  #refusals = 0;
+  readonly #lastObstacles = new Map<Node, Setback["obstacle"]>();
+
+  constructor(
+    readonly transaction: Transaction,
+    public deadline: number,
+    /** Any other may have been sent before, so a refused request does not show that it will not spread. */
+    public isNew: boolean,
+  ) {
+    const { id } = transaction;
+    let isHeeded = false;
+    const result = new Promise<string>((resolve, reject) => {
+      this.finish = (error) => (error ? reject(error) : resolve(id));
+    });
+    // A caller may submit many before it looks at any result, and a failure must not end its process meanwhile.
+    result.catch((error) => isHeeded || nameAtExit(id, error));
+    this.parents = transaction.parents;
+    this.submission = {
+      id,
+      transaction,
+      get result() {
+        isHeeded = true;
+        spareAtExit(id);
+        return result;
+      },
+    };
+  }
+
+  get isLimited(): boolean {
+    return [...this.#lastObstacles.values()].includes("limited");
+  }
+
+  /** Returns what it ends with, unless it is to be tried again. */
+  note(node: Node, { obstacle, words, retryAfterMs = 0 }: Setback, nodes: number, jitter: number): Error | undefined {
+    const [now, { id }] = [performance.now(), this.transaction];
+    this.#tries++;
+    if (obstacle === "refused") this.#refusals++;
+    this.wasAccepted ||= obstacle === "unrelayed";
+    this.#lastObstacles.set(node, obstacle);
+    const [rounds, isRefused] = [Math.floor(this.#tries / nodes), this.#refusals === this.#tries];
+    if (rounds === 0) return undefined;
+    if (isRefused && this.isNew) return new Rejected(words);
+    const obstacles = [...this.#lastObstacles.values()];
+    if (now >= this.deadline || isRefused || obstacles.filter((it) => it === "too old").length === nodes) {
+      if (!obstacles.includes("too old") || obstacles.includes("unrelayed")) {
+        return new Unconfirmed(`${id} may still spread: ${words}`);
+      }
+      return new Outdated(
+        `${id}, or an ancestor that the nodes lack, is too old to be accepted. Submit the payload anew.` +
+          " The old transaction spreads too if a node that is out of reach holds it",
+      );
+    }
+    if (this.#tries % nodes === 0) {
+      const restMs = this.isLimited ? REST_AT_A_LIMIT_MS : Math.min(50 * rounds ** 3, REST_MAX_MS);
+      this.dueAt = Math.min(now + Math.max(retryAfterMs, restMs) * jitter, this.deadline);
+    }
+    return undefined;
+  }
+}
