@@ -13,7 +13,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut nodes = Vec::new();
     for address in std::env::args().skip(1) {
         let node = Client::new(&address)?;
-        nodes.push(if let Some(token) = &token { node.with_token(token.trim())? } else { node });
+        nodes.push(if let Some(token) = &token { node.with_token(token)? } else { node });
     }
     if nodes.is_empty() {
         return Err("name a node's API, such as 127.0.0.1:7401".into());

@@ -81,7 +81,8 @@ impl ClockCheck {
         let is_vouched_for = status.clock_ahead_ms.is_some_and(|ahead_ms| agrees(ahead_ms.into()));
         // A node that is ahead goes on accepting only if that can lose nothing.
         let is_outvoted = status.clock_ahead_ms.is_some_and(|ahead_ms| ahead_ms < 0 || status.busy.is_some());
-        if is_outvoted && !is_vouched_for || status.busy.as_deref().is_some_and(blames_the_clock) {
+        let is_refuted = status.clock_refuted.unwrap_or(status.busy.is_some() && !is_vouched_for);
+        if is_outvoted && !is_vouched_for || is_refuted {
             return ClockVerdict::Disputed;
         } else if agrees(lead_ms) {
             return ClockVerdict::Confirmed;
@@ -96,11 +97,6 @@ impl ClockCheck {
             false => ClockVerdict::Pending(news_from.saturating_duration_since(heard.steady)),
         }
     }
-}
-
-/// Whether a node that is `busy` for this reason is so because its clock is refuted.
-pub(crate) fn blames_the_clock(reason: &str) -> bool {
-    reason.contains("clock")
 }
 
 impl Status {
@@ -132,7 +128,16 @@ mod tests {
 
     fn status(time_ms: u64, clock_ahead_ms: Option<i64>, busy: Option<&str>, caught_up: bool) -> Status {
         let (busy, peers) = (busy.map(String::from), Peers { outbound: 1, inbound: 0 });
-        Status { time_ms, clock_ahead_ms, max_clock_error_ms: None, busy, caught_up, transactions: 0, peers }
+        Status {
+            time_ms,
+            clock_ahead_ms,
+            max_clock_error_ms: None,
+            busy,
+            clock_refuted: None,
+            caught_up,
+            transactions: 0,
+            peers,
+        }
     }
 
     /// Each status is the second at which it is given, the node's lead over this machine and over its peers, and `busy`.
@@ -159,6 +164,16 @@ mod tests {
             (None, Some("this node's clock shows an earlier time"), Disputed),
         ] {
             assert_eq!(verdicts(true, [(0, 0, ahead_ms, busy)]), [expected], "{ahead_ms:?}, {busy:?}");
+        }
+    }
+
+    #[test]
+    fn a_member_says_whether_a_clock_is_refuted_and_no_wording_does() {
+        for (is_refuted, words, expected) in [(true, "full", Disputed), (false, "cannot dial clock.example", Confirmed)]
+        {
+            let now = Moment::now();
+            let status = Status { clock_refuted: Some(is_refuted), ..status(now.unix_ms, None, Some(words), true) };
+            assert_eq!(ClockCheck::default().judge_between(&status, now, now), expected);
         }
     }
 

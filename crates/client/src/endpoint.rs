@@ -24,9 +24,11 @@ impl Endpoint {
         let is_fit = url.parse().is_ok_and(|uri: Uri| {
             matches!(uri.scheme_str(), Some("http" | "https")) && (is_url || uri.port().is_some())
         });
-        (is_fit && !url.contains(['@', '?', '#']))
-            .then(|| Self(url.into()))
-            .ok_or_else(|| Error::Address(address.into()))
+        // What follows the host, or comes before it, may be a secret.
+        let shown = address.split(['?', '#']).next().and_then(|it| it.rsplit('@').next()).unwrap_or_default();
+        let [user, query] = [&['@'][..], &['?', '#']].map(|marks| address.contains(marks));
+        let shown = format!("{}{shown}{}", if user { "…@" } else { "" }, if query { "?…" } else { "" });
+        (is_fit && !url.contains(['@', '?', '#'])).then(|| Self(url.into())).ok_or(Error::Address(shown))
     }
 
     pub fn url(&self) -> &str {
@@ -73,6 +75,9 @@ mod tests {
         }
         for wrong in ["", "relay", "ftp://relay:21", "https://", "https://ada@relay", "https://relay/?a", "a b:1"] {
             assert!(Endpoint::parse(wrong).is_err(), "{wrong}");
+        }
+        for secret in ["https://ada:horse@relay", "https://relay/?token=horse"] {
+            assert!(!Endpoint::parse(secret).unwrap_err().to_string().contains("horse"));
         }
     }
 }

@@ -305,10 +305,19 @@ async fn and_so_ago_counts_from_then() {
 
 #[tokio::test]
 async fn or_each_request_is_slow_to_reach_it() {
+    nothing_is_skipped_if_each_request_takes(Duration::from_millis(1100)).await;
+}
+
+#[tokio::test]
+async fn or_only_a_little_slow() {
+    nothing_is_skipped_if_each_request_takes(Duration::from_millis(40)).await;
+}
+
+async fn nothing_is_skipped_if_each_request_takes(way: Duration) {
     let (began, asked) = (std::time::Instant::now(), Arc::new(AtomicUsize::new(0)));
     let skipped_ms = asked.clone();
     let distant = node(move |request, _| {
-        std::thread::sleep(Duration::from_millis(1100));
+        std::thread::sleep(way);
         let ago_ms = request.split_once("from=now-").and_then(|(_, rest)| rest.split(['&', ' ']).next()?.parse().ok());
         skipped_ms.store((began.elapsed().as_millis() as usize).saturating_sub(ago_ms.unwrap_or(0)), SeqCst);
         stream(&[payment(0)])
@@ -397,4 +406,42 @@ async fn a_node_that_does_not_know_wait_for_parents_is_asked_without_it() {
     };
     tokio::join!(pay, network.submit_all(input, SubmitOptions { until_relayed: false, wait_for_parents: false }));
     assert_eq!(refusals.load(SeqCst), 1);
+}
+
+/// It finds each stamp too old at first sight of a payment, and accepts any other.
+async fn node_that_wants_a_new_envelope() -> Client {
+    let first = std::sync::OnceLock::new();
+    node(move |request, body| match request.contains("/v1/status") {
+        true => status(now_ms() + 1000, "0"),
+        false if *first.get_or_init(|| body.clone()) != body => accept(body),
+        false => reply(422, format!(r#"{{"code":"clock","time_ms":{}}}"#, now_ms() + 1000)),
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_payment_is_wrapped_anew_only_if_no_node_can_hold_it() {
+    let busy = |rest| reply(503, format!(r#"{{"code":"busy",{rest}}}"#));
+    for (answer, may_hold) in [
+        (b"no HTTP\r\n\r\n".to_vec(), true),
+        (reply(502, ""), true),
+        (busy(r#""detail":"the disk at clock.example is slow""#), true),
+        (busy(r#""detail":"","cause":"clock_refuted""#), false),
+        (reply(401, ""), false),
+    ] {
+        let words = String::from_utf8_lossy(&answer).into_owned();
+        let first =
+            node(move |request, _| if request.contains("/v1/status") { status(now_ms(), "0") } else { answer.clone() });
+        let network = Network::new([first.await, node_that_wants_a_new_envelope().await]);
+        match network
+            .with_patience(if may_hold { Duration::from_secs(2) } else { DEADLINE })
+            .submit(&[], b"payment")
+            .await
+        {
+            Err(SubmitError::Unconfirmed { sent, why }) => {
+                assert!(may_hold && sent.len() == 1 && why.is_outdated(), "{words}")
+            }
+            outcome => assert!(!may_hold && outcome.unwrap().superseded.len() == 1, "{words}"),
+        }
+    }
 }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use std::path::PathBuf;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use std::path::{Path, PathBuf};
 use tidewire_client::Client;
 
 #[derive(Args)]
@@ -18,6 +19,12 @@ pub struct Flags {
     pub api_token_file: Option<PathBuf>,
 }
 
+/// A file's text, also if it begins with a byte order mark, as Windows saves it.
+pub fn read_text(path: &Path) -> std::io::Result<String> {
+    let file = std::fs::File::open(path)?;
+    std::io::read_to_string(DecodeReaderBytesBuilder::new().strip_bom(true).utf8_passthru(true).build(file))
+}
+
 impl Flags {
     pub fn addresses(&self) -> &[String] {
         &self.api
@@ -25,12 +32,11 @@ impl Flags {
 
     /// A client for each node, in the order named. There is at least one.
     pub fn clients(&self) -> Result<Vec<Client>> {
-        let read = |path: &PathBuf| {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read the token in {}", path.display()))
-        };
+        let read =
+            |path: &PathBuf| read_text(path).with_context(|| format!("cannot read the token in {}", path.display()));
         let token = self.api_token_file.as_ref().map(read).transpose()?;
         let client = |address: &String| match &token {
-            Some(token) => Client::new(address)?.with_token(token.trim()),
+            Some(token) => Client::new(address)?.with_token(token),
             None => Client::new(address),
         };
         Ok(self.api.iter().map(client).collect::<Result<_, _>>()?)

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::Path;
@@ -11,9 +10,7 @@ use toml::de::{DeTable, DeValue};
 
 /// Reads the file. No customer may have one of the `taken` tokens, or another customer's.
 pub fn read(path: &Path, taken: impl IntoIterator<Item = ApiToken>) -> Result<Vec<CustomerConfig>> {
-    let text = std::fs::File::open(path).and_then(|file| {
-        std::io::read_to_string(DecodeReaderBytesBuilder::new().strip_bom(true).utf8_passthru(true).build(file))
-    });
+    let text = crate::connect::read_text(path);
     let customers = text.map_err(Into::into).and_then(|text| parse(&text, Vec::from_iter(taken)));
     customers.with_context(|| format!("cannot use the customers in {}", path.display()))
 }

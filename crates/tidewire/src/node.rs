@@ -317,7 +317,7 @@ impl DataDir {
 }
 
 fn read_token(path: &Path) -> Result<ApiToken> {
-    let read = || anyhow::Ok(std::fs::read_to_string(path)?.trim().parse()?);
+    let read = || anyhow::Ok(crate::connect::read_text(path)?.trim().parse()?);
     read().with_context(|| format!("cannot use the token in {}", path.display()))
 }
 

@@ -2,14 +2,18 @@
 //!
 //! A node names only the parents that it lacks, and not theirs. To obey that takes a request for each link, and meanwhile
 //! the stamps grow too old. So what was accepted is kept for a while, and a node that lacks a parent is sent its ancestors.
+//!
+//! A repeat uses up a customer's allowance like any other transaction. So the cost must be in proportion to what was lost,
+//! and not to what is kept. At a limit it waits and goes on, since the children would only use the allowance up.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::tries::Setback;
+use super::tries::{REST_AT_A_LIMIT, Setback};
 use super::{Network, Node};
+use crate::replies::Reply;
 use crate::{Answer, SubmitOptions};
 
 /// A node refuses a stamp that is over `max-clock-error` old, and this is five times its default.
@@ -19,8 +23,8 @@ const KEPT_BYTES_MAX: usize = 64 << 20;
 /// What a transaction takes here beside its bytes.
 const OVERHEAD: usize = 200;
 /// A node dies with the last moments of a chain, so the nearest ancestors of this size are sent first. If the node lacks
-/// older ones too, four times as much is sent, and so on.
-const FIRST_TRY_BYTES: usize = 512 << 10;
+/// older ones too, twice as much is sent, and so on.
+const FIRST_TRY_BYTES: usize = 8 << 10;
 
 /// What nodes have lately accepted.
 #[derive(Debug, Default)]
@@ -46,14 +50,22 @@ impl Accepted {
     }
 
     /// Those of these that are kept, and their nearest ancestors up to about this size, parents first. With them come the
-    /// parents of those that are kept too, but left out.
-    fn with_ancestors(&self, ids: &[TransactionId], bytes_max: usize) -> (Vec<Transaction>, HashSet<TransactionId>) {
+    /// parents of those that are kept too, but left out. The search stops at those that are known to be held.
+    fn with_ancestors(
+        &self,
+        ids: &[TransactionId],
+        bytes_max: usize,
+        held: &HashSet<TransactionId>,
+    ) -> (Vec<Transaction>, HashSet<TransactionId>) {
         let (mut chosen, mut left_out, mut bytes) = (HashMap::new(), HashSet::new(), 0);
         let mut nearest = VecDeque::from_iter(ids.iter().map(|id| (*id, true)));
         while let Some((id, is_named)) = nearest.pop_front() {
-            let Some(transaction) = self.by_id.get(&id).filter(|_| !chosen.contains_key(&id)) else { continue };
+            let Some(transaction) = self.by_id.get(&id).filter(|_| !chosen.contains_key(&id) && !held.contains(&id))
+            else {
+                continue;
+            };
             if is_named || bytes < bytes_max {
-                bytes += transaction.size();
+                bytes += if is_named { 0 } else { transaction.size() + OVERHEAD };
                 chosen.insert(id, transaction);
                 nearest.extend(transaction.parents().map(|parent| (parent, false)));
             } else {
@@ -83,48 +95,94 @@ impl Network {
     }
 
     /// Sends a batch. If the node lacks parents that are kept here, sends those chains, and then their children once more.
+    ///
+    /// With the replies comes the time for which ancestors were getting through.
     pub(super) async fn send_with_ancestors(
         &self,
         node: &Node,
         batch: &[Transaction],
         options: SubmitOptions,
-    ) -> Result<Vec<Answer>, Setback> {
-        let mut answers = self.send(node, batch, options).await?;
-        let missing: Vec<_> = answers.iter().flat_map(missing_by).copied().collect();
-        if !self.send_chains(node, &missing).await.unwrap_or(false) {
-            return Ok(answers);
+    ) -> Result<(Vec<Reply>, Duration), Setback> {
+        let mut replies = self.send(node, batch, options).await?;
+        let missing: Vec<_> = replies.iter().flat_map(Reply::missing).copied().collect();
+        let began = Instant::now();
+        let Ok(Some(accepted_at)) = self.send_chains(node, &missing).await else {
+            return Ok((replies, Duration::ZERO));
+        };
+        let refused = replies.iter_mut().zip(batch).filter(|(reply, _)| !reply.missing().is_empty());
+        let (places, children): (Vec<_>, Vec<_>) = refused.map(|(reply, child)| (reply, child.clone())).unzip();
+        match self.send(node, &children, options).await {
+            Ok(again) => places.into_iter().zip(again).for_each(|(place, reply)| *place = reply),
+            Err(setback) => places.into_iter().for_each(|place| place.is_stale = setback.leaves_doubt()),
         }
-        let refused = answers.iter_mut().zip(batch).filter(|(answer, _)| !missing_by(answer).is_empty());
-        let (places, children): (Vec<_>, Vec<_>) = refused.map(|(answer, child)| (answer, child.clone())).unzip();
-        if let Ok(again) = self.send(node, &children, options).await {
-            places.into_iter().zip(again).for_each(|(place, answer)| *place = answer);
-        }
-        Ok(answers)
+        Ok((replies, accepted_at - began))
     }
 
-    /// Returns whether any of these parents is kept.
-    async fn send_chains(&self, node: &Node, missing: &[TransactionId]) -> Result<bool, Setback> {
+    /// Returns when the node last accepted one, if it did.
+    async fn send_chains(&self, node: &Node, missing: &[TransactionId]) -> Result<Option<Instant>, Setback> {
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        // Calls that wait for their turn need not send what the node has accepted meanwhile.
+        let began = Instant::now();
+        let mut restored = match node.restored.try_lock() {
+            Ok(mut earlier) => {
+                *earlier = Restored::default();
+                earlier
+            }
+            Err(_) => node.restored.lock().await,
+        };
+        if restored.at.is_some_and(|at| at < began) || restored.ids.len() > KEPT_BYTES_MAX / OVERHEAD {
+            *restored = Restored::default();
+        }
         let (options, mut bytes_max) =
             (SubmitOptions { until_relayed: false, wait_for_parents: false }, FIRST_TRY_BYTES);
         'further_back: loop {
-            let (chain, left_out) =
-                self.shared.accepted.lock().expect("no holder panics").with_ancestors(missing, bytes_max);
+            let (chain, left_out) = self.shared.accepted.lock().expect("no holder panics").with_ancestors(
+                missing,
+                bytes_max,
+                &restored.ids,
+            );
             let mut rest = &chain[..];
-            while !rest.is_empty() {
-                let (batch, later) = rest.split_at(self.shared.batch_size.count(rest.iter().map(Transaction::size)));
-                if self.send(node, batch, options).await?.iter().flat_map(missing_by).any(|id| left_out.contains(id)) {
-                    bytes_max *= 4;
+            while !rest.is_empty() && restored.failed_at.is_none_or(|at| at < began) {
+                let batch = &rest[..self.shared.batch_size.count(rest.iter().map(Transaction::size))];
+                let replies =
+                    self.send(node, batch, options).await.inspect_err(|_| restored.failed_at = Some(Instant::now()))?;
+                let judged = replies.iter().take_while(|reply| !reply.is_limited()).count();
+                restored.note(&replies);
+                if replies.iter().flat_map(Reply::missing).any(|id| left_out.contains(id)) {
+                    bytes_max *= 2;
                     continue 'further_back;
+                } else if judged < batch.len() && restored.at.unwrap_or(began).elapsed() >= self.patience {
+                    break;
+                } else if judged < batch.len() {
+                    sleep(REST_AT_A_LIMIT).await;
                 }
-                rest = later;
+                rest = &rest[judged..];
             }
-            return Ok(!chain.is_empty());
+            return Ok(restored.at);
         }
     }
 }
 
-fn missing_by(answer: &Answer) -> &[TransactionId] {
-    if let Answer::MissingParents { missing } = answer { missing } else { &[] }
+/// The ancestors that a node has accepted from calls that have followed each other without a gap.
+#[derive(Debug, Default)]
+pub(super) struct Restored {
+    ids: HashSet<TransactionId>,
+    at: Option<Instant>,
+    /// Those that were waiting then do not each wait for a silent node again.
+    failed_at: Option<Instant>,
+}
+
+impl Restored {
+    fn note(&mut self, replies: &[Reply]) {
+        for reply in replies {
+            if let Answer::Accepted { id, .. } = reply.answer {
+                self.ids.insert(id);
+                self.at = Some(Instant::now());
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -140,7 +198,7 @@ mod tests {
         for transaction in [&right, &Transaction::new(1, &[], b"other").unwrap(), &root, &left] {
             accepted.insert(transaction.clone());
         }
-        assert_eq!(accepted.with_ancestors(&[*left.id(), *right.id()], 1000).0, [root, left, right]);
+        assert_eq!(accepted.with_ancestors(&[*left.id(), *right.id()], 1000, &HashSet::new()).0, [root, left, right]);
     }
 
     #[test]
@@ -149,7 +207,8 @@ mod tests {
         let chain = |root| Vec::from_iter(std::iter::successors(Transaction::new(1, &[], root).ok(), child).take(10));
         let (mut accepted, [one, other]) = (Accepted::default(), [b"1", b"2"].map(|root| chain(root)));
         one.iter().chain(&other).for_each(|transaction| accepted.insert(transaction.clone()));
-        let (nearest, left_out) = accepted.with_ancestors(&[*one[9].id(), *other[9].id()], 400);
+        let (nearest, left_out) =
+            accepted.with_ancestors(&[*one[9].id(), *other[9].id()], 2 * (100 + OVERHEAD), &HashSet::new());
         assert_eq!((nearest, left_out), ([&other[8..], &one[8..]].concat(), [*one[7].id(), *other[7].id()].into()));
     }
 
@@ -159,6 +218,9 @@ mod tests {
             (Accepted::default(), |stamp| Transaction::new(stamp, &[], &[0; 60_000]).unwrap());
         (0..1200).for_each(|stamp| accepted.insert(payment(stamp)));
         assert!(accepted.bytes <= KEPT_BYTES_MAX);
-        assert_eq!(accepted.with_ancestors(&[0, 1199].map(|it| *payment(it).id()), 0).0, [payment(1199)]);
+        assert_eq!(
+            accepted.with_ancestors(&[0, 1199].map(|it| *payment(it).id()), 0, &HashSet::new()).0,
+            [payment(1199)]
+        );
     }
 }

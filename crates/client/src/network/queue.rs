@@ -10,8 +10,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::Network;
-use super::submit::{Pending, Receipt, Submission, SubmitError};
-use super::tries::{Setback, Unavailable};
+use super::pending::Pending;
+use super::submit::{Receipt, Submission, SubmitError};
+use super::tries::Unavailable;
 use crate::SubmitOptions;
 
 /// The rest between two rounds of what is set aside. It starts at the time that a parent takes from another node.
@@ -30,11 +31,24 @@ impl Network {
     where
         F: FnOnce(Result<Receipt, SubmitError>),
     {
-        let (head, due, aside) = Default::default();
+        self.submit_all_until(input, options, std::future::pending()).await;
+    }
+
+    /// The same, but once `interruption` is ready it gives up at once, so that the caller learns what was under way.
+    pub async fn submit_all_until<F>(
+        &self,
+        input: mpsc::Receiver<(Submission, F)>,
+        options: SubmitOptions,
+        interruption: impl Future<Output = ()>,
+    ) where
+        F: FnOnce(Result<Receipt, SubmitError>),
+    {
+        let (batch, head, due, aside) = Default::default();
         let mut queue = Queue {
             network: self,
             options,
             input,
+            batch,
             head,
             due,
             aside,
@@ -44,10 +58,13 @@ impl Network {
             round_rest: ROUND_REST[0],
             accepted_at: None,
         };
-        if let Err(why) = queue.work().await {
-            let lines = queue.head.into_iter().chain(queue.due).chain(queue.aside);
-            lines.for_each(|line| (line.reply)(Err(line.pending.abandon(&why))));
-        }
+        let setbacks = tokio::select! {
+            verdict = queue.work() => verdict.err().map(|why| why.setbacks).unwrap_or_default(),
+            () = interruption => Vec::new(),
+        };
+        queue.input.close();
+        let lines = queue.batch.into_iter().chain(queue.head).chain(queue.due).chain(queue.aside);
+        lines.for_each(|line| (line.reply)(line.pending.abandon(&setbacks)));
     }
 }
 
@@ -62,6 +79,8 @@ struct Queue<'a, F> {
     network: &'a Network,
     options: SubmitOptions,
     input: mpsc::Receiver<(Submission, F)>,
+    /// What is under way.
+    batch: Vec<Line<F>>,
     /// What is to be sent next: little more than a batch.
     head: VecDeque<Line<F>>,
     /// What is set aside: for this round, and for the next.
@@ -142,13 +161,13 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
     }
 
     /// Fails if no node serves.
-    async fn offer(&mut self, mut batch: Vec<Line<F>>) -> Result<(), Unavailable> {
-        let mut pending: Vec<_> = batch.iter_mut().map(|line| &mut line.pending).collect();
+    async fn offer(&mut self, batch: Vec<Line<F>>) -> Result<(), Unavailable> {
+        self.batch = batch;
+        let mut pending: Vec<_> = self.batch.iter_mut().map(|line| &mut line.pending).collect();
         self.network.offer(&mut pending, self.options).await;
         let (mut again, mut verdict) = (Vec::new(), Ok(()));
-        for mut line in batch {
-            let is_its_own_fault =
-                !self.options.wait_for_parents && line.pending.tries.setbacks().any(Setback::is_about_the_transaction);
+        for mut line in std::mem::take(&mut self.batch) {
+            let is_its_own_fault = !self.options.wait_for_parents && line.pending.is_its_own_fault();
             match line.pending.end_round() {
                 None if is_its_own_fault || line.is_aside => self.set_aside(line),
                 None => again.push(line),

@@ -3,12 +3,14 @@
 //! A node that has met no peer cannot know that its clock is wrong, and would accept by it what no other node will take.
 //! So a node's time is believed, for a stamp or for finding one too old, only if it is [confirmed](crate::clock).
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::sleep;
 
 use super::tries::{ANSWER_TIMEOUT, Setback, within};
-use super::{Network, Node};
-use crate::clock::blames_the_clock;
+use super::{Network, Node, SubmitError};
 use crate::{ClockVerdict, Moment, Status};
 
 /// How long one reading of a node's clock is counted on from.
@@ -17,8 +19,53 @@ const CLOCK_TRUSTED_IF_BUSY: Duration = Duration::from_secs(1);
 /// While only its peers can confirm a node's clock, it is asked again after so long at most, and so often.
 const CLOCK_WAIT: Duration = Duration::from_secs(4);
 const CLOCK_WAITS_MAX: usize = 4;
+/// Stamps are remembered for at least so many payloads.
+const REMEMBERED_MIN: usize = 100_000;
+/// Beyond this lead over the clock, each equal payload takes its millisecond.
+const LEAD_MAX_MS: u64 = 500;
+/// An earlier stamp that is further ahead was made by a clock that has since been put right.
+const CLOCK_ERROR_MAX_MS: u64 = 120_000;
+
+/// A node's time, when it was heard, and how old a stamp may be there.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Reading {
+    time_ms: u64,
+    heard: Moment,
+    error_max_ms: u64,
+}
+
+/// Equal payloads with equal parents and stamps would be one transaction, so each is stamped a millisecond after the last.
+#[derive(Debug, Default)]
+pub(super) struct Stamps {
+    hasher: RandomState,
+    /// The last stamps by a hash of the contents, newer and older. A collision only costs a millisecond.
+    young: HashMap<u64, u64>,
+    old: HashMap<u64, u64>,
+}
 
 impl Network {
+    /// An envelope that this network has not made before, stamped with this time or with the latest parent's.
+    pub(super) async fn envelope(
+        &self,
+        now_ms: u64,
+        parents: &[TransactionId],
+        payload: &[u8],
+    ) -> Result<Transaction, SubmitError> {
+        let earliest_ms = parents.iter().map(|parent| parent.created_ms).fold(now_ms, u64::max);
+        let mut stamps = self.shared.stamps.lock().await;
+        let hash = stamps.hasher.hash_one((parents, payload));
+        let next_ms = stamps.young.get(&hash).or(stamps.old.get(&hash)).map_or(0, |last_ms| last_ms.saturating_add(1));
+        let lead_ms = next_ms.checked_sub(earliest_ms).filter(|&it| it < CLOCK_ERROR_MAX_MS).unwrap_or(0);
+        if stamps.young.len() >= REMEMBERED_MIN {
+            stamps.old = std::mem::take(&mut stamps.young);
+        }
+        stamps.young.insert(hash, earliest_ms + lead_ms);
+        if lead_ms > LEAD_MAX_MS {
+            sleep(Duration::from_millis(1)).await;
+        }
+        Transaction::new(earliest_ms + lead_ms, parents, payload).map_err(|rule| SubmitError::Invalid(rule.to_string()))
+    }
+
     /// The time by the first node that can be believed, which is then the first to be offered what is stamped with it.
     pub(super) async fn time_ms(&self) -> Result<u64, Vec<(&Node, Setback)>> {
         let mut setbacks = Vec::new();
@@ -41,16 +88,23 @@ impl Network {
 impl Node {
     async fn time_ms(&self) -> Result<u64, Setback> {
         let reading = *self.clock.lock().expect("no holder panics");
-        match reading.filter(|(_, heard)| heard.age() < CLOCK_TRUSTED) {
-            Some((time_ms, heard)) => Ok(heard.count_on(time_ms)),
+        match reading.filter(|it| it.heard.age() < CLOCK_TRUSTED) {
+            Some(Reading { time_ms, heard, .. }) => Ok(heard.count_on(time_ms)),
             None => Ok(self.check_clock().await?.stamp_ms(Moment::now().unix_ms())),
         }
     }
 
     /// The status of a busy node gives a time that suits the other nodes, or none.
-    pub(super) fn note_busy(&self, reason: &str) {
+    pub(super) fn note_busy(&self, is_clock_refuted: bool) {
         let mut reading = self.clock.lock().expect("no holder panics");
-        reading.take_if(|(_, heard)| blames_the_clock(reason) || heard.age() > CLOCK_TRUSTED_IF_BUSY);
+        reading.take_if(|it| is_clock_refuted || it.heard.age() > CLOCK_TRUSTED_IF_BUSY);
+    }
+
+    /// Whether this stamp has used up half of the time in which the node would take it.
+    pub(super) async fn finds_aging(&self) -> impl Fn(u64) -> bool + use<> {
+        let now_ms = self.time_ms().await.unwrap_or(0);
+        let reading = *self.clock.lock().expect("no holder panics");
+        move |created_ms| reading.is_some_and(|it| now_ms.saturating_sub(created_ms) > it.error_max_ms / 2)
     }
 
     /// The node's status, if its clock can be believed.
@@ -61,7 +115,11 @@ impl Node {
             let status = within(ANSWER_TIMEOUT, self.client.status()).await?;
             let verdict = self.clock_check.lock().expect("no holder panics").judge(&status, asked);
             let heard = Moment::now();
-            let reading = (verdict == ClockVerdict::Confirmed).then(|| (status.stamp_ms(heard.unix_ms()), heard));
+            let reading = (verdict == ClockVerdict::Confirmed).then(|| Reading {
+                time_ms: status.stamp_ms(heard.unix_ms()),
+                heard,
+                error_max_ms: status.error_max_ms(),
+            });
             *self.clock.lock().expect("no holder panics") = reading;
             match verdict {
                 ClockVerdict::Confirmed => return Ok(status),
@@ -85,22 +143,4 @@ pub(super) fn weigh_verdict(time_ms: u64, created_ms: u64, status: &Status) -> S
 
 fn unconfirmed(time_ms: u64) -> Setback {
     Setback::UnconfirmedClock { time_ms, own_ms: Moment::now().unix_ms() }
-}
-
-/// If each node that answered found the stamp too old, the earliest of their times.
-///
-/// `busy` or `missing_parents` means that the stamp is still good there, or that the node is catching up, and may yet
-/// find that these bytes were accepted. One whose own clock is refuted cannot judge a stamp.
-pub(super) fn outdated_at_ms<'a>(setbacks: impl IntoIterator<Item = &'a Setback>) -> Option<u64> {
-    let says_nothing = |setback: &Setback| match setback {
-        Setback::Failed(_) | Setback::Silent(_) | Setback::UnconfirmedClock { .. } | Setback::DisputedClock(_) => true,
-        Setback::Busy(reason) => blames_the_clock(reason),
-        _ => false,
-    };
-    let answers = setbacks.into_iter().filter(|setback| !says_nothing(setback));
-    let times = answers.map(|setback| match *setback {
-        Setback::Clock { created_ms, time_ms } if created_ms < time_ms => Some(time_ms),
-        _ => None,
-    });
-    times.collect::<Option<Vec<_>>>()?.into_iter().min()
 }

@@ -6,10 +6,8 @@ use tokio::time::{Instant, timeout};
 use super::tries::{ANSWER_TIMEOUT, Setback, within};
 use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Start};
 
-/// A request that is made so soon has the same "now" as its caller.
-const JUST_NOW: Duration = Duration::from_millis(100);
-/// A node that takes longer may have been paused before it read the request.
-const SLOW_ANSWER: Duration = Duration::from_secs(1);
+/// How long the first request is taken to be on its way, at most.
+const MARGIN_MIN: Duration = Duration::from_millis(20);
 
 /// A node's number, a stream from it, and the first that this has brought.
 pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
@@ -44,16 +42,13 @@ pub(super) fn ended() -> Error {
 pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Setback> {
     let open = async |from| within(ANSWER_TIMEOUT, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
     let before_ms = if let Start::Ago(ago_ms) = query.from { ago_ms } else { 0 };
-    let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_millis() as u64);
-    // Whoever asks for the past is not put out by a little more of it.
-    let prompt = if before_ms == 0 { SLOW_ANSWER } else { JUST_NOW };
+    let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_micros().div_ceil(1000) as u64);
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
-        let margin = if ago < prompt { Duration::ZERO } else { ago.min(ANSWER_TIMEOUT) };
-        let from = if ago < JUST_NOW && before_ms == 0 { Start::Now } else { Start::Ago(back_ms(ago + margin)) };
-        match open(from).await {
-            Ok(_) if asked_at.elapsed() > margin.max(prompt) => {}
+        let margin = ago.clamp(MARGIN_MIN, ANSWER_TIMEOUT);
+        match open(Start::Ago(back_ms(ago + margin))).await {
+            Ok(_) if asked_at.elapsed() > margin => {}
             opened => return opened,
         }
     }

@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::tries::{ANSWER_TIMEOUT, Setback};
 use super::{Network, Node};
+use crate::replies::Reply;
 use crate::{Answer, BATCH_LENGTH_MAX, SubmitOptions};
 
 /// The longest that a node may wait for a parent before it answers, and then for a peer's receipt.
@@ -77,18 +78,26 @@ impl Network {
         node: &Node,
         batch: &[Transaction],
         options: SubmitOptions,
-    ) -> Result<Vec<Answer>, Setback> {
+    ) -> Result<Vec<Reply>, Setback> {
         let has_parents = batch.iter().any(|transaction| transaction.parents().len() > 0);
         let refused_at = *node.refused_parameter_at.lock().expect("no holder panics");
-        if has_parents && !options.wait_for_parents && refused_at.is_none_or(|at| at.elapsed() >= REFUSAL_LIFE) {
-            let answers = self.send_as_told(node, batch, options, Duration::ZERO).await?;
-            if !matches!(&answers[0], Answer::Invalid { detail } if detail.contains("`wait_for_parents`")) {
-                return Ok(answers);
+        let has_parameter =
+            has_parents && !options.wait_for_parents && refused_at.is_none_or(|at| at.elapsed() >= REFUSAL_LIFE);
+        let is_invalid = |reply: &Reply| matches!(reply.answer, Answer::Invalid { .. });
+        if has_parameter {
+            let replies = self.send_as_told(node, batch, options, Duration::ZERO).await?;
+            // Only a request without the parameter can show whether that is what the node finds invalid.
+            if !replies.iter().all(is_invalid) {
+                return Ok(replies);
             }
-            *node.refused_parameter_at.lock().expect("no holder panics") = Some(Instant::now());
         }
         let parent_wait = if has_parents { PARENT_WAIT } else { Duration::ZERO };
-        self.send_as_told(node, batch, SubmitOptions { wait_for_parents: true, ..options }, parent_wait).await
+        let replies =
+            self.send_as_told(node, batch, SubmitOptions { wait_for_parents: true, ..options }, parent_wait).await?;
+        if has_parameter && !replies.iter().all(|reply| is_invalid(reply) || reply.is_limited()) {
+            *node.refused_parameter_at.lock().expect("no holder panics") = Some(Instant::now());
+        }
+        Ok(replies)
     }
 
     async fn send_as_told(
@@ -97,11 +106,11 @@ impl Network {
         batch: &[Transaction],
         options: SubmitOptions,
         parent_wait: Duration,
-    ) -> Result<Vec<Answer>, Setback> {
+    ) -> Result<Vec<Reply>, Setback> {
         let (began, size) = (Instant::now(), batch.iter().map(Transaction::size).sum());
         let limit = ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO };
         let answers = node.upload(size, limit, node.client.submit_with(batch, options)).await;
-        let lacks_a_parent = |answer: &Answer| matches!(answer, Answer::MissingParents { .. });
+        let lacks_a_parent = |reply: &Reply| !reply.missing().is_empty();
         // That wait says nothing of the line.
         let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));
         let took = began.elapsed().saturating_sub(if has_waited { parent_wait } else { Duration::ZERO });

@@ -1,4 +1,4 @@
-//! What earlier runs of `submit` have had accepted, so that a later one can send a whole chain again.
+//! What earlier runs of `submit` have sent, and that may spread, so that a later one can send a whole chain again.
 //!
 //! The folder has a file for each transaction, named by its ID. `examples/wallet.py` keeps its own in the same way.
 

@@ -154,6 +154,7 @@ async fn a_new_process_on_another_node_is_given_a_partitions_backlog_and_late_st
 async fn a_follower_from_now_that_has_had_nothing_yet_misses_nothing_while_it_moves() {
     let (mut first, second) = (Node::start(""), Node::start(""));
     pay(&network(&[&first]), "before its start").await;
+    tokio::time::sleep(crate::node::EARLY_START_MAX).await;
     let options = FollowOptions { from: Start::Now, ..FollowOptions::default() };
     let mut follower = network(&[&first, &second]).follow(options);
     follow_until_position(&mut follower, |_| true).await;

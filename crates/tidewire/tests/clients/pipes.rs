@@ -1,6 +1,6 @@
 use std::process::Command;
 
-use crate::node::{DEADLINE, Node};
+use crate::node::{DEADLINE, EARLY_START_MAX, Node};
 
 /// Runs a script with `tidewire` on its path. Returns the exit status, standard output and standard error.
 pub fn shell(api: &str, script: &str) -> (i32, String, String) {
@@ -45,6 +45,7 @@ fn json_names_the_parents_and_where_to_resume() {
     assert_eq!(succeed(&node, &format!("tidewire watch --no-follow --after {}", lines[0]["position"])), child);
     assert_eq!(succeed(&node, &format!("tidewire watch --no-follow --from {}", lines[1]["admitted_at_ms"])), child);
     assert_eq!(succeed(&node, "tidewire watch --no-follow --from '1h ago'"), parent + &child);
+    std::thread::sleep(EARLY_START_MAX);
     assert_eq!(succeed(&node, "tidewire watch --no-follow --from now"), "");
 }
 
@@ -280,4 +281,24 @@ fn a_later_run_sends_the_whole_chain_in_the_outbox_to_a_node_that_lacks_it() {
         tidewire watch --no-follow --api SECOND | tidewire get -f lines --api SECOND | cmp - <(seq 0 30)
         ls outbox | wc -l"#;
     assert_eq!(succeed(&first, &script.replace("SECOND", &second.api())), "32\n");
+}
+
+/// Its node has no peer, so the receipt never comes. The input stays open.
+#[test]
+fn a_signal_ends_submit_only_once_it_has_named_and_kept_what_was_under_way() {
+    let script = r#"
+        mkfifo input; exec 3<>input; echo payment >&3
+        tidewire submit -f lines --until-relayed --patience 1h --outbox outbox <input >output 2>errors &
+        until id=$(tidewire watch --no-follow) && [ -n "$id" ]; do sleep 0.1; done
+        kill $!; wait $! || echo $?
+        cat output; grep -c $id errors; ls outbox | grep -c $id"#;
+    assert_eq!(succeed(&Node::start(""), script), "143\n-\n1\n1\n");
+}
+
+#[test]
+fn a_token_file_may_have_a_byte_order_mark() {
+    let token = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token, "\u{feff}0123456789abcdef0123456789abcdef\r\n").unwrap();
+    let flag = format!("--api-token-file {}", token.path().display());
+    succeed(&Node::start(&flag), &format!("printf payment | tidewire submit {flag}"));
 }

@@ -1,0 +1,208 @@
+//! A submission that has yet to be answered, and when it gets a new envelope.
+//!
+//! Bytes that got no OK may still spread, so every try sends the same bytes, to whichever node. A new envelope is a
+//! second transaction with the same payment, so one is made only if no node can hold the first:
+//!
+//! - After a request that got no answer, never. Behind a load balancer, a later answer may be another node's.
+//! - After `busy`, only once that node has found the stamp too old. One that held it would say `accepted`.
+//!
+//! And only if it is needed: each node that answers finds the stamp too old, or the stamp ages while a customer's limit
+//! keeps the nodes from looking at it. If the new envelope is invalid, as when a parent has grown too old for it, that
+//! says nothing of the earlier one, which is then all that is left to try.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewire_transaction::{Transaction, TransactionId};
+
+use super::stamps::weigh_verdict;
+use super::tries::{Setback, Tries};
+use super::{Network, Node, Receipt, Submission, SubmitError};
+use crate::replies::{Cause, Reply};
+use crate::{Answer, Moment, Status, SubmitOptions};
+
+pub(super) struct Pending {
+    /// The parents and the payload, for as long as they may be given another envelope.
+    contents: Option<(Vec<TransactionId>, Vec<u8>)>,
+    /// Its envelopes. Only the last is sent.
+    sent: Vec<Transaction>,
+    /// The numbers of the nodes that have said `busy`, and so may hold that.
+    may_hold: BTreeSet<usize>,
+    /// A time by which it is too old, and when that was heard.
+    pub outdated: Option<(u64, Moment)>,
+    round: Round,
+    outcome: Option<Result<Receipt, SubmitError>>,
+    pub tries: Tries,
+    /// Of any of its envelopes.
+    pub size: usize,
+}
+
+/// What some node has said in this round.
+#[derive(Default)]
+struct Round {
+    /// The stamp is still good there, or the node may yet find that these bytes were accepted.
+    may_be_accepted: bool,
+    is_its_own_fault: bool,
+    waits_its_turn: bool,
+    is_aging: bool,
+}
+
+impl Pending {
+    pub fn new(submission: Submission, patience: Duration) -> Self {
+        let (size, contents, sent) = match submission {
+            Submission::Whole(transaction) => (transaction.size(), None, vec![transaction]),
+            Submission::Payload { parents, payload } => {
+                (Transaction::size_of(parents.len(), payload.len()), Some((parents, payload)), Vec::new())
+            }
+        };
+        let (may_hold, outdated, round, outcome) = Default::default();
+        Self { contents, sent, may_hold, outdated, round, outcome, tries: Tries::new(patience), size }
+    }
+
+    /// Its envelope, unless it has none yet, or has its outcome.
+    pub fn to_send(&self) -> Option<&Transaction> {
+        self.sent.last().filter(|_| self.outcome.is_none())
+    }
+
+    pub fn may_be_wrapped(&self) -> bool {
+        self.contents.is_some() && self.may_hold.is_empty()
+    }
+
+    /// Whether a node has turned it down for its stamp or its parents, and so may take others.
+    pub fn is_its_own_fault(&self) -> bool {
+        self.round.is_its_own_fault
+    }
+
+    /// Whether a node has been `busy` for a reason that holds for any transaction.
+    pub fn waits_its_turn(&self) -> bool {
+        self.round.waits_its_turn
+    }
+
+    pub fn note_aging(&mut self) {
+        self.round.is_aging = true;
+    }
+
+    /// Its outcome, unless it is to be offered again.
+    pub fn end_round(&mut self) -> Option<Result<Receipt, SubmitError>> {
+        let round = std::mem::take(&mut self.round);
+        // With no setback, it has just gone back to an earlier envelope.
+        if self.outcome.is_some() || self.tries.setbacks().next().is_none() {
+            return self.outcome.take();
+        }
+        if self.may_be_wrapped() && !round.may_be_accepted {
+            let time_ms = self.tries.setbacks().filter_map(Setback::outdated_at_ms).min();
+            self.outdated = time_ms.map(|time_ms| (time_ms, Moment::now()));
+        } else if self.tries.setbacks().all(|setback| setback.outdated_at_ms().is_some()) {
+            self.tries.lose_patience();
+        }
+        if let Err(why) = self.tries.end_round() {
+            return Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }));
+        }
+        if self.may_be_wrapped() && round.is_aging && self.sent.len() == 1 {
+            self.sent.clear();
+        }
+        None
+    }
+
+    /// Gives it up for the reason for which another was, unless it has its outcome.
+    pub fn abandon(self, setbacks: &[(String, Setback)]) -> Result<Receipt, SubmitError> {
+        let why = self.tries.unavailable(setbacks.into());
+        self.outcome.unwrap_or(Err(SubmitError::Unconfirmed { sent: self.sent, why }))
+    }
+
+    pub async fn wrap(&mut self, network: &Network, now_ms: u64) {
+        let Some((parents, payload)) = &self.contents else { return };
+        match network.envelope(now_ms, parents, payload).await {
+            Ok(transaction) => self.sent.push(transaction),
+            Err(invalid) => self.outcome = Some(Err(invalid)),
+        }
+    }
+
+    /// For a request that has failed as a whole.
+    pub fn note_failure(&mut self, node: &Node, setback: &Setback) {
+        self.contents.take_if(|_| setback.leaves_doubt());
+        self.tries.may_spread |= !setback.is_final();
+        self.tries.record(node, setback.clone());
+    }
+
+    pub fn note_accepted(&mut self) {
+        (self.contents, self.tries.may_spread, self.tries.was_accepted) = (None, true, true);
+    }
+
+    /// Returns whether it has got through. `status` is the node's, if it has said `clock`.
+    pub fn take_reply(
+        &mut self,
+        (number, node): (usize, &Node),
+        transaction: Transaction,
+        reply: Reply,
+        status: Option<&Result<Status, Setback>>,
+        options: SubmitOptions,
+    ) -> bool {
+        let (cause, is_limited) = (reply.cause, reply.is_limited());
+        self.contents.take_if(|_| reply.is_stale);
+        let Err(setback) = self.take_answer(transaction, reply.answer, status, options) else {
+            return self.outcome.as_ref().is_some_and(Result::is_ok);
+        };
+        let round = &mut self.round;
+        match setback {
+            Setback::Busy(_) if is_limited => {
+                (round.may_be_accepted, round.waits_its_turn) = (true, true);
+                self.tries.note_limit();
+            }
+            // It takes nothing new, and cannot judge a stamp.
+            Setback::Busy(_) if cause == Some(Cause::ClockRefuted) => node.note_busy(true),
+            Setback::Busy(_) => {
+                node.note_busy(false);
+                self.may_hold.insert(number);
+                round.may_be_accepted = true;
+                round.is_its_own_fault |= cause == Some(Cause::MayBeRepeat);
+                round.waits_its_turn |= cause != Some(Cause::MayBeRepeat);
+            }
+            Setback::Clock { .. } if setback.outdated_at_ms().is_some() => {
+                self.may_hold.remove(&number);
+                round.is_its_own_fault = true;
+            }
+            Setback::Clock { .. } | Setback::MissingParents(_) => {
+                (round.may_be_accepted, round.is_its_own_fault) = (true, true)
+            }
+            _ => {}
+        }
+        self.tries.may_spread |= !setback.is_final();
+        self.tries.note(node, setback);
+        false
+    }
+
+    fn take_answer(
+        &mut self,
+        transaction: Transaction,
+        answer: Answer,
+        status: Option<&Result<Status, Setback>>,
+        options: SubmitOptions,
+    ) -> Result<(), Setback> {
+        let id = *transaction.id();
+        match answer {
+            Answer::Accepted { relayed, .. } if options.until_relayed && relayed != Some(true) => {
+                self.note_accepted();
+                return Err(Setback::NotRelayed);
+            }
+            Answer::Accepted { expires_at_ms, .. } => {
+                let superseded = self.sent.iter().map(|it| *it.id()).filter(|it| *it != id).collect();
+                self.outcome = Some(Ok(Receipt { id, transaction, expires_at_ms, superseded }));
+            }
+            Answer::Invalid { detail } if self.tries.was_accepted => {
+                return Err(Setback::Failed(crate::Error::Refused { status: 400, detail }));
+            }
+            Answer::Invalid { .. } if self.sent.len() > 1 => {
+                self.sent.pop();
+                self.contents = None;
+            }
+            Answer::Invalid { detail } => self.outcome = Some(Err(SubmitError::Invalid(detail))),
+            Answer::Busy { detail } => return Err(Setback::Busy(detail)),
+            Answer::MissingParents { missing } => return Err(Setback::MissingParents(missing)),
+            Answer::Clock { time_ms } => {
+                let status = status.expect("it is asked for after any `clock`").as_ref().map_err(Setback::clone)?;
+                return Err(weigh_verdict(time_ms, id.created_ms, status));
+            }
+        }
+        Ok(())
+    }
+}
