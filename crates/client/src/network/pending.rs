@@ -6,9 +6,8 @@
 //! - After a request that got no answer, never. Behind a load balancer, a later answer may be another node's.
 //! - After `busy`, only once that node has found the stamp too old. One that held it would say `accepted`.
 //!
-//! And only if it is needed: each node that answers finds the stamp too old, or the stamp ages while a customer's limit
-//! keeps the nodes from looking at it. If the new envelope is invalid, as when a parent has grown too old for it, that
-//! says nothing of the earlier one, which is then all that is left to try.
+//! And only if it is needed: each node that answers finds the stamp too old. If the new envelope is invalid, as when a parent
+//! has grown too old for it, that says nothing of the earlier one, which is then all that is left to try.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -43,7 +42,6 @@ struct Round {
     may_be_accepted: bool,
     is_its_own_fault: bool,
     waits_its_turn: bool,
-    is_aging: bool,
 }
 
 impl Pending {
@@ -63,10 +61,6 @@ impl Pending {
         self.sent.last().filter(|_| self.outcome.is_none())
     }
 
-    pub fn may_be_wrapped(&self) -> bool {
-        self.contents.is_some() && self.may_hold.is_empty()
-    }
-
     /// Whether a node has turned it down for its stamp or its parents, and so may take others.
     pub fn is_its_own_fault(&self) -> bool {
         self.round.is_its_own_fault
@@ -77,10 +71,6 @@ impl Pending {
         self.round.waits_its_turn
     }
 
-    pub fn note_aging(&mut self) {
-        self.round.is_aging = true;
-    }
-
     /// Its outcome, unless it is to be offered again.
     pub fn end_round(&mut self) -> Option<Result<Receipt, SubmitError>> {
         let round = std::mem::take(&mut self.round);
@@ -88,19 +78,14 @@ impl Pending {
         if self.outcome.is_some() || self.tries.setbacks().next().is_none() {
             return self.outcome.take();
         }
-        if self.may_be_wrapped() && !round.may_be_accepted {
+        if self.contents.is_some() && self.may_hold.is_empty() && !round.may_be_accepted {
             let time_ms = self.tries.setbacks().filter_map(Setback::outdated_at_ms).min();
             self.outdated = time_ms.map(|time_ms| (time_ms, Moment::now()));
         } else if self.tries.setbacks().all(|setback| setback.outdated_at_ms().is_some()) {
             self.tries.lose_patience();
         }
-        if let Err(why) = self.tries.end_round() {
-            return Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }));
-        }
-        if self.may_be_wrapped() && round.is_aging && self.sent.len() == 1 {
-            self.sent.clear();
-        }
-        None
+        let why = self.tries.end_round().err()?;
+        Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }))
     }
 
     /// Gives it up for the reason for which another was, unless it has its outcome.

@@ -26,14 +26,6 @@ const LEAD_MAX_MS: u64 = 500;
 /// An earlier stamp that is further ahead was made by a clock that has since been put right.
 const CLOCK_ERROR_MAX_MS: u64 = 120_000;
 
-/// A node's time, when it was heard, and how old a stamp may be there.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Reading {
-    time_ms: u64,
-    heard: Moment,
-    error_max_ms: u64,
-}
-
 /// Equal payloads with equal parents and stamps would be one transaction, so each is stamped a millisecond after the last.
 #[derive(Debug, Default)]
 pub(super) struct Stamps {
@@ -88,8 +80,8 @@ impl Network {
 impl Node {
     async fn time_ms(&self) -> Result<u64, Setback> {
         let reading = *self.clock.lock().expect("no holder panics");
-        match reading.filter(|it| it.heard.age() < CLOCK_TRUSTED) {
-            Some(Reading { time_ms, heard, .. }) => Ok(heard.count_on(time_ms)),
+        match reading.filter(|(_, heard)| heard.age() < CLOCK_TRUSTED) {
+            Some((time_ms, heard)) => Ok(heard.count_on(time_ms)),
             None => Ok(self.check_clock().await?.stamp_ms(Moment::now().unix_ms())),
         }
     }
@@ -97,14 +89,7 @@ impl Node {
     /// The status of a busy node gives a time that suits the other nodes, or none.
     pub(super) fn note_busy(&self, is_clock_refuted: bool) {
         let mut reading = self.clock.lock().expect("no holder panics");
-        reading.take_if(|it| is_clock_refuted || it.heard.age() > CLOCK_TRUSTED_IF_BUSY);
-    }
-
-    /// Whether this stamp has used up half of the time in which the node would take it.
-    pub(super) async fn finds_aging(&self) -> impl Fn(u64) -> bool + use<> {
-        let now_ms = self.time_ms().await.unwrap_or(0);
-        let reading = *self.clock.lock().expect("no holder panics");
-        move |created_ms| reading.is_some_and(|it| now_ms.saturating_sub(created_ms) > it.error_max_ms / 2)
+        reading.take_if(|(_, heard)| is_clock_refuted || heard.age() > CLOCK_TRUSTED_IF_BUSY);
     }
 
     /// The node's status, if its clock can be believed.
@@ -115,11 +100,7 @@ impl Node {
             let status = within(ANSWER_TIMEOUT, self.client.status()).await?;
             let verdict = self.clock_check.lock().expect("no holder panics").judge(&status, asked);
             let heard = Moment::now();
-            let reading = (verdict == ClockVerdict::Confirmed).then(|| Reading {
-                time_ms: status.stamp_ms(heard.unix_ms()),
-                heard,
-                error_max_ms: status.error_max_ms(),
-            });
+            let reading = (verdict == ClockVerdict::Confirmed).then(|| (status.stamp_ms(heard.unix_ms()), heard));
             *self.clock.lock().expect("no holder panics") = reading;
             match verdict {
                 ClockVerdict::Confirmed => return Ok(status),

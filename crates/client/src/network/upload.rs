@@ -30,33 +30,44 @@ const GROWTH_PAUSE_FACTOR: u32 = 10;
 const GROWTH_PAUSE_MAX: Duration = Duration::from_secs(90);
 /// A node that has refused `wait_for_parents` may have been upgraded after this.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+/// The shortest that a customer's limit makes a batch.
+const BATCH_LENGTH_MIN: usize = 4;
 
-/// The bytes that a batch may have.
+/// The bytes and the members that a batch may have.
 #[derive(Debug)]
 pub(super) struct BatchSize(Mutex<Limit>);
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 struct Limit {
     bytes: usize,
     may_grow_at: Instant,
+    length: usize,
 }
 
 impl Default for BatchSize {
     fn default() -> Self {
-        Self(Mutex::new(Limit { bytes: BATCH_BYTES[0], may_grow_at: Instant::now() }))
+        Self(Mutex::new(Limit { bytes: BATCH_BYTES[0], may_grow_at: Instant::now(), length: BATCH_LENGTH_MAX }))
     }
 }
 
 impl BatchSize {
     /// How many transactions of these sizes make a batch: at least one, if there is one.
     pub fn count(&self, sizes: impl Iterator<Item = usize>) -> usize {
-        let (limit, mut total) = (self.0.lock().expect("no holder panics").bytes, 0);
+        let (limit, mut total) = (*self.0.lock().expect("no holder panics"), 0);
         let fits = |size: &usize| {
             let is_first = total == 0;
             total += size;
-            is_first || total <= limit
+            is_first || total <= limit.bytes
         };
-        sizes.take(BATCH_LENGTH_MAX).take_while(fits).count()
+        sizes.take(limit.length).take_while(fits).count()
+    }
+
+    /// A payload is stamped when it joins a batch. So at a customer's limit, batches are little longer than what passes.
+    fn note_limit(&self, replies: &[Reply]) {
+        let (mut limit, judged) =
+            (self.0.lock().expect("no holder panics"), replies.iter().filter(|it| !it.is_limited()).count());
+        let length = if judged < replies.len() { limit.length / 4 * 3 } else { limit.length };
+        limit.length = length.max(4 * judged).clamp(BATCH_LENGTH_MIN, BATCH_LENGTH_MAX);
     }
 
     fn note(&self, size: usize, took: Duration, is_answered: bool) {
@@ -64,7 +75,7 @@ impl BatchSize {
         let growth = if is_answered { BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX) } else { 0.0 };
         let would_fit = ((size as f64 * growth) as usize).clamp(BATCH_BYTES[0], BATCH_BYTES[1]);
         if growth < 1.0 && size > BATCH_BYTES[0] {
-            *limit = Limit { bytes: would_fit, may_grow_at: now + GROWTH_PAUSE_MAX.min(GROWTH_PAUSE_FACTOR * took) };
+            (limit.bytes, limit.may_grow_at) = (would_fit, now + GROWTH_PAUSE_MAX.min(GROWTH_PAUSE_FACTOR * took));
         } else if now >= limit.may_grow_at {
             limit.bytes = limit.bytes.max(would_fit);
         }
@@ -115,6 +126,7 @@ impl Network {
         let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));
         let took = began.elapsed().saturating_sub(if has_waited { parent_wait } else { Duration::ZERO });
         self.shared.batch_size.note(size, took, answers.is_ok());
+        answers.iter().for_each(|replies| self.shared.batch_size.note_limit(replies));
         answers
     }
 }
