@@ -40,7 +40,7 @@ for _ in range(ROUNDS):
     missed_by_watch += (
         id
         not in subprocess.run(
-            [BINARY, "watch", "--api", payee.api, "--no-follow"], capture_output=True, text=True
+            [BINARY, "watch", "--api", payee.api, "--no-follow"], capture_output=True, check=False, text=True
         ).stdout
     )
 say(f"`watch --no-follow` left out {missed_by_watch} of {ROUNDS}")

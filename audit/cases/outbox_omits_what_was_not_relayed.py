@@ -27,7 +27,7 @@ def submit(payload: str, *flags: str) -> str:
         "--quiet",
         *flags,
     ]
-    done = subprocess.run(words, input=payload, capture_output=True, text=True, timeout=60)
+    done = subprocess.run(words, input=payload, capture_output=True, check=False, text=True, timeout=60)
     say(f"status {done.returncode}:", done.stdout.strip(), done.stderr.strip())
     return next(word for word in (done.stdout + done.stderr).replace(",", " ").split() if len(word) == 80)
 

@@ -27,7 +27,7 @@ command = [
     "lines",
     ROOT / "payroll",
 ]
-done = subprocess.run(command, capture_output=True, text=True, timeout=170)
+done = subprocess.run(command, capture_output=True, check=False, text=True, timeout=170)
 ids = [line for line in done.stdout.splitlines() if len(line) == 80]
 print(*done.stderr.splitlines()[-2:], sep="\n")
 print(f"{len(ids)} of {COUNT} lines got an ID; status {done.returncode} after {time.time() - began:.0f} s")

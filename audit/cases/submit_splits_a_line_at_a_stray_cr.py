@@ -12,7 +12,10 @@ from harness import BINARY, CONTROL, Node, say
 node = Node("node").start()
 lines = [b"Ada,rent,100", b"Ben,invoice 7" + (b"" if CONTROL else b"\r") + b",250", b"Cy,refund,4"]
 done = subprocess.run(
-    [BINARY, "submit", "--api", node.api, "--format", "lines"], input=b"\n".join(lines) + b"\n", capture_output=True
+    [BINARY, "submit", "--api", node.api, "--format", "lines"],
+    input=b"\n".join(lines) + b"\n",
+    capture_output=True,
+    check=False,
 )
 answers = done.stdout.decode().splitlines()
 payloads = [node.ask(f"/v1/transactions/{it}")[1][10:] if len(it) == 80 else None for it in answers]
