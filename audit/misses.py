@@ -130,13 +130,16 @@ def latency(network: Network) -> bool:
 
 
 def frozen(network: Network) -> bool:
-    """One frozen peer causes no 503, also as its link ends and it comes back."""
+    """One frozen peer stops every 404 while it is linked, and none once its link has ended or as it comes back."""
     process = network.peers[20].process
     process.send_signal(signal.SIGSTOP)
+    began = time.time()
     threading.Timer(14, process.send_signal, [signal.SIGCONT]).start()
-    statuses, times = miss(network.node, 50, 22)
-    say(f"one peer frozen for 14 s of 22: {describe(statuses, times)}")
-    return set(statuses) == {404}
+    linked, _ = miss(network.node, 5, 4)
+    time.sleep(max(0, began + 11 - time.time()))
+    statuses, times = miss(network.node, 50, 11)
+    say(f"one peer frozen for 14 s: {set(linked)} at first, and from 11 s to 22: {describe(statuses, times)}")
+    return set(linked) == {503} and set(statuses) == {404}
 
 
 def load(network: Network) -> bool:

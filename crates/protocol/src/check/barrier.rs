@@ -5,10 +5,8 @@
 //! 2. **Settled stamps are compared by the hash tree, and those in flight by a [parity](crate::holdings::subset).** Where that shows no subset, the
 //!    peer's [leg] splits the range down to slices, and the peer [names](super::naming) what the node lacks there.
 //! 3. **Any peer's word that it holds more stops the read,** until that has come: a name, a count or a sample.
-//! 4. **An outbound peer that says that it is whole has to finish.** Beside one that has, it is excused once it is silent or
-//!    gone, or has held reads up for [`PATIENCE`]. A node without such peers goes by its inbound ones. All others get the round's
-//!    time if they answer, and no more.
-//! 5. **If no outbound peer vouches, a full one that is bypassed has to finish, and so do its sources.** None of them is excused.
+//! 4. **Every peer has to finish,** by [the same rule](Answer) as before a 404. A stranger need not if it is late, refuses or leaves,
+//!    unless the node has nothing to go by but a full peer and its sources, and this is one of them.
 
 mod leg;
 
@@ -19,6 +17,7 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::pause::Pause;
 use super::{Node, Standing};
 use crate::context::{Context, Violation};
+use crate::denial::{Answer, Lateness};
 use crate::holdings::Holdings;
 use crate::holdings::subset::{ARRIVALS_PER_GROUP, Verifier};
 use crate::links::Peer;
@@ -32,10 +31,8 @@ use leg::{Leg, PARITY_WAIT, Parity};
 const ROUND_MAX: Duration = Duration::from_secs(4);
 /// How long a round that has heard all waits for what is known to be lacking.
 const ARRIVAL_WAIT: Duration = Duration::from_millis(1500);
-/// How long a peer that need not finish has for an answer, and after what silence any peer is excused.
+/// How long a stranger has for each answer, beside its round trip.
 const GRACE: Duration = Duration::from_secs(1);
-const SILENCE: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(30);
 /// A link rests for so many times as long as an answer has queued beyond this.
 const YIELD_FACTOR: u32 = 10;
 const QUEUE_TOLERATED: Duration = Duration::from_millis(500);
@@ -60,8 +57,7 @@ pub(super) struct Barrier {
     /// The question that each link has yet to answer, even if its round is over.
     questions: BTreeMap<LinkId, Question>,
     pauses: BTreeMap<LinkId, Pause>,
-    /// Since when each peer that has to finish has not.
-    held_up_since: BTreeMap<LinkId, Instant>,
+    pub lateness: Lateness,
 }
 
 type Reads = BTreeMap<SliceRange, Vec<Ticket>>;
@@ -113,7 +109,12 @@ impl Barrier {
     pub fn link_down(&mut self, link: LinkId) {
         self.questions.remove(&link);
         self.pauses.remove(&link);
-        self.held_up_since.remove(&link);
+        self.lateness.forget(link);
+    }
+
+    /// A peer has promptly said that it is sure of a read's range. Its line is clear, so it need not rest.
+    pub fn was_prompt(&mut self, link: LinkId) {
+        self.pauses.entry(link).and_modify(Pause::end_rest);
     }
 
     pub fn has_asked(&self, link: LinkId) -> bool {
@@ -168,7 +169,9 @@ impl Barrier {
         verifier.iter_mut().for_each(|verifier| recent().rev().for_each(|it| verifier.allow(it.2)));
         let leg = |(link, peer): (LinkId, &Peer)| {
             let has_parity = verifier.is_some() && peer.features.has(Features::CHECK) && !standing.is_behind(link);
-            (link, Leg::new(range, moving, has_parity))
+            let mut leg = Leg::new(range, moving, has_parity);
+            leg.is_stranger = standing.is_stranger(now, link);
+            (link, leg)
         };
         let legs = links.iter().filter(|_| range.width() > 0).map(leg).collect();
         Round { reads, range, began_at: now, ends_at: now + ROUND_MAX, verifier, legs, bytes: 0 }
@@ -230,19 +233,22 @@ impl Barrier {
         if let Some(verifier) = &round.verifier {
             round.legs.values_mut().for_each(|leg| leg.explain(now, verifier));
         }
-        let counts =
-            |link, peer: &Peer| (peer.is_outbound() || links.outbound_count() == 0) && !standing.is_behind(link);
-        let legs = || links.iter().filter_map(|(link, peer)| Some((link, peer, round.legs.get(&link)?)));
-        let has_word = legs().any(|(link, peer, leg)| counts(link, peer) && leg.is_done());
         let (mut needed, mut is_waiting) = (Vec::new(), false);
-        for (link, peer, _) in legs().filter(|(.., leg)| !leg.is_done()) {
-            let asked_at = self.questions.get(&link).map_or(now, |it| it.asked_at);
-            let is_tiresome = self.held_up_since.get(&link).is_some_and(|&since| now - since >= PATIENCE);
-            let is_excused =
-                has_word && (now - peer.link.heard_at >= SILENCE && now - asked_at >= GRACE || is_tiresome);
-            let is_needed = counts(link, peer) && !is_excused || standing.is_part_of_bypass(link);
-            needed.extend(is_needed.then_some(link));
-            is_waiting |= is_needed || now - asked_at < GRACE + peer.round_trip().least().min(GRACE);
+        for (&link, leg) in round.legs.iter_mut().filter(|(_, leg)| !leg.is_done()) {
+            let mut answer = Answer::Withheld;
+            if let Some(peer) = links.get(link) {
+                leg.is_stranger &= standing.is_stranger(now, link) && !standing.is_part_of_bypass(link);
+                let asked_at = self.questions.get(&link).map_or(now, |it| it.asked_at);
+                if now - asked_at < GRACE + peer.round_trip().least().min(GRACE)
+                    && self.pauses.get(&link).is_none_or(|it| it.is_over(now))
+                {
+                    answer = Answer::Open;
+                }
+            }
+            if !answer.allows_absence(leg.is_stranger) {
+                needed.push(link);
+                is_waiting |= links.get(link).is_some();
+            }
         }
         if is_waiting && now < round.ends_at {
             return;
@@ -261,14 +267,16 @@ impl Barrier {
             }
         }
         if round.reads.is_empty() {
-            self.end_round(now, &needed);
+            self.end_round(now);
         }
     }
 
-    fn end_round(&mut self, now: Instant, unfinished: &[LinkId]) {
+    fn end_round(&mut self, now: Instant) {
         let Some(round) = self.round.take() else { return };
-        self.held_up_since.retain(|link, _| round.legs.get(link).is_none_or(|leg| !leg.is_done()));
-        unfinished.iter().for_each(|&link| _ = self.held_up_since.entry(link).or_insert(round.began_at));
+        let needed = round.legs.iter().filter(|(_, leg)| !leg.is_stranger).map(|(&link, _)| link);
+        let (prompt, mut late): (Vec<_>, Vec<_>) = needed.partition(|link| round.legs[link].has_answered);
+        late.retain(|link| self.questions.contains_key(link));
+        self.lateness.note(now, now - round.began_at, &late, &prompt);
         self.questions.values_mut().for_each(|question| question.is_current = false);
         let rate = self.recent.iter().rev().take_while(|it| now - it.0 <= RECENT).count() as f64 / RECENT.as_secs_f64();
         let pause = Duration::from_secs_f64(round.bytes as f64 / (BYTES_PER_SECOND + BYTES_PER_ADMISSION * rate));

@@ -30,8 +30,12 @@ impl Pause {
         if peer.answered_at - peer.echo_took > self.answered_at
             && peer.echo_took <= 2 * peer.round_trip().least() + REFUSAL_MIN
         {
-            self.until = self.until.min(self.answered_at + self.for_refusal);
+            self.end_rest();
         }
+    }
+
+    pub fn end_rest(&mut self) {
+        self.until = self.until.min(self.answered_at + self.for_refusal);
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

@@ -6,7 +6,7 @@ use tidewire_transaction::TransactionId;
 use super::wave::Wave;
 use crate::context::Context;
 use crate::links::Links;
-use crate::wire::{Features, HalfId, Proof, Topic};
+use crate::wire::{Features, HalfId, Topic};
 use crate::{Finding, LinkId, Output, Ticket};
 
 pub(super) struct Census {
@@ -34,12 +34,12 @@ impl Census {
         candidates.iter().copied().filter(|&link| counts(link)).collect()
     }
 
-    pub fn replied(&mut self, link: LinkId, claims: Vec<(u16, Proof, bool)>) {
-        for (index, proof, is_held) in claims {
-            if is_held && Proof::of(&self.clients[usize::from(index)].1) == proof {
-                self.holders[usize::from(index)].insert(link);
-            }
-        }
+    pub fn id(&self, index: u16) -> TransactionId {
+        self.clients[usize::from(index)].1
+    }
+
+    pub fn count(&mut self, index: u16, holder: LinkId) {
+        self.holders[usize::from(index)].insert(holder);
     }
 
     pub fn conclude(&self, context: &mut Context, wave: &Wave) {

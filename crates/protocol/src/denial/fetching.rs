@@ -52,7 +52,7 @@ struct Want {
 impl Want {
     /// What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
     fn give_up(self, node: &mut Node<impl Pool>, id: TransactionId) {
-        if let Some(peer) = self.shown_by {
+        if let Some(peer) = self.shown_by.filter(|_| !node.holdings.pool.holds_lookalike(&id)) {
             node.holdings.named.insert(node.context.now, peer, id);
             node.holdings
                 .named
@@ -73,11 +73,17 @@ impl Fetcher {
         self.wanted.values_mut().for_each(|want| _ = want.holder.take_if(|(holder, _)| *holder == link));
     }
 
-    /// A peer has proven that a client's transaction exists.
-    pub fn want(&mut self, node: &mut Node<impl Pool>, ticket: Ticket, id: TransactionId, holder: Option<LinkId>) {
+    /// A peer has proven that a transaction exists, for which a client may be waiting.
+    pub fn want(
+        &mut self,
+        node: &mut Node<impl Pool>,
+        ticket: Option<Ticket>,
+        id: TransactionId,
+        holder: Option<LinkId>,
+    ) {
         let now = node.context.now;
         if node.holdings.pool.contains(&id) != Ok(false) || !node.holdings.span().contains(id.slice()) {
-            return conclude(node.context, ticket, Finding::Exists);
+            return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
         let shown_by = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())));
         let is_strangers = shown_by.is_some_and(|(link, _)| node.knowledge.role(now, link).is_stranger);
@@ -90,12 +96,17 @@ impl Fetcher {
             until: now + WAIT,
         };
         if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
-            want.tickets.push(ticket);
+            want.tickets.extend(ticket);
             return want.give_up(node, id);
         }
-        let want = self.wanted.entry(id).or_insert(want);
-        want.shown_by = want.shown_by.or(shown_by);
-        want.tickets.push(ticket);
+        let (holder, want) = (want.holder, self.wanted.entry(id).or_insert(want));
+        if want.shown_by.is_none() {
+            want.holder = want.holder.or(holder);
+        }
+        if shown_by.is_some() && (want.shown_by.is_none() || want.is_strangers) {
+            (want.shown_by, want.is_strangers) = (shown_by, is_strangers);
+        }
+        want.tickets.extend(ticket);
     }
 
     /// A read waits for a transaction that a peer has named, and that no pull is going to bring in time.

@@ -12,6 +12,9 @@ pub(crate) trait Knowledge {
     /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
     fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool;
 
+    /// Whether that must stop its peers' denials too.
+    fn doubts_for_peers(&self, now: Instant, stamps: SliceRange) -> bool;
+
     /// Whether its clients are refused in this slice, whatever its peers say.
     fn is_undeniable(&self, now: Instant, slice: Slice) -> bool;
 
@@ -41,14 +44,12 @@ pub(crate) struct Role {
     pub is_stranger: bool,
     /// It is bringing transactions that should have come before.
     pub is_delivering: bool,
-    /// Its being unsure stops a denial, unless an outbound peer is sure. An outbound one that is not heeded is neutral.
+    /// Its being unsure by hearsay stops a denial, unless an outbound peer is sure. An outbound one that is not heeded is neutral.
     pub is_heeded: bool,
     /// It may hold, or lead to, what the node lacks. So even a node that keeps up forwards questions to it.
     pub gives_cause: bool,
     /// The stamps in which it is known to. No ID there is denied without its own "no".
     pub owes: Option<SliceRange>,
-    /// It has not said that it cannot read some of its pool.
-    pub can_read_all: bool,
     /// What it has last said of itself, which stands for the word of a peer that can only be surveyed.
     pub word: Word,
     pub is_behind: bool,

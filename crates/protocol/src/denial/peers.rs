@@ -1,13 +1,10 @@
 //! What each peer has been asked, and how it has been replying.
-//!
-//! A peer can keep its link alive and never reply. So each outbound one has an *allowance* of time for which it may keep clients
-//! from an answer. Inbound ones share one, since anyone can dial again.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::{WAIT, cost};
+use super::cost;
 use crate::links::Links;
 use crate::measure::TokenBucket;
 use crate::types::link_map::LinkMap;
@@ -20,20 +17,17 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// A reply that takes longer has waited on a full line. That peer then rests for so many times the excess.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 const YIELD_FACTOR: u32 = 10;
-const ALLOWANCE: Duration = Duration::from_secs(30);
-const ALLOWANCE_RENEWED_AFTER: Duration = Duration::from_secs(600);
+const REST_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Peers {
     accounts: LinkMap<Account>,
-    inbound_allowance: Allowance,
 }
 
 struct Account {
     /// Oldest first, which is the order of the first replies.
     owed: VecDeque<Owed>,
     rests_until: Instant,
-    allowance: Allowance,
     /// Its share of what the node forwards.
     forwarding: TokenBucket,
 }
@@ -44,41 +38,21 @@ struct Owed {
     size: f64,
     /// Empty unless it is a survey.
     slices: Vec<Slice>,
-}
-
-#[derive(Default)]
-struct Allowance {
-    spent: Duration,
-    last_at: Option<Instant>,
-}
-
-impl Allowance {
-    fn spent(&self, now: Instant) -> Duration {
-        if self.last_at.is_some_and(|at| now - at < ALLOWANCE_RENEWED_AFTER) { self.spent } else { Duration::ZERO }
-    }
-
-    /// Waves that overlap count once.
-    fn spend(&mut self, now: Instant) {
-        self.spent = self.spent(now) + self.last_at.map_or(WAIT, |at| WAIT.min(now - at));
-        self.last_at = Some(now);
-    }
+    /// The reply to a census waits for a sync, and may come after later ones. So it never makes the peer late.
+    is_census: bool,
 }
 
 impl Peers {
     pub fn link_up(&mut self, link: LinkId, forwarding: TokenBucket) {
-        self.accounts.insert(
-            link,
-            Account {
-                owed: VecDeque::new(),
-                rests_until: Instant::default(),
-                allowance: Allowance::default(),
-                forwarding,
-            },
-        );
+        self.accounts.insert(link, Account { owed: VecDeque::new(), rests_until: Instant::default(), forwarding });
     }
 
     pub fn link_down(&mut self, link: LinkId) {
         self.accounts.remove(&link);
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.accounts.contains_key(&link)
     }
 
     /// The links to ask on. Two listeners may each have dialled the other, and then the outbound link will do while it works.
@@ -100,9 +74,16 @@ impl Peers {
     }
 
     /// A peer has been sent a question about so many IDs, or a survey of these slices.
-    pub fn asked(&mut self, now: Instant, link: LinkId, wave: u64, ids: usize, slices: Vec<Slice>) {
+    pub fn asked(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        (wave, is_census): (u64, bool),
+        ids: usize,
+        slices: Vec<Slice>,
+    ) {
         if let Some(account) = self.accounts.get_mut(&link) {
-            account.owed.push_back(Owed { wave, since: now, size: cost(ids, 1), slices });
+            account.owed.push_back(Owed { wave, since: now, size: cost(ids, 1), slices, is_census });
         }
     }
 
@@ -110,7 +91,9 @@ impl Peers {
         let Some(Account { owed, rests_until, .. }) = self.accounts.get_mut(&link) else { return };
         if let Some(at) = owed.iter().position(|it| it.wave == wave && it.slices.is_empty()) {
             let rest = YIELD_FACTOR * (now - owed[at].since).saturating_sub(PROMPT_WITHIN);
-            *rests_until = (now + rest.min(ALLOWANCE)).max(*rests_until);
+            if !owed[at].is_census {
+                *rests_until = (now + rest.min(REST_MAX)).max(*rests_until);
+            }
             owed.drain(..=at);
         }
     }
@@ -132,21 +115,7 @@ impl Peers {
 
     /// When the oldest question left to which it has not replied.
     pub fn owed_since(&self, link: LinkId) -> Option<Instant> {
-        self.accounts.get(&link)?.owed.front().map(|it| it.since)
-    }
-
-    /// A wave has ended without its reply, which was needed.
-    pub fn held_up(&mut self, now: Instant, link: LinkId, is_outbound: bool) {
-        match self.accounts.get_mut(&link) {
-            Some(account) if is_outbound => account.allowance.spend(now),
-            _ => self.inbound_allowance.spend(now),
-        }
-    }
-
-    /// Whether it has used up its allowance.
-    pub fn is_tiresome(&self, now: Instant, link: LinkId, is_outbound: bool) -> bool {
-        let own = self.accounts.get(&link).filter(|_| is_outbound).map(|it| &it.allowance);
-        own.unwrap_or(&self.inbound_allowance).spent(now) >= ALLOWANCE
+        self.accounts.get(&link)?.owed.iter().find(|it| !it.is_census).map(|it| it.since)
     }
 
     pub fn forwarding(&mut self, link: LinkId) -> Option<&mut TokenBucket> {

@@ -3,7 +3,7 @@
 //! It has said "no" once its fingerprint is that of the node's own slice, or of a subset. Otherwise it is surveyed again, while the
 //! flood and the repair bring what differs. It forwards nothing, so what it has last said of itself stands for its word.
 //!
-//! One that is full refuses, and nothing gets past it. That may be all that shows it to be full, so one that is behind is surveyed
+//! One that is full refuses, which is not a "no", and nothing gets past it. That may be all that shows it to be full, so one that is behind is surveyed
 //! before a digest too.
 
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub(super) fn send(context: &mut Context, (link, peer): (LinkId, &Peer), ids: &[
     slices.truncate(Query::MAX);
     let queries = slices.iter().map(|&slice| Query { range: SliceRange::of_slice(slice), method: Method::Sum });
     context.send(link, Message::Survey { salt: peer.salt, queries: queries.collect() });
-    leg.sent();
+    leg.sent(context.now);
     slices
 }
 
@@ -55,19 +55,14 @@ impl Denial {
         let (now, Some(wave)) = (node.context.now, self.waves.get_mut(&number)) else { return Ok(()) };
         let Some(leg) = wave.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Ok(()) };
         let role = node.knowledge.role(now, link);
-        // A peer that is catching up may hold any subset. It has said that it is unsure anyway.
-        let is_behind = role.is_behind;
-        leg.is_dead_end |= is_behind && parts.contains(&Parts::Refused);
-        leg.due_at = Some(now);
+        (leg.due_at, leg.is_heard) = (Some(now), true);
         for (slice, part) in slices.into_iter().zip(parts) {
             let is_cleared = match part {
                 Parts::Slices(theirs) if theirs.len() == 1 && self.work.allows(link, now) => {
                     let theirs = theirs[0].whole;
                     theirs.count == 0
-                        || is_behind && theirs.count < node.holdings.pool.count(slice)
                         || node.holdings.hashes(slice, &peer.salt).is_ok_and(|own| is_subset(theirs, &own))
                 }
-                _ if is_behind => true,
                 _ => {
                     leg.word = Some(Word::Unable);
                     break;

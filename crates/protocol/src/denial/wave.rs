@@ -1,45 +1,34 @@
-//! Whose replies a wave needs, and what they add up to.
+//! How long a wave waits, and what its replies add up to.
 //!
-//! 1. Every peer is waited for until the deadline, and a stranger for [`STRANGERS_WAIT`]. One that is already so late with
-//!    an earlier question is not, so a peer that never replies delays one wave.
-//! 2. Some peers are *needed*: without their reply nothing is denied. Those are the outbound ones, and an inbound one that is
-//!    delivering a backlog. If no outbound one is sure, so are all others but strangers.
-//! 3. A needed peer is *excused* once nothing at all has come from it for [`SILENT_AFTER`], unless most are silent. So is one
-//!    that has [used up its allowance](super::peers), if another has replied. An outbound one keeps that while it delivers.
-//! 4. An outbound peer that is sure overrules those that are unsure, or one node's doubt would be everybody's. Without one, it
-//!    takes a "no" from somebody, and no doubt from a peer that is [heeded](Role::is_heeded).
-//! 5. A peer that is known to have more than the node is not excused in those stamps. Nor is an outbound one
-//!    overruled that is full, and [cannot forward](super::surveys).
+//! 1. Each leg must meet [the rule](super::rule). A stranger that is known to have more is held to it in those stamps.
+//! 2. A peer that has said no may still be unsure by *hearsay*: of what lies beyond it. An outbound peer that is sure overrules
+//!    that, or one node's catch-up would be everybody's. Without one, no peer that is [heeded](Role::is_heeded) may be unsure.
+//! 3. A peer that is needed is waited for until the deadline. Any other is waited for until it is late, with this question or
+//!    an earlier one, so a stranger that never replies delays one wave.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::census::Census;
 use super::peers::Peers;
-use super::{Node, Role, WAIT, touches};
-use crate::links::Links;
+use super::{Answer, Knowledge, Node, Role, WAIT, patience, touches};
 use crate::wire::{Features, Proof, Remark, Topic, Word};
-use crate::{Instant, LinkId, Pool, Ticket};
+use crate::{Instant, LinkId, Pool, SliceRange, Ticket};
 
-const STRANGERS_WAIT: Duration = Duration::from_secs(1);
-const SILENT_AFTER: Duration = Duration::from_secs(2);
-const _: () = assert!(SILENT_AFTER.as_millis() < WAIT.as_millis(), "a frozen peer is excused before the deadline");
 /// How many proofs a peer may give for each ID, on average. A node that forwards has to keep them all.
 const CLAIMS_PER_ID: usize = 4;
 
 pub(super) struct Wave {
     pub origin: Origin,
     pub topic: Topic,
-    began_at: Instant,
     pub deadline: Instant,
     pub fuel: u64,
     pub legs: BTreeMap<LinkId, Leg>,
 }
 
 pub(super) enum Origin {
-    /// One for each ID, until a peer has proven that it exists.
-    Clients(Vec<Option<(Ticket, TransactionId)>>),
+    /// One for each ID, with its ticket until a peer has proven that it exists.
+    Clients(Vec<(Option<Ticket>, TransactionId)>),
     /// One for each range.
     Readers(Vec<Ticket>),
     Census(Census),
@@ -55,36 +44,57 @@ pub(super) enum Origin {
     },
 }
 
+/// What the replies say of one range, or of one ID that nobody has proven.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outcome {
+    /// All have said no, and an outbound peer is sure.
+    Sure,
+    /// All have said no, and none that is heeded is unsure.
+    Neutral,
+    /// There may be more beyond those that have said no.
+    Hearsay,
+    /// A peer that is needed has not said no.
+    Unknown,
+}
+
+impl Outcome {
+    pub fn is_absent(self) -> bool {
+        self <= Self::Neutral
+    }
+}
+
 pub(super) struct Leg {
     pub is_outbound: bool,
     pub role: Role,
-    /// When the peer is to be asked, unless it has been.
+    /// When the peer is to be asked next, and when it first was.
     pub due_at: Option<Instant>,
+    sent_at: Option<Instant>,
     pub word: Option<Word>,
-    /// That word is its own, and no stand-in for one.
-    has_replied: bool,
-    /// The indices of the IDs that its word does not cover.
-    pub unsure: BTreeSet<u16>,
+    /// The indices that it doubts at first hand.
+    unsure: BTreeSet<u16>,
     claims: usize,
-    /// If it is [surveyed](super::surveys), the slices in which it is known to hold nothing more.
+    /// It has proven one of the IDs, or has answered a [survey](super::surveys).
+    pub is_heard: bool,
+    /// Its link has ended before its last reply, and it has given no sign of holding more.
+    has_left: bool,
+    /// If it is surveyed, the slices in which it is known to hold nothing more.
     pub cleared: BTreeSet<Slice>,
-    /// It has refused that while it was behind.
-    pub is_dead_end: bool,
 }
 
 impl Leg {
     pub fn new(is_outbound: bool, role: Role) -> Self {
-        let (unsure, cleared, is_dead_end) = Default::default();
+        let (sent_at, word, unsure, claims, is_heard, has_left, cleared) = Default::default();
         Self {
             is_outbound,
             role,
             due_at: Some(Instant::default()),
-            word: None,
-            has_replied: false,
+            sent_at,
+            word,
             unsure,
-            claims: 0,
+            claims,
+            is_heard,
+            has_left,
             cleared,
-            is_dead_end,
         }
     }
 
@@ -92,8 +102,8 @@ impl Leg {
         self.is_open() && self.due_at.is_some_and(|at| at <= now)
     }
 
-    pub fn sent(&mut self) {
-        self.due_at = None;
+    pub fn sent(&mut self, now: Instant) {
+        (self.due_at, self.sent_at) = (None, self.sent_at.or(Some(now)));
     }
 
     /// Takes what the peer has last said of itself for its reply.
@@ -107,25 +117,31 @@ impl Leg {
         matches!(self.word, None | Some(Word::Pending))
     }
 
-    /// Whether the peer has spoken for its own pool.
-    fn has_spoken(&self) -> bool {
-        self.word.is_some_and(|word| word != Word::Unable)
+    /// Whether the peer has had its time, for this question or for one that it has `owed_since`.
+    fn is_late(&self, now: Instant, owed_since: Option<Instant>) -> bool {
+        self.sent_at.into_iter().chain(owed_since).any(|at| now - at >= patience(self.role.is_stranger))
     }
 
-    /// Whether it does not hold an ID itself, whatever it thinks of others.
-    fn has_said_no(&self, index: u16) -> bool {
-        self.word_on(index).is_some_and(|word| word < Word::Unsure || self.has_replied && self.role.can_read_all)
-    }
-
-    fn word_on(&self, index: u16) -> Option<Word> {
-        let least = if self.unsure.contains(&index) { Word::Unsure } else { Word::Sure };
-        self.word.filter(|_| self.has_spoken()).map(|word| word.clamp(least, Word::Unsure))
+    fn answer(&self, index: u16, is_late: bool) -> Answer {
+        match self.word {
+            Some(Word::Sure | Word::Neutral | Word::Unsure) if !self.unsure.contains(&index) => Answer::No,
+            _ if self.is_heard => Answer::Open,
+            None if !is_late => Answer::Open,
+            _ => Answer::Withheld,
+        }
     }
 }
 
 impl Wave {
-    pub fn new(origin: Origin, topic: Topic, now: Instant, deadline: Instant, fuel: u64) -> Self {
-        Self { origin, topic, began_at: now, deadline, fuel, legs: BTreeMap::new() }
+    pub fn new(origin: Origin, topic: Topic, deadline: Instant, fuel: u64) -> Self {
+        Self { origin, topic, deadline, fuel, legs: BTreeMap::new() }
+    }
+
+    pub fn add_legs(&mut self, node: &Node<impl Pool>, links: &[LinkId]) {
+        for (link, peer) in links.iter().filter_map(|&link| Some((link, node.links.get(link)?))) {
+            let new = || Leg::new(peer.is_outbound(), node.knowledge.role(node.context.now, link));
+            self.legs.entry(link).or_insert_with(new);
+        }
     }
 
     /// A peer that leaves before its last reply may have held anything.
@@ -133,7 +149,19 @@ impl Wave {
         if let Origin::Peer { nearer, .. } = &mut self.origin {
             nearer.remove(&link);
         }
-        self.legs.get_mut(&link).into_iter().filter(|leg| leg.is_open()).for_each(|leg| leg.word = Some(Word::Unsure));
+        if let Some(leg) = self.legs.get_mut(&link).filter(|leg| leg.is_open()) {
+            leg.word = Some(Word::Unable);
+            leg.has_left = leg.unsure.is_empty() && !leg.is_heard && leg.role.owes.is_none();
+        }
+    }
+
+    /// Drops the legs of links that have ended early in a client's wave. Returns whether there were any.
+    pub fn drop_departed(&mut self, now: Instant) -> bool {
+        let count = self.legs.len();
+        if matches!(self.origin, Origin::Clients(_) | Origin::Readers(_)) && self.deadline - now >= WAIT / 2 {
+            self.legs.retain(|_, leg| !leg.has_left || leg.role.is_stranger);
+        }
+        self.legs.len() < count
     }
 
     /// Takes a reply. Returns its unchecked proofs, each with the index of its ID and whether the peer holds that itself.
@@ -147,64 +175,102 @@ impl Wave {
                 Remark::Unsure => _ = leg.unsure.insert(index),
             }
         }
-        (leg.claims, leg.has_replied) = (leg.claims + claims.len(), true);
+        leg.claims += claims.len();
         let is_excessive =
             matches!(self.origin, Origin::Peer { .. }) && leg.claims > CLAIMS_PER_ID * self.topic.ids().len();
         leg.word = Some(if is_excessive { Word::Unable } else { word });
         if is_excessive { Vec::new() } else { claims }
     }
 
-    /// `None` while it is worth waiting. Then the peers whose reply was needed, and has not come.
-    pub fn missing_replies(&self, now: Instant, links: &Links, peers: &Peers) -> Option<Vec<LinkId>> {
-        if matches!(&self.origin, Origin::Clients(clients) if clients.iter().all(Option::is_none)) {
-            return Some(Vec::new());
+    /// Whether there is nobody left to wait for, or no time.
+    pub fn is_over(&self, now: Instant, peers: &Peers) -> bool {
+        let is_decisive = match &self.origin {
+            Origin::Clients(clients) => clients.iter().any(|(ticket, _)| ticket.is_some()),
+            Origin::Census(_) => false,
+            _ => !self.is_vouched(),
+        };
+        let is_awaited = |(&link, leg): (&LinkId, &Leg)| {
+            let is_needed = is_decisive && (!leg.role.is_stranger || leg.is_heard);
+            leg.is_open() && (is_needed || !leg.is_late(now, peers.owed_since(link)))
+        };
+        now >= self.deadline || !self.legs.iter().any(is_awaited)
+    }
+
+    /// Whether a prompt peer has had no room for it in its window.
+    pub fn is_held_back(&self, now: Instant, peers: &Peers) -> bool {
+        let mut unsent = self.legs.iter().filter(|(_, leg)| leg.is_open() && leg.sent_at.is_none());
+        unsent.any(|(&link, leg)| !leg.is_late(now, peers.owed_since(link)))
+    }
+
+    /// The peers that are needed and have said nothing in their time, and those that have said something.
+    pub fn late_and_prompt(&self, now: Instant, peers: &Peers) -> (Vec<LinkId>, Vec<LinkId>) {
+        let needed = self.legs.iter().filter(|(_, leg)| !leg.role.is_stranger).map(|(&link, _)| link);
+        let (mut late, prompt): (Vec<_>, _) =
+            needed.partition(|link| self.legs[link].word.is_none() && !self.legs[link].is_heard);
+        late.retain(|link| self.legs[link].is_late(now, peers.owed_since(*link)));
+        (late, prompt)
+    }
+
+    /// A stranger may have delivered something since the wave began.
+    pub fn review_strangers(&mut self, now: Instant, peers: &Peers, knowledge: &dyn Knowledge) {
+        for (&link, leg) in self.legs.iter_mut().filter(|(link, leg)| leg.role.is_stranger && peers.has(**link)) {
+            leg.role.is_stranger = knowledge.role(now, link).is_stranger;
         }
-        let mut missing = Vec::new();
-        for (&link, leg) in self.legs.iter().filter(|(_, leg)| leg.is_open() || !leg.has_spoken()) {
-            let Some(peer) = links.get(link) else { continue };
-            let owed_since = peers.owed_since(link).map_or(self.began_at, |at| at.min(self.began_at));
-            let is_silent = now - owed_since.max(peer.link.heard_at) >= SILENT_AFTER;
-            let is_awaited = !is_silent && now - owed_since < if leg.role.is_stranger { STRANGERS_WAIT } else { WAIT };
-            let is_needed =
-                || !leg.has_spoken() && self.needs(leg, is_silent, peers.is_tiresome(now, link, leg.is_outbound));
-            if leg.is_open() && now < self.deadline && (is_awaited || is_needed()) {
-                return None;
+    }
+
+    /// One for each ID or range.
+    pub fn outcomes(&self, node: &Node<impl Pool>, peers: &Peers) -> Vec<Outcome> {
+        let is_late = |link, leg: &Leg| leg.is_late(node.context.now, peers.owed_since(link));
+        let legs = Vec::from_iter(self.legs.iter().map(|(&link, leg)| (leg, is_late(link, leg))));
+        let mut outcomes = Vec::from_iter((0..).zip(self.topic.stamps()).map(|it| self.outcome(&legs, it)));
+        // Every peer has more than a node that is catching up, which says nothing of what its asker lacks.
+        let least = match self.origin {
+            Origin::Peer { asker, .. } if node.may_lack(asker) => Outcome::Hearsay,
+            _ => Outcome::Unknown,
+        };
+        self.owed(node).into_iter().map(usize::from).for_each(|index| outcomes[index] = outcomes[index].max(least));
+        outcomes
+    }
+
+    /// Each leg comes with whether it is late.
+    fn outcome(&self, legs: &[(&Leg, bool)], (index, stamps): (u16, SliceRange)) -> Outcome {
+        let mut is_partial = matches!(self.origin, Origin::Peer { is_partial: true, is_vouched: false, .. });
+        let (mut is_sure, mut is_doubted, mut has_no) = (self.is_vouched(), false, false);
+        for &(leg, is_late) in legs {
+            let (answer, owes) = (leg.answer(index, is_late), touches(leg.role.owes, stamps));
+            if !answer.allows_absence(leg.role.is_stranger && !owes) && (owes || !self.is_vouched()) {
+                if !self.is_beyond_reach(leg) {
+                    return Outcome::Unknown;
+                }
+                is_partial = true;
             }
-            missing.extend(is_needed().then_some(link));
+            let Some(word) = leg.word.filter(|&word| word != Word::Unable) else { continue };
+            let word = if answer == Answer::No { word } else { Word::Unsure };
+            is_sure |= leg.is_outbound && word == Word::Sure;
+            is_doubted |= leg.role.is_heeded && word == Word::Unsure;
+            has_no |= leg.is_outbound || word != Word::Unsure;
         }
-        Some(missing)
-    }
-
-    fn needs(&self, leg: &Leg, is_silent: bool, is_tiresome: bool) -> bool {
-        let alike = || self.legs.values().filter(|other| other.is_outbound || !leg.is_outbound);
-        let spoken = alike().filter(|other| other.has_spoken()).count();
-        let is_vouched = || self.legs.values().any(|it| it.is_outbound && it.word == Some(Word::Sure));
-        let counts = leg.is_outbound || leg.role.is_delivering || !leg.role.is_stranger && !is_vouched();
-        let is_excused = is_silent && 2 * spoken >= alike().count()
-            || is_tiresome && spoken > 0 && !(leg.is_outbound && leg.role.is_delivering);
-        counts && !is_excused && !self.is_vouched()
-    }
-
-    /// What the replies say of one range, or of one ID that nobody has proven: [`Word::Sure`], [`Word::Neutral`] or [`Word::Unsure`].
-    pub fn word_on(&self, index: u16) -> Word {
-        let words = || self.legs.values().filter_map(move |leg| Some((leg, leg.word_on(index)?)));
-        let has_dead_end = self.legs.values().any(|leg| leg.is_outbound && leg.role.is_heeded && leg.is_dead_end);
-        if matches!(self.origin, Origin::Peer { is_partial: true, is_vouched: false, .. }) {
-            return Word::Unsure;
-        }
-        if self.is_vouched() || !has_dead_end && words().any(|(leg, word)| leg.is_outbound && word == Word::Sure) {
-            return Word::Sure;
-        }
-        let is_doubted = words().any(|(leg, word)| leg.role.is_heeded && word == Word::Unsure);
-        if !is_doubted && words().any(|(leg, word)| leg.is_outbound || word != Word::Unsure) {
-            Word::Neutral
-        } else {
-            Word::Unsure
+        match () {
+            () if is_partial => Outcome::Hearsay,
+            () if is_sure => Outcome::Sure,
+            () if has_no && !is_doubted => Outcome::Neutral,
+            () => Outcome::Hearsay,
         }
     }
 
-    /// The IDs to which some peer has not said no, though it [owes](Role::owes) their stamps. No other peer makes up for that.
-    pub fn owed(&self, node: &Node<impl Pool>) -> BTreeSet<u16> {
+    /// Whether a node that is behind could not pass a question on: the link has ended, or leads to another such with no fuel left.
+    /// That is no doubt of its own.
+    fn is_beyond_reach(&self, leg: &Leg) -> bool {
+        let is_out_of_fuel = self.fuel_per_leg() == 0 && leg.role.word != Word::Sure && leg.word == Some(Word::Unable);
+        matches!(self.origin, Origin::Peer { is_vouched: false, .. }) && (leg.has_left || is_out_of_fuel)
+    }
+
+    pub fn fuel_per_leg(&self) -> u64 {
+        (self.fuel / self.legs.len().max(1) as u64).saturating_sub(1)
+    }
+
+    /// The IDs to which some peer has not said no, though it now [owes](Role::owes) their stamps. It may not have been asked.
+    fn owed(&self, node: &Node<impl Pool>) -> BTreeSet<u16> {
         let key_of = |link| node.links.get(link).map(|peer| peer.link.key);
         let asker = if let Origin::Peer { asker, .. } = self.origin { key_of(asker) } else { None };
         let mut owed = BTreeSet::new();
@@ -215,7 +281,7 @@ impl Wave {
                 .iter()
                 .filter(|(other, _)| key_of(**other) == Some(peer.link.key) && peer.features.has(Features::ASK));
             let legs = Vec::from_iter(legs.map(|(_, leg)| leg));
-            let has_said_no = |index| legs.iter().any(|leg| leg.has_said_no(index));
+            let has_said_no = |index| legs.iter().any(|leg| leg.answer(index, true) == Answer::No);
             let ids =
                 (0..).zip(self.topic.ids()).filter(|&(index, id)| stamps.contains(id.slice) && !has_said_no(index));
             owed.extend(ids.map(|(index, _)| index));

@@ -87,7 +87,7 @@ impl Named {
     pub fn recall(saved: Arc<[NamedId]>, pool: &mut impl Pool) -> Self {
         let mut named = Self { has_changed: true, saved: saved.clone(), ..Self::default() };
         for &NamedId { id, is_inbound, is_strangers } in &*saved {
-            if pool.contains(&id) != Ok(true) {
+            if pool.contains(&id) != Ok(true) && !pool.holds_lookalike(&id) {
                 named.add(
                     id,
                     Origin {
@@ -223,7 +223,9 @@ impl Named {
         let next = self.lacking.keys().filter(|&&id| Some(id) > self.looked_up).take(LOOKUPS);
         let next = Vec::from_iter(next.copied());
         self.looked_up = next.last().copied();
-        next.iter().filter(|id| pool.contains(id) == Ok(true)).for_each(|id| self.arrived(now, id));
+        next.iter()
+            .filter(|id| pool.contains(id) == Ok(true) || pool.holds_lookalike(id))
+            .for_each(|id| self.arrived(now, id));
         while self.arrived.pop_front_if(|(at, _)| now - *at > SYNC_TIME).is_some() {
             self.has_changed = true;
         }

@@ -3,7 +3,7 @@
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::wire::HalfId;
-use crate::{Arrival, SliceRange};
+use crate::{Arrival, Key, SliceRange};
 
 /// The transactions that a node holds, indexed by slice.
 ///
@@ -34,6 +34,13 @@ pub trait Pool {
         let mut found = Vec::new();
         self.for_each_entry(id.slice, |entry| found.extend((HalfId::of(&entry.id) == id).then_some(entry)))?;
         Ok(found)
+    }
+
+    /// Whether another transaction is held with this one's slice and [`Key`], which is all that a peer's "yes" proves. The ID is then
+    /// a mistyped copy of that one's.
+    fn holds_lookalike(&mut self, id: &TransactionId) -> bool {
+        let is_alike = |entry: &Entry| entry.id != *id && Key::of(&entry.id.hash) == Key::of(&id.hash);
+        self.find(HalfId::of(id)).is_ok_and(|found| found.iter().any(is_alike))
     }
 
     /// The first slice, from this one on, that holds anything.

@@ -64,7 +64,12 @@ impl Readiness {
 
     /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
     pub fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps)
+        self.debts.touch(stamps) || self.doubts_for_peers(now, stamps)
+    }
+
+    /// The same, but for a full node's debts to a peer that is back. It cannot settle those, and forwards questions to that peer.
+    pub fn doubts_for_peers(&self, now: Instant, stamps: SliceRange) -> bool {
+        self.debts.touch(stamps) && self.debts_to_tell().is_some_and(|it| it.within(stamps).width() > 0)
             || self.out_of_reach().is_some_and(|it| it.within(stamps).width() > 0)
             || self.awaits_dials
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
@@ -102,7 +107,6 @@ impl Readiness {
         let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
         Role {
             owes,
-            can_read_all: it.word.unread().is_none(),
             is_stranger: it.is_stranger,
             is_delivering: if it.is_outbound {
                 it.deliveries.is_delivering(now)

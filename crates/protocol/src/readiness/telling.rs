@@ -110,7 +110,7 @@ impl Readiness {
     }
 
     /// A full node cannot settle a debt. A debtor that is back is one of its [sources](super::bypass), and speaks for itself.
-    fn debts_to_tell(&self) -> Option<SliceRange> {
+    pub(super) fn debts_to_tell(&self) -> Option<SliceRange> {
         if !self.was_full() {
             return self.debts.hull();
         }

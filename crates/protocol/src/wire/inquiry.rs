@@ -126,7 +126,7 @@ pub enum Remark {
     Held(Proof),
     /// The sender has seen it or had it named, or a node beyond it has.
     Known(Proof),
-    /// As [`Word::Unsure`], for this one alone.
+    /// The sender doubts these stamps at first hand, so it has not said no.
     Unsure,
 }
 

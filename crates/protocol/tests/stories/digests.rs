@@ -94,11 +94,11 @@ fn all_who_wait_share_one_comparison() {
     assert!(asked.take().len() <= 2 * network.status(ALICE).peers.len());
 }
 
-#[test]
-fn a_peer_that_is_frozen_or_has_been_wiped_causes_no_refusal() {
+/// Mallory is wiped, and a whole digest is asked for every second.
+fn digests_beside_a_wiped_peer(frozen: Option<usize>) -> Vec<Answer> {
     let mut network = Network::mesh(5, |_, _| {});
     network.load(&[ALICE, BOB], 1000, seconds(20));
-    network.pause(DAVE);
+    frozen.into_iter().for_each(|node| network.pause(node));
     *network.pool(MALLORY) = MemoryPool::default();
     network.restart(MALLORY);
     let mut tickets = Vec::new();
@@ -107,7 +107,18 @@ fn a_peer_that_is_frozen_or_has_been_wiped_causes_no_refusal() {
         network.load(&[ALICE, BOB], 1000, seconds(1));
     }
     network.await_answers();
-    assert!(tickets.into_iter().all(|ticket| network.answer(ticket) == Some(Answer::Denied)));
+    tickets.into_iter().filter_map(|ticket| network.answer(ticket)).collect()
+}
+
+#[test]
+fn a_frozen_peer_stops_digests_until_its_links_end_and_no_longer() {
+    let answers = digests_beside_a_wiped_peer(Some(DAVE));
+    assert!(answers[..9] == [Answer::NotReady; 9] && answers[11..] == [Answer::Denied; 4], "{answers:?}");
+}
+
+#[test]
+fn a_peer_that_has_been_wiped_causes_no_refusal() {
+    assert_eq!(digests_beside_a_wiped_peer(None), [Answer::Denied; 15]);
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 use tidewire_protocol::wire::{Features, HalfId, Inquiry, Proof, Reason, Remark, Terms, Topic, Word};
-use tidewire_protocol::{Config, Event, MemoryPool, Message, Room, Traffic};
+use tidewire_protocol::{CloseReason, Config, Event, MemoryPool, Message, Room, Traffic};
 use tidewire_transaction::Transaction;
 
 use crate::network::{Answer, Network, ONE_WAY, Question};
 use crate::{ALICE, BOB, CAROL, MALLORY, milliseconds, seconds};
 
 /// Bob dials Alice and Mallory, and Carol dials Bob.
-fn around_bob(configure: impl Fn(usize, &mut Config)) -> Network {
+pub fn around_bob(configure: impl Fn(usize, &mut Config)) -> Network {
     Network::new(&[&[], &[ALICE, MALLORY], &[BOB], &[]], configure)
 }
 
@@ -19,24 +19,24 @@ fn star(peers: usize) -> Network {
     Network::new(&Vec::from_iter((0..=peers).map(|node| if node == 0 { &all[..] } else { &[] })), |_, _| {})
 }
 
-fn without_questions(config: &mut Config) {
+pub fn without_questions(config: &mut Config) {
     config.features = Features::ALL.without(Features::ASK);
 }
 
-fn get(network: &mut Network, node: usize, payment: &Transaction) -> (Answer, Duration) {
+pub fn get(network: &mut Network, node: usize, payment: &Transaction) -> (Answer, Duration) {
     let began_ms = network.now_ms();
     let answer = network.await_answer(node, Question::Id(*payment.id()));
     (answer, milliseconds(network.now_ms() - began_ms))
 }
 
 /// Asks for something that nobody has.
-fn miss(network: &mut Network, node: usize) -> (Answer, Duration) {
+pub fn miss(network: &mut Network, node: usize) -> (Answer, Duration) {
     let unknown = network.transaction();
     get(network, node, &unknown)
 }
 
 /// Has a node accept a chain of old payments that only a question can bring to light within seconds.
-fn hide(network: &mut Network, node: usize, length: usize) -> Transaction {
+pub fn hide(network: &mut Network, node: usize, length: usize) -> Transaction {
     let is_telling = |it: &Message| match it {
         Message::Bodies { reason, .. } => !matches!(reason, Reason::Fetched { .. }),
         _ => matches!(it, Message::Announce(_) | Message::Offer(_)),
@@ -52,7 +52,7 @@ fn hide(network: &mut Network, node: usize, length: usize) -> Transaction {
 }
 
 /// Has a node give another reply than its own, or none.
-fn tamper(network: &mut Network, node: usize, change: impl Fn(u64) -> Option<Inquiry> + 'static) {
+pub fn tamper(network: &mut Network, node: usize, change: impl Fn(u64) -> Option<Inquiry> + 'static) {
     network.intercept(node, move |_, message| match message {
         Message::Inquiry(inquiry) => match *inquiry {
             Inquiry::Reply { wave, .. } => change(wave).map(|it| Message::Inquiry(Box::new(it))),
@@ -139,12 +139,17 @@ fn a_peer_of_the_last_release_that_has_more_in_the_slice_stops_the_denial() {
 }
 
 #[test]
-fn a_frozen_peer_among_many_delays_the_first_denials_and_stops_none() {
+fn a_frozen_peer_among_many_stops_denials_until_its_link_ends_and_no_longer() {
     let mut network = star(32);
     network.pause(7);
-    for step in 0..20 {
+    let began_ms = network.now_ms();
+    while network.now_ms() - began_ms < 7000 {
+        assert_eq!(miss(&mut network, 0).0, Answer::NotReady);
+    }
+    network.run_for(milliseconds(10_500 - (network.now_ms() - began_ms)));
+    for _ in 0..20 {
         let (answer, took) = miss(&mut network, 0);
-        assert!(answer == Answer::Denied && (step == 0 || took <= 3 * ONE_WAY), "{answer:?} after {took:?}");
+        assert!(answer == Answer::Denied && took <= 3 * ONE_WAY, "{answer:?} after {took:?}");
     }
 }
 
@@ -231,32 +236,17 @@ fn dialled_by_an_older_full_node() -> Network {
     network
 }
 
-/// Any stranger can say what he does, which is the same whether or not Alice holds a payment.
+/// W35.
 #[test]
-fn but_one_that_has_only_dialled_in_stops_no_404() {
-    use Message::{Announce, Bodies, Caveat, Doubt, Offer, Sources, Unfed, Unread};
-    let [without, with] = [0, 1].map(|payments| {
-        let mut network = dialled_by_an_older_full_node();
-        let said = network.overhear(BOB, |to, it| {
-            let is_of_payments = matches!(it, Announce(_) | Bodies { .. } | Offer(_));
-            to == 3 && (is_of_payments || matches!(it, Caveat(_) | Doubt(_) | Sources(_) | Unfed(_) | Unread(_)))
-        });
-        network.load(&[ALICE], 1, seconds(payments));
-        network.run_for(seconds(11 - payments));
-        assert!(payments > 0 || network.gives_404(3));
-        said.take()
-    });
-    assert_eq!(without, with);
-}
-
-/// A known issue: `journal/bugs/open/W35-denied-behind-a-full-peer.md`. The node reads the same as in the last story.
-#[test]
-#[should_panic(expected = "it is denied")]
-fn nor_should_it_be_if_that_peer_has_only_dialled_in() {
+fn nor_if_that_peer_has_only_dialled_in() {
     let mut network = dialled_by_an_older_full_node();
     let hers = network.load(&[ALICE], 1, seconds(1));
     network.run_for(seconds(10));
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
+    assert_eq!(network.await_answer(3, Question::Digest(0..u64::MAX)), Answer::NotReady);
+    network.pool(BOB).room = Room::Plenty;
+    network.run_for(seconds(15));
+    assert!(network.holds_all(3, &hers) && network.gives_404(3));
 }
 
 #[test]
@@ -347,17 +337,30 @@ fn a_peer_that_is_only_unsure_is_overruled_by_an_outbound_one_that_is_sure() {
 
 #[test]
 fn an_outbound_peer_that_will_not_say_stops_denials_for_half_a_minute() {
-    for word in [None, Some(Word::Unable)] {
-        let mut network = around_bob(|_, _| {});
-        tamper(&mut network, MALLORY, move |wave| Some(Inquiry::Reply { wave, word: word?, remarks: Vec::new() }));
-        let began_ms = network.now_ms();
-        while network.now_ms() - began_ms < 25_000 {
-            assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
-        }
-        (0..100).find(|_| miss(&mut network, BOB).0 == Answer::Denied);
-        assert!(network.now_ms() - began_ms < 35_000);
-        assert!((0..100).all(|_| miss(&mut network, BOB).0 == Answer::Denied));
+    let mut network = around_bob(|_, _| {});
+    tamper(&mut network, MALLORY, |_| None);
+    let began_ms = network.now_ms();
+    while network.now_ms() - began_ms < 25_000 {
+        assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
     }
+    (0..100).find(|_| miss(&mut network, BOB).0 == Answer::Denied);
+    assert!(network.now_ms() - began_ms < 35_000);
+    assert!(network.close_reasons(BOB).contains(&CloseReason::Late));
+    assert!((0..100).all(|_| miss(&mut network, BOB).0 == Answer::Denied));
+}
+
+/// Its disk may be failing, or clients elsewhere may be using up its budget.
+#[test]
+fn one_that_says_that_it_cannot_look_keeps_its_link_and_stops_them_until_it_can() {
+    let mut network = around_bob(|_, _| {});
+    tamper(&mut network, MALLORY, |wave| Some(Inquiry::Reply { wave, word: Word::Unable, remarks: Vec::new() }));
+    let began_ms = network.now_ms();
+    while network.now_ms() - began_ms < 60_000 {
+        assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
+    }
+    network.intercept(MALLORY, crate::interceptors::behave);
+    assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
+    assert!(!network.close_reasons(BOB).contains(&CloseReason::Late));
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub(super) struct Leg {
     /// The same for counts that its own peers have claimed.
     pub claimed: Vec<(Slice, u64)>,
     pub has_answered: bool,
+    /// Its peer has been a stranger for all of the round.
+    pub is_stranger: bool,
     paused_until: Instant,
 }
 
@@ -86,7 +88,8 @@ impl Leg {
     /// Whether what it has said so far shows that the node lacks something with these stamps.
     pub fn shows_more(&self, holdings: &mut Holdings<impl Pool>, stamps: SliceRange) -> bool {
         let mut shown = self.shown.iter().map(|(range, &count)| (*range, range.within(stamps), count));
-        self.missing.iter().any(|id| stamps.contains(id.slice()) && holdings.pool.contains(id) != Ok(true))
+        let mut missing = self.missing.iter().filter(|id| stamps.contains(id.slice()));
+        missing.any(|id| holdings.pool.contains(id) != Ok(true) && !holdings.pool.holds_lookalike(id))
             || self.claimed.iter().any(|&(slice, count)| stamps.contains(slice) && holdings.pool.count(slice) < count)
             || shown
                 .any(|(range, both, count)| both.width() > 0 && holdings.count(range) < count && self.is_open_in(both))

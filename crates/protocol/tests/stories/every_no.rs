@@ -1,0 +1,217 @@
+//! An absence takes a "no" from every peer that is no stranger. In each story Bob also has Mallory, an outbound peer that is sure.
+
+use tidewire_protocol::wire::{Inquiry, Proof, Remark, Word};
+use tidewire_protocol::{CloseReason, Config, Input, MemoryPool, Message, Subject, Ticket};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::interceptors::{behave, never_announce, withhold_bodies};
+use crate::network::{Answer, Network, ONE_WAY, Question};
+use crate::questions::{around_bob, get, hide, miss, tamper, without_questions};
+use crate::{ALICE, BOB, CAROL, MALLORY, milliseconds, seconds};
+
+const ALL: Question = Question::Digest(0..u64::MAX);
+
+fn withhold(to: usize, message: Message) -> Option<Message> {
+    withhold_bodies(to, never_announce(to, message)?)
+}
+
+fn mistyped(payment: &Transaction) -> [TransactionId; 2] {
+    let [mut in_hash, mut in_stamp] = [*payment.id(); 2];
+    in_hash.hash[31] ^= 1;
+    in_stamp.created_ms ^= 1;
+    [in_hash, in_stamp]
+}
+
+/// Returns how many of these Bob denies.
+fn look_up(network: &mut Network, payments: &[Transaction]) -> usize {
+    let tickets = Vec::from_iter(payments.iter().map(|it| network.ask(BOB, Question::Id(*it.id()))));
+    network.await_answers();
+    tickets.into_iter().filter(|&ticket| network.answer(ticket) == Some(Answer::Denied)).count()
+}
+
+/// H102.
+#[test]
+fn a_mistyped_id_is_absent_and_stops_no_digest() {
+    let mut network = around_bob(|_, _| {});
+    let payments = network.load(&[ALICE], 1, seconds(1));
+    network.run_for(seconds(5));
+    for id in mistyped(&payments[0]) {
+        assert_eq!(network.await_answer(BOB, Question::Id(id)), Answer::Denied);
+    }
+    network.run_for(seconds(6));
+    assert!((0..4).all(|node| network.await_answer(node, ALL) == Answer::Denied));
+}
+
+/// H102.
+#[test]
+fn one_that_is_asked_for_before_the_payment_has_come_is_awaited_only_until_then() {
+    let mut network = around_bob(|_, _| {});
+    network.intercept(ALICE, withhold);
+    let hers = network.transaction();
+    network.accept(ALICE, &hers);
+    let [id, _] = mistyped(&hers);
+    assert_eq!(network.await_answer(BOB, Question::Id(id)), Answer::NotReady);
+    network.intercept(ALICE, behave);
+    network.restart(ALICE);
+    network.run_for(seconds(20));
+    assert!(network.holds(BOB, &hers) && !network.is_partial(BOB));
+    assert_eq!(network.await_answer(BOB, ALL), Answer::Denied);
+}
+
+/// W277.
+#[test]
+fn what_a_paused_peer_has_accepted_is_not_denied() {
+    for holder in [ALICE, CAROL] {
+        let mut network = around_bob(|_, _| {});
+        let hers = hide(&mut network, holder, 1);
+        network.pause(holder);
+        assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+        assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
+    }
+}
+
+/// W278.
+#[test]
+fn nor_is_what_a_dialler_has_no_budget_to_list_even_if_it_is_a_stranger() {
+    let capped = Config { discovers: false, max_upload: 20_000.try_into().ok(), ..Config::default() };
+    for is_stranger in [false, true] {
+        let mut network = around_bob(|node, config| config.max_upload = capped.max_upload.filter(|_| node == CAROL));
+        let holder = if is_stranger { network.join(capped.clone(), &[BOB]) } else { CAROL };
+        network.run_for(seconds(5));
+        network.intercept(holder, withhold);
+        let hers = Vec::from_iter((0..2000).map(|_| network.transaction()));
+        hers.iter().for_each(|it| network.accept(holder, it));
+        assert_eq!(look_up(&mut network, &hers), 0);
+    }
+}
+
+/// W279.
+#[test]
+fn nor_what_a_far_dialler_has_had_no_room_to_be_asked_about() {
+    let mut network = around_bob(|_, _| {});
+    network.starve(CAROL, milliseconds(1400));
+    for _ in 0..7 * Inquiry::IDS_MAX {
+        let unknown = *network.transaction().id();
+        network.ask(BOB, Question::Id(unknown));
+    }
+    let hers = hide(&mut network, CAROL, 1);
+    assert_ne!(get(&mut network, BOB, &hers).0, Answer::Denied);
+}
+
+/// W281.
+#[test]
+fn a_digest_waits_for_a_slow_dialler() {
+    let mut network = around_bob(|_, _| {});
+    network.starve(CAROL, milliseconds(1300));
+    network.intercept(CAROL, withhold);
+    let hers = network.transaction();
+    network.accept(CAROL, &hers);
+    assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
+}
+
+/// W282.
+#[test]
+fn and_asks_one_that_was_paused_during_the_last() {
+    for has_more in [false, true] {
+        let mut network = around_bob(|_, _| {});
+        network.ask(BOB, ALL);
+        network.run_for(ONE_WAY + ONE_WAY / 2);
+        network.pause(CAROL);
+        network.run_for(seconds(4));
+        network.resume(CAROL);
+        network.run_for(seconds(1));
+        network.intercept(CAROL, withhold);
+        if has_more {
+            let hers = network.transaction();
+            network.accept(CAROL, &hers);
+        }
+        assert_eq!(network.await_answer(BOB, ALL), if has_more { Answer::NotReady } else { Answer::Denied });
+    }
+}
+
+/// W283.
+#[test]
+fn an_older_dialler_that_has_more_in_the_slice_has_not_said_no() {
+    let mut network = around_bob(|_, config| without_questions(config));
+    network.intercept(CAROL, withhold);
+    let hers = network.transaction();
+    network.accept(CAROL, &hers);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+}
+
+/// W284.
+#[test]
+fn nor_has_an_older_peer_that_is_behind_and_has_fewer() {
+    let mut network = around_bob(|_, config| without_questions(config));
+    [ALICE, BOB].into_iter().for_each(|node| network.intercept(node, withhold));
+    let [hers, one, other] = [(); 3].map(|()| network.transaction());
+    [(ALICE, &hers), (BOB, &one), (BOB, &other)].into_iter().for_each(|(node, it)| network.accept(node, it));
+    network.forge(ALICE, BOB, Message::Unfed(u8::MAX));
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+}
+
+/// W286 and W287.
+#[test]
+fn nobody_overrules_a_doubt_at_first_hand() {
+    for doubter in [ALICE, CAROL] {
+        let mut network = around_bob(|_, _| {});
+        let doubt = |wave| Some(Inquiry::Reply { wave, word: Word::Sure, remarks: vec![(0, Remark::Unsure)] });
+        tamper(&mut network, doubter, doubt);
+        assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
+        assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
+    }
+}
+
+fn count_holders(network: &mut Network, payment: &Transaction) {
+    network.tell(BOB, Input::Asked { ticket: Ticket(u64::MAX), subject: Subject::Holders(*payment.id()) });
+}
+
+fn wipe_carol(network: &mut Network) {
+    *network.pool(CAROL) = MemoryPool::default();
+    network.restart_without_seeds(CAROL);
+    network.run_for(seconds(40));
+}
+
+/// W288.
+#[test]
+fn what_a_peer_was_counted_for_is_not_denied_once_that_has_gone() {
+    let mut network = around_bob(|_, _| {});
+    let hers = hide(&mut network, CAROL, 1);
+    count_holders(&mut network, &hers);
+    network.run_for(ONE_WAY + milliseconds(10));
+    wipe_carol(&mut network);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+    assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
+}
+
+/// W288.
+#[test]
+fn nor_if_a_peer_that_had_only_heard_of_it_replied_first() {
+    let mut network = around_bob(|_, _| {});
+    network.intercept(CAROL, withhold);
+    network.starve(CAROL, milliseconds(100));
+    let hers = network.transaction();
+    network.accept(CAROL, &hers);
+    let known = Remark::Known(Proof::of(hers.id()));
+    tamper(&mut network, MALLORY, move |wave| {
+        Some(Inquiry::Reply { wave, word: Word::Sure, remarks: vec![(0, known)] })
+    });
+    network.ask(BOB, Question::Id(*hers.id()));
+    network.run_for(milliseconds(300));
+    network.intercept(MALLORY, behave);
+    wipe_carol(&mut network);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+}
+
+#[test]
+fn a_peer_that_never_replies_keeps_its_link_while_it_delivers() {
+    let mut network = around_bob(|_, _| {});
+    tamper(&mut network, CAROL, |_| None);
+    for _ in 0..30 {
+        network.load(&[CAROL], 1, seconds(1));
+        assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
+    }
+    assert!(!network.close_reasons(BOB).contains(&CloseReason::Late));
+    assert!((0..30).any(|_| miss(&mut network, BOB).0 == Answer::Denied));
+    assert!(network.close_reasons(BOB).contains(&CloseReason::Late));
+}
