@@ -45,8 +45,8 @@ pub(crate) struct Compactor {
     ancestry_check: Mutex<AncestryCheck>,
     /// Locked after the folder.
     quarantine: Mutex<Quarantine>,
-    /// How long a pass of the scrub is to take, once the owner has said.
-    pub scrub_period: OnceLock<Duration>,
+    /// How long a pass of the scrub is to take, once the owner has said, and what the wall clock showed then.
+    pub scrub_period: OnceLock<(Duration, u64)>,
     /// How long the check after damage stops for a lost parent, once the owner has said.
     pub patience: OnceLock<Duration>,
 }
@@ -110,7 +110,7 @@ impl Compactor {
 
     pub fn run(&self) {
         let (mut stalled_on, mut files_checked_at) = (None::<(u64, Instant)>, Instant::now());
-        let (mut scrub, mut sealing) = (Scrub::new(), Sealing::All);
+        let (mut scrub, mut sealing) = (None, Sealing::All);
         while !self.shared.is_closing() {
             let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
             if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
@@ -130,7 +130,10 @@ impl Compactor {
                 stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
             });
             self.salvage();
-            self.scrub_period.get().inspect(|&&period| scrub.step(&self.shared, period, Instant::now()));
+            if let Some(&(period, began_ms)) = self.scrub_period.get() {
+                let scrub = scrub.get_or_insert_with(|| Scrub::resumed(&self.shared, period, Instant::now(), began_ms));
+                scrub.step(&self.shared, period, Instant::now());
+            }
             if self.check_ancestry(TICK) {
                 continue;
             }
@@ -145,7 +148,26 @@ impl Compactor {
             sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };
         }
         // This is the last chance, since only this run still knows the secret.
-        let _ = self.folder.lock().expect(POISONED).restore_format(&self.shared.formats_lost);
+        let _ = self.restore_small_files(&self.folder.lock().expect(POISONED));
+    }
+
+    /// Writes `format` and the manifest again where they are not as this run has left them.
+    fn restore_small_files(&self, folder: &Folder) -> Result<(), DiskError> {
+        let note_loss = &|name: &str| {
+            self.shared.formats_lost.fetch_add(1, SeqCst);
+            tracing::error!("the pool's `{name}` file has been removed, damaged or replaced; writing it again");
+        };
+        folder.restore_format(note_loss)?;
+        self.shared.tail().failure().map_or(Ok(()), Err)?;
+        folder.restore_marks(note_loss)?;
+        let finished = Vec::from_iter(self.shared.catalog().finished().map(|filed| filed.segment.clone()));
+        let entered = manifest::entered(folder.disk()).map_err(DiskError::stalled)?;
+        for entry in finished.iter().filter(|it| !entered.contains(&it.name())).map(|it| it.entry()) {
+            entry.add(folder.disk()).map_err(DiskError::stalled)?;
+            note_loss(&entry.to_string());
+            folder.sync().map_err(DiskError::failed)?;
+        }
+        Ok(())
     }
 
     /// Has the segments repaired whose files have been removed, cut short or replaced. One that was only removed is still open,
@@ -156,7 +178,7 @@ impl Compactor {
             // A rewrite may have been left half done.
             return;
         }
-        if let Err(error) = folder.restore_format(&self.shared.formats_lost) {
+        if let Err(error) = self.restore_small_files(&folder) {
             self.shared.note_failure(error);
         }
         let catalog = self.shared.catalog();
@@ -186,8 +208,9 @@ impl Compactor {
         // The owner lists a segment before the writer makes its file.
         let is_in_use =
             |name: SegmentName| self.shared.catalog().segment(name.number).is_some_and(|it| it.name() == name);
-        let mut names = folder.disk().list()?;
-        names.retain(|name| !folder::is_own_name(name, is_in_use));
+        let all = folder.disk().list()?;
+        let is_own = |name: &str| folder::is_own_name(name, is_in_use) || folder::is_quarantined_in_place(name, &all);
+        let mut names = Vec::from_iter(all.iter().filter(|name| !is_own(name)));
         let count = names.len();
         if self.shared.catalog().set_foreign_files(count as u64) && count > 0 {
             names.sort_unstable();

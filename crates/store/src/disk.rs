@@ -1,10 +1,10 @@
 //! The few things that the store asks of a file system, so that tests can supply one that fails.
 
 use std::fs::{self, OpenOptions, TryLockError};
-use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, io};
 
 use crate::OpenError;
 use crate::record::Position;
@@ -61,9 +61,13 @@ pub trait File: Send + Sync {
     }
 }
 
-/// As far as a segment could reach.
+/// As far as a segment could reach in a file of this size.
+pub(crate) fn reach_of(size: u64) -> u32 {
+    size.min(2 * Position::ORIGIN_LIMIT) as u32
+}
+
 pub(crate) fn size_of(file: &dyn File) -> io::Result<u32> {
-    Ok(file.size()?.min(2 * Position::ORIGIN_LIMIT) as u32)
+    file.size().map(reach_of)
 }
 
 /// A real folder, locked against other processes for as long as this exists.
@@ -114,6 +118,11 @@ fn is_in_memory(_: &fs::File) -> bool {
     false
 }
 
+/// Has an error say which file it is about.
+pub(crate) fn naming(name: impl fmt::Display) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{name}: {error}"))
+}
+
 impl Disk for Directory {
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(self.path()?)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
@@ -124,7 +133,8 @@ impl Disk for Directory {
         let open = |writes| OpenOptions::new().read(true).write(writes).open(&path);
         // What is on a disk that has turned read-only can still be served, and checked.
         let is_read_only = |error: &io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
-        Ok(self.share(open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) })?))
+        let file = open(true).or_else(|error| if is_read_only(&error) { open(false) } else { Err(error) });
+        Ok(self.share(file.map_err(naming(name))?))
     }
 
     fn inode_of(&self, name: &str) -> Option<u64> {
@@ -133,11 +143,13 @@ impl Disk for Directory {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path()?.join(name);
-        Ok(self.share(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+        Ok(self.share(
+            OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path).map_err(naming(name))?,
+        ))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.path().and_then(|path| fs::rename(path.join(from), path.join(to)))
+        self.path().and_then(|path| fs::rename(path.join(from), path.join(to))).map_err(naming(from))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -145,7 +157,7 @@ impl Disk for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path()?.join(name))
+        fs::remove_file(self.path()?.join(name)).map_err(naming(name))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -62,6 +62,16 @@ impl Cleared {
         (self.position > 0).then_some(Slice(self.slice))
     }
 
+    /// The newest segment that has lost anything to expiry.
+    pub fn last_segment(self) -> Option<u64> {
+        (self.position > 0).then_some(Position(self.position).segment())
+    }
+
+    /// What the files with these names say together.
+    pub fn among(names: &[String]) -> Self {
+        names.iter().filter_map(|name| Self::from_name(name)).fold(Self::default(), Self::and)
+    }
+
     pub fn name(self) -> String {
         format!("{:x}-{:x}-{:x}{SUFFIX}", self.position, self.admitted_at_ms, self.slice)
     }

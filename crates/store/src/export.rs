@@ -1,66 +1,89 @@
 //! Reading the transactions out of a pool, a backup or a single file, without changing any of it.
 //!
-//! It goes by records and not by names or the manifest, so it reads the folders of every release, and whatever is left
-//! of a damaged one. A file needs no `format` beside it: the secret in its checksums can be worked out from two records.
+//! The verdict is on the very reading that yields the transactions, since a failing disk answers each reading differently.
+//! A pool's own segments are judged as [`verify`](crate::verify) judges them. In any other file that may hold records, every
+//! byte must be a record, an index or filler. So it reads the folders of every release, and whatever is left of a damaged one.
 
-use std::fs::{self, TryLockError};
-use std::io;
+mod read_only;
+mod secrets;
+
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
+use std::{fs, io};
 
 use tidewire_transaction::Transaction;
 
-use crate::disk::RealFile;
-use crate::folder::{self, Identity};
+use self::read_only::ReadOnly;
+use crate::folder::{self, SegmentName};
 use crate::prepared::Filler;
-use crate::record::{Checksum, Position, Scanner};
+use crate::record::{Checksum, Record, Scanner};
+use crate::survey::Visitor;
 use crate::table::Table;
 use crate::unreadable::Unreadable;
-use crate::{Disk, File, Flaw, OpenError, verify};
+use crate::verify::Inspection;
+use crate::{Disk, File, Flaw, OpenError};
 
-/// Running a checksum backwards is slow, and a payload can be full of what looks like records.
-const SAMPLES_MAX: usize = 64;
-
-/// The files that an import reads. No node can start on their folder while this exists.
+/// The files that an import reads.
 pub struct Export {
-    folder: ReadOnly,
-    /// Their names and sizes, in the order of the log.
+    disk: Box<dyn Disk>,
+    /// Their names, in the order of the log, and their sizes as far as progress goes.
     files: Vec<(String, u64)>,
-    identity: Option<Identity>,
-    /// Only if the whole folder is read.
-    lock: Option<fs::File>,
+    /// The one in `format`, or else those that the files agree on.
+    secrets: BTreeSet<u32>,
+    is_whole_folder: bool,
+}
+
+/// An intact transaction in those files.
+#[derive(Debug, Clone)]
+pub struct Exported {
+    /// It may have expired.
+    pub transaction: Transaction,
+    /// By the clock of the node that wrote it.
+    pub admitted_at_ms: u64,
+    /// It lies behind a torn write. So it was never acknowledged, and its parent may never have reached the disk.
+    pub is_torn_off: bool,
+    /// How much of [`Export::size`] lies before it.
+    pub bytes_read: u64,
 }
 
 impl Export {
-    /// Takes a pool's folder, or one file. It refuses a folder that a node is using, which could accept more meanwhile.
+    /// Takes a pool's folder, or one file. It refuses a folder that a node is using, which could accept more meanwhile, and
+    /// no node can start on one while this exists.
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let path = fs::canonicalize(path)?;
-        let (folder, names, lock) = match (path.parent(), path.file_name()) {
+        match (path.parent(), path.file_name()) {
             (Some(folder), Some(name)) if !path.is_dir() => {
-                (ReadOnly(folder.into()), vec![name.to_string_lossy().into_owned()], None)
+                Self::on(Box::new(ReadOnly::unlocked(folder)), Some(&name.to_string_lossy()))
             }
-            _ => {
-                let (lock, folder) = (share_lock(&path)?, ReadOnly(path));
-                let names = folder.list()?;
-                (folder, names, Some(lock))
-            }
-        };
-        let mut files = Vec::new();
-        for name in names {
-            let found = fs::metadata(folder.0.join(&name))?;
-            files.extend(found.is_file().then_some((name, found.len())));
+            _ => Self::on(Box::new(ReadOnly::locked(&path)?), None),
         }
-        files.sort_unstable();
-        let identity = match folder::inspect(&folder) {
+    }
+
+    /// The same for all of any disk, or for `only` one file on it.
+    pub fn on(disk: Box<dyn Disk>, only: Option<&str>) -> Result<Self, OpenError> {
+        let names = BTreeSet::from_iter(disk.list()?);
+        let identity = match folder::identity_of(&*disk) {
             Err(error @ OpenError::UnknownFormat(_)) => return Err(error),
-            found => found.ok().map(|(identity, _)| identity),
+            found => found.ok(),
         };
-        let export = Self { folder, files, identity, lock };
-        if export.identity.is_none() && !export.files.iter().any(|(name, _)| export.must_have_records(name)) {
+        let secrets = match identity {
+            Some((_, identity)) => [identity.secret].into(),
+            None => secrets::shared_by(&*disk, names.iter().map(String::as_str)),
+        };
+        let with_size = |name: &String| (name.clone(), disk.open(name).and_then(|file| file.size()).unwrap_or(0));
+        let files = names.iter().filter(|name| only.is_none_or(|only| only == *name)).map(with_size).collect();
+        let export = Self { disk, files, secrets, is_whole_folder: only.is_none() };
+        let is_pool = identity.is_some() && export.is_whole_folder;
+        if !is_pool && !export.files.iter().any(|(name, _)| export.must_have_records(name)) {
             return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());
         }
         Ok(export)
+    }
+
+    /// Whether a file's name says that it holds transactions.
+    pub fn is_named_as_segment(name: &str) -> bool {
+        [".segment", ".quarantined"].iter().any(|suffix| name.contains(suffix))
     }
 
     /// The bytes that there are to read.
@@ -70,132 +93,92 @@ impl Export {
 
     /// The [labels](crate::Store::labels) of the pool, or of the one that the single file lies in.
     pub fn labels(&self) -> io::Result<Vec<String>> {
-        Ok(self.folder.list()?.iter().filter_map(|name| folder::label::label_in(name)).map(Into::into).collect())
+        Ok(self.disk.list()?.iter().filter_map(|name| folder::label::label_in(name)).map(Into::into).collect())
     }
 
-    /// Visits each intact transaction, expired or not, with the bytes read so far. Parents come first, unless damage
-    /// once took them. Returns all that may have cost a transaction, each with its file's name.
+    /// [`Self::read_in_detail`], for a visitor that wants only each transaction and the bytes read so far.
     pub fn read(&self, mut visit: impl FnMut(Transaction, u64) -> ControlFlow<()>) -> Vec<(String, Flaw)> {
-        std::thread::scope(|scope| {
-            let checked = scope.spawn(|| self.check_pool());
-            let (mut flaws, mut done) = (Vec::new(), 0);
-            for (name, size) in &self.files {
-                match self.read_file(name, *size, |transaction, offset| visit(transaction, done + u64::from(offset))) {
-                    ControlFlow::Continue(flaw) => flaws.extend(flaw.map(|flaw| (name.clone(), flaw))),
-                    ControlFlow::Break(()) => break,
-                }
-                done += size;
+        self.read_in_detail(|found| visit(found.transaction, found.bytes_read))
+    }
+
+    /// Visits each intact transaction. Parents come first, unless damage once took them. Returns all that may have kept a
+    /// transaction from the visitor, each with its file's name. If the visitor ends the reading, that says nothing.
+    pub fn read_in_detail(&self, mut visit: impl FnMut(Exported) -> ControlFlow<()>) -> Vec<(String, Flaw)> {
+        let mut pool = self.is_whole_folder.then(|| Inspection::begin(&*self.disk).ok()).flatten();
+        let (mut flaws, mut done) = (Vec::new(), 0);
+        // A start that is cut short leaves no watermark, but so does a copy, which is far likelier to be imported.
+        if self.is_whole_folder && pool.as_ref().is_none_or(|pool| !pool.manifest.has_watermark()) {
+            flaws.push((".".into(), Flaw::Unchecked));
+        }
+        for (name, size) in &self.files {
+            let mut flow = ControlFlow::Continue(());
+            let visitor = &mut |Record { transaction, admitted_at_ms, .. }, offset, is_torn_off| {
+                let bytes_read = done + u64::from(offset);
+                flow = visit(Exported { transaction, admitted_at_ms, is_torn_off, bytes_read });
+                flow
+            };
+            flaws.extend(self.read_file(name, pool.as_mut(), visitor).map(|flaw| (name.clone(), flaw)));
+            if flow.is_break() {
+                break;
             }
-            // The manifest tells a torn write from a loss, and knows of files that are gone.
-            let mut known = checked.join().expect("checking does not panic");
-            known.retain(|(_, flaw)| *flaw != Flaw::Foreign);
-            flaws.retain(|(name, _)| known.iter().all(|(other, _)| other != name));
-            known.retain(|(_, flaw)| flaw.is_damage() && !matches!(flaw, Flaw::Index | Flaw::Duplicates(_)));
-            known.into_iter().chain(flaws).collect()
-        })
+            done += size;
+        }
+        pool.iter_mut().for_each(Inspection::check_manifest);
+        let own = pool.into_iter().flat_map(|pool| pool.found.flaws);
+        own.filter(|(_, flaw)| !matches!(flaw, Flaw::TornEnd(_) | Flaw::Index)).chain(flaws).collect()
     }
 
-    fn check_pool(&self) -> Vec<(String, Flaw)> {
-        let checked = self.lock.as_ref().map(|_| verify(&self.folder, |_, _| ()));
-        checked.map_or_else(Vec::new, |checked| checked.map_or(vec![(".".into(), Flaw::Unchecked)], |it| it.flaws))
+    /// Returns what is wrong with it, unless that is noted in the `pool`.
+    fn read_file(&self, name: &str, pool: Option<&mut Inspection>, visit: Visitor) -> Option<Flaw> {
+        let listed = pool.zip(SegmentName::parse(name)).filter(|(pool, file)| pool.manifest.is_present(*file));
+        let Some((pool, file)) = listed else { return self.read_alone(name, self.must_have_records(name), visit) };
+        let before = pool.found.transactions;
+        pool.read_segment(file, visit);
+        // Another pool's file may have taken its name, or another pool's `format` the place of this one's.
+        let flaw = (pool.found.transactions == before).then(|| self.read_alone(name, false, visit))??;
+        (!pool.found.flaws.contains(&(name.into(), flaw))).then_some(flaw)
     }
 
-    fn read_file(
-        &self,
-        name: &str,
-        size: u64,
-        mut visit: impl FnMut(Transaction, u32) -> ControlFlow<()>,
-    ) -> ControlFlow<(), Option<Flaw>> {
-        let file = self.folder.open(name).ok().zip(u32::try_from(size).ok());
-        let found = file.and_then(|(file, size)| Some((self.checksum_of(name, &*file, size)?, file, size)));
-        let Some((checksum, file, size)) = found else {
-            return ControlFlow::Continue((size > 0 && self.must_have_records(name)).then_some(Flaw::LostBytes(size)));
+    /// Reads a file of which no manifest speaks.
+    fn read_alone(&self, name: &str, must_have_records: bool, visit: Visitor) -> Option<Flaw> {
+        if !must_have_records && folder::is_own_name(name, |_| false) {
+            return None;
+        }
+        let Ok((file, full_size)) = folder::open_with_size(&*self.disk, name) else { return Some(Flaw::Unreadable) };
+        let (mut unreadable, size) = (Unreadable::default(), u32::try_from(full_size).unwrap_or(0));
+        let Some(checksum) = self.checksum_of(name, &*file, size, &mut unreadable) else {
+            let loss = (must_have_records && full_size > 0).then_some(Flaw::LostBytes(full_size));
+            return if unreadable.is_empty() { loss } else { Some(Flaw::Unreadable) };
         };
         let table = Table::open(&*file, checksum, size.into()).ok().flatten().map(|(table, _)| table);
-        let (mut unreadable, mut intact) = (Unreadable::default(), 0);
-        let end = table.as_ref().map_or(size, Table::records_end);
+        let (end, mut intact) = (table.as_ref().map_or(size, Table::records_end), 0);
         let mut records = Scanner::new(&*file, checksum, 0..end).reading_around(&mut unreadable);
         for (offset, record) in records.by_ref() {
             intact += 1;
-            visit(record.transaction, offset)?;
+            if visit(record, offset, false).is_break() {
+                break;
+            }
         }
         let skipped = records.take_skipped().saturating_sub(Filler::of(checksum).size_at_end(&*file, size));
-        ControlFlow::Continue(match (table.map(|table| table.count().saturating_sub(intact)), skipped) {
-            (Some(lost @ 1..), _) => Some(Flaw::LostTransactions(lost.into())),
-            (None, skipped @ 1..) => Some(Flaw::LostBytes(skipped.into())),
-            _ => None,
-        })
+        match table.map(|table| table.count().saturating_sub(intact)) {
+            Some(lost @ 1..) => Some(Flaw::LostTransactions(lost.into())),
+            _ => (skipped > 0).then_some(Flaw::LostBytes(skipped.into())),
+        }
     }
 
-    /// Whether it is a loss if nothing in this file can be read.
+    /// Whether it is a loss if nothing in this file is a record.
     fn must_have_records(&self, name: &str) -> bool {
-        self.lock.is_none() || name.contains(".segment") || name.ends_with(".quarantined")
+        !self.is_whole_folder || Self::is_named_as_segment(name)
     }
 
     /// The one that its name and the pool's secret give, or else the one that its records agree on.
-    fn checksum_of(&self, name: &str, file: &dyn File, size: u32) -> Option<Checksum> {
-        let number = name.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
-        let by_name = self.identity.zip(number.filter(|&number| number < Position::SEGMENT_LIMIT));
-        let is_sealed_by = |checksum| matches!(Table::open(file, checksum, size.into()), Ok(Some(_)));
-        let has_record_by = |checksum| {
-            Scanner::new(file, checksum, 0..size).reading_around(&mut Unreadable::default()).next().is_some()
-        };
-        if let Some(checksum) = by_name.map(|(identity, number)| identity.checksum(number))
-            && (is_sealed_by(checksum) || has_record_by(checksum))
-        {
-            return Some(checksum);
-        }
-
-        // Damaged bytes fit some secret too, so it takes a second record or the index to bear one out. Records that pose
-        // within a payload cover less than the real one around them.
-        let (any, mut unreadable) = (Checksum::new(0, 0), Unreadable::default());
-        let mut scanner = Scanner::new(file, any, 0..size).reading_around(&mut unreadable);
-        let samples = Vec::from_iter(std::iter::from_fn(|| scanner.next_unchecked()).take(SAMPLES_MAX));
-        let candidates = samples.iter().filter_map(|(offset, bytes)| {
-            let checksum = any.fitted_to(*offset, bytes);
-            let fitting = samples.iter().filter(|(offset, bytes)| checksum.verify(*offset, bytes).is_some());
-            let (count, covered) = fitting.fold((0, 0), |(count, covered), it| (count + 1, covered + it.1.len()));
-            let is_sealed = is_sealed_by(checksum);
-            (is_sealed || count > 1).then_some(((is_sealed, covered), checksum))
+    fn checksum_of(&self, name: &str, file: &dyn File, size: u32, unreadable: &mut Unreadable) -> Option<Checksum> {
+        let number = secrets::number_in(name);
+        let mut by_name = self.secrets.iter().filter_map(|&secret| Some(Checksum::new(secret, number?)));
+        let found = by_name.find(|&checksum| {
+            secrets::is_sealed_by(checksum, file, size)
+                || Scanner::new(file, checksum, 0..size).reading_around(unreadable).next().is_some()
         });
-        candidates.max_by_key(|&(support, _)| support).map(|(_, checksum)| checksum)
-    }
-}
-
-fn share_lock(folder: &Path) -> Result<fs::File, OpenError> {
-    let handle = fs::File::open(folder)?;
-    handle.try_lock_shared().map_err(|error| match error {
-        TryLockError::WouldBlock => OpenError::Locked,
-        TryLockError::Error(error) => OpenError::Io(error),
-    })?;
-    Ok(handle)
-}
-
-/// A folder that nothing can be written to.
-struct ReadOnly(PathBuf);
-
-impl Disk for ReadOnly {
-    fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-    }
-
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile { file: fs::File::open(self.0.join(name))?, is_in_memory: false }))
-    }
-
-    fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
-        Err(io::ErrorKind::ReadOnlyFilesystem.into())
-    }
-
-    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::ReadOnlyFilesystem.into())
-    }
-
-    fn remove(&self, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::ReadOnlyFilesystem.into())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        Ok(())
+        found.or_else(|| secrets::fitted_to(file, size, unreadable))
     }
 }

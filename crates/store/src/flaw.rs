@@ -9,6 +9,12 @@ pub enum Flaw {
     LostTransactions(u64),
     /// So many bytes that were once synced hold no transaction, and there is no index to say how many they did.
     LostBytes(u64),
+    /// It cannot be opened, or reads of it fail where a transaction may lie.
+    Unreadable,
+    /// It is finished, and has lost both its index and its count.
+    Uncounted,
+    /// The manifest lacks it, but it may be the pool's own.
+    Unlisted,
     /// Its file is gone.
     Missing,
     /// Its file is another than the manifest says.
@@ -21,7 +27,9 @@ pub enum Flaw {
     Index,
     /// It is in quarantine, and may hold the only copy of a transaction.
     Quarantined,
-    /// It is one of the small files that a pool or its owner keeps, and fails its checksum or its form.
+    /// It is a second copy that a crash has left behind or unfinished.
+    Spare,
+    /// It is one of the small files that a pool or its owner keeps, and is missing, or fails its checksum or its form.
     Record,
     /// It is a folder whose `format` or manifest cannot be read, so nothing tells whether a file is missing.
     Unchecked,
@@ -32,7 +40,7 @@ pub enum Flaw {
 impl Flaw {
     /// Whether the pool is the worse for it. A crash in the middle of a write explains a torn end.
     pub fn is_damage(self) -> bool {
-        !matches!(self, Self::TornEnd(_) | Self::Foreign)
+        !matches!(self, Self::TornEnd(_) | Self::Foreign | Self::Spare)
     }
 }
 
@@ -41,6 +49,10 @@ impl fmt::Display for Flaw {
         match self {
             Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
             Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
+            Self::Unreadable => write!(out, "it cannot be opened, or reads of it fail"),
+            Self::Uncounted => write!(out, "its index and its count are gone, so it may have lost its end"),
+            Self::Unlisted => write!(out, "the manifest has lost it; a start takes back its transactions"),
+            Self::Spare => write!(out, "it is a second copy that a crash has left, which is harmless"),
             Self::Missing => write!(out, "the file is missing"),
             Self::Replaced => write!(out, "it is not the file that the pool had under this name"),
             Self::Foreign => {
@@ -49,7 +61,7 @@ impl fmt::Display for Flaw {
             Self::Duplicates(count) => write!(out, "{count} of its transactions are stored twice"),
             Self::Index => write!(out, "its index is damaged or unfinished, and will be built anew"),
             Self::Quarantined => write!(out, "it may hold transactions that the pool has yet to get back from it"),
-            Self::Record => write!(out, "it is damaged or cannot be read, but holds no transactions"),
+            Self::Record => write!(out, "it is damaged, missing or unreadable, but holds no transactions"),
             Self::Unchecked => {
                 write!(out, "its `format` or manifest cannot be read, so it cannot be checked for losses")
             }

@@ -1,38 +1,38 @@
 //! The files of a pool: their names, and the small ones that are not segments.
 
 mod cleared;
+mod draft;
 mod identity;
 pub(crate) mod label;
+mod marks;
 mod names;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, found_pool, read_format, write_whole};
-pub(crate) use self::names::{SegmentName, is_own_name};
+use self::marks::{KeptRoll, KeptWatermark};
+pub(crate) use self::names::{SegmentName, is_own_name, is_quarantined_in_place, tell_of_loss};
 use self::names::{gap_name, gap_number, quarantine_name, quarantined_number};
-use crate::error::POISONED;
+use crate::disk::naming;
 use crate::limits::FORMAT_VERSION;
 use crate::manifest::{self, Entry, Manifest, Watermark};
 use crate::record::{Checksum, Position};
 use crate::runs::Runs;
 use crate::segment::Segment;
 use crate::times::Times;
-use crate::unreadable::Unreadable;
-use crate::{Disk, DiskError, File, OpenError, migrate, roll};
+use crate::unreadable::{Unreadable, insist};
+use crate::{Disk, DiskError, File, OpenError, migrate};
 
 pub(crate) const WATERMARK: &str = "synced";
-/// Where a file is prepared before it is renamed into place.
-const DRAFT: &str = "draft";
 /// An empty file that says that a segment has lost records.
 const GAP_SUFFIX: &str = ".gap";
 /// What the last of those becomes once it is closed.
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
-/// Follows the whole name of a file in quarantine.
+/// Follows the whole name of a file in quarantine. If that could not be renamed, only this says that it is.
 const REACH_SUFFIX: &str = ".reach";
 
 pub(crate) struct Folder {
@@ -40,10 +40,9 @@ pub(crate) struct Folder {
     identity: Identity,
     /// Set while `format` is known or suspected not to be as the next run needs it.
     is_format_lost: AtomicBool,
-    /// `None` until it is next needed.
-    watermark_file: Mutex<Option<Arc<dyn File>>>,
+    watermark: Mutex<KeptWatermark>,
     /// Locked while the file is written, which the writer and the compactor each do once for a segment.
-    roll: Mutex<BTreeSet<u64>>,
+    roll: Mutex<KeptRoll>,
 }
 
 impl Folder {
@@ -59,9 +58,9 @@ impl Folder {
         } else {
             (FORMAT_VERSION, found_pool(&*disk)?)
         };
-        let (is_format_lost, watermark_file, roll) = Default::default();
-        let folder = Self { disk, identity, is_format_lost, watermark_file, roll };
-        has(DRAFT).then(|| folder.remove(DRAFT)).transpose()?;
+        let (is_format_lost, watermark, roll) = Default::default();
+        let folder = Self { disk, identity, is_format_lost, watermark, roll };
+        draft::clear_away(folder.disk(), &names);
         (version != FORMAT_VERSION).then(|| migrate::run(&folder)).transpose()?;
         if !has(WATERMARK) && !has_segments {
             // From the start there is one that is intact, so that no crash can look like damage to it.
@@ -81,8 +80,10 @@ impl Folder {
         let is_needed = |name: &String| is_own_name(name, |it| manifest.lists(it)) && !manifest::is_entry(name);
         let names = self.disk.list()?.into_iter().filter(is_needed);
         // One that cannot be opened is missed by whatever needs it.
-        let files = names.filter_map(|name| self.disk.open(&name).ok());
-        files.filter(|file| !matches!(file.size(), Ok(0))).try_for_each(|file| file.sync())?;
+        let files = names.filter_map(|name| Some((self.disk.open(&name).ok()?, name)));
+        files
+            .filter(|(file, _)| !matches!(file.size(), Ok(0)))
+            .try_for_each(|(file, name)| file.sync().map_err(naming(name)))?;
         self.sync()
     }
 
@@ -116,17 +117,6 @@ impl Folder {
         Times::decode(self.checksum(entry.file.number), &bytes)
     }
 
-    pub fn enrolled(&self) -> BTreeSet<u64> {
-        self.roll.lock().expect(POISONED).clone()
-    }
-
-    /// Changes the [roll], and syncs it.
-    pub fn change_roll(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> Result<(), DiskError> {
-        let mut roll = self.roll.lock().expect(POISONED);
-        change(&mut roll);
-        roll::write(&*self.disk, self.checksum(0), &roll)
-    }
-
     /// The segments that earlier runs found [gaps](crate::ancestry) in.
     pub fn gaps(&self) -> io::Result<Vec<u64>> {
         Ok(self.disk.list()?.iter().filter_map(|name| gap_number(name)).collect())
@@ -151,7 +141,7 @@ impl Folder {
     /// Begins a new run, and returns the number of its first segment with the list of runs.
     pub fn begin_run(&self, newest_segment: Option<u64>) -> io::Result<(u64, Runs)> {
         let mut runs = Runs::list(&*self.disk, self.identity.tag)?;
-        let first_segment = runs.begin(&*self.disk, newest_segment)?;
+        let first_segment = runs.begin(&*self.disk, newest_segment);
         Ok((first_segment, runs))
     }
 
@@ -218,6 +208,14 @@ impl Folder {
         self.move_durably(name, &new_name).map(|()| new_name)
     }
 
+    /// The same for a segment's file at a start. One with a bad inode cannot be renamed, and is marked where it lies.
+    pub fn set_aside(&self, file: SegmentName) -> Result<(), DiskError> {
+        let outcome = self.quarantine(&file.to_string(), file.number);
+        let Err(DiskError::Stalled(_)) = outcome else { return outcome.map(drop) };
+        self.disk.create(&format!("{file}{REACH_SUFFIX}")).map_err(DiskError::stalled)?;
+        self.sync().map_err(DiskError::failed)
+    }
+
     /// If it stalls, the file has only its old name.
     pub fn move_durably(&self, old_name: &str, name: &str) -> Result<(), DiskError> {
         // Not every file system promises that a loss of power during a rename leaves one name or the other.
@@ -252,75 +250,54 @@ impl Folder {
         let _ = self.disk.remove(&format!("{name}{REACH_SUFFIX}"));
     }
 
-    pub fn create_draft(&self) -> io::Result<Arc<dyn File>> {
-        self.remove_draft().and_then(|()| self.disk.create(DRAFT))
-    }
-
-    pub fn remove_draft(&self) -> io::Result<()> {
-        self.remove(DRAFT)
-    }
-
-    pub fn name_draft(&self, name: SegmentName) -> Result<(), DiskError> {
-        self.disk.rename(DRAFT, &name.to_string()).map_err(DiskError::stalled)?;
-        self.sync().map_err(DiskError::failed)
-    }
-
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync()
     }
-
-    pub fn set_watermark(&self, watermark: Watermark) -> Result<(), DiskError> {
-        self.write_watermark(watermark)?.sync().map_err(DiskError::failed)
-    }
-
-    /// The same without a sync, so it outlasts a kill but perhaps no loss of power.
-    pub fn write_watermark(&self, watermark: Watermark) -> Result<Arc<dyn File>, DiskError> {
-        let mut kept = self.watermark_file.lock().expect(POISONED);
-        let file = kept.take().map_or_else(|| open_or_create(&*self.disk, WATERMARK), Ok)?;
-        let file = kept.insert(file);
-        file.write(0, &watermark.encode(self.checksum(0))).map_err(DiskError::stalled)?;
-        Ok(file.clone())
-    }
 }
 
-/// A new file is durable, and empty.
-pub(crate) fn open_or_create(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>, DiskError> {
-    if let Some(file) = open_if_there(disk, name).map_err(DiskError::stalled)? {
-        return Ok(file);
+/// For a file that is about to be written anew, so that one that cannot be opened is no loss. A new one is durable, and empty.
+pub(crate) fn open_or_replace(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>, DiskError> {
+    match insist(|| open_if_there(disk, name)) {
+        Ok(Some(file)) => return Ok(file),
+        Ok(None) => {}
+        // If `format` fails too, it is not this file that is at fault.
+        Err(error) => disk.open(FORMAT).and_then(|_| disk.remove(name)).map_err(|_| DiskError::stalled(error))?,
     }
     let file = disk.create(name).map_err(DiskError::stalled)?;
     disk.sync().map(|()| file).map_err(DiskError::failed)
+}
+
+pub(crate) fn open_with_size(disk: &dyn Disk, name: &str) -> io::Result<(Arc<dyn File>, u64)> {
+    insist(|| disk.open(name).and_then(|file| file.size().map(|size| (file, size))))
 }
 
 pub(crate) fn open_if_there(disk: &dyn Disk, name: &str) -> io::Result<Option<Arc<dyn File>>> {
     disk.open(name).map(Some).or_else(|error| unless_gone(Err(error)).map(|()| None))
 }
 
-/// What can be learnt of a pool without writing to it.
-pub(crate) fn inspect(disk: &dyn Disk) -> Result<(Identity, Manifest), OpenError> {
-    let (_, identity) = read_format(&*open_if_there(disk, FORMAT)?.ok_or(OpenError::DamagedFormat)?)?;
-    Ok((identity, read_manifest(disk, identity, &mut Unreadable::default())?.0))
+/// The version and the identity in a pool's `format`.
+pub(crate) fn identity_of(disk: &dyn Disk) -> Result<(u32, Identity), OpenError> {
+    read_format(&*open_if_there(disk, FORMAT)?.ok_or(OpenError::DamagedFormat)?)
 }
 
-/// Whether the next start will [migrate] it.
-pub(crate) fn is_old(disk: &dyn Disk) -> Result<bool, OpenError> {
-    Ok(read_format(&*disk.open(FORMAT)?)?.0 != FORMAT_VERSION)
-}
-
-fn read_manifest(
+/// See [`Folder::manifest`].
+pub(crate) fn read_manifest(
     disk: &dyn Disk,
     identity: Identity,
     unreadable: &mut Unreadable,
 ) -> io::Result<(Manifest, Option<Arc<dyn File>>)> {
-    let (file, checksum) = (open_if_there(disk, WATERMARK)?, identity.checksum(0));
+    let (file, checksum) = (insist(|| open_if_there(disk, WATERMARK)).unwrap_or(None), identity.checksum(0));
     let watermark = file.as_ref().and_then(|file| Watermark::read(&**file, checksum, unreadable));
-    Ok((Manifest::read(disk, roll::read(disk, checksum)?, watermark)?, file))
+    Ok((Manifest::read(disk, checksum, watermark)?, file))
 }
 
 /// The files in quarantine, oldest first: the number of the segment that each was, and its name.
 pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
-    let mut files: Vec<_> =
-        disk.list()?.into_iter().filter_map(|name| Some((quarantined_number(&name)?, name))).collect();
+    let names = disk.list()?;
+    let in_place =
+        |name: &str| Some(SegmentName::parse(name).filter(|_| is_quarantined_in_place(name, &names))?.number);
+    let numbered = |name: &String| Some((quarantined_number(name).or_else(|| in_place(name))?, name.clone()));
+    let mut files: Vec<_> = names.iter().filter_map(numbered).collect();
     files.sort_unstable();
     Ok(files)
 }

@@ -16,10 +16,12 @@ use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
 
-use crate::folder::{SegmentName, open_if_there};
+use crate::expired::Cleared;
+use crate::folder::{self, SegmentName, WATERMARK};
 use crate::limits::{SEGMENT_SIZE_MAX, SEGMENTS_UNWRITTEN_MAX};
 use crate::prepared::{self, SECTOR};
 use crate::record::Checksum;
+use crate::roll::{self, ROLL};
 use crate::runs::Runs;
 use crate::unreadable::Unreadable;
 use crate::{Disk, File, Flaw};
@@ -31,7 +33,7 @@ const EXPIRED: &str = "expired";
 ///
 /// It tells damage from a torn tail. It is synced after the records that it covers and before they are
 /// acknowledged, so nothing beyond it was ever promised, except in the [prepared] space that it names.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Watermark {
     pub segment: u64,
     pub offset: u32,
@@ -40,6 +42,8 @@ pub(crate) struct Watermark {
 }
 
 impl Watermark {
+    pub const SIZE: usize = 16;
+
     pub fn at(segment: u64, offset: u32) -> Self {
         Self { segment, offset, prepared: 0 }
     }
@@ -55,7 +59,7 @@ impl Watermark {
     }
 
     pub fn read(file: &dyn File, checksum: Checksum, unreadable: &mut Unreadable) -> Option<Self> {
-        let mut bytes = [0; 16];
+        let mut bytes = [0; Self::SIZE];
         unreadable.read_around(file, 0, &mut bytes);
         let mut fields = checksum.verify(0, &bytes)?;
         let prepared = (fields.get_uint(3) * u64::from(SECTOR)).min(2 * SEGMENT_SIZE_MAX) as u32;
@@ -69,6 +73,11 @@ pub(crate) struct Manifest {
     pub present: BTreeMap<u64, SegmentName>,
     /// Earlier forms of those, which a crash has kept from being removed.
     pub superseded: Vec<SegmentName>,
+    /// Files that nothing lists, but that may be the store's own. Those are damage, and not foreign.
+    pub unlisted: Vec<SegmentName>,
+    /// The watermark and the roll, if it takes more than a crash or a full disk to explain them. That may hide a loss.
+    pub damaged: Vec<&'static str>,
+    pub cleared: Cleared,
     /// For each segment, the one that counts comes first.
     entries: BTreeMap<u64, Vec<Entry>>,
     /// Those that were being deleted.
@@ -80,17 +89,31 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    pub fn read(disk: &dyn Disk, roll: Option<BTreeSet<u64>>, watermark: Option<Watermark>) -> io::Result<Self> {
-        let files: BTreeSet<_> = disk.list()?.iter().filter_map(|name| SegmentName::parse(name)).collect();
+    pub fn read(disk: &dyn Disk, checksum: Checksum, watermark: Option<Watermark>) -> io::Result<Self> {
+        let (names, runs, roll) = (disk.list()?, Runs::list(disk, 0)?, roll::Found::read(disk));
+        let files = names.iter().filter(|name| !folder::is_quarantined_in_place(name, &names));
+        let files: BTreeSet<_> = files.filter_map(|name| SegmentName::parse(name)).collect();
         let (mut listed, mut entries) = (list(disk)?, BTreeMap::<_, Vec<_>>::new());
         // A crash can leave the files from both before and after a rewrite. The lower count, which is newer, wins.
         listed.sort_by_key(|it| (!files.contains(&it.file), it.count.unwrap_or(u32::MAX), it.file.tag.is_none()));
         listed.iter().for_each(|&entry| entries.entry(entry.file.number).or_default().push(entry));
         let expired = listed.iter().filter(|it| it.count.is_none()).map(|it| it.file.number).collect();
-        let (present, superseded, roll) = (BTreeMap::new(), Vec::new(), roll.unwrap_or_default());
-        let mut manifest = Self { present, superseded, entries, expired, roll, watermark };
+        let (present, superseded, unlisted, damaged) = Default::default();
+        let (cleared, enrolled) = (Cleared::among(&names), roll.numbers(checksum));
+        let is_whole = enrolled.is_some() && watermark.is_some();
+        let mut manifest = Self {
+            present,
+            superseded,
+            unlisted,
+            damaged,
+            cleared,
+            entries,
+            expired,
+            roll: enrolled.unwrap_or_default(),
+            watermark,
+        };
 
-        let growing = manifest.growing(&files, Runs::list(disk, 0)?.last_start());
+        let growing = manifest.growing(&files, runs.last_start());
         for &file in &files {
             match manifest.entries.get(&file.number) {
                 Some(entries) if entries[0].file == file => _ = manifest.present.insert(file.number, file),
@@ -101,7 +124,31 @@ impl Manifest {
                 _ => {}
             }
         }
+        let has_had_loss = folder::tell_of_loss(&names);
+        let may_be_own =
+            |file: &SegmentName| !is_whole || !has_had_loss && manifest.is_unaccounted_for(file.number, &runs);
+        let strays = files.into_iter().filter(|file| !manifest.present.contains_key(&file.number));
+        manifest.unlisted = strays.filter(may_be_own).collect();
+
+        // The first run writes both before it makes any other file.
+        let has_run =
+            runs.last_start().is_some() || !manifest.present.is_empty() || watermark.is_some_and(|it| it.segment > 0);
+        let verdicts = [(WATERMARK, watermark.is_none()), (ROLL, manifest.cannot_explain(&roll, checksum))];
+        manifest.damaged = verdicts.iter().filter(|(_, is_damaged)| has_run && *is_damaged).map(|it| it.0).collect();
         Ok(manifest)
+    }
+
+    /// Whether a run began with this segment or went on to it, and expiry has not come so far.
+    fn is_unaccounted_for(&self, segment: u64, runs: &Runs) -> bool {
+        let (previous, cleared) = (segment.saturating_sub(1), self.cleared.last_segment());
+        let was_begun = runs.began_with(segment) || self.entries.contains_key(&previous) || cleared == Some(previous);
+        was_begun && Some(segment) > cleared
+    }
+
+    /// Those that were being deleted may or may not have been struck from it.
+    fn cannot_explain(&self, roll: &roll::Found, checksum: Checksum) -> bool {
+        let present: BTreeSet<_> = self.present.keys().copied().collect();
+        [&present | &self.expired, &present - &self.expired].iter().all(|segments| roll.is_damaged(checksum, segments))
     }
 
     /// The file that was being written when the last run ended. The watermark names it, unless that is damaged or out of
@@ -119,7 +166,17 @@ impl Manifest {
 
     /// Whether this file is the store's own.
     pub fn lists(&self, file: SegmentName) -> bool {
-        self.present.get(&file.number) == Some(&file) || self.superseded.contains(&file)
+        self.is_present(file) || self.superseded.contains(&file)
+    }
+
+    /// Whether it is the form of its segment that counts.
+    pub fn is_present(&self, file: SegmentName) -> bool {
+        self.present.get(&file.number) == Some(&file)
+    }
+
+    /// A number that no segment with a file lies before.
+    pub fn oldest(&self) -> u64 {
+        self.present.keys().next().copied().unwrap_or(0)
     }
 
     pub fn newest(&self) -> Option<u64> {
@@ -138,6 +195,11 @@ impl Manifest {
     /// How many transactions a finished segment should hold.
     pub fn count(&self, segment: u64) -> Option<u32> {
         self.entry(segment)?.count
+    }
+
+    /// Whether a file whose index has so many rows is another than the one that was entered.
+    pub fn contradicts(&self, segment: u64, rows: u32) -> bool {
+        self.count(segment).is_some_and(|listed| listed != rows)
     }
 
     /// Whether a crash has left another entry beside the one that counts.
@@ -198,7 +260,8 @@ impl Entry {
     /// Enters it beside any others of its segment.
     pub fn add(self, disk: &dyn Disk) -> io::Result<()> {
         let name = self.to_string();
-        open_if_there(disk, &name)?.map_or_else(|| disk.create(&name), Ok).map(drop)
+        // Its name says all that counts, so one that cannot be opened will do.
+        if disk.list()?.contains(&name) { Ok(()) } else { disk.create(&name).map(drop) }
     }
 
     /// Enters it in their place.
@@ -233,6 +296,11 @@ pub(crate) fn begin_deletion(disk: &dyn Disk, file: SegmentName) -> io::Result<(
 /// Removes a segment's entries. The folder is not synced.
 pub(crate) fn strike(disk: &dyn Disk, segment: u64) -> io::Result<()> {
     remove_entries(disk, |entry| entry.file.number == segment)
+}
+
+/// The files that have an entry.
+pub(crate) fn entered(disk: &dyn Disk) -> io::Result<BTreeSet<SegmentName>> {
+    Ok(list(disk)?.into_iter().map(|entry| entry.file).collect())
 }
 
 pub(crate) fn is_entry(name: &str) -> bool {

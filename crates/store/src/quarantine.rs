@@ -60,6 +60,8 @@ struct Term {
 struct Pass {
     offset: u32,
     is_over: bool,
+    /// Whether any record has passed this pool's checksum.
+    has_found_any: bool,
     /// The room that its last step found the pool to lack.
     room_wanted: u64,
     /// What the last step gave to the owner.
@@ -210,6 +212,7 @@ impl Quarantined {
             records.push(record);
         }
         let next_offset = scanner.offset();
+        pass.has_found_any |= !records.is_empty();
         let slice_of = |record: &Record| record.transaction.id().slice();
         pass.hidden.extend(records.extract_if(.., |record| slice_of(record) < floor).map(|record| slice_of(&record)));
 
@@ -262,8 +265,12 @@ impl Quarantined {
         for segment in gaps {
             folder.record_gap(segment).map_err(note_failure)?;
         }
-        folder.forget_reach(&self.name);
+        if self.pass.is_over && !self.pass.has_found_any && self.pass.unreadable.is_empty() && self.size > 0 {
+            // It could not be read when it came here, and may be another pool's after all.
+            folder.move_durably(&self.name, &format!("{}.foreign", self.name)).map_err(note_failure)?;
+        }
         folder.remove(&self.name)?;
+        folder.forget_reach(&self.name);
         tracing::info!(file = self.name, "removed a file from quarantine, since it holds nothing that the pool lacks");
         Ok(())
     }

@@ -53,18 +53,23 @@ impl Runs {
         self.runs.last().map(|run| run.first_segment)
     }
 
+    pub fn began_with(&self, segment: u64) -> bool {
+        self.runs.iter().any(|run| run.first_segment == segment)
+    }
+
     /// Adds a new run, and forgets the oldest. Returns the number of its first segment.
     ///
     /// A position that a follower has seen must not be used again, even if its segment never got a file. The random leap
     /// keeps the names of this run's files apart from those in other pools, and in copies of this one.
-    pub fn begin(&mut self, disk: &dyn Disk, newest_segment: Option<u64>) -> io::Result<u64> {
+    pub fn begin(&mut self, disk: &dyn Disk, newest_segment: Option<u64>) -> u64 {
         let last = newest_segment.max(self.last_start()).unwrap_or(0);
         // After 260,000 starts, the numbers that are left must last.
         let leap = if last < Position::SEGMENT_LIMIT / 2 { rand::random_range(0..LEAP_MAX) } else { 0 };
         let first_segment = last + SEGMENTS_UNWRITTEN_MAX + leap;
         self.runs.push(Run { first_segment, tag: rand::random() });
-        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).try_for_each(|old| disk.remove(&old.name()))?;
-        Ok(first_segment)
+        // One that stays does no harm.
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX)).for_each(|old| _ = disk.remove(&old.name()));
+        first_segment
     }
 
     /// Gives the present run its file. Until that is synced, a later run would not know its cursors.

@@ -23,6 +23,7 @@ const COPY_SIZE: usize = 256 * 1024;
 
 /// A sealed and synced copy that is in the manifest, and has yet to get its name.
 struct Draft {
+    name: &'static str,
     segment: Arc<Segment>,
     listings: Vec<Listing>,
     times: Times,
@@ -34,13 +35,16 @@ impl Compactor {
     pub(super) fn rewrite(&self, folder: &Folder, segment: &Segment, may_give_up: bool) -> Result<(), DiskError> {
         self.check_room_for_draft(segment)?;
         let (number, dead_before) = (segment.number(), self.shared.catalog().kept_from());
-        // On a full disk, the writer needs the room more. A draft that stays is overwritten by the next.
-        let discard = || drop(folder.remove_draft());
+        // On a full disk, the writer needs the room more.
+        let discard = || folder.remove_draft();
         let draft = self.write_draft(folder, segment, dead_before, may_give_up).inspect_err(|_| discard())?;
-        let Some(draft) = draft else { return folder.remove_draft().map_err(DiskError::stalled) };
+        let Some(draft) = draft else {
+            discard();
+            return Ok(());
+        };
         let (entry, swapping) = (draft.segment.entry(), self.shared.swapping.lock().expect(POISONED));
         let kept = if draft.is_short { self.quarantine_original(folder, segment) } else { Ok(()) };
-        let named = kept.and_then(|()| folder.name_draft(entry.file));
+        let named = kept.and_then(|()| folder.name_draft(draft.name, entry.file));
         if let Err(DiskError::Stalled(_)) = named {
             discard();
             let _ = folder.remove(&entry.to_string());
@@ -80,7 +84,7 @@ impl Compactor {
         dead_before: Slice,
         may_give_up: bool,
     ) -> Result<Option<Draft>, DiskError> {
-        let (number, file) = (segment.number(), folder.create_draft().map_err(DiskError::stalled)?);
+        let (number, (draft_name, file)) = (segment.number(), folder.create_draft().map_err(DiskError::stalled)?);
         let (records, mut unreadable) = (segment.scan(0..u32::MAX), Unreadable::default());
         let mut records = if may_give_up { records.reading_around(&mut unreadable) } else { records };
         let needs_repair = || self.shared.catalog().needs_repair(number);
@@ -103,7 +107,7 @@ impl Compactor {
         self.note_cleared(folder, cleared);
         folder.sync().map_err(DiskError::failed)?;
         let segment = Arc::new(Segment::sealed(name, segment.checksum(), file, table));
-        Ok(Some(Draft { segment, listings, times: rows.times(), is_short: !unreadable.is_empty() }))
+        Ok(Some(Draft { name: draft_name, segment, listings, times: rows.times(), is_short: !unreadable.is_empty() }))
     }
 
     fn quarantine_original(&self, folder: &Folder, segment: &Segment) -> Result<(), DiskError> {

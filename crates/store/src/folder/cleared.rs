@@ -1,15 +1,9 @@
 //! The empty file whose name says how far [what has been cleared away](crate::expired) has reached.
 
-use std::io;
-
 use super::Folder;
 use crate::expired::Cleared;
 
 impl Folder {
-    pub fn cleared(&self) -> io::Result<Cleared> {
-        Ok(self.disk.list()?.iter().filter_map(|name| Cleared::from_name(name)).fold(Cleared::default(), Cleared::and))
-    }
-
     /// Deleting must go on even if no file can be made. The folder is not synced.
     pub fn set_cleared(&self, old: Cleared, new: Cleared) {
         if new != old && self.disk.rename(&old.name(), &new.name()).is_err() {

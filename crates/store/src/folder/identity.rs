@@ -4,11 +4,9 @@
 //! whose folder is moved or replaced stops, and nothing counts as synced while its `format` is known to be amiss.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{DRAFT, Folder, open_if_there};
-use crate::error::POISONED;
+use super::{Folder, draft, open_if_there};
 use crate::limits::FORMAT_VERSION;
 use crate::migrate::OLD_FORMAT_VERSION;
 use crate::record::Checksum;
@@ -54,14 +52,11 @@ impl Folder {
         Ok(found == Some((FORMAT_VERSION, self.identity)))
     }
 
-    /// Writes `format` again if it is missing, damaged or another pool's, and counts that. It uses the draft.
-    pub fn restore_format(&self, losses: &AtomicU64) -> Result<(), DiskError> {
+    /// Writes `format` again if it is missing, damaged or another pool's, and tells `note_loss`. It uses the draft.
+    pub fn restore_format(&self, note_loss: &dyn Fn(&str)) -> Result<(), DiskError> {
         self.check_path()?;
-        // That file may have been removed or replaced too.
-        self.watermark_file.lock().expect(POISONED).take();
         if !self.has_its_format().map_err(DiskError::stalled)? && !self.is_format_lost.swap(true, SeqCst) {
-            losses.fetch_add(1, SeqCst);
-            tracing::error!("the pool's `format` file has been removed, damaged or replaced; writing it again");
+            note_loss(FORMAT);
         }
         self.needs_its_format().then(|| self.write_format()).transpose()?;
         self.is_format_lost.store(false, SeqCst);
@@ -94,10 +89,10 @@ pub(super) fn found_pool(disk: &dyn Disk) -> io::Result<Identity> {
 
 /// A loss of power leaves all of it or no file.
 pub(super) fn write_whole(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let draft = disk.create(DRAFT)?;
+    let (draft_name, draft) = draft::create(disk)?;
     draft.write(0, bytes)?;
     draft.sync()?;
-    disk.rename(DRAFT, name)
+    disk.rename(draft_name, name)
 }
 
 /// Gives the version too.
@@ -107,13 +102,13 @@ pub(super) fn read_format(file: &dyn File) -> Result<(u32, Identity), OpenError>
     let text = String::from_utf8_lossy(&bytes);
     let mut words = text.strip_prefix(FORMAT_HEADING).unwrap_or_default().split_whitespace();
     let mut number = |radix| words.next().and_then(|word| u32::from_str_radix(word, radix).ok());
-    match (number(10), number(16), number(16)) {
-        (Some(version), ..) if ![OLD_FORMAT_VERSION, FORMAT_VERSION].contains(&version) => {
-            Err(OpenError::UnknownFormat(version))
-        }
-        (Some(version), Some(tag), Some(secret)) if format_text(version, Identity { tag, secret }) == text => {
-            Ok((version, Identity { tag, secret }))
-        }
+    let (version, identity) = (number(10), number(16).zip(number(16)).map(|(tag, secret)| Identity { tag, secret }));
+    // If the checksum fits another version, it is the number that is damaged.
+    let fits = |known| identity.is_some_and(|it| format_text(known, it).lines().skip(1).eq(text.lines().skip(1)));
+    let is_known = |version| [OLD_FORMAT_VERSION, FORMAT_VERSION].into_iter().any(|it| it == version || fits(it));
+    match (version, identity) {
+        (Some(version), _) if !is_known(version) => Err(OpenError::UnknownFormat(version)),
+        (Some(version), Some(identity)) if format_text(version, identity) == text => Ok((version, identity)),
         _ => Err(OpenError::DamagedFormat),
     }
 }

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use super::identity::FORMAT;
-use super::{CLOSED_GAP, DRAFT, GAP_SUFFIX, QUARANTINE_SUFFIX, REACH_SUFFIX, WATERMARK, label};
+use super::{CLOSED_GAP, GAP_SUFFIX, QUARANTINE_SUFFIX, REACH_SUFFIX, WATERMARK, draft, label};
 use crate::expired::Cleared;
 use crate::record::Position;
-use crate::roll::ROLL;
+use crate::roll::{LAPSED_ROLL, ROLL};
 use crate::{manifest, runs};
 
 /// What a folder has from the start if it is a file system's root.
@@ -56,7 +56,9 @@ impl fmt::Display for SegmentName {
 
 /// Whether the store uses this name. Of those that a segment can have, the caller says.
 pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bool) -> bool {
-    [FORMAT, WATERMARK, ROLL, DRAFT, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
+    [FORMAT, WATERMARK, ROLL, LAPSED_ROLL, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
+        || draft::NAMES.contains(&name)
+        || name.strip_suffix(REACH_SUFFIX).and_then(SegmentName::parse).is_some()
         || SegmentName::parse(name).is_some_and(is_own_segment)
         || gap_number(name).is_some()
         || quarantined_number(name.strip_suffix(REACH_SUFFIX).unwrap_or(name)).is_some()
@@ -64,6 +66,16 @@ pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bo
         || runs::is_run(name)
         || Cleared::from_name(name).is_some()
         || name.ends_with(label::SUFFIX)
+}
+
+/// Whether this is a segment's file that is in quarantine under its own name.
+pub(crate) fn is_quarantined_in_place(name: &str, names: &[String]) -> bool {
+    name.ends_with(SEGMENT_SUFFIX) && names.iter().any(|other| other.strip_suffix(REACH_SUFFIX) == Some(name))
+}
+
+/// Whether a folder with these files has ever recorded a loss.
+pub(crate) fn tell_of_loss(names: &[String]) -> bool {
+    names.iter().any(|name| name == CLOSED_GAP || gap_number(name).is_some())
 }
 
 pub(super) fn gap_name(number: u64) -> String {

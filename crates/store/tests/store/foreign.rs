@@ -13,7 +13,7 @@ use crate::verify::findings;
 type Files = BTreeMap<String, Vec<u8>>;
 
 /// As `cp` does, over any file that has the name.
-fn copy_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
+pub fn copy_in(disk: &SimulatedDisk, name: &str, bytes: &[u8]) {
     if disk.try_tamper(name, |old| *old = bytes.into()).is_none() {
         disk.create(name).unwrap().write(0, bytes).unwrap();
     }
@@ -24,7 +24,7 @@ fn segments_of(disk: &SimulatedDisk) -> Files {
 }
 
 /// Runs a copy of a folder, and gives it one more segment.
-fn go_on(backup: &Image, stamp_ms: u64, count: usize, is_sealed: bool) -> (SimulatedDisk, Vec<Transaction>) {
+pub fn go_on(backup: &Image, stamp_ms: u64, count: usize, is_sealed: bool) -> (SimulatedDisk, Vec<Transaction>) {
     let disk = SimulatedDisk::holding(backup.clone());
     let held = fill(&mut open(&disk, START_MS), stamp_ms, count, 200);
     is_sealed.then(|| open(&disk, START_MS).tidy().unwrap());

@@ -87,6 +87,8 @@ pub struct Faults {
     pub bad_first_sectors: BTreeSet<usize>,
     /// Files that cannot be opened, under any name, as when another user has put them there.
     pub forbidden_files: BTreeSet<usize>,
+    /// Files that can be neither renamed, linked nor removed, as with a bad inode.
+    pub stuck_files: BTreeSet<usize>,
     /// Every change waits.
     pub frozen: bool,
     /// The reads of the thread with this name wait.
@@ -250,6 +252,11 @@ impl SimulatedDisk {
         outcome
     }
 
+    fn check_unstuck(&self, name: &str) -> io::Result<()> {
+        let is_stuck = self.try_inode(name).is_some_and(|inode| self.state().faults.stuck_files.contains(&inode));
+        if is_stuck { Err(io::Error::other("input/output error")) } else { Ok(()) }
+    }
+
     fn handle(&self, inode: usize) -> Arc<dyn File> {
         Arc::new(SimulatedFile { disk: self.clone(), inode })
     }
@@ -302,6 +309,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.check_unstuck(from)?;
         self.change(|image, _| {
             let inode = image.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
             image.names.insert(to.into(), inode);
@@ -310,6 +318,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.check_unstuck(from)?;
         self.change(|image, _| {
             let inode = *image.names.get(from).ok_or(io::ErrorKind::NotFound)?;
             image.names.insert(to.into(), inode);
@@ -318,6 +327,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.check_unstuck(name)?;
         self.change(|image, _| image.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into()))
     }
 
