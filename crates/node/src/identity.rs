@@ -41,6 +41,17 @@ pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
     Identity::load(Some(key_file)).map(|identity| identity.key)
 }
 
+/// Whether a key file is such that a start would refuse it, or go by its second copy, or has gone and left that behind.
+pub fn is_key_file_damaged(key_file: &Path) -> bool {
+    let is_flawed = || match (small_file::read(key_file), second_copy::of(key_file)) {
+        (Ok(Some(text)), copy) => parse(&text).is_err() || copy.is_some_and(|copy| is_damaged(&text, &copy)),
+        (Ok(None), copy) => copy.is_some(),
+        // It is a secret, and the one who asks need not be the node's user.
+        (Err(error), _) => error.kind() != io::ErrorKind::PermissionDenied,
+    };
+    !is_kept_elsewhere(key_file) && is_flawed()
+}
+
 /// Whether the file has a key, or could be made by a node that has made its data folder.
 pub(crate) fn check(key_file: &Path, data_dir: &Path) -> Result<(), StartError> {
     // A pipe gives its key once, and to open it is to wait for a writer.

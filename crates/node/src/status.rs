@@ -31,6 +31,8 @@ pub struct Report {
     pub clock_ahead_ms: Option<i64>,
     /// The same of most inbound peers', if it has no other. Anyone may be one, so it confirms nothing.
     pub inbound_clock_ahead_ms: Option<i64>,
+    /// The name of its network, followed by `+` and that of the validity rule if it has one. Earlier releases do not say.
+    pub network: Option<String>,
     /// How long the network keeps a transaction.
     pub ttl_ms: u64,
     /// How far a submission's stamp may be from `time_ms`.

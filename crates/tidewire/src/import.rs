@@ -1,9 +1,14 @@
 //! `tidewire import`: gives a running node what a data folder, a backup or a single segment holds.
 //!
+//! Success lets the operator remove the only copy, so it takes a balance that adds up. The reading accounts for every byte
+//! of the files, the [`Tally`] for every transaction that it yields, and the [`Terms`] for the network and the clock.
+//!
 //! It keeps no record of its own. The node says what it lacks, so an import that was cut short is simply run again. For
 //! the same reason a child that came before its parent is not remembered: the files are read once more.
 
 mod delivery;
+mod tally;
+mod terms;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -15,16 +20,22 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
-use tidewire_node::{Export, Flaw, POOL_FOLDER, promised_life};
+use tidewire_node::{Export, Exported, Flaw, POOL_FOLDER, Provenance, SystemClock, WallClock};
 use tokio::sync::mpsc;
 
 use crate::{connect, print, tell};
-use delivery::{Destination, Tally};
+use delivery::Destination;
+use tally::Tally;
+use terms::{Terms, time_of_peers};
 
 /// Enough that the node judges one batch while it syncs another.
 const BATCHES_IN_FLIGHT: usize = 6;
 /// A batch ends once it has so many bytes. Together those in flight leave most of the node's intake to its clients.
 const BATCH_BYTES: usize = 512 << 10;
+/// So many transactions are asked for, to see whether a node that does not name its network is of the source's.
+const SAMPLES_MAX: u64 = 8;
+/// How long a node that has only just started gets for a peer to tell it the time, in tenths of a second.
+const WAITS_FOR_PEERS: usize = 50;
 const DAMAGED: u8 = 3;
 
 #[derive(Args)]
@@ -45,53 +56,117 @@ pub struct Flags {
     /// The `ttl` under which PATH was written, if it does not record that: a pool of 0.1.0, or a single file
     #[arg(long, value_name = "TIME", value_parser = tidewire_node::parse_duration)]
     source_ttl: Option<Duration>,
+    /// Give up what has expired by the node's clock, even if nothing else bears that out
+    #[arg(long)]
+    clock_is_right: bool,
+    /// Take a node of an earlier release, which does not name its network, to be of PATH's
+    #[arg(long)]
+    same_network: bool,
 }
 
-pub fn run(Flags { path, mut node, admin_token_file, source_ttl }: Flags) -> Result<ExitCode> {
+pub fn run(flags: Flags) -> Result<ExitCode> {
+    let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right, same_network } = flags;
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.api_token_file = admin_token_file.or(node.api_token_file);
-    let export = Arc::new(open(&path).with_context(|| format!("cannot import {}", path.display()))?);
-    let life = export.labels()?.iter().filter_map(|label| promised_life(label)).max();
+    let (export, source) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
+    let terms = Terms { source, given_ttl: source_ttl, is_same_network: same_network, is_clock_right: clock_is_right };
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
-    let outcome = runtime.block_on(async { import(&export, Destination::open(client, life, source_ttl).await?).await });
-    let (tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
-    report(&tally, &flaws, life.or(source_ttl).is_some())
+    let outcome = runtime.block_on(async {
+        let node = Destination::open(client, &terms).await?;
+        if terms.is_network_in_doubt(&node.status) {
+            prove_same_network(&export, &node).await?;
+        }
+        let (tally, flaws) = import(&Arc::new(export), &node).await?;
+        anyhow::Ok((objections(&terms, &tally, &node).await?, tally, flaws))
+    });
+    let (objections, tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
+    report(&tally, &flaws, &objections)
 }
 
 /// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read.
-fn open(path: &Path) -> Result<Export> {
+fn open(path: &Path) -> Result<(Export, Provenance)> {
     let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir()).unwrap_or_else(|| path.to_owned());
     let export = Export::open(&pool)?;
-    if let Some(other) = other_pool(path, &pool) {
+    if let Some(other) = path.is_dir().then(|| other_pool(path, &pool)).transpose()?.flatten() {
         let (pool, other) = (pool.display(), other.display());
         bail!("it holds a pool in {pool}, and another in {other}; move them apart, and import each");
     }
-    Ok(export)
+    let whole_path = std::path::absolute(&pool)?;
+    let data_dir = whole_path.ancestors().nth(if pool.is_dir() { 1 } else { 2 }).unwrap_or(Path::new("/"));
+    let source = Provenance::read(&export.labels()?, data_dir, SystemClock.unix_ms());
+    Ok((export, source))
 }
 
 /// A folder other than `pool`, at or below `folder`, that has a segment in it.
-fn other_pool(folder: &Path, pool: &Path) -> Option<PathBuf> {
-    std::fs::read_dir(folder).ok()?.flatten().find_map(|entry| {
+fn other_pool(folder: &Path, pool: &Path) -> Result<Option<PathBuf>> {
+    let entries = match std::fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>) {
+        // Only root may look into that of a volume.
+        Err(_) if folder.ends_with("lost+found") => return Ok(None),
+        entries => entries.with_context(|| format!("cannot see whether {} holds a pool", folder.display()))?,
+    };
+    for entry in entries {
         if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            return other_pool(&entry.path(), pool);
+            if let Some(other) = other_pool(&entry.path(), pool)? {
+                return Ok(Some(other));
+            }
+        } else if folder != pool && Export::is_named_as_segment(&entry.file_name().to_string_lossy()) {
+            return Ok(Some(folder.to_owned()));
         }
-        (folder != pool && entry.file_name().to_string_lossy().contains(".segment")).then(|| folder.to_owned())
-    })
+    }
+    Ok(None)
+}
+
+/// A transaction that both hold shows it. What has expired needs no proof, since no node takes it.
+async fn prove_same_network(export: &Export, node: &Destination) -> Result<()> {
+    let (mut samples, mut next_at) = (Vec::<Transaction>::new(), 0);
+    export.read_in_detail(|found| {
+        if found.bytes_read >= next_at && !node.is_old(&found) {
+            next_at = found.bytes_read + export.size() / SAMPLES_MAX;
+            samples.push(found.transaction);
+        }
+        if (samples.len() as u64) < SAMPLES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    for sample in &samples {
+        if node.holds(sample).await {
+            return Ok(());
+        }
+    }
+    ensure!(
+        samples.is_empty(),
+        "the node's release does not name its network, and it seems to hold nothing of these files, so nothing has been \
+         sent; if it has their network and validity rule, say --same-network"
+    );
+    Ok(())
 }
 
 /// Reads the files again for as long as that brings parents that some child was refused for.
-async fn import(export: &Arc<Export>, node: Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {
-    let mut imported = 0;
+async fn import(export: &Arc<Export>, node: &Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {
+    let (mut imported, mut orphans) = (0, u64::MAX);
     loop {
-        let (tally, flaws) = read_through(export.clone(), &node).await?;
-        if tally.orphans == 0 || tally.imported == 0 {
-            let held = tally.held.saturating_sub(imported);
-            return Ok((Tally { imported: imported + tally.imported, held, ..tally }, flaws));
+        let (tally, flaws) = read_through(export.clone(), node).await?;
+        let synced = tally.imported + tally.held;
+        imported = synced.min(imported + tally.imported);
+        if tally.orphans == 0 || tally.imported == 0 || tally.orphans >= orphans {
+            return Ok((Tally { imported, held: synced - imported, ..tally }, flaws));
         }
-        imported += tally.imported;
+        orphans = tally.orphans;
     }
+}
+
+/// Those of the [`Terms`], by the node's status at the end.
+async fn objections(terms: &Terms, tally: &Tally, node: &Destination) -> Result<Vec<String>> {
+    let mut status = node.status_again().await?;
+    for _ in 0..WAITS_FOR_PEERS {
+        let awaits_peers = time_of_peers(&status).is_none() && status.known_addresses + status.links.len() > 0;
+        if !awaits_peers || terms.objections(tally, &status).is_empty() {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        status = node.status_again().await?;
+    }
+    Ok(terms.objections(tally, &status))
 }
 
 async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {
@@ -109,7 +184,7 @@ async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally,
             in_flight.push_back((tokio::spawn(node.clone().deliver(batch, waits)), bytes_read));
         } else if let Some((delivery, bytes_read)) = in_flight.pop_front() {
             let delivered = delivery.await??;
-            waits &= delivered.orphans == 0;
+            waits &= delivered.orphans + delivered.torn_off == 0;
             tally += delivered;
             bar.set_position(bytes_read);
         } else {
@@ -119,11 +194,12 @@ async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally,
 }
 
 /// Sends each batch with the bytes read so far, until nobody listens.
-fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Transaction>, u64)>) -> Vec<(String, Flaw)> {
+fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Exported>, u64)>) -> Vec<(String, Flaw)> {
     let (mut batch, mut size) = (Vec::new(), 0);
-    let flaws = export.read(|transaction, bytes_read| {
-        size += transaction.size();
-        batch.push(transaction);
+    let flaws = export.read_in_detail(|found| {
+        let bytes_read = found.bytes_read;
+        size += found.transaction.size();
+        batch.push(found);
         if batch.len() == BATCH_LENGTH_MAX || size >= BATCH_BYTES {
             size = 0;
             if batches.blocking_send((std::mem::take(&mut batch), bytes_read)).is_err() {
@@ -136,7 +212,7 @@ fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Transaction>, u64)>
     flaws
 }
 
-fn report(tally: &Tally, flaws: &[(String, Flaw)], is_ttl_known: bool) -> Result<ExitCode> {
+fn report(tally: &Tally, flaws: &[(String, Flaw)], objections: &[String]) -> Result<ExitCode> {
     flaws.iter().for_each(|(file, flaw)| tell(format_args!("error: {file}: {flaw}")));
     if tally.orphans > 0 {
         let count = HumanCount(tally.orphans);
@@ -145,14 +221,8 @@ fn report(tally: &Tally, flaws: &[(String, Flaw)], is_ttl_known: bool) -> Result
     if let Some(example) = &tally.first_refusal {
         tell(format_args!("error: the node refuses {}, of which the first is {example}", HumanCount(tally.refused)));
     }
-    let may_live = if is_ttl_known { 0 } else { tally.expired };
-    if may_live > 0 {
-        let count = HumanCount(may_live);
-        tell(format_args!(
-            "error: {count} are too old for the node, but these files do not record their ttl; give it with --source-ttl"
-        ));
-    }
-    let (verdict, status) = match (flaws.is_empty(), tally.orphans + tally.refused + may_live) {
+    objections.iter().for_each(|objection| tell(format_args!("error: {objection}")));
+    let (verdict, status) = match (flaws.is_empty(), tally.orphans + tally.refused + objections.len() as u64) {
         (true, 0) => ("Complete", ExitCode::SUCCESS),
         (true, _) => ("Not complete", ExitCode::FAILURE),
         (false, _) => ("Not complete", DAMAGED.into()),

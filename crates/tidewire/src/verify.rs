@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use tidewire_node::{Flaw, is_key_file_damaged};
 
 use crate::{node, print, settings};
 
@@ -23,6 +25,9 @@ pub struct Flags {
     source: settings::Source,
     #[command(flatten)]
     data_dir: node::DataDir,
+    /// The node's secret key, to be checked too
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
 }
 
 pub fn run(flags: Flags) -> Result<ExitCode> {
@@ -34,7 +39,9 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         bar.set_length(total);
         bar.set_position(done);
     });
-    let found = found.with_context(|| format!("cannot check {}", data_dir.display()))?;
+    let mut found = found.with_context(|| format!("cannot check {}", data_dir.display()))?;
+    let damaged_key = flags.key_file.filter(|path| is_key_file_damaged(path));
+    found.flaws.extend(damaged_key.map(|path| (path.display().to_string(), Flaw::Record)));
 
     let mut text: String = found.flaws.iter().map(|(file, flaw)| format!("{file}: {flaw}\n")).collect();
     let is_damaged = found.flaws.iter().any(|(_, flaw)| flaw.is_damage());

@@ -21,7 +21,7 @@ use tracing::{debug, error};
 use super::{second_copy, small_file};
 
 pub(super) const NAMES: [&str; 2] = ["state", "state.tidewire-copy"];
-const MARK: &str = "state.complete";
+pub(super) const MARK: &str = "state.complete";
 /// The length of each copy. The first grows beyond it while the disk has room, and the second is then abridged.
 pub(super) const ROOM: usize = 200 << 10;
 /// What the line with the checksum takes.

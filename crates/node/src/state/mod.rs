@@ -15,6 +15,7 @@ mod downtime;
 mod forget;
 mod migrate;
 pub mod network_file;
+mod provenance;
 mod record;
 mod saver;
 pub mod second_copy;
@@ -28,6 +29,7 @@ pub mod unsaved;
 mod verify;
 
 pub use forget::{Memory, forget};
+pub use provenance::Provenance;
 pub(crate) use record::Record;
 pub(crate) use saver::{FirstRecord, Saver};
 pub(crate) use superseded::syncer_of;

@@ -9,13 +9,13 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_protocol::NetworkName;
 use tidewire_store::{Admission, Progress, Rule, Store};
-use tidewire_transaction::{Slice, Transaction};
+use tidewire_transaction::{Lifetime, Slice, Transaction};
 use tracing::warn;
 
 use super::{Record, migrate, second_copy, small_file, time};
@@ -31,6 +31,8 @@ const ADOPTED_SUFFIX: &str = ".adopted";
 const RULE: &str = "rule";
 const TTL: &str = "ttl";
 const MAX_CLOCK_ERROR: &str = "max-clock-error";
+/// How long [`adopt`] waits for the disk. The store has done without a bad sector long before.
+const READ_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What [`adopt`](crate::adopt) did.
 #[derive(Debug)]
@@ -48,7 +50,7 @@ pub struct Adoption {
 /// The name that the node greets with, so that peers with another rule, or none, are turned away.
 pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> {
     let Some(validator) = &config.validator else { return Ok(config.relay.network) };
-    let name = format!("{}+{}", config.relay.network, validator.name());
+    let name = with_rule(config.relay.network.as_str(), Some(validator.name()));
     name.parse().map_err(|flaw| StartError::RuleName(name, flaw))
 }
 
@@ -84,9 +86,14 @@ pub(crate) fn adopt(config: &Config, store: Store, now_ms: u64) -> Result<Adopti
     // Peers whose clocks are behind can still pull what has just expired.
     store.hide_before(floor_at(sure_ms.unwrap_or(0).saturating_sub(lifetime.max_clock_error_ms)));
     let (mut log, mut step) = (store.reader().admissions(None, NonZeroU64::MIN).in_any_order(), Vec::new());
-    let mut progress = Progress::More;
+    let (mut progress, mut reached, mut moved_at) = (Progress::More, log.cursor().position(), Instant::now());
     while progress != Progress::CaughtUp {
         progress = log.read(&mut step);
+        if !step.is_empty() || progress == Progress::CaughtUp || log.cursor().position() > reached {
+            (reached, moved_at) = (log.cursor().position(), Instant::now());
+        } else if moved_at.elapsed() >= READ_PATIENCE {
+            return Err(StartError::Unread(config.data_dir.clone()));
+        }
         for Admission { transaction, admitted_at_ms, .. } in step.drain(..) {
             let unfit = |reason| StartError::Unfit(*transaction.id(), reason);
             check(config, &transaction).map_err(unfit)?;
@@ -198,10 +205,19 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
     Ok(Changes(changes.collect()))
 }
 
-/// For how long after its stamp a pool with this label has promised to keep a transaction.
-pub fn promised_life(label: &str) -> Option<Duration> {
-    let time = |setting| crate::parse_duration(value_of(setting, &text_of(label))?).ok();
-    time(TTL)?.checked_add(time(MAX_CLOCK_ERROR)?)
+/// The network, as nodes greet with it, and the lifetime that each of a pool's labels gives. The file stands in for none.
+pub(super) fn recorded(labels: &[String], data_dir: &Path) -> Vec<(String, Lifetime)> {
+    let parse = |text: String| {
+        let time_ms = |setting| Some(crate::parse_duration(value_of(setting, &text)?).ok()?.as_millis() as u64);
+        let network = with_rule(value_of(NAME, &text)?, value_of(RULE, &text).filter(|&rule| rule != NO_RULE));
+        Some((network, Lifetime { ttl_ms: time_ms(TTL)?, max_clock_error_ms: time_ms(MAX_CLOCK_ERROR)? }))
+    };
+    let in_file = labels.is_empty().then(|| second_copy::read_sealed(&data_dir.join(NAME)).ok()?).flatten();
+    labels.iter().map(|label| text_of(label)).chain(in_file).filter_map(parse).collect()
+}
+
+fn with_rule(network: &str, rule: Option<&str>) -> String {
+    rule.map_or_else(|| network.into(), |rule| format!("{network}+{rule}"))
 }
 
 fn text_of(label: &str) -> String {

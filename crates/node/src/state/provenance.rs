@@ -1,0 +1,42 @@
+//! What a pool's labels, and the data folder around it, say to an import: whose pool it is, and what time it is now.
+
+use std::path::Path;
+use std::time::Duration;
+use tidewire_protocol::TimeSource;
+
+use super::{Record, network_file, time};
+
+/// All of it may be unknown, as for a single file.
+#[derive(Debug, Clone, Default)]
+pub struct Provenance {
+    /// The networks under which it was filled, each as a [status](crate::status::Report::network) names it. There are
+    /// several only if pools have been mixed.
+    pub networks: Vec<String>,
+    /// For how long after its stamp it has promised to keep a transaction.
+    pub life: Option<Duration>,
+    /// The earliest that it can be now, by what its node knew.
+    pub earliest_ms: Option<u64>,
+    /// The time by its node's reckoning or its peers' word, if the machine has not been booted since.
+    pub reckoned_ms: Option<u64>,
+    /// The same by its node's wall clock, had nobody set that since.
+    pub wall_ms: Option<u64>,
+}
+
+impl Provenance {
+    /// It changes nothing. `data_dir` is the folder that the pool lies in, and this machine's clock shows `wall_ms`.
+    pub fn read(labels: &[String], data_dir: &Path, wall_ms: u64) -> Self {
+        let settings = network_file::recorded(labels, data_dir);
+        let lifetime = settings.iter().map(|(_, lifetime)| *lifetime).max_by_key(|it| it.expires_at_ms(0));
+        let (Record { saved, .. }, _) = Record::load(data_dir, &lifetime.unwrap_or_default(), wall_ms);
+        let words = saved.evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
+        let since = |then_ms: u64| Some(then_ms.saturating_add(saved.evidence.age_ms?));
+        let wall_ms = saved.time_ms.and(since(saved.evidence.wall_ms));
+        Self {
+            networks: settings.into_iter().map(|(network, _)| network).collect(),
+            life: lifetime.map(|it| Duration::from_millis(it.expires_at_ms(0))),
+            earliest_ms: time::earliest_ms(&saved),
+            reckoned_ms: wall_ms.and(saved.time_ms).max(words.filter_map(|it| since(it.time_ms)).max()),
+            wall_ms,
+        }
+    }
+}
