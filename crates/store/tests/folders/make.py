@@ -1,6 +1,6 @@
 """Has the old programs write the pools beside this file, which `tests/store/migrate.rs` opens.
 
-Usage: make.py TIDEWIRE_OF_4d7d72a TIDEWIRE_OF_c1710f9c
+Usage: make.py NAME TIDEWIRE, where NAME is that of the folder, and begins with the commit of that program
 
 Beside each pool, `held.txt` has the ID of every transaction that is intact in it, and `followed.txt` has the cursor and the ID
 of each line that a follower was given in the last run.
@@ -87,6 +87,4 @@ def amid_copies(name: str, program: str) -> None:
     save(name, node, groups[0][:5] + [it for group in groups[1:] for it in group] + children, followed)
 
 
-sound("4d7d72a", sys.argv[1])
-sound("c1710f9c", sys.argv[2])
-amid_copies("c1710f9c-amid-copies", sys.argv[2])
+(amid_copies if sys.argv[1].endswith("-amid-copies") else sound)(sys.argv[1], sys.argv[2])

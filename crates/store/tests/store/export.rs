@@ -14,7 +14,7 @@ use crate::forgery::Forger;
 use crate::simulated::{Faults, Image, SimulatedDisk};
 use crate::support::*;
 
-fn export(disk: &SimulatedDisk, only: Option<&str>) -> (BTreeSet<TransactionId>, Vec<(String, Flaw)>) {
+pub fn export(disk: &SimulatedDisk, only: Option<&str>) -> (BTreeSet<TransactionId>, Vec<(String, Flaw)>) {
     let mut ids = BTreeSet::new();
     let Ok(export) = Export::on(Box::new(disk.clone()), only) else { return (ids, vec![(".".into(), Flaw::Missing)]) };
     let flaws = export.read(|transaction, _| {

@@ -12,6 +12,7 @@ use crate::support::*;
 use crate::verify::findings;
 
 const SOUND: [&str; 2] = ["4d7d72a", "c1710f9c"];
+const LAST_RELEASE: &str = "16d6c9c3";
 const AMID_COPIES: &str = "c1710f9c-amid-copies";
 const DEFAULTS: Config = Config { lifetime: Lifetime { ttl_ms: 7_200_000, max_clock_error_ms: 120_000 }, ..CONFIG };
 
@@ -83,6 +84,25 @@ fn a_sound_pool_opens_whole_and_its_cursors_repeat_nothing() {
 }
 
 #[test]
+fn so_does_one_of_the_last_release_which_needs_no_conversion() {
+    let old = Old::load(LAST_RELEASE, false);
+    let format = old.disk.bytes("format");
+    assert_eq!(findings(&old.disk), (old.held.len() as u64, vec![]));
+    let store = old.assert_opens_whole(&old.disk);
+    assert_eq!((store.reader().stats().damaged_files(), old.disk.bytes("format")), (0, format));
+    for (at, (cursor, _)) in old.followed.iter().enumerate() {
+        assert_eq!(admitted(&store, Some(*cursor)).len(), old.held.len() - at - 1);
+    }
+}
+
+#[test]
+fn the_sound_pool_of_each_release_is_exported_whole() {
+    for old in [SOUND[0], SOUND[1], LAST_RELEASE].map(|name| Old::load(name, false)) {
+        assert_eq!(crate::export::export(&old.disk, None), (old.held, vec![]));
+    }
+}
+
+#[test]
 fn what_only_a_partial_or_unfinished_file_has_is_salvaged_once() {
     for keeps_links in [false, true] {
         let old = Old::load(AMID_COPIES, keeps_links);
@@ -100,7 +120,7 @@ fn what_only_a_partial_or_unfinished_file_has_is_salvaged_once() {
 
 #[test]
 fn no_kill_or_loss_of_power_during_the_first_start_costs_anything() {
-    let names = [(SOUND[0], false), (SOUND[1], false), (AMID_COPIES, true)];
+    let names = [(SOUND[0], false), (SOUND[1], false), (AMID_COPIES, true), (LAST_RELEASE, false)];
     std::thread::scope(|scope| {
         for (name, keeps_links) in names {
             scope.spawn(move || {

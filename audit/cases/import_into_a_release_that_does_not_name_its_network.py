@@ -1,0 +1,49 @@
+"""T195: an import into a node without `/v1/imports` fails. One that does not name its network must first show it (L88).
+
+A gateway makes this release look like that. A network of one can also start afresh once part of its pool has expired (L89).
+"""
+
+import json
+import sys
+import time
+from typing import Any
+
+from harness import Gateway, Node, framed, make, need, now, say
+from importing import holds_just, run_import, stopped_node_with
+
+
+def as_earlier_release(node: Node) -> Any:
+    def answer(line: str) -> tuple[int, bytes] | None:
+        if "/v1/status" in line:
+            return 200, json.dumps({key: it for key, it in node.status().items() if key != "network"}).encode()
+        return (404, b'{"code":"not_found","detail":"no such path"}') if "/v1/imports" in line else None
+
+    return Gateway(node, answer)
+
+
+def goes_back() -> list[bool]:
+    payments, stranger, peer = [make() for _ in range(20)], Node("stranger").start(), Node("peer").start()
+    source = stopped_node_with(payments)
+    peer.accept(payments[:10])
+    verdicts = [run_import(source.folder, as_earlier_release(stranger))[0] == 1 and holds_just(stranger, [])]
+    for node, flags in (peer, []), (stranger, ["--same-network"]):
+        verdicts.append(run_import(source.folder, as_earlier_release(node), *flags)[0] == 0 and holds_just(node, payments))
+    need(source.start().json("/v1/imports", framed([make(created=now() - 600_000)]))["results"][0]["code"] == "accepted")
+    source.kill()
+    status, output = run_import(source.folder, as_earlier_release(peer))
+    return [*verdicts, status == 1 and "until its peers have fetched them" in output]
+
+
+def starts_afresh() -> bool:
+    node = Node("lone", "--ttl", "60s", "--max-clock-error", "5s").start()
+    node.json("/v1/imports", framed([make(created=now() - 61_000)]))
+    living = node.accept([make()])
+    node.stop()
+    time.sleep(5)
+    status, output = run_import(node.pool.rename(node.folder / "pool.1"), node.start())
+    return status == 0 and "Expired: 1" in output and holds_just(node, living)
+
+
+verdicts = [*goes_back(), starts_afresh()]
+say(verdicts)
+sys.exit(0 if all(verdicts) else 1)
