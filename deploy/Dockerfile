@@ -16,10 +16,9 @@ COPY tidewire /usr/local/bin/tidewire
 COPY ca-certificates.crt /etc/ssl/certs/
 COPY --from=folder --chown=65532:65532 /empty /var/lib/tidewire
 USER 65532:65532
-# Loopback would hide the API even from a published port. Give it a token before you publish one.
+# The API is on the container's loopback. To publish it, set TIDEWIRE_API to 0.0.0.0:7401, and give it a token.
 ENV PATH=/usr/local/bin \
-    TIDEWIRE_DATA_DIR=/var/lib/tidewire \
-    TIDEWIRE_API=0.0.0.0:7401
+    TIDEWIRE_DATA_DIR=/var/lib/tidewire
 VOLUME /var/lib/tidewire
 EXPOSE 7400 7401
 ENTRYPOINT ["/usr/local/bin/tidewire"]

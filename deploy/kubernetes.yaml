@@ -10,6 +10,7 @@ data:
   TIDEWIRE_SEED: seed-1.example.org:7400,seed-2.example.org:7400
   TIDEWIRE_MAX_POOL_SIZE: 32GiB
   TIDEWIRE_LOG_FORMAT: json
+  TIDEWIRE_API: 0.0.0.0:7401
   TIDEWIRE_API_TOKEN_FILE: /run/secrets/tidewire/token
   TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/tidewire/admin-token
 ---

@@ -7,7 +7,9 @@ services:
     image: tidewire:0.2.0
     pull_policy: never
     environment:
+      TIDEWIRE_API: 0.0.0.0:7401
       TIDEWIRE_API_TOKEN_FILE: /run/secrets/token
+      TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/admin-token
       # Taken from your environment, like seed.example.org:7400. With none, the node is a network of one.
       TIDEWIRE_SEED:
       # To be a listener, set these too, and publish port 7400.
@@ -15,7 +17,7 @@ services:
       # TIDEWIRE_ADVERTISE: relay.example.org:7400
     ports: ["127.0.0.1:7401:7401"]
     volumes: ["pool:/var/lib/tidewire"]
-    secrets: [token]
+    secrets: [token, admin-token]
     healthcheck:
       test: [CMD, tidewire, status]
       interval: 15s
@@ -59,3 +61,5 @@ volumes:
 secrets:
   token:
     file: secrets/token
+  admin-token:
+    file: secrets/admin-token

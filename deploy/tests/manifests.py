@@ -62,7 +62,14 @@ def check_names(network):
     job = yaml.safe_load((DEPLOY / "kubernetes-retire.yaml").read_text())["spec"]["template"]["spec"]["containers"][0]
     assert job["image"] == CONTAINER["image"] and job["args"][:2] == ["import", paths["pool"]]
     assert "--admin-token-file=" + KUBERNETES["ConfigMap"]["data"]["TIDEWIRE_ADMIN_TOKEN_FILE"] in job["args"]
-    assert IMAGE_ENVIRONMENT["TIDEWIRE_API"] == f"0.0.0.0:{CONTAINER['ports'][0]['containerPort']}"
+
+
+def check_exposure(network: Network) -> None:
+    """The API leaves loopback just where it has both tokens."""
+    assert "TIDEWIRE_API" not in IMAGE_ENVIRONMENT
+    for environment in (COMPOSE["services"]["tidewire"]["environment"], KUBERNETES["ConfigMap"]["data"]):
+        assert environment["TIDEWIRE_API"] == f"0.0.0.0:{CONTAINER['ports'][0]['containerPort']}"
+        assert environment["TIDEWIRE_API_TOKEN_FILE"] != environment["TIDEWIRE_ADMIN_TOKEN_FILE"]
 
 
 def check_compose(network):
@@ -87,7 +94,7 @@ def check_kubernetes(network):
 
 
 def main():
-    checks = [check_names, check_compose, check_kubernetes]
+    checks = [check_names, check_exposure, check_compose, check_kubernetes]
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
         network = Network(Path(sys.argv[1]), Path(folder), cleanup)

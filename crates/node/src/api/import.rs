@@ -30,12 +30,12 @@ use crate::limiter::Client;
     )
 )]
 pub(super) async fn batch(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
-    mut from: Submitter,
+    from: Submitter,
     body: Body,
 ) -> Result<Response, Problem> {
-    from.terms.is_import = true;
+    let from = from.importing_as(operator);
     let judged = api.submit_batch(&from, body).await?;
     Ok(respond_with(&from.client, api.conclude(&from, judged).await))
 }
@@ -60,13 +60,14 @@ struct Lacking {
     )
 )]
 pub(super) async fn lacking(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Extension(client): Extension<Client>,
     body: Body,
 ) -> Result<Response, Problem> {
     let size_max = BATCH_MEMBERS_MAX * TransactionId::SIZE;
     let (bytes, _loan) = api.before_last_call(receive(&client, body, "list of IDs", size_max)).await?;
+    operator.confirm(&api.tokens)?;
     let (ids, []) = bytes.as_chunks() else {
         return Err(Problem::invalid(format_args!("the body must be IDs of {} bytes each", TransactionId::SIZE)));
     };

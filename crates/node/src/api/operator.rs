@@ -6,30 +6,58 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::answer::{Code, Problem};
-use super::{Api, ApiToken, token};
+use super::token::{self, SharedTokens};
+use super::{Api, ApiToken};
 
-/// Proof that a request shows the admin token, or if there is none, comes straight from this machine.
-pub(super) struct Operator;
+/// What proxies add to a request.
+const PROXY_HEADERS: [&str; 6] =
+    ["forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
+
+/// Proof that a request's head showed the admin token, or came straight from this machine to a node that has no token at all.
+#[derive(Clone, Copy)]
+pub(super) struct Operator {
+    shown: Option<ApiToken>,
+    is_from_a_page: bool,
+    /// A proxy on this machine that adds no header looks the same.
+    seems_direct: bool,
+}
 
 impl FromRequestParts<Arc<Api>> for Operator {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        recognise(request, api.tokens.get().admin)
-            .map_err(|why| Problem::new(Code::Forbidden, StatusCode::FORBIDDEN, why))
+        let (claimed, tokens) = (Self::claimed_by(request), api.tokens.get());
+        let verdict = claimed.judge(tokens.admin, tokens.are_required);
+        verdict.map(|()| claimed).map_err(|why| Problem::new(Code::Forbidden, StatusCode::FORBIDDEN, why))
     }
 }
 
-fn recognise(request: &Parts, admin_token: Option<ApiToken>) -> Result<Operator, &'static str> {
-    let is_local = request.extensions.get().is_some_and(|from: &SocketAddr| from.ip().to_canonical().is_loopback());
-    let is_proxied = ["forwarded", "x-forwarded-for", "via"].iter().any(|&name| request.headers.contains_key(name));
-    match admin_token {
-        _ if request.headers.contains_key(header::ORIGIN) => Err("no web page may change a node, whatever its origin"),
-        Some(admin_token) if token::bearer(&request.headers) == Some(Ok(admin_token)) => Ok(Operator),
-        Some(_) => Err("this takes the token in the node's `admin-token-file`"),
-        None if is_local && !is_proxied => Ok(Operator),
-        None => {
-            Err("a node with no `admin-token-file` can be changed only from its own machine, and not through a proxy")
+impl Operator {
+    /// Checks again once the body has come, which may have taken a minute.
+    pub fn confirm(self, tokens: &SharedTokens) -> Result<(), Problem> {
+        let tokens = tokens.get();
+        self.judge(tokens.admin, tokens.are_required).map_err(|_| token::replaced())
+    }
+
+    fn claimed_by(request: &Parts) -> Self {
+        let is_local = request.extensions.get().is_some_and(|from: &SocketAddr| from.ip().to_canonical().is_loopback());
+        Self {
+            shown: token::bearer(&request.headers).and_then(Result::ok),
+            is_from_a_page: request.headers.contains_key(header::ORIGIN),
+            seems_direct: is_local && !PROXY_HEADERS.iter().any(|&name| request.headers.contains_key(name)),
+        }
+    }
+
+    fn judge(self, admin_token: Option<ApiToken>, has_other_tokens: bool) -> Result<(), &'static str> {
+        match admin_token {
+            _ if self.is_from_a_page => Err("no web page may change a node, whatever its origin"),
+            Some(_) if self.shown == admin_token => Ok(()),
+            Some(_) => Err("this takes the token in the node's `admin-token-file`"),
+            None if has_other_tokens => Err("this takes an admin token: give the node an `admin-token-file`"),
+            None if self.seems_direct => Ok(()),
+            None => Err(
+                "a node with no `admin-token-file` can be changed only from its own machine, and not through a proxy",
+            ),
         }
     }
 }
@@ -53,8 +81,9 @@ mod tests {
             let request = Request::builder().extension(from.parse::<SocketAddr>().unwrap());
             let (request, ()) =
                 request.header("authorization", format!("Bearer {token}")).body(()).unwrap().into_parts();
-            assert_eq!(recognise(&request, None).is_ok(), is_local, "{from}");
-            assert!(recognise(&request, token.parse().ok()).is_ok(), "{from}");
+            let claimed = Operator::claimed_by(&request);
+            assert_eq!(claimed.judge(None, false).is_ok(), is_local, "{from}");
+            assert!(claimed.judge(token.parse().ok(), false).is_ok(), "{from}");
         }
     }
 }

@@ -19,7 +19,6 @@ use super::answer::{Code, Problem};
 use super::customer::{Customer, DEFAULT_CUSTOMER, Scope};
 use crate::Config;
 
-const REPLACED: &str = "the token has been replaced";
 /// Nothing slows down a guesser, so the token must be beyond guessing.
 const LENGTH_MIN: usize = 16;
 
@@ -121,7 +120,7 @@ impl SharedTokens {
 }
 
 fn allow(customer: Option<&Arc<Customer>>, scope: Option<Scope>) -> Result<(), Problem> {
-    let customer = customer.ok_or_else(|| unauthorized(REPLACED))?;
+    let customer = customer.ok_or_else(replaced)?;
     scope.map_or(Ok(()), |scope| customer.require(scope))
 }
 
@@ -179,6 +178,10 @@ pub(super) async fn require(
 
 fn refuse(problem: Problem) -> Response {
     ([(header::CONNECTION, "close")], problem).into_response()
+}
+
+pub(super) fn replaced() -> Problem {
+    unauthorized("the token has been replaced")
 }
 
 fn unauthorized(detail: &str) -> Problem {

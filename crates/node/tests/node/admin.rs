@@ -130,7 +130,7 @@ fn only_the_operator_changes_a_node() {
     assert_eq!(ban_with(api, "Host: localhost"), 401);
     assert_eq!(ban_with(api, &format!("{proof}\r\nOrigin: https://a.example")), 403);
     assert_eq!(ban_with(api, &format!("{proof}\r\nX-Forwarded-For: 192.0.2.1")), 403);
-    assert_eq!(ban_with(api, &proof), 204);
+    assert_eq!(ban_with(api, &proof), 403, "a proxy on this machine may have added no header");
 }
 
 #[test]

@@ -181,6 +181,28 @@ fn what_a_token_has_opened_ends_when_it_is_replaced() {
 }
 
 #[test]
+fn an_import_is_not_taken_if_the_admin_token_is_replaced_or_handed_down_to_the_wallets() {
+    let payment = payment(100);
+    let (batch, id) = (crate::harness::framed(&payment), payment.id().to_bytes());
+    for (path, body) in [("imports", &batch[..]), ("imports/lacking", &id)] {
+        for (api_token, handed_down) in [(None, None), ("the-token-of-all-wallets".parse().ok(), TOKEN.parse().ok())] {
+            let node = TestNode::start(|it| (it.api_token, it.admin_token) = (api_token, TOKEN.parse().ok()));
+            let head =
+                format!("Authorization: Bearer {TOKEN}\r\nContent-Length: {}\r\nExpect: 100-continue", body.len());
+            let mut client = send(
+                &node.node,
+                &format!("POST /v1/{path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n{head}\r\n\r\n"),
+            );
+            client.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+            let admin_token = "a-token-that-has-not-leaked".parse().ok();
+            node.node.reload(&Config { api_token: handed_down, admin_token, ..node.config.clone() }).unwrap();
+            client.write_all(body).unwrap();
+            assert_eq!(answer(client).unwrap().0, 401, "{path}");
+        }
+    }
+}
+
+#[test]
 fn an_upload_is_not_taken_if_its_token_is_replaced_before_it_ends() {
     let payment = payment(100);
     let batch = [&(payment.size() as u32).to_be_bytes()[..], payment.bytes()].concat();

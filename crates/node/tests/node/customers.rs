@@ -50,18 +50,20 @@ fn batch(count: usize, size: usize) -> Vec<u8> {
 
 #[test]
 fn a_customer_may_do_what_its_scopes_say_and_never_change_the_node() {
-    let node = start(&Scope::ALL.map(|scope| customer(scope.name(), &[scope], &[])), |_| {});
+    let node = start(&Scope::ALL.map(|scope| customer(scope.name(), &[scope], &[])), |config| {
+        config.admin_token = token_of("admin").parse().ok();
+    });
     for (request, allowed) in [
         ("POST /v1/batches", &["default", "submit"][..]),
         ("GET /v1/digest?partial=true", &["default", "read"]),
         ("GET /v1/admissions?follow=false&partial=true", &["default", "read"]),
         ("GET /metrics", &["default", "metrics"]),
         ("GET /v1/status", &["default", "submit", "read", "metrics"]),
-        ("GET /v1/admin/bans", &["default"]),
-        ("POST /v1/imports", &["default"]),
+        ("GET /v1/admin/bans", &[]),
+        ("POST /v1/imports", &[]),
     ] {
-        for name in ["default", "submit", "read", "metrics"] {
-            let expected = if allowed.contains(&name) { 200 } else { 403 };
+        for name in ["admin", "default", "submit", "read", "metrics"] {
+            let expected = if name == "admin" || allowed.contains(&name) { 200 } else { 403 };
             assert_eq!(ask(&node, name, request, b"").0, expected, "{name}: {request}");
         }
         assert_eq!(ask(&node, "nobody", request, b"").0, 401);
