@@ -32,13 +32,15 @@ impl Flags {
 
     /// A client for each node, in the order named. There is at least one.
     pub fn clients(&self) -> Result<Vec<Client>> {
-        let read =
-            |path: &PathBuf| read_text(path).with_context(|| format!("cannot read the token in {}", path.display()));
-        let token = self.api_token_file.as_ref().map(read).transpose()?;
+        let token = self.api_token_file.as_deref().map(read_token).transpose()?;
         let client = |address: &String| match &token {
             Some(token) => Client::new(address)?.with_token(token),
             None => Client::new(address),
         };
         Ok(self.api.iter().map(client).collect::<Result<_, _>>()?)
     }
+}
+
+pub fn read_token(path: &Path) -> Result<String> {
+    read_text(path).with_context(|| format!("cannot read the token in {}", path.display()))
 }

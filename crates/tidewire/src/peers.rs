@@ -2,7 +2,6 @@
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewire_client::Client;
@@ -22,9 +21,6 @@ pub struct Flags {
     action: Option<Action>,
     #[command(flatten)]
     view: status::Flags,
-    /// A file that holds the node's admin token, if it has one
-    #[arg(long, value_name = "FILE")]
-    admin_token_file: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -62,8 +58,8 @@ enum Action {
 }
 
 /// Goes on past a node that fails, so that a ban reaches as many as it can.
-pub fn run(Flags { action, mut view, admin_token_file }: Flags) -> Result<ExitCode> {
-    view.nodes.api_token_file = admin_token_file.or(view.nodes.api_token_file);
+pub fn run(Flags { action, mut view }: Flags) -> Result<ExitCode> {
+    view.nodes.api_token_file = view.admin_token_file.take().or(view.nodes.api_token_file);
     let Some(action) = action else { return status::peers(view) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut exit_status = ExitCode::SUCCESS;

@@ -7,9 +7,10 @@ mod units;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::Value;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_client::Error;
+use tidewire_client::{Client, Error};
 use tidewire_node::status::Report;
 
 use crate::{connect, print};
@@ -28,6 +29,9 @@ pub struct Flags {
     pub json: bool,
     #[command(flatten)]
     pub nodes: connect::Flags,
+    /// A file that holds the node's admin token, if it has one
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
 }
 
 pub fn status(flags: Flags) -> Result<ExitCode> {
@@ -50,7 +54,7 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut exit_status, mut gap) = (0, "");
     for (address, client) in flags.nodes.addresses().iter().zip(flags.nodes.clients()?) {
-        let shown = runtime.block_on(patiently(async { Ok(client.status_json().await?) })).and_then(|document| {
+        let shown = runtime.block_on(patiently(fetch(flags, client))).and_then(|document| {
             view(address, document).context("its answer is not that of a release that this one can read")
         });
         let status = match shown {
@@ -63,6 +67,16 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
         (exit_status, gap) = (if exit_status == 0 { status } else { exit_status }, if flags.json { "" } else { "\n" });
     }
     Ok(exit_status.into())
+}
+
+/// An operator whose clients are all customers has only the admin token. Few may read that, so it is used only if the node asks.
+async fn fetch(flags: &Flags, client: Client) -> Result<Value> {
+    match (client.status_json().await, &flags.nodes.api_token_file, &flags.admin_token_file) {
+        (Err(Error::Refused { status: 401, .. }), None, Some(path)) => {
+            Ok(client.with_token(&connect::read_token(path)?)?.status_json().await?)
+        }
+        (answer, ..) => Ok(answer?),
+    }
 }
 
 /// Gives a node some seconds to answer, and says what to do if it does not.

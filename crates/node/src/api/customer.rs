@@ -5,6 +5,7 @@
 //!
 //! Beside the operator's limits there is one rule, which needs no setting: a customer may begin a request only while it has
 //! less under way than is still free. So one that floods holds half at most, two hold a third each, and a newcomer finds room.
+//! Waits and sets of keys cost no work while they last, so for those the rule applies only to the last eighth of the room.
 
 use axum::http::StatusCode;
 use parking_lot::{Mutex, RwLock};
@@ -95,8 +96,8 @@ pub(crate) struct Customer {
     /// For each rate, when all that the customer has used will have been paid for.
     paid_at: Mutex<[Option<Instant>; Limit::ALL.len()]>,
     /// By [`Resource`]: what it has under way, and what all customers have.
-    held: [AtomicU64; 2],
-    held_by_all: Arc<[AtomicU64; 2]>,
+    held: [AtomicU64; 3],
+    held_by_all: Arc<[AtomicU64; 3]>,
     pub at_validator: Share,
     pub at_intake: Share,
     pub(super) answers: [AtomicU64; Code::OF_SUBMISSIONS.len()],
@@ -111,6 +112,15 @@ enum Resource {
     /// In bytes of memory.
     Submissions,
     Reads,
+    /// In bytes of memory.
+    Keys,
+}
+
+/// Whose reads leave a customer no room for another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Crowding {
+    Own,
+    Shared,
 }
 
 /// Counts among what a customer has under way, until it is dropped.
@@ -131,7 +141,12 @@ impl Customer {
         self.scopes.write().clone_from(&config.scopes);
         for limit in Limit::ALL {
             let most = config.limits.iter().find(|(it, _)| *it == limit);
-            self.limits[limit as usize].store(most.map_or(0, |(_, most)| most.get()), Relaxed);
+            let before = self.limits[limit as usize].swap(most.map_or(0, |(_, most)| most.get()), Relaxed);
+            // What it owes is paid off sooner at a higher rate.
+            let (paid_at, now) = (&mut self.paid_at.lock()[limit as usize], Instant::now());
+            *paid_at = paid_at
+                .zip(most)
+                .map(|(at, (_, most))| now + (at - now).mul_f64(before as f64 / most.get() as f64).min(at - now));
         }
     }
 
@@ -195,8 +210,7 @@ impl Customer {
 
     /// The same for a read, with room for so many if it has anybody to share with.
     pub(super) fn begin_read(self: &Arc<Self>, room: Option<usize>) -> Result<Holding, Problem> {
-        let open = self.held[Resource::Reads as usize].load(Relaxed);
-        if self.limit(Limit::OpenReads).is_some_and(|most| open >= most.get()) {
+        if self.crowding(room) == Some(Crowding::Own) {
             return Err(self.refuse(Some(Limit::OpenReads), CROWDED_WAIT));
         }
         let holding = self.hold(Resource::Reads, 1, room)?;
@@ -205,9 +219,30 @@ impl Customer {
         Ok(holding)
     }
 
+    /// The same for a set of keys.
+    pub(super) fn keep_keys(self: &Arc<Self>, bytes: usize, room: Option<usize>) -> Result<Holding, Problem> {
+        self.hold(Resource::Keys, bytes as u64, room)
+    }
+
+    /// What keeps it from opening another read: its own, or those of all customers.
+    pub(super) fn crowding(&self, room: Option<usize>) -> Option<Crowding> {
+        let open = self.held[Resource::Reads as usize].load(Relaxed);
+        match self.limit(Limit::OpenReads) {
+            Some(most) if open >= most.get() => Some(Crowding::Own),
+            _ => self.is_beyond_share(Resource::Reads, 1, room).then_some(Crowding::Shared),
+        }
+    }
+
+    fn is_beyond_share(&self, resource: Resource, amount: u64, room: Option<usize>) -> bool {
+        let Some(room) = room.map(|room| room as u64) else { return false };
+        let free = room.saturating_sub(self.held_by_all[resource as usize].load(Relaxed) + amount);
+        let is_contested = matches!(resource, Resource::Submissions) || free < room / 8;
+        is_contested && self.held[resource as usize].load(Relaxed) > free
+    }
+
     fn hold(self: &Arc<Self>, resource: Resource, amount: u64, room: Option<usize>) -> Result<Holding, Problem> {
         let (own, all) = (&self.held[resource as usize], &self.held_by_all[resource as usize]);
-        if room.is_some_and(|room| own.load(Relaxed) > (room as u64).saturating_sub(all.load(Relaxed) + amount)) {
+        if self.is_beyond_share(resource, amount, room) {
             return Err(self.refuse(None, CROWDED_WAIT));
         }
         [own, all].iter().for_each(|held| _ = held.fetch_add(amount, Relaxed));
@@ -303,6 +338,29 @@ mod tests {
         for second in 0..=10 {
             assert_eq!(customer.spend_on(repeat_n(5000, 1)).is_ok(), second % 5 == 0, "after {second} s");
             tokio::time::advance(Duration::from_secs(1)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_raised_limit_shortens_what_is_owed() {
+        let customer = limited(&[(Limit::BytesPerSecond, 1)]);
+        assert!(customer.spend_on(repeat_n(5000, 1)).is_ok());
+        let limits = vec![(Limit::BytesPerSecond, 1000.try_into().unwrap())];
+        customer.configure(&CustomerConfig { name: "shop".into(), tokens: Vec::new(), scopes: Vec::new(), limits });
+        assert!(customer.spend_on(repeat_n(400, 1)).is_err());
+        tokio::time::advance(Duration::from_secs(5)).await;
+        assert!(customer.spend_on(repeat_n(400, 1)).is_ok());
+    }
+
+    #[test]
+    fn reads_and_keys_may_take_all_but_an_eighth_and_a_newcomer_still_finds_room() {
+        let first = Customer::first();
+        for resource in [Resource::Reads, Resource::Keys] {
+            let flood = |name| {
+                let customer = Arc::new(first.beside(name));
+                Vec::from_iter(std::iter::from_fn(|| customer.hold(resource, 1, Some(16_000)).ok()))
+            };
+            assert_eq!(["one", "two", "three"].map(flood).each_ref().map(Vec::len), [14_000, 1000, 500]);
         }
     }
 

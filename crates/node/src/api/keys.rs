@@ -7,13 +7,14 @@
 use data_encoding::HEXLOWER_PERMISSIVE;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tidewire_store::{Admission, Admissions, Cursor, Progress};
 use tidewire_transaction::Transaction;
 
 use super::Api;
 use super::answer::Problem;
+use super::sieve::KeySet;
+use super::waiters::Topic;
 use crate::Validator;
 
 /// Ten minutes of the peak. Beyond it, the filters that were made first are dropped.
@@ -22,15 +23,9 @@ const FILTERS_SIZE_MAX: usize = 16 << 20;
 const FILTER_KEYS_MIN: usize = 1024;
 const FILTER_OVERHEAD: usize = 128;
 
-/// A key's bytes.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct Key(Box<[u8]>);
-
 pub(crate) struct Keys {
     rule: Arc<dyn Validator>,
     key_size: usize,
-    /// Secret, so that nobody can make up keys that pass for another's.
-    hasher: RandomState,
     filters: Mutex<Filters>,
 }
 
@@ -56,13 +51,13 @@ impl Api {
 
 impl Keys {
     pub fn given_by(rule: Arc<dyn Validator>) -> Option<Self> {
-        Some(Self { key_size: rule.key_size()?, rule, hasher: RandomState::new(), filters: Mutex::default() })
+        Some(Self { key_size: rule.key_size()?, rule, filters: Mutex::default() })
     }
 
-    pub(super) fn parse(&self, hex: &str) -> Result<Key, Problem> {
+    pub(super) fn parse(&self, hex: &str) -> Result<Vec<u8>, Problem> {
         let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).ok().filter(|bytes| bytes.len() == self.key_size);
         let wrong = || Problem::invalid(format_args!("a key on this network is {} hex digits", 2 * self.key_size));
-        bytes.map(|bytes| Key(bytes.into())).ok_or_else(wrong)
+        bytes.ok_or_else(wrong)
     }
 
     pub(super) fn size(&self) -> usize {
@@ -73,15 +68,14 @@ impl Keys {
         self.rule.key(transaction)
     }
 
-    pub(super) fn of(&self, transaction: &Transaction) -> Option<Key> {
-        self.rule.key(transaction).map(|key| Key(key.into()))
+    pub(super) fn is_among(&self, set: &KeySet, admission: &Admission) -> bool {
+        self.rule.key(&admission.transaction).is_some_and(|key| set.contains(&key))
     }
 
-    /// Skips what is known to lack the key, and then reads a step. May wait for the disk.
-    pub(super) fn search(&self, log: &mut Admissions, key: &Key) -> (Vec<Admission>, Progress) {
-        let hash = self.hash(&key.0);
+    /// Skips what is known to lack these topics, which are the set's, and then reads a step. May wait for the disk.
+    pub(super) fn search(&self, log: &mut Admissions, set: &KeySet, topics: &[Topic]) -> (Vec<Admission>, Progress) {
         let mut start = log.cursor();
-        while let Some(end) = self.end_of_absence(start, hash)
+        while let Some(end) = self.end_of_absence(start, topics)
             && log.skip_to(end)
         {
             start = end;
@@ -92,7 +86,8 @@ impl Keys {
         if start.is_straight() && end.is_straight() {
             self.record(start, end, &found);
         }
-        found.retain(|admission| self.rule.key(&admission.transaction).as_deref() == Some(&key.0));
+        found.retain(|admission| self.is_among(set, admission));
+        found.shrink_to_fit();
         // Thousands of payees must not each keep the buffer that a payment was read into.
         found.iter_mut().for_each(|admission| admission.transaction = admission.transaction.detached());
         (found, progress)
@@ -104,16 +99,13 @@ impl Keys {
             return;
         }
         let keys = found.iter().filter_map(|admission| self.rule.key(&admission.transaction));
-        let hashes = keys.map(|key| self.hash(&key)).collect();
+        let hashes = keys.map(|key| Topic::of_key(&key).0 as u32).collect();
         self.filters().add(start, Filter { end, hashes });
     }
 
-    fn end_of_absence(&self, start: Cursor, hash: u32) -> Option<Cursor> {
-        self.filters().covering(start).filter(|it| it.hashes.binary_search(&hash).is_err()).map(|it| it.end)
-    }
-
-    fn hash(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(key) as u32
+    fn end_of_absence(&self, start: Cursor, topics: &[Topic]) -> Option<Cursor> {
+        let lacks_all = |it: &&Filter| topics.iter().all(|topic| it.hashes.binary_search(&(topic.0 as u32)).is_err());
+        self.filters().covering(start).filter(lacks_all).map(|it| it.end)
     }
 
     fn filters(&self) -> MutexGuard<'_, Filters> {

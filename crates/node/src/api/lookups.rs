@@ -26,6 +26,8 @@ const IDS_MAX: usize = 1000;
 const BODY_SIZE_MAX: usize = 128 * IDS_MAX;
 /// What one asker may have under way, in about 10 MB. It is more than the peers can be asked about in time.
 const IDS_PER_ASKER_MAX: usize = 64 * IDS_MAX;
+/// The same for all askers together.
+const IDS_UNDER_WAY_MAX: usize = 6 * IDS_PER_ASKER_MAX;
 /// All but one of the threads that read the pool.
 const READS_PER_ASKER_MAX: usize = 3;
 
@@ -107,8 +109,8 @@ pub(super) async fn look_up(
 ) -> Result<Response, Problem> {
     let (ids, share) = (read_ids(&client, body).await?, api.turns.lookups.of(asker));
     customer.add_reads(ids.len().saturating_sub(1));
-    let under_way = share.ids.try_acquire_many(ids.len() as u32);
-    let _under_way = under_way.map_err(|_| Problem::busy("this client has too many lookups under way"))?;
+    let under_way = share.ids.try_acquire_many(ids.len() as u32).ok().filter(|_| api.turns.lookups.is_fair(&share));
+    let _under_way = under_way.ok_or_else(|| Problem::busy("this client has too many lookups under way"))?;
     let _seat = client.reserve_seat(Purpose::Reading);
     // They are counted first, so that the states are the last to be settled.
     let counted = ids.iter().filter(|_| options.peers == Some(true));
@@ -148,10 +150,34 @@ impl Lookup {
 }
 
 impl Shares {
+    /// As among [customers](super::customer), none may have more under way than is still free.
+    fn is_fair(&self, share: &Share) -> bool {
+        let under_way = |share: &Share| IDS_PER_ASKER_MAX - share.ids.available_permits();
+        let of_all: usize = self.0.lock().expect("panics abort").values().map(|it| under_way(it)).sum();
+        of_all + under_way(share) <= IDS_UNDER_WAY_MAX
+    }
+
     fn of(&self, asker: Asker) -> Arc<Share> {
         let mut shares = self.0.lock().expect("panics abort");
         shares.retain(|_, share| Arc::strong_count(share) > 1);
         let new = || Share { ids: Semaphore::new(IDS_PER_ASKER_MAX), reads: Semaphore::new(READS_PER_ASKER_MAX) };
         shares.entry(asker).or_insert_with(|| new().into()).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_askers_stay_within_the_room_for_all_and_leave_some_for_a_small_lookup() {
+        let shares = Shares::default();
+        let take = |share: &Share, count| {
+            share.ids.try_acquire_many(count).ok().filter(|_| shares.is_fair(share)).map(|it| it.forget())
+        };
+        let askers = Vec::from_iter((0..100).map(|number| shares.of(Asker(number))));
+        let taken = Vec::from_iter(askers.iter().map(|share| std::iter::from_fn(|| take(share, 1000)).count()));
+        assert_eq!((taken[0], taken.iter().sum::<usize>()), (64, 383));
+        assert!(take(&askers[99], 100).is_some());
     }
 }

@@ -16,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
+use super::lines::Heartbeat;
 use super::query::{Parameters, refuse_unknown};
 use super::{Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, submit, token, trace};
 
@@ -24,7 +25,7 @@ const TOKEN_SCHEME: &str = "token";
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tidewire", description = "Submit Kestrel Pay's transactions to a relay node, and follow them."),
-    components(schemas(Problem))
+    components(schemas(Problem, Heartbeat))
 )]
 struct Document;
 

@@ -11,14 +11,16 @@ use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Extension};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::try_unfold;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use super::admissions::HEARTBEAT_INTERVAL;
+use super::admissions::{HEARTBEAT_INTERVAL, ask_again};
 use super::answer::Problem;
+use super::customer::Customer;
 use super::{Api, ApiToken, Scope, Shared, read, stopping, token};
 
 /// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
@@ -38,6 +40,10 @@ struct Patience {
     /// The one that it was let in by, if it needed any.
     token: Option<ApiToken>,
     scope: Option<Scope>,
+    /// If it counts among that one's open reads.
+    customer: Option<Arc<Customer>>,
+    /// How its client is told to try again.
+    turn_away: fn(Problem) -> Response,
     /// The end of a wait for one transaction, which costs no work, and so is not cut short for a closed side.
     waits_until: Option<Instant>,
 }
@@ -53,11 +59,17 @@ pub(super) async fn limit(
     }
     let needs_token = api.tokens.get().are_required && !token::is_open(request.uri().path());
     let token = needs_token.then(|| token::bearer(request.headers())?.ok()).flatten();
+    let scope = token::scope_of(request.uri().path());
     let mut patience = Patience {
         api,
         half_closed,
         token,
-        scope: token::scope_of(request.uri().path()),
+        scope,
+        customer: request.extensions().get().filter(|_| needs_token && scope == Some(Scope::Read)).cloned(),
+        turn_away: match request.uri().path() {
+            "/v1/admissions/events" => |problem| ask_again(&problem),
+            _ => Problem::into_response,
+        },
         waits_until: read::deadline_of(request.uri()),
     };
     let response = tokio::select! {
@@ -86,14 +98,15 @@ impl Patience {
     async fn run_out(&mut self) -> Response {
         let may_be_gone = async {
             let _ = self.half_closed.0.wait_for(|&is_closed| is_closed).await;
-            if let Some(deadline) = self.waits_until {
-                sleep_until(deadline).await;
+            let now = Instant::now();
+            tokio::select! {
+                () = sleep_until(self.waits_until.unwrap_or(now).max(now) + HALF_CLOSED_TIMEOUT) => {}
+                Some(()) = OptionFuture::from(self.customer.as_ref().map(|it| self.api.turns.abandoned.displacement(it))) => {}
             }
-            sleep(HALF_CLOSED_TIMEOUT).await;
         };
         tokio::select! {
-            () = self.api.last_call() => stopping().into_response(),
-            () = may_be_gone => Problem::busy("the client has closed its side, and may be gone").into_response(),
+            () = self.api.last_call() => (self.turn_away)(stopping()),
+            () = may_be_gone => (self.turn_away)(Problem::busy("the client has closed its side, and may be gone")),
             Some(refusal) = async { Some(self.api.tokens.revocation(self.token?, self.scope).await) } => refusal,
         }
     }

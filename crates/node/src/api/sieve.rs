@@ -12,12 +12,18 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::answer::Problem;
+use super::customer::{Customer, Holding};
 use super::submit::receive;
+use super::waiters::Topic;
 use crate::limiter::Client;
 
 /// As much as a batch: 131,072 keys of 32 bytes.
 const KEY_SET_SIZE_MAX: usize = 4 << 20;
 const KEY_SETS_SIZE_MAX: usize = 32 * KEY_SET_SIZE_MAX;
+/// A set that takes no more memory counts as part of what its connection costs, so no wallet is ever refused for its keys.
+const SEAT_SET_SIZE_MAX: usize = 2560;
+/// The watcher looks out for a set of up to so many keys. The feed of a larger one reads every admission itself.
+const WATCHED_KEYS_MAX: usize = 4096;
 
 /// The numbers that leave one remainder.
 #[derive(Clone, Copy, Deserialize)]
@@ -47,7 +53,9 @@ pub(super) struct KeySet {
     /// In ascending order, end to end.
     keys: Box<[u8]>,
     key_size: usize,
-    _room: OwnedSemaphorePermit,
+    /// One for each key, if they are few enough for the watcher.
+    pub topics: Option<Arc<[Topic]>>,
+    _room: Option<(OwnedSemaphorePermit, Holding)>,
 }
 
 /// The memory that all sets share.
@@ -71,7 +79,17 @@ impl TryFrom<String> for Shard {
 }
 
 impl KeySet {
-    pub async fn receive(api: &Api, client: &Client, options: KeySetOptions, body: Body) -> Result<Self, Problem> {
+    pub fn of_one(key: Vec<u8>) -> Self {
+        Self { topics: Some([Topic::of_key(&key)].into()), key_size: key.len(), keys: key.into(), _room: None }
+    }
+
+    pub async fn receive(
+        api: &Api,
+        client: &Client,
+        customer: &Arc<Customer>,
+        options: KeySetOptions,
+        body: Body,
+    ) -> Result<Self, Problem> {
         let (bytes, _loan) = receive(client, body, "set of keys", KEY_SET_SIZE_MAX).await?;
         let key_size = api.require_keys()?.size();
         if bytes.is_empty()
@@ -80,14 +98,22 @@ impl KeySet {
         {
             return Err(Problem::invalid(format_args!("the body must be keys of {key_size} bytes each, end to end")));
         }
-        let room = api.turns.key_sets.0.clone().try_acquire_many_owned(bytes.len() as u32);
-        let _room = room.map_err(|_| Problem::busy("too many keys are being followed"))?;
+        let watched = Some(bytes.len() / key_size).filter(|&count| count <= WATCHED_KEYS_MAX);
+        let size = bytes.len() + watched.unwrap_or(0) * Topic::COST;
+        let _room = (size > SEAT_SET_SIZE_MAX).then(|| Self::take_room(api, customer, size)).transpose()?;
         let sort = move || {
             let mut keys = Vec::from_iter(bytes.chunks(key_size));
             keys.sort_unstable();
-            keys.concat().into()
+            let topics = watched.map(|_| keys.iter().map(|key| Topic::of_key(key)).collect());
+            Self { keys: keys.concat().into(), key_size, topics, _room }
         };
-        Ok(Self { keys: api.search(sort).await?, key_size, _room })
+        api.search(sort).await
+    }
+
+    fn take_room(api: &Api, customer: &Arc<Customer>, size: usize) -> Result<(OwnedSemaphorePermit, Holding), Problem> {
+        let holding = customer.keep_keys(size, api.tokens.get().are_shared().then_some(KEY_SETS_SIZE_MAX))?;
+        let room = api.turns.key_sets.0.clone().try_acquire_many_owned(size as u32);
+        Ok((room.map_err(|_| Problem::busy("too many keys are being followed"))?, holding))
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

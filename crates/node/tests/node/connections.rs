@@ -239,7 +239,8 @@ const STRANGERS: usize = 100;
 /// Strangers that have each been answered send more, just ahead of a client. `look` sees them as that is served.
 fn when_a_client_is_served<T>(opening: &str, more: &str, look: impl FnOnce(&mut [TcpStream]) -> T) -> T {
     let (folder, clock) = (tempfile::tempdir().unwrap(), Arc::new(Stalling(Barrier::new(2))));
-    let config = Config { api_token: TOKEN.parse().ok(), ..Config::local(folder.path()) };
+    let config =
+        Config { api_token: TOKEN.parse().ok(), admin_token: TOKEN.parse().ok(), ..Config::local(folder.path()) };
     let disk = Box::new(Directory::lock(&folder.path().join("pool")).unwrap());
     let node = Node::start_on(config, disk, clock.clone()).unwrap();
     let mut strangers: Vec<_> = (0..STRANGERS).map(|_| send(&node, opening)).collect();

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use tidewire_node::{Config, CustomerConfig, Limit, Refusal, Scope, Validator};
 use tidewire_transaction::Transaction;
 
 use crate::harness::{TestNode, answer, eventually, framed, payment};
+use crate::waiting::Payees;
 
 fn token_of(name: &str) -> String {
     format!("the-secret-token-of-{name}")
@@ -115,6 +116,35 @@ fn a_stream_counts_as_open_until_it_ends_as_it_does_when_its_scope_is_taken_away
     assert_eq!(answer(stream), None);
     reload(&node, &ledger(Scope::Read));
     eventually("it may read again", || ask(&node, "ledger", "GET /v1/digest", b"").0 == 200);
+}
+
+#[test]
+fn a_wait_whose_client_has_closed_gives_way_to_a_new_read_and_only_then() {
+    let (node, awaited) = (start(&[customer("shop", &Scope::ALL, &[(Limit::OpenReads, 2)])], |_| {}), payment(100));
+    let has_sample = |sample: &str| ask(&node, "shop", "GET /metrics", b"").1.as_str().unwrap().contains(sample);
+    let waits = [(); 2].map(|()| send(&node, "shop", &format!("GET /v1/transactions/{}?wait=5m", awaited.id()), b""));
+    eventually("both wait", || has_sample("tidewire_api_waiters 2"));
+    for (wait, left) in waits.iter().zip([1, 0]) {
+        wait.shutdown(Shutdown::Write).unwrap();
+        eventually("the node has seen it", || has_sample(&format!("tidewire_api_waiters {left}")));
+    }
+    assert_eq!(ask(&node, "shop", "GET /v1/digest?partial=true", b"").0, 200);
+    eventually("it is accepted", || ask(&node, "shop", "POST /v1/transactions", awaited.bytes()).0 == 200);
+    assert_eq!(waits.map(|wait| answer(wait).unwrap().0), [503, 200]);
+}
+
+#[test]
+fn one_customers_sets_of_keys_leave_room_for_those_of_others() {
+    let customers = ["ledger", "shop"].map(|name| customer(name, &[Scope::Read], &[]));
+    let (node, keys) = (start(&customers, |it| it.validator = Some(Arc::<Payees>::default())), vec![7; 4 << 20]);
+    let follow = |name, keys: &[u8]| {
+        let (mut stream, mut head) = (send(&node, name, "POST /v1/admissions", keys), [0; 12]);
+        stream.read_exact(&mut head).unwrap();
+        head.ends_with(b"200").then_some(stream)
+    };
+    let streams = Vec::from_iter((0..32).filter_map(|_| follow("ledger", &keys)));
+    assert_eq!(streams.len(), 28);
+    assert!(follow("shop", &keys).is_some() && follow("ledger", b"two keys").is_some());
 }
 
 /// Takes a while over each, and refuses those with a short payload.

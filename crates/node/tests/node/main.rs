@@ -20,6 +20,7 @@ mod relayed;
 mod second_copies;
 mod secrets;
 mod sharing;
+mod slow_peers;
 mod stopping;
 mod submitting;
 mod validator;

@@ -3,6 +3,7 @@
 use data_encoding::HEXLOWER;
 use serde_json::Value;
 use std::borrow::Cow;
+use std::io::{BufRead, BufReader, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -116,6 +117,28 @@ fn a_payee_hears_of_its_own_payments_and_no_others_in_every_form() {
     let page: Value = serde_json::from_slice(&answer(page).unwrap().1).unwrap();
     assert_eq!(page["admissions"][0]["id"], listed[1]["id"]);
     assert!(node.json("GET", "/v1/admissions?key=07", b"")["detail"].as_str().unwrap().contains("8 hex digits"));
+}
+
+#[test]
+fn followers_of_a_few_keys_share_one_reading_of_the_log_and_get_their_payments_in_order() {
+    const WALLETS: u32 = 100;
+    let (node, rule) = start();
+    let follow = |wallet| {
+        let mut client = node.begin("POST", "/v1/admissions?from=now", 12);
+        client.write_all(&[wallet, wallet + WALLETS, wallet].map(u32::to_be_bytes).concat()).unwrap();
+        let mut lines = BufReader::new(client).lines().map(Result::unwrap);
+        lines.find(String::is_empty).unwrap();
+        lines.map(|line| serde_json::from_str::<Value>(&line).unwrap())
+    };
+    let wallets = Vec::from_iter((0..WALLETS).map(follow));
+    let payments = Vec::from_iter((0..4000).rev().map(|number| payment_to(number % (2 * WALLETS))));
+    accept_all(&node, &payments);
+    for (at, lines) in wallets.into_iter().rev().enumerate() {
+        let own = Vec::from_iter(payments[at..].iter().step_by(WALLETS as usize).cloned());
+        assert_eq!(ids(&Vec::from_iter(lines.take(own.len()))), ids_of(&own));
+    }
+    let readings = rule.keys_given.load(SeqCst) / payments.len();
+    assert!(readings < WALLETS as usize / 4, "each payment was looked at {readings} times");
 }
 
 /// The wait is too short for the watcher, which looks only now and then.

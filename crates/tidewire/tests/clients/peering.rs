@@ -96,3 +96,15 @@ fn sighup_adds_a_customer_whose_commands_wait_out_its_limits() {
     );
     succeed(&Node::absent(""), &script);
 }
+
+#[test]
+fn an_operator_whose_clients_are_all_customers_gets_the_status_by_the_admin_token() {
+    let script = format!(
+        "{WAITS}
+        export TIDEWIRE_ADMIN_TOKEN_FILE=admin; touch customers; echo the-token-of-the-operator >admin
+        tidewire node --data-dir data --customers-file customers 2>log & node=$!
+        trap 'kill $node; cat log >&2' EXIT
+        has READY tidewire status"
+    );
+    succeed(&Node::absent(""), &script);
+}
