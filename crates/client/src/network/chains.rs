@@ -88,7 +88,7 @@ impl Accepted {
 impl Network {
     /// Keeps a transaction that was accepted earlier, to be sent again if a node lacks it as an ancestor of a later one.
     ///
-    /// That is done by itself for all that is accepted through this network or its clones: for ten minutes, and up to
+    /// That is done by itself for all that may spread through this network or its clones: for ten minutes, and up to
     /// 64 MiB. A wallet that has restarted calls this with what it had saved.
     pub fn remember(&self, transaction: Transaction) {
         self.shared.accepted.lock().expect("no holder panics").insert(transaction);

@@ -168,7 +168,7 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         let (mut again, mut verdict) = (Vec::new(), Ok(()));
         for mut line in std::mem::take(&mut self.batch) {
             let is_its_own_fault = !self.options.wait_for_parents && line.pending.is_its_own_fault();
-            match line.pending.end_round() {
+            match self.network.end_round(&mut line.pending) {
                 None if is_its_own_fault || line.is_aside => self.set_aside(line),
                 None => again.push(line),
                 Some(outcome) => {
