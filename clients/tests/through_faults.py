@@ -2,7 +2,7 @@
 
     through_faults.py [--signed] [--upgrade OLD_PROGRAM] [--seed N] [--record FILE] [GATEWAY_COMMAND...]
 
-It takes three minutes, so `run` leaves it out. It needs `TIDEWIRE`, and audit/cases and the Python package in `PYTHONPATH`.
+It needs `TIDEWIRE`, and audit/cases and the Python package in `PYTHONPATH`.
 With `--signed` the nodes are the `payments-node` beside that program, whose rule gives keys.
 """
 
