@@ -1,7 +1,7 @@
 //! The node's log: one line for each event, with its facts as fields.
 //!
 //! No peer, client or lasting fault can flood it. Each place in the code that logs has its own rate limit, and once a
-//! minute the log says how many lines each has lost. Only `debug` is not held to that. Nobody can forge a line either:
+//! minute the log says how many lines each has lost. That does not hold at `debug`, nor for what a reload says. Nobody can forge a line either:
 //! text and JSON are escaped, and the journal takes each event as one record.
 //!
 //! `journalctl` shows only the message unless it is asked for more, so a warning gives its cause there and not in a field.
@@ -12,12 +12,13 @@ use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use std::collections::HashMap;
 use std::fmt::{self, Debug};
 use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tracing::callsite::Identifier;
 use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
-use tracing::{Event, Level, Subscriber, warn};
+use tracing::{Event, Subscriber, warn};
 use tracing_journald::{Priority, PriorityMappings};
 use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::fmt::MakeWriter;
@@ -59,6 +60,8 @@ impl Flags {
     pub fn start(&self) -> Result<Verbosity> {
         let (level, handle) = reload::Layer::new(self.log_level);
         let limits = Limits::default();
+        let are_lifted = limits.are_lifted.clone();
+        are_lifted.store(self.log_level >= LevelFilter::DEBUG, Relaxed);
         let output = self.log_format.layer(std::io::stderr);
         tracing_subscriber::registry().with(output).with(limits.clone()).with(level).init();
         let report = move || {
@@ -68,7 +71,10 @@ impl Flags {
             }
         };
         std::thread::Builder::new().name("log".into()).spawn(report).context("cannot start the log's thread")?;
-        Ok(Box::new(move |level| handle.reload(level).expect("the log lasts as long as the process")))
+        Ok(Box::new(move |level| {
+            are_lifted.store(level >= LevelFilter::DEBUG, Relaxed);
+            handle.reload(level).expect("the log lasts as long as the process");
+        }))
     }
 }
 
@@ -103,7 +109,10 @@ fn write_field(out: &mut Writer<'_>, field: &Field, value: &dyn Debug) -> fmt::R
 
 /// A rate limit for each place that logs. There are only as many as the program has.
 #[derive(Clone, Default)]
-struct Limits(Arc<Mutex<HashMap<Identifier, Place>>>);
+struct Limits {
+    places: Arc<Mutex<HashMap<Identifier, Place>>>,
+    are_lifted: Arc<AtomicBool>,
+}
 
 struct Place {
     name: &'static str,
@@ -115,7 +124,7 @@ impl Limits {
     /// Logs how many lines each place has lost since the last report.
     fn report(&self) {
         let take = |place: &mut Place| (place.name, std::mem::take(&mut place.suppressed));
-        let counts: Vec<_> = self.0.lock().expect("no holder panics").values_mut().map(take).collect();
+        let counts: Vec<_> = self.places.lock().expect("no holder panics").values_mut().map(take).collect();
         for (place, suppressed) in counts.into_iter().filter(|&(_, suppressed)| suppressed > 0) {
             warn!(target: REPORT, suppressed, "left out {suppressed} lines of the {place}");
         }
@@ -125,10 +134,10 @@ impl Limits {
 impl<S: Subscriber> Layer<S> for Limits {
     fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
         let metadata = event.metadata();
-        if *metadata.level() > Level::INFO || metadata.target() == REPORT {
+        if self.are_lifted.load(Relaxed) || [REPORT, crate::reload::LOG_TARGET].contains(&metadata.target()) {
             return true;
         }
-        let mut places = self.0.lock().expect("no holder panics");
+        let mut places = self.places.lock().expect("no holder panics");
         let new = || Place { name: metadata.name(), limiter: RateLimiter::direct(QUOTA), suppressed: 0 };
         let place = places.entry(metadata.callsite()).or_insert_with(new);
         let is_allowed = place.limiter.check().is_ok();

@@ -230,6 +230,13 @@ fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Recei
     std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)
 }
 
+/// From now on SIGHUP ends nothing. A handler outlasts its runtime.
+pub(crate) fn outlast_hang_ups() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build();
+    // Whatever fails here fails again, and is reported, when the node listens in earnest.
+    _ = runtime.map(|runtime| runtime.block_on(async { signal(SignalKind::hangup()) }));
+}
+
 fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
@@ -322,7 +329,7 @@ fn read_token(path: &Path) -> Result<ApiToken> {
 }
 
 fn read_seeds(path: &Path) -> Result<Vec<PeerAddress>> {
-    let text = std::fs::read_to_string(path)?;
+    let text = crate::connect::read_text(path)?;
     let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(seed, _comment)| seed).trim());
     (1..)
         .zip(lines)

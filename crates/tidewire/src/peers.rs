@@ -61,6 +61,7 @@ enum Action {
 pub fn run(Flags { action, mut view }: Flags) -> Result<ExitCode> {
     view.nodes.api_token_file = view.admin_token_file.take().or(view.nodes.api_token_file);
     let Some(action) = action else { return status::peers(view) };
+    ensure!(!is_list_of_nodes_split(), "name all the nodes on one side of the action");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut exit_status = ExitCode::SUCCESS;
     for (address, client) in view.nodes.addresses().iter().zip(view.nodes.clients()?) {
@@ -74,6 +75,13 @@ pub fn run(Flags { action, mut view }: Flags) -> Result<ExitCode> {
         }
     }
     Ok(exit_status)
+}
+
+/// Clap would keep only those that follow the action.
+fn is_list_of_nodes_split() -> bool {
+    let words = Vec::from_iter(std::env::args_os().map(|word| word.to_string_lossy().into_owned()));
+    let names_a_node = |side: &&[String]| side.iter().any(|word| word == "--api" || word.starts_with("--api="));
+    words.splitn(2, |word| Action::has_subcommand(word)).filter(names_a_node).count() > 1
 }
 
 impl Action {

@@ -13,6 +13,9 @@ use tracing::{error, info, warn};
 use crate::node::Flags;
 use crate::{Listing, logs, settings};
 
+/// Of the lines that answer the operator.
+pub const LOG_TARGET: &str = module_path!();
+
 /// The files that these name are read again too.
 const RELOADABLE: [&str; 7] =
     ["seed", "seeds-file", "peer", "api-token-file", "admin-token-file", "customers-file", "log-level"];

@@ -16,12 +16,14 @@ use futures_util::stream::try_unfold;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::admissions::{HEARTBEAT_INTERVAL, ask_again};
 use super::answer::Problem;
 use super::customer::Customer;
 use super::{Api, ApiToken, Scope, Shared, read, stopping, token};
+use crate::limiter::Client;
 
 /// How long the node works for a client that has closed its side, with nothing to write that would show if it is there.
 const HALF_CLOSED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -46,11 +48,14 @@ struct Patience {
     turn_away: fn(Problem) -> Response,
     /// The end of a wait for one transaction, which costs no work, and so is not cut short for a closed side.
     waits_until: Option<Instant>,
+    /// A stream is not polled while its socket is full, so a task of its own waits for the token to go.
+    guard: JoinSet<()>,
 }
 
 pub(super) async fn limit(
     State(api): Shared,
     Extension(half_closed): Extension<HalfClosed>,
+    Extension(client): Extension<Client>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -71,6 +76,7 @@ pub(super) async fn limit(
             _ => Problem::into_response,
         },
         waits_until: read::deadline_of(request.uri()),
+        guard: JoinSet::new(),
     };
     let response = tokio::select! {
         biased;
@@ -79,6 +85,13 @@ pub(super) async fn limit(
     };
     if response.body().size_hint().exact().is_some() {
         return response;
+    }
+    if let Some(token) = token {
+        let tokens = patience.api.tokens.clone();
+        patience.guard.spawn(async move {
+            tokens.revocation(token, scope).await;
+            client.hang_up();
+        });
     }
     response.map(|body| Body::from_stream(try_unfold((body.into_data_stream(), patience), next_chunk)))
 }

@@ -371,6 +371,10 @@ impl Client {
         self.limiter.lock().change_standing(self.seat, |_| Standing::HalfClosed);
     }
 
+    pub fn hang_up(&self) {
+        self.limiter.lock().hang_up(self.seat);
+    }
+
     /// Whether it has one of the seats for waiters.
     pub fn is_waiter(&self) -> bool {
         self.limiter.lock().seats.get(&self.seat).is_some_and(|seat| seat.reserved_for == Some(Purpose::Waiting))

@@ -13,7 +13,7 @@ use tracing::warn;
 use super::small_file;
 
 pub(crate) const NAME: &str = "addresses.txt";
-/// A new node learns most in its first moments, so the pause between saves begins short, and doubles.
+/// A node learns most from its first outbound links, so the pause between saves begins short with those, and doubles.
 const PAUSE_MIN: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_secs(10 * 60);
 /// More than a full book of the longest names.
@@ -29,12 +29,21 @@ pub(crate) struct AddressFile {
     unused: Vec<Remembered>,
     /// Whether this run has started without the book, since that could not be read.
     is_unread: bool,
+    had_dialled_link: bool,
 }
 
 impl AddressFile {
     pub fn new(data_dir: &Path) -> Self {
-        let (saving, unused, is_unread) = Default::default();
-        Self { path: data_dir.join(NAME), pause: PAUSE_MIN, saved_at: Instant::now(), saving, unused, is_unread }
+        let (saving, unused, is_unread, had_dialled_link) = Default::default();
+        Self {
+            path: data_dir.join(NAME),
+            pause: PAUSE_MIN,
+            saved_at: Instant::now(),
+            saving,
+            unused,
+            is_unread,
+            had_dialled_link,
+        }
     }
 
     /// The entries for this run. One without discovery gets none, and keeps them for the next.
@@ -54,7 +63,12 @@ impl AddressFile {
     }
 
     /// Saves in the background, if it is time.
-    pub fn save_if_due(&mut self, entries: impl FnOnce() -> Vec<Remembered>) {
+    pub fn save_if_due(&mut self, has_dialled_link: bool, entries: impl FnOnce() -> Vec<Remembered>) {
+        if has_dialled_link && !self.had_dialled_link {
+            self.pause = PAUSE_MIN;
+            self.saved_at = if self.saved_at.elapsed() > PAUSE_MIN { Instant::now() } else { self.saved_at };
+        }
+        self.had_dialled_link = has_dialled_link;
         if self.saved_at.elapsed() >= self.pause && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
             (self.saved_at, self.pause) = (Instant::now(), (2 * self.pause).min(PAUSE_MAX));
             let (path, entries, is_unread) = (self.path.clone(), self.with_unused(entries()), self.is_unread);
@@ -118,6 +132,20 @@ mod tests {
         assert_eq!(load(&file.path).unwrap(), entries);
         fs::write(&file.path, [&b"\xff"[..], &fs::read(&file.path).unwrap()].concat()).unwrap();
         assert_eq!(load(&file.path).unwrap(), entries[1..]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn peers_that_are_found_late_are_saved_as_soon_as_early_ones() {
+        let (folder, peer) = (tempfile::tempdir().unwrap(), "192.0.2.1:1 reached 0".parse::<Remembered>().unwrap());
+        let mut file = AddressFile::new(folder.path());
+        for is_linked in (0..=1006).map(|second| second >= 1000) {
+            file.save_if_due(is_linked, || Vec::from_iter(is_linked.then(|| peer.clone())));
+            if let Some(saving) = file.saving.take() {
+                saving.await.unwrap();
+            }
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(load(&file.path).unwrap(), [peer]);
     }
 
     #[tokio::test]

@@ -119,6 +119,24 @@ fn a_stream_counts_as_open_until_it_ends_as_it_does_when_its_scope_is_taken_away
 }
 
 #[test]
+fn a_stream_that_is_not_read_ends_with_its_token() {
+    let ledger = customer("ledger", &Scope::ALL, &[(Limit::OpenReads, 1)]);
+    let node = start(std::slice::from_ref(&ledger), |_| {});
+    for _ in 0..300 {
+        eventually("it is accepted", || {
+            ask(&node, "ledger", "POST /v1/transactions", payment(65_000).bytes()).0 == 200
+        });
+    }
+    let mut stream = send(&node, "ledger", "GET /v1/admissions?bodies=true", b"");
+    stream.read_exact(&mut [0]).unwrap();
+    // The socket fills.
+    std::thread::sleep(Duration::from_secs(1));
+    reload(&node, &[CustomerConfig { tokens: vec![token_of("new").parse().unwrap()], ..ledger }]);
+    eventually("it may read again", || ask(&node, "new", "GET /v1/digest?partial=true", b"").0 == 200);
+    assert_eq!(answer(stream), None);
+}
+
+#[test]
 fn a_wait_whose_client_has_closed_gives_way_to_a_new_read_and_only_then() {
     let (node, awaited) = (start(&[customer("shop", &Scope::ALL, &[(Limit::OpenReads, 2)])], |_| {}), payment(100));
     let has_sample = |sample: &str| ask(&node, "shop", "GET /metrics", b"").1.as_str().unwrap().contains(sample);

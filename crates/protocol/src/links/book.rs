@@ -127,9 +127,10 @@ impl Book {
         self.get(address).map_or(0, |entry| entry.failures)
     }
 
+    /// Seeds find room in a full book, up to half as many as that holds.
     pub fn add_seed(&mut self, address: Address) {
         let at = self.find(&address).or_else(|at| {
-            let has_room = self.len() < ENTRIES_MAX / 2;
+            let has_room = self.entries.iter().filter(|entry| entry.is_seed).count() < ENTRIES_MAX / 2;
             has_room.then(|| self.insert(at, address.netgroup(), Trust::Heard, address)).ok_or(())
         });
         if let Ok(at) = at {
@@ -148,13 +149,12 @@ impl Book {
         }
     }
 
-    /// The same for the addresses of a seed's name, but for those that another seed has too.
-    pub fn remove_from_seed(&mut self, name: &Address, are_kept: bool) {
-        for address in self.named.remove(name).into_iter().flatten().filter(|_| !are_kept) {
-            if !self.is_seed(&address) && self.named.values().all(|others| !others.contains(&address)) {
-                self.remove_seed(&address, false);
-            }
-        }
+    /// The same for the addresses of a seed's name, but for those that another seed has too. Returns those that go.
+    pub fn remove_from_seed(&mut self, name: &Address, are_kept: bool) -> BTreeSet<Address> {
+        let mut gone = self.named.remove(name).filter(|_| !are_kept).unwrap_or_default();
+        gone.retain(|address| !self.is_seed(address) && self.named.values().all(|others| !others.contains(address)));
+        gone.iter().for_each(|address| self.remove_seed(address, false));
+        gone
     }
 
     pub fn is_withdrawn(&self, address: &Address) -> bool {

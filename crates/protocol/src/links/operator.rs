@@ -1,6 +1,6 @@
 //! Holding the links to the operator's [`Policy`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::bans::Bans;
 use super::{Link, Links, Purpose};
@@ -15,6 +15,11 @@ impl Links {
         removed.for_each(|it| self.dialer.remove_seed(context, &it.address));
         let book = &mut self.dialer.book;
         policy.seeds.iter().for_each(|seed| book.add_seed(seed.address.clone()));
+        // A name that is given a key stands for one node from now on.
+        let mut keys_at = BTreeMap::new();
+        for (name, key) in policy.seeds.iter().filter_map(|seed| Some((&seed.address, seed.key?))) {
+            keys_at.extend(book.remove_from_seed(name, false).into_iter().map(|address| (address, key)));
+        }
         // The book does not know which addresses led to a banned key, so all get another chance.
         let banned: BTreeSet<_> = policy.banned.iter().collect();
         if self.policy.banned.iter().any(|target| !banned.contains(target)) {
@@ -24,7 +29,11 @@ impl Links {
         book.set_bans(self.bans.clone());
         self.pins.replace(&policy.pinned);
         self.policy = policy;
-        self.all().filter_map(|(id, link)| Some((id, self.objection(link)?))).collect()
+        let other_key = |link: &Link| {
+            let key = keys_at.get(link.dialled.as_ref()?)?;
+            (*key != link.key).then_some(CloseReason::Incompatible(Mismatch::Key(link.key)))
+        };
+        self.all().filter_map(|(id, link)| Some((id, self.objection(link).or_else(|| other_key(link))?))).collect()
     }
 
     /// A name that was dialled has these addresses. If it is a seed, they are as good as named by one.
@@ -40,7 +49,7 @@ impl Links {
     }
 
     pub fn is_pinned(&self, link: &Link) -> bool {
-        self.pins.addresses_of(link).next().is_some()
+        self.pins.has_led_to(link)
     }
 
     /// The pins that have no link. One that leads to this very node needs none.

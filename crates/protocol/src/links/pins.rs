@@ -1,7 +1,8 @@
 //! Peers that the operator wants a link to, whatever else the node has.
 //!
 //! They are dialled beside the dialer's slots, and never given up. The dialer may have found the same peer by itself, so
-//! a pin does not own a link: it is dialled whenever no outbound link leads to its peer.
+//! a pin does not own a link: it is dialled whenever no outbound link leads to its peer. Unless the operator gave a key, that
+//! is whoever answers at the address, so a key that was learnt there stands for the pin only until its link ends.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +27,8 @@ struct Pin {
     /// The key that the operator gave, or else the last that answered.
     key: Option<NodeKey>,
     is_key_given: bool,
+    /// Whether a link to that key has ended, or a dial has failed, since it answered.
+    may_have_moved: bool,
     /// Dials since it last had a link.
     dials: u8,
     not_before: Instant,
@@ -62,6 +65,16 @@ impl Pins {
         self.pins.iter().filter(|(address, pin)| pin.leads_to(address, link)).map(|(address, _)| address)
     }
 
+    /// Whether this link's peer is pinned, or was the last to answer at a pin's address.
+    pub fn has_led_to(&self, link: &Link) -> bool {
+        self.pins.iter().any(|(address, pin)| pin.key == Some(link.key) || pin.leads_to(address, link))
+    }
+
+    /// The outbound link to this key is gone.
+    pub fn link_down(&mut self, key: NodeKey) {
+        self.pins.values_mut().for_each(|pin| pin.may_have_moved |= pin.key == Some(key));
+    }
+
     /// Each pin's address, with its peer's key if that is known.
     pub fn iter(&self) -> impl Iterator<Item = (&Address, Option<NodeKey>)> {
         self.pins.iter().map(|(address, pin)| (address, pin.key))
@@ -73,6 +86,7 @@ impl Pins {
         if let Some(pin) = self.pins.get_mut(address).filter(|_| was_dialling) {
             pin.key = if pin.is_key_given { pin.key } else { answered.or(pin.key) };
             pin.retry_at = pin.retry_at.filter(|_| answered.is_none());
+            pin.may_have_moved = answered.is_none();
             pin.dials = pin.dials.saturating_add(1);
             pin.not_before = context.after_about(pause_after(pin.dials));
         }
@@ -109,6 +123,7 @@ impl Pins {
 
 impl Pin {
     fn leads_to(&self, address: &Address, link: &Link) -> bool {
-        self.key == Some(link.key) || link.dialled.as_ref() == Some(address)
+        self.key == Some(link.key) && (self.is_key_given || !self.may_have_moved)
+            || link.dialled.as_ref() == Some(address)
     }
 }

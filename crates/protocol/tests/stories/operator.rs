@@ -196,3 +196,80 @@ fn a_pin_whose_last_key_is_banned_is_dialled_until_another_answers() {
     network.run_for(seconds(20));
     assert_eq!(network.status(ALICE).peers.len(), 1);
 }
+
+fn seed(seed: impl Into<PeerAddress>) -> Policy {
+    Policy { seeds: vec![seed.into()], ..Policy::default() }
+}
+
+#[test]
+fn a_seeds_name_that_is_given_a_key_stands_for_no_other_any_more() {
+    let name: Address = "seed.example.org:7400".parse().unwrap();
+    let mut network = Network::new(&[&[][..]; 3], |_, _| {});
+    decree(&mut network, ALICE, seed(name.clone()));
+    network.tell(ALICE, Input::Resolved { name: name.clone(), addresses: [BOB, CAROL].map(address_of).into() });
+    network.run_for(seconds(8));
+    assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
+    decree(&mut network, ALICE, seed(PeerAddress { address: name, key: Some(key_of(BOB)) }));
+    for _ in 0..30 {
+        assert_eq!(network.peers(ALICE, is_outbound), [BOB].into());
+        network.run_for(seconds(10));
+    }
+}
+
+/// None of them answers.
+fn fill_book(network: &mut Network, node: usize, count: u16) {
+    for [high, low] in (0..count).map(u16::to_be_bytes) {
+        network.tell(node, Input::Recalled(format!("{}.{low}.0.1:7400 heard 0", 20 + high).parse().unwrap()));
+    }
+}
+
+#[test]
+fn a_new_seed_is_soon_dialled_however_many_silent_addresses_the_book_has() {
+    for count in [8000, 16_384] {
+        let mut network = Network::new(&[&[], &[]], |_, _| {});
+        fill_book(&mut network, ALICE, count);
+        decree(&mut network, ALICE, seed(address_of(BOB)));
+        assert_eq!(network.peers(ALICE, is_outbound), [BOB].into(), "{count}");
+    }
+}
+
+#[test]
+fn a_pin_is_dialled_again_though_the_key_that_it_last_led_to_is_linked_elsewhere() {
+    let mut network = Network::new(&[&[][..]; 4], |_, _| {});
+    network.balance(3, &[BOB]);
+    network.introduce(ALICE, BOB);
+    network.run_for(seconds(2));
+    decree(&mut network, ALICE, pin([address_of(3).into()]));
+    network.balance(3, &[CAROL]);
+    network.cut_off([CAROL]);
+    network.restart(BOB);
+    network.run_for(seconds(20));
+    assert_eq!(
+        (network.peers(ALICE, is_outbound), network.status(ALICE).missing_pins),
+        ([BOB].into(), vec![address_of(3)])
+    );
+    network.heal();
+    network.run_for(seconds(10));
+    assert_eq!(network.peers(ALICE, |peer| peer.is_pinned), [CAROL].into());
+}
+
+#[test]
+fn a_banned_listener_behind_a_seed_does_not_keep_a_lone_node_from_the_others() {
+    let mut network = Network::new(&[&[][..]; 4], |_, _| {});
+    network.balance(3, &[BOB]);
+    decree(&mut network, ALICE, Policy { seeds: vec![address_of(3).into()], ..ban(key_of(BOB)) });
+    network.balance(3, &[CAROL]);
+    network.run_for(seconds(8));
+    assert_eq!(network.peers(ALICE, is_outbound), [CAROL].into());
+}
+
+#[test]
+fn a_banned_pin_does_not_stop_the_dials_through_a_balancer() {
+    let (mut network, (balancer, banned)) = (Network::new(&[&[][..]; 5], |_, _| {}), (3, 4));
+    network.balance(balancer, &[BOB]);
+    let (seeds, pinned) = (vec![address_of(balancer).into()], vec![address_of(banned).into()]);
+    decree(&mut network, ALICE, Policy { seeds, pinned, ..ban(key_of(banned)) });
+    network.balance(balancer, &[CAROL]);
+    network.run_for(seconds(400));
+    assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
+}

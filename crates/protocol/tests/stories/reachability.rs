@@ -102,3 +102,15 @@ fn requests_to_dial_back_keep_no_pinned_peer_away() {
     assert!(time_unlinked(CAROL) < seconds(10));
     assert!(time_unlinked(ALICE) < seconds(10));
 }
+
+/// A listener takes only four handshakes a second from one address, and the node needs some of those for its own link.
+#[test]
+fn many_peers_together_get_one_address_dialled_back_once_a_second() {
+    let mut network = bob_advertises(None, true);
+    let strangers = [(); 10].map(|()| network.join(Config { discovers: false, ..Config::default() }, &[ALICE]));
+    network.run_for(seconds(2));
+    let dials = network.dials(ALICE);
+    strangers.into_iter().for_each(|it| network.forge(it, ALICE, Message::DialBack(address_of(BOB))));
+    network.run_for(milliseconds(900));
+    assert_eq!(network.dials(ALICE) - dials, 1);
+}

@@ -108,3 +108,24 @@ fn an_operator_whose_clients_are_all_customers_gets_the_status_by_the_admin_toke
     );
     succeed(&Node::absent(""), &script);
 }
+
+#[test]
+fn sighup_does_not_end_a_node_that_is_still_reading_its_files_and_every_failed_reload_says_why() {
+    let script = format!(
+        "{WAITS}
+        mkfifo seeds
+        tidewire node --data-dir data --seeds-file seeds 2>log & node=$!
+        trap 'kill $node; cat log >&2' EXIT
+        {{ rm seeds; printf '\\xef\\xbb\\xbf# None\\r\\n' >seeds; kill -HUP $node; }} >seeds
+        has READY tidewire status
+        for it in 1 2 3 4 5 6 7; do echo typo-$it >seeds; kill -HUP $node; has typo-$it cat log; done"
+    );
+    succeed(&Node::absent(""), &script);
+}
+
+#[test]
+fn nodes_that_are_named_on_both_sides_of_an_action_are_not_half_forgotten() {
+    let script =
+        "tidewire peers --api 127.0.0.1:1 ban 192.0.2.7 --api $TIDEWIRE_API 2>errors || grep 'one side' errors";
+    assert!(succeed(&Node::start(""), script).contains("one side"));
+}
