@@ -43,12 +43,12 @@ def live_and_end(draw: random.Random) -> list[bytes]:
     """Gives what the source has accepted."""
     accepted: list[bytes] = []
     for _ in range(draw.randint(1, 3)):
-        accepted += source.start().accept(chains(draw.choice([1, 50, 1500])))
+        accepted += source.start().accept(chains(draw.choice([1, 50, 200, 1500])))
         # One OK after another has it prepare space, which a kill leaves as a torn end.
         for _ in range(draw.choice([0, 40])):
             accepted.append(make())
             source.pay(accepted[-1])
-        end, power = draw.choice(["stop", "kill", "power"]), random.Random(draw.random())
+        end, power = draw.choice(["stop", "kill", "power", "power"]), random.Random(draw.random())
         if end == "power":
             lose_power(power, accepted[-1])
         else:
@@ -74,7 +74,7 @@ def read_faults(draw: random.Random, failing: str) -> dict[str, object]:
         return {}
     newest = source.segments()[-1].stat()
     place = {"FADING_INODE": newest.st_ino, "FADING_OFFSET": int(draw.random() ** 3 * newest.st_size)}
-    return {"LD_PRELOAD": compile_library("fading_sector"), "FADING_READS": draw.randrange(4), **place}
+    return {"LD_PRELOAD": compile_library("fading_sector"), "FADING_READS": draw.choice([0, 1, 2, 2, 2, 3]), **place}
 
 
 class Restarter:
@@ -99,7 +99,7 @@ def flaw_of(seed: int) -> str | None:
     for _ in range(injuries):
         files = sorted(source.pool.iterdir())
         injure(draw, files[int(draw.random() * len(files))])
-    failing, restarts_at = draw.choice(["no", "some", "one sector's"]), draw.choice([0, 0, draw.randint(3, 9)])
+    failing, restarts_at = draw.choice(["no", "some", "one sector's", "one sector's"]), draw.choice([0, 0, draw.randint(3, 9)])
     restarter.requests_left, restarter.wipes = restarts_at, draw.random() < 0.5
     faults = read_faults(draw, failing)
     environment = {**os.environ, **{name: str(value) for name, value in faults.items()}}

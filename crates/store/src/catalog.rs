@@ -26,7 +26,7 @@ use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::lookups::{Edition, Elsewhere, OnDisk};
 use crate::quarantine::Salvage;
-use crate::repairs::Repairs;
+use crate::repairs::{Repairs, Spot};
 use crate::rows::Rows;
 use crate::segment::Segment;
 use crate::set_hashes::RunningHash;
@@ -249,13 +249,18 @@ impl Catalog {
     }
 
     /// Whether a stream may step over the damage that it has found in a segment, rather than [wait](crate::repairs).
-    pub fn may_step_over(&mut self, segment: &Segment) -> bool {
+    pub fn may_step_over(&mut self, segment: &Segment, spot: Spot) -> bool {
         let number = segment.number();
-        if self.repairs.stop_awaiting(number) {
-            // This voids the steps that are under way, which have begun without a debt.
+        self.note_spot(number, spot);
+        self.current(segment).is_some() && self.repairs.first_overdue_from(number) == Some(number)
+    }
+
+    /// Makes a segment's repair overdue if it is time, and then has damage that is new to it begin the check anew.
+    pub fn note_spot(&mut self, number: u64, spot: Spot) {
+        if self.repairs.stop_awaiting(number, spot) {
+            // This also voids the steps that are under way, which have begun without a debt.
             self.ancestry.note_gap(number);
         }
-        self.current(segment).is_some() && self.repairs.first_overdue_from(number) == Some(number)
     }
 
     /// Counts damage, which may have left no segment to mark.

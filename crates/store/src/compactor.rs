@@ -182,7 +182,8 @@ impl Compactor {
             self.shared.note_failure(error);
         }
         let catalog = self.shared.catalog();
-        let finished = catalog.finished().map(|filed| (filed.segment.clone(), filed.segment.file_sizes()));
+        let living = catalog.finished().filter(|filed| filed.usage.alive > 0);
+        let finished = living.map(|filed| (filed.segment.clone(), filed.segment.file_sizes()));
         let segments: Vec<_> = finished.chain(catalog.unfinished().map(|segment| (segment, 0..=u64::MAX))).collect();
         drop(catalog);
         for (segment, sizes) in segments {
@@ -259,6 +260,8 @@ impl Compactor {
             let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config, sealing) else { break };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
+                // The release that `format` may still name would not find a file that has been renamed.
+                _ if folder.needs_its_format() => folder.check_identity(),
                 Job::Seal => self.seal(&folder, &segment),
                 Job::Tag => self.tag(&folder, &segment),
                 Job::Rewrite => {

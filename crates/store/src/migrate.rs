@@ -5,7 +5,7 @@
 //! or had yet to find, go into [quarantine](crate::quarantine), so they are salvaged once and then removed.
 //!
 //! Each step leaves a folder of format 1 that holds as much as before, and can be repeated. The last writes the new number,
-//! which those releases refuse without changing anything.
+//! which those releases refuse without changing anything. If a full disk puts that off, the store only serves and deletes.
 
 use std::io;
 
@@ -16,7 +16,7 @@ use crate::record::{Checksum, HEADER_SIZE, Record, Scanner};
 use crate::table::Table;
 use crate::times::Times;
 use crate::unreadable::{Unreadable, insist, read};
-use crate::{Disk, File};
+use crate::{Disk, DiskError, File};
 
 pub(crate) const OLD_FORMAT_VERSION: u32 = 1;
 
@@ -44,8 +44,11 @@ pub(crate) fn run(folder: &Folder) -> io::Result<()> {
     }
     names.iter().filter(|name| is_old_name(name)).try_for_each(|name| folder.remove(name))?;
     folder.sync()?;
-    folder.write_format().map_err(io::Error::other)?;
-    tracing::info!("the pool is now in a format that earlier releases do not open");
+    match folder.write_format() {
+        Ok(()) => tracing::info!("the pool is now in a format that earlier releases do not open"),
+        Err(DiskError::Stalled(cause)) => tracing::warn!("the pool keeps its old format until there is room: {cause}"),
+        Err(failure) => return Err(io::Error::other(failure)),
+    }
     Ok(())
 }
 

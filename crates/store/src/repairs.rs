@@ -3,20 +3,26 @@
 //! What a stream finds damaged may be in the rewritten segment all the same: the rewrite may have read it just before, or
 //! somebody may put the file right. So a stream does not step over damage, but waits for the repair. Only if that is
 //! *overdue*, as on a full disk, does it go on, with a [debt](crate::cursor::Debt) that takes it back afterwards.
+//! The [check](crate::ancestry_check) then goes on too, and begins anew whenever a stream meets damage that is not yet known.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const WAIT_MAX: Duration = Duration::from_secs(5);
+/// Each costs a new check. With more in one segment, children of its records wait for the repair after all.
+const SPOTS_MAX: usize = 256;
+
+/// What tells one piece of damage in a segment from another: where the reading had come, and how much it had to skip.
+pub(crate) type Spot = (u32, u32);
+pub(crate) const NO_SPOT: Spot = (u32::MAX, 0);
 
 /// By the segment's number.
 #[derive(Default)]
 pub(crate) struct Repairs(BTreeMap<u64, Repair>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Repair {
     AwaitedSince(Instant),
-    Overdue,
+    Overdue(BTreeSet<Spot>),
 }
 
 impl Repairs {
@@ -29,7 +35,7 @@ impl Repairs {
 
     /// Returns whether it was overdue.
     pub fn remove(&mut self, segment: u64) -> bool {
-        self.0.remove(&segment) == Some(Repair::Overdue)
+        matches!(self.0.remove(&segment), Some(Repair::Overdue(_)))
     }
 
     pub fn contains(&self, segment: u64) -> bool {
@@ -40,13 +46,25 @@ impl Repairs {
         self.0.is_empty()
     }
 
-    /// Makes one overdue if it has been awaited for long enough. Returns whether it did.
-    pub fn stop_awaiting(&mut self, segment: u64) -> bool {
-        let is_late = |repair: &&mut Repair| matches!(repair, Repair::AwaitedSince(it) if it.elapsed() >= WAIT_MAX);
-        self.0.get_mut(&segment).filter(is_late).map(|repair| *repair = Repair::Overdue).is_some()
+    pub fn awaits_any(&self) -> bool {
+        self.0.values().any(|repair| matches!(repair, Repair::AwaitedSince(_)))
+    }
+
+    /// Whether more damage in this segment would be no news.
+    pub fn hides_more_damage(&self, segment: u64) -> bool {
+        self.0.get(&segment).is_some_and(|it| !matches!(it, Repair::Overdue(spots) if spots.len() < SPOTS_MAX))
+    }
+
+    /// Notes damage that a stream has met, once the repair has been awaited for long enough. Returns whether that is news.
+    pub fn stop_awaiting(&mut self, segment: u64, spot: Spot) -> bool {
+        let Some(repair) = self.0.get_mut(&segment) else { return false };
+        if matches!(repair, Repair::AwaitedSince(since) if since.elapsed() >= WAIT_MAX) {
+            *repair = Repair::Overdue(BTreeSet::new());
+        }
+        if let Repair::Overdue(spots) = repair { spots.len() < SPOTS_MAX && spots.insert(spot) } else { false }
     }
 
     pub fn first_overdue_from(&self, segment: u64) -> Option<u64> {
-        self.0.range(segment..).find(|(_, repair)| **repair == Repair::Overdue).map(|(segment, _)| *segment)
+        self.0.range(segment..).find(|(_, repair)| matches!(repair, Repair::Overdue(_))).map(|(segment, _)| *segment)
     }
 }

@@ -123,6 +123,7 @@ impl Shared {
         let found = self.ask(segment, |segment| segment.read(id, place))?;
         if found.is_none() {
             self.report_damage(segment);
+            self.catalog().note_spot(segment.number(), (place.offset, 0));
         }
         Ok(found)
     }

@@ -26,7 +26,7 @@ pub(crate) struct Survey {
     pub unreadable: Unreadable,
     listed: Option<u32>,
     gap_bytes: u32,
-    /// Whether its name or its length shows that something has followed the last record.
+    /// Whether its name or its length shows that something unexpired may have followed the last record.
     has_had_more: bool,
 }
 
@@ -45,7 +45,8 @@ impl Survey {
             }
         }
         let was_sealed = manifest.present.get(&checksum.segment()).is_some_and(|name| name.tag.is_some());
-        Self { has_had_more: was_sealed || rows.records_end() < size, rows, synced, unreadable, listed, gap_bytes }
+        let has_had_more = (was_sealed || rows.records_end() < size) && !manifest.expired.contains(&checksum.segment());
+        Self { has_had_more, rows, synced, unreadable, listed, gap_bytes }
     }
 
     /// `None` only if the records that were read are all that the file should have.

@@ -6,6 +6,7 @@ use tidewire_transaction::TransactionId;
 
 use crate::ReadError;
 use crate::record::{Position, Record};
+use crate::repairs::{NO_SPOT, Spot};
 use crate::segment::Segment;
 use crate::shared::Shared;
 
@@ -83,7 +84,7 @@ impl Walk {
             return Ok(Reached::Midway);
         };
         // A file that has been overwritten may have intact records too, but other ones.
-        if segment.has_wrong_size() && !may_step_over_damage(shared, &segment) {
+        if segment.has_wrong_size() && !may_step_over_damage(shared, &segment, NO_SPOT) {
             return Ok(Reached::Limit);
         }
         let (offset, mut on_boundary) = self.starting_point(&segment);
@@ -95,8 +96,8 @@ impl Walk {
             let found = scanner.next_shared();
             scanner.check().inspect_err(|error| shared.report_failed_read(&segment, error))?;
             match scanner.take_skipped() {
-                1.. if on_boundary => {
-                    if !may_step_over_damage(shared, &segment) {
+                skipped @ 1.. if on_boundary => {
+                    if !may_step_over_damage(shared, &segment, (scanner.offset(), skipped)) {
                         return Ok(Reached::Limit);
                     }
                 }
@@ -147,7 +148,7 @@ impl Walk {
     }
 }
 
-fn may_step_over_damage(shared: &Shared, segment: &Segment) -> bool {
+fn may_step_over_damage(shared: &Shared, segment: &Segment, spot: Spot) -> bool {
     shared.report_damage(segment);
-    shared.catalog().may_step_over(segment)
+    shared.catalog().may_step_over(segment, spot)
 }

@@ -37,6 +37,8 @@ pub(crate) struct Writer {
     synced: u32,
     /// Where its prepared space ends, or zero.
     prepared: u32,
+    /// Whether the rest of it is left unwritten, since all of it has expired while the disk was full.
+    is_abandoned: bool,
     demand: Demand,
     batch: Vec<Arc<Chunk>>,
     buffer: Vec<u8>,
@@ -45,7 +47,7 @@ pub(crate) struct Writer {
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
         let (demand, batch, buffer) = (Demand::new(), Vec::new(), Vec::new());
-        Self { shared, folder, segment, written: 0, synced: 0, prepared: 0, demand, batch, buffer }
+        Self { shared, folder, segment, written: 0, synced: 0, prepared: 0, is_abandoned: false, demand, batch, buffer }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -53,6 +55,7 @@ impl Writer {
         if self.segment.has_file() {
             return Ok(());
         }
+        self.folder.check_identity()?;
         let gaps = self.shared.catalog().ancestry.gaps();
         gaps.into_iter().try_for_each(|segment| self.folder.record_gap(segment))?;
         self.enter_last_segment()?;
@@ -125,7 +128,7 @@ impl Writer {
         while !self.shared.tail().is_written(last) || self.segment.number() < active {
             self.batch.clear();
             self.batch.extend(self.shared.tail().batch(self.segment.number()).cloned());
-            if self.batch.is_empty() { self.next_segment() } else { self.write_batch() }?;
+            if self.batch.is_empty() { self.next_segment() } else { self.write_or_abandon_batch() }?;
         }
         Ok(())
     }
@@ -138,6 +141,21 @@ impl Writer {
             bytes.is_ok_and(|bytes| Filler::of(self.segment.checksum()).matches(offset, &bytes))
         };
         size < self.written.max(self.prepared).into() || self.prepared > 0 && is_filler(self.written - CHECKED)
+    }
+
+    /// Only a finished segment is deleted. A disk that has no room to finish it would otherwise stay full for good.
+    fn write_or_abandon_batch(&mut self) -> Result<(), DiskError> {
+        if !self.is_abandoned {
+            let outcome = self.write_batch();
+            let (number, active) = (self.segment.number(), || self.shared.tail().active());
+            let is_dead = || number < active() && self.shared.catalog().usage(number).alive == 0;
+            if !(matches!(outcome, Err(DiskError::Stalled(_))) && is_dead()) {
+                return outcome;
+            }
+            self.is_abandoned = true;
+        }
+        self.shared.tail().mark_written(&self.batch);
+        Ok(())
     }
 
     /// A write that fails is simply made again later: the records stay in the tail until one succeeds.
@@ -240,9 +258,16 @@ impl Writer {
     fn next_segment(&mut self) -> Result<(), DiskError> {
         self.finish()?;
         let number = self.segment.number() + 1;
-        self.segment.entry().set(self.folder.disk()).map_err(DiskError::stalled)?;
+        let entered = match self.is_abandoned {
+            true => manifest::begin_deletion(self.folder.disk(), self.segment.name()),
+            false => self.segment.entry().set(self.folder.disk()),
+        };
+        entered.map_err(DiskError::stalled)?;
         self.folder.change_roll(|roll| _ = roll.insert(self.segment.number()))?;
         let file = self.folder.create_segment(number)?;
+        if std::mem::take(&mut self.is_abandoned) {
+            self.shared.tail().mark_written_as_synced();
+        }
 
         let mut catalog = self.shared.catalog();
         self.segment = catalog.segment(number).expect("the owner lists a segment before it appends to it");

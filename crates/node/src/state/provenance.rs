@@ -16,9 +16,10 @@ pub struct Provenance {
     pub life: Option<Duration>,
     /// The earliest that it can be now, by what its node knew.
     pub earliest_ms: Option<u64>,
-    /// The time by its node's reckoning or its peers' word, if the machine has not been booted since.
+    /// The time by its node's reckoning or its peers' word, if the machine has not been booted since. Or, if that
+    /// is earlier, by a clock by which it has accepted what it would still keep.
     pub reckoned_ms: Option<u64>,
-    /// The same by its node's wall clock, had nobody set that since.
+    /// The time by its node's wall clock, had nobody set that since.
     pub wall_ms: Option<u64>,
 }
 
@@ -30,12 +31,15 @@ impl Provenance {
         let (Record { saved, .. }, _) = Record::load(data_dir, &lifetime.unwrap_or_default(), wall_ms);
         let words = saved.evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
         let since = |then_ms: u64| Some(then_ms.saturating_add(saved.evidence.age_ms?));
+        let passed_ms = saved.evidence.age_ms.unwrap_or(wall_ms.saturating_sub(saved.evidence.wall_ms));
+        let promises = saved.evidence.acceptances.iter().filter(|it| it.lasts_ms > passed_ms);
         let wall_ms = saved.time_ms.and(since(saved.evidence.wall_ms));
+        let reckoned_ms = wall_ms.and(saved.time_ms).max(words.filter_map(|it| since(it.time_ms)).max());
         Self {
             networks: settings.into_iter().map(|(network, _)| network).collect(),
             life: lifetime.map(|it| Duration::from_millis(it.expires_at_ms(0))),
             earliest_ms: time::earliest_ms(&saved),
-            reckoned_ms: wall_ms.and(saved.time_ms).max(words.filter_map(|it| since(it.time_ms)).max()),
+            reckoned_ms: promises.map(|it| it.time_ms.saturating_add(passed_ms)).chain(reckoned_ms).min(),
             wall_ms,
         }
     }

@@ -58,12 +58,16 @@ impl Folder {
         if !self.has_its_format().map_err(DiskError::stalled)? && !self.is_format_lost.swap(true, SeqCst) {
             note_loss(FORMAT);
         }
-        self.needs_its_format().then(|| self.write_format()).transpose()?;
-        self.is_format_lost.store(false, SeqCst);
-        Ok(())
+        self.needs_its_format().then(|| self.write_format()).transpose().map(drop)
     }
 
     pub fn write_format(&self) -> Result<(), DiskError> {
+        let outcome = self.replace_format();
+        self.is_format_lost.store(outcome.is_err(), SeqCst);
+        outcome
+    }
+
+    fn replace_format(&self) -> Result<(), DiskError> {
         let text = format_text(FORMAT_VERSION, self.identity);
         if write_whole(&*self.disk, FORMAT, text.as_bytes()).is_ok() {
             return self.sync().map_err(DiskError::failed);

@@ -166,3 +166,18 @@ fn a_segment_of_another_pool_is_left_alone() {
     store.tidy().unwrap();
     assert!(admitted(&store, None).len() == old.held.len() && old.disk.bytes(name) == bytes);
 }
+
+#[test]
+fn a_pool_opens_on_a_full_disk_that_cannot_overwrite_and_is_converted_once_there_is_room() {
+    for old in SOUND.map(|name| Old::load(name, false)) {
+        let names = old.disk.segments();
+        old.disk.set_faults(Faults { takes_no_writes: true, cuts_no_file: true, ..Faults::default() });
+        let store = Store::open_on(Box::new(old.disk.clone()), DEFAULTS, 0).unwrap();
+        assert_eq!(admitted(&store, None).len(), old.held.len());
+        assert!(store.tidy().is_err() && has_old_format(&old.disk) && old.disk.segments() == names);
+        old.disk.set_faults(Faults::default());
+        eventually("it is converted", || store.tidy().is_ok() && !has_old_format(&old.disk));
+        drop(store);
+        old.assert_opens_whole(&old.disk);
+    }
+}

@@ -483,3 +483,26 @@ fn a_backlog_is_not_taken_for_traffic() {
     fill(&mut store, START_MS - 50_000, 1000, 400);
     assert!(store.reader().forecast().needed_size > config.max_size);
 }
+
+#[test]
+fn a_disk_with_less_room_than_one_segment_is_freed_by_expiry_too() {
+    let disk = SimulatedDisk::default();
+    disk.set_faults(Faults { capacity: Some(60_000), ..Faults::default() });
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 700, 400);
+    assert!(sync(&store).is_err());
+
+    let (disk, later_ms) = (disk.recording(), START_MS + 2 * SPAN_MS);
+    eventually("there is room again", || {
+        store.expire_before(floor_at(later_ms));
+        disk.size() < 1_000 && store.room() == Room::Plenty
+    });
+    let later = fill(&mut store, later_ms, 10, 400);
+    store.tidy().unwrap();
+    assert_holds(&store, &later);
+    assert_eq!(store.reader().stats().damaged_files(), 0);
+    for image in disk.history() {
+        let restarted = SimulatedDisk::holding(image.after_power_loss(0.5, &mut seeded(0)));
+        assert_eq!(open(&restarted, later_ms).reader().stats().damage_found, 0);
+    }
+}
