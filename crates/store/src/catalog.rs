@@ -44,8 +44,6 @@ pub(crate) struct Catalog {
     pub cleared: Cleared,
     pub bygones: Bygones,
     quarantined_bytes: u64,
-    /// The size of the pool before damage last took something from it.
-    pub size_before_loss: u64,
     /// The first slice that is not hidden.
     floor: Slice,
     pub floor_falls: u64,
@@ -122,7 +120,6 @@ impl Catalog {
             cleared: Cleared::default(),
             bygones: Bygones::default(),
             quarantined_bytes: 0,
-            size_before_loss: 0,
             floor,
             floor_falls: 0,
             kept_from: Slice(0),
@@ -197,8 +194,7 @@ impl Catalog {
     /// Those before `copied_from` were left out as dead, and are not counted even if the clock has been put back since.
     pub fn replace(&mut self, rewritten: Arc<Segment>, listings: &[Listing], copied_from: Slice) -> u64 {
         let number = rewritten.number();
-        let (was_damaged, size) = (self.repairs.contains(number), self.size());
-        let size = size - self.segments[&number].dead();
+        let was_damaged = self.repairs.contains(number);
         let shares = self.take_out(number);
         self.insert(rewritten, listings, 0);
         // It may have records that could not be found in the original when the shortcuts were built.
@@ -207,7 +203,6 @@ impl Catalog {
         let losses = self.note_losses(shares, listings);
         let lost = losses.iter().filter(|(slice, _)| *slice >= copied_from).map(|(_, count)| u64::from(*count)).sum();
         if lost > 0 {
-            self.size_before_loss = size;
             self.stats.damage_found += u64::from(!was_damaged);
             self.ancestry.note_gap(number);
         }
