@@ -66,15 +66,12 @@ def injure(draw: random.Random, file: Path) -> None:
 
 
 def read_faults(draw: random.Random, failing: str) -> dict[str, object]:
-    """The environment in which the command meets them. The one sector lies in the newest segment, and fades after some reads."""
-    if failing == "some":
-        chances = {"GOOD_READS": draw.randrange(60), "FAILING_PERCENT": draw.choice([5, 50, 100])}
-        return {"LD_PRELOAD": compile_library("flaky_reads"), "READ_SEED": draw.getrandbits(30), **chances}
+    """The environment in which the command meets them. They may last for a moment, or for good."""
     if failing == "no" or not source.segments():
         return {}
-    newest = source.segments()[-1].stat()
-    place = {"FADING_INODE": newest.st_ino, "FADING_OFFSET": int(draw.random() ** 3 * newest.st_size)}
-    return {"LD_PRELOAD": compile_library("fading_sector"), "FADING_READS": draw.choice([0, 1, 2, 2, 2, 3]), **place}
+    inode, good = (0, draw.randrange(60)) if failing == "any" else (source.segments()[-1].stat().st_ino, draw.randrange(8))
+    bad = draw.choice([2, 5, 20, 1 << 40])
+    return {"LD_PRELOAD": compile_library("flaky_reads"), "FLAKY_INODE": inode, "GOOD_READS": good, "BAD_READS": bad}
 
 
 class Restarter:
@@ -99,7 +96,7 @@ def flaw_of(seed: int) -> str | None:
     for _ in range(injuries):
         files = sorted(source.pool.iterdir())
         injure(draw, files[int(draw.random() * len(files))])
-    failing, restarts_at = draw.choice(["no", "some", "one sector's", "one sector's"]), draw.choice([0, 0, draw.randint(3, 9)])
+    failing, restarts_at = draw.choice(["no", "any", "the newest segment's"]), draw.choice([0, 0, draw.randint(3, 9)])
     restarter.requests_left, restarter.wipes = restarts_at, draw.random() < 0.5
     faults = read_faults(draw, failing)
     environment = {**os.environ, **{name: str(value) for name, value in faults.items()}}
