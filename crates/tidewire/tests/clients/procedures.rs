@@ -30,8 +30,8 @@ fn beside_node(seed: &Node, script: &str) -> String {
     let told = Node::absent("").once_told();
     let state = told.folder().join("state").display().to_string();
     let set_up = format!(
-        "printf %064d 7 > token; mkdir data; cp {state}* data
-        printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'seed = [\"{seed}\"]' > node.toml
+        "printf %064d 7 > token; printf %064d 8 > admin; mkdir data; cp {state}* data
+        printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'admin-token-file = \"admin\"' 'seed = [\"{seed}\"]' > node.toml
         successor={successor} successor_token=token
         start_node"
     );
@@ -99,4 +99,30 @@ fn a_backup_that_is_restored_takes_the_place_of_nothing() {
     let read = "end_node KILL; start_node; tidewire get -f lines < id | xargs";
     let script = [PAY, "backup=backup", &back_up, lose_and_pay, &restore, read].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "payment later");
+}
+
+#[test]
+fn a_backup_can_be_made_again_under_its_name_and_holds_a_pool_that_is_only_linked() {
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let link = "end_node TERM; mv data/pool disk; ln -s $PWD/disk data/pool; start_node; backup=backup";
+    let (pay_again, lose) = ("printf later | tidewire submit >> id", "end_node KILL; rm disk/*; start_node");
+    let script = [link, PAY, &back_up, pay_again, &back_up, lose, &restore, "tidewire get -f lines < id | xargs"];
+    assert_eq!(beside_node(&Node::absent(""), &script.join("\n")), "payment later");
+}
+
+#[test]
+fn a_backup_whose_copy_fails_says_so_and_leaves_the_node_running() {
+    let outcome = "status=$?; [ -e backup ] || echo $status $(tidewire get < id)";
+    let script = [PAY, "backup=backup; cp() { return 1; }", &procedure(RUNBOOK, "cp --archive"), outcome].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "1 payment");
+}
+
+#[test]
+fn a_pool_is_not_set_aside_at_a_node_that_would_refuse_to_import_it() {
+    for edit in ["/^admin-token/d", "/token-file/d; s/^api = .*/api = \"192.0.2.1:7401\"/"] {
+        // Nothing may get as far as stopping the node, let alone dialling that address.
+        let change = format!("sed -i '{edit}' node.toml; systemctl() {{ exit 9; }}");
+        let script = [PAY, &change, &procedure(RUNBOOK, "$aside"), OUTCOME].join("\n");
+        assert_eq!(beside_node(&Node::absent(""), &script), "kept");
+    }
 }
