@@ -15,7 +15,7 @@ aside = source.pool.rename(source.folder / "pool.1")
 source.start().stop()
 aside.chmod(0o700 if CONTROL else 0)
 # In a namespace without a mapping, not even root may ignore the mode.
-status = subprocess.run(["unshare", "--user", BINARY, "import", source.folder, "--api", node.api]).returncode
+status = subprocess.run(["unshare", "--user", BINARY, "import", source.folder, "--api", node.api], check=False).returncode
 aside.chmod(0o700)
 say(f"status {status}, and the node holds {node.status()['transactions']} of 1000")
 sys.exit(1 if status == 0 else 0)
