@@ -39,11 +39,14 @@ fn the_stamps_of_lost_parents_are_in_doubt_until_they_are_back_even_after_a_rest
     let doubted = |store: &Store| {
         store.limit_wait_for_parents(Duration::ZERO);
         store.tidy().unwrap();
+        assert!(store.reader().knows_its_lost_parents());
         [0, 1, 2].map(|nth| store.reader().is_in_doubt(START_MS + 100 * nth..START_MS + 100 * nth + 1))
     };
+    disk.set_faults(Faults { frozen: true, ..Faults::default() });
     held[..2].iter().for_each(|it| damage(&disk, it));
     assert_eq!(store.reader().get(held[0].id()), Ok(None));
-    assert!(store.reader().is_in_doubt(START_MS..START_MS + 1));
+    assert!(!store.reader().knows_its_lost_parents());
+    disk.set_faults(Faults::default());
     assert_eq!(doubted(&store), [true, true, false]);
     drop(store);
 
