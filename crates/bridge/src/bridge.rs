@@ -3,6 +3,7 @@
 //! It works in rounds, and the order within a round matters: it reads the node's clock, then the node's admissions to
 //! their end, and only then wraps what is not among them. So however long it has been down or paused, it does not wrap a
 //! payment that its node already holds. If it is held up in the middle of a round, it wraps nothing until the next.
+//! A listing takes round trips to the node's slowest peer, so one serves for all that had come before it, in many batches.
 //!
 //! A node may fall behind or fill up at any time. Meanwhile what it admits still crosses, but nothing is wrapped.
 //! So it is while nothing confirms the node's clock.
@@ -22,20 +23,19 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tidewire_client::{
-    Admission, Admissions, AdmissionsQuery, BATCH_LENGTH_MAX, Client, ClockCheck, ClockVerdict, Moment,
-};
+use tidewire_client::{Admission, Admissions, AdmissionsQuery, Client, ClockCheck, ClockVerdict, Moment};
 use tidewire_transaction::{Lifetime, TransactionId};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use self::wrapping::BATCH_BYTES_MIN;
-use crate::barred::Barred;
 use crate::epoch::{Epoch, Reading};
 use crate::held::Held;
+use crate::horizon::Horizon;
+use crate::inbox::{self, Inbox};
 use crate::index::Index;
 use crate::legacy::Limits;
+use crate::remembered::Remembered;
 use crate::replay::{Links, NoSecondLink, Replays};
 use crate::spreading::Spreading;
 use crate::status::Status;
@@ -49,6 +49,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Nothing is wrapped by a reading of the clock, and of the pool, that is older than this.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(60);
+/// A round takes payments from the legacy node for no longer than this, and submits for this or as long as its listing took.
+const TURN_TIME: Duration = Duration::from_secs(1);
 /// After reading the node's pool the bridge works for as long as that took, within these limits, before it reads it anew.
 const REREADING_REST: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(30);
 
@@ -60,13 +62,14 @@ struct NoImports;
 /// Carries payments between a Tidewire node and the legacy node at `legacy_address`, which keeps to these limits.
 ///
 /// It fails only if some payments could never cross: the limits are too large, the node refuses imports, or the legacy
-/// node a second link.
+/// node has never granted a second link.
 pub async fn run(node: Client, legacy_address: &str, limits: Limits) -> Result<Infallible> {
     limits.check()?;
     // If the next dial succeeds after a link has timed out, the legacy node is only slow to read.
     let mut has_timed_out = false;
+    let links = Arc::default();
     loop {
-        let Err(error) = connect_and_carry(&node, legacy_address, limits, &mut has_timed_out).await;
+        let Err(error) = connect_and_carry(&node, legacy_address, limits, &links, &mut has_timed_out).await;
         if error.is::<NoSecondLink>() || error.is::<NoImports>() {
             return Err(error);
         }
@@ -89,17 +92,17 @@ async fn connect_and_carry(
     node: &Client,
     legacy_address: &str,
     limits: Limits,
+    links: &Arc<Links>,
     has_timed_out: &mut bool,
 ) -> Result<Infallible> {
     let status = status_of(node).await?;
-    let (lifetime, damage_found, links) = (status.lifetime()?, status.damage_found, Arc::<Links>::default());
+    let (lifetime, damage_found) = (status.lifetime()?, status.damage_found);
     require_imports(node).await?;
     let is_slow = std::mem::take(has_timed_out);
     let (mut reader, legacy) = legacy::dial(legacy_address).await?;
     is_slow.then(|| legacy.wait_for_a_slow_reader()).transpose()?;
     info!(node = node.address(), legacy = legacy_address, "bridging");
-    // When this is full the link is not read, and the backlog stays with the legacy node.
-    let (sender, inbox) = mpsc::channel(BATCH_LENGTH_MAX);
+    let (sender, inbox) = inbox::channel();
     let read = async {
         loop {
             let payment = reader.receive().await?;
@@ -130,7 +133,9 @@ async fn connect_and_carry(
         misdated: Index::default(),
         misdated_at_ms: 0,
         short_lived: Index::default(),
-        barred: Barred::default(),
+        expired: Remembered::new(),
+        barred: Remembered::new(),
+        horizon: None,
         spreading: Spreading::default(),
         passed_over: 0,
         report_at: Instant::now(),
@@ -175,10 +180,10 @@ struct Bridge<'a> {
     node: &'a Client,
     lifetime: Lifetime,
     legacy: legacy::Writer,
-    inbox: mpsc::Receiver<Payment>,
+    inbox: Inbox,
     limits: Limits,
     replays: Replays,
-    /// Payments from the legacy node that Tidewire may lack: up to a batch, and those that were held.
+    /// Payments from the legacy node that Tidewire may lack: about what an inbox holds, and those that were held.
     waiting: VecDeque<Payment>,
     held: Held,
     /// The next batch is full at this size.
@@ -204,7 +209,12 @@ struct Bridge<'a> {
     misdated_at_ms: u64,
     /// Envelopes that do not [last](crate::envelope::lasts). A child names one if its parent has no other, as a wallet would.
     short_lived: Index,
-    barred: Barred,
+    /// Envelopes that have expired, or would have if they had been made. A child that crosses late still names them.
+    expired: Remembered<TransactionId>,
+    /// Payments that cannot cross to Tidewire, and their descendants, which a ledger must not be given without them.
+    barred: Remembered<()>,
+    /// Set when the first payment is wrapped, and so by a clock that is confirmed.
+    horizon: Option<Horizon>,
     spreading: Spreading,
     /// How many it has not been sent and have yet to be reported, and when they may be.
     passed_over: usize,
@@ -221,31 +231,33 @@ impl Bridge<'_> {
     async fn carry(mut self) -> Result<Infallible> {
         loop {
             self.report_passed_over();
-            let room = BATCH_LENGTH_MAX.saturating_sub(self.waiting.len());
-            self.waiting.extend(std::iter::from_fn(|| self.inbox.try_recv().ok()).take(room));
-            let has_backlog = self.waiting.len() >= BATCH_LENGTH_MAX;
-
             let status = self.status().await?;
             let now_ms = status.common.time_ms;
-            self.forget_before(self.lifetime.oldest_alive_ms(now_ms));
-            self.replays.advance(&mut self.held, &mut self.waiting, now_ms, self.lifetime.ttl_ms)?;
+            self.expire(now_ms);
+            self.replays.advance(&mut self.held, &mut self.waiting, self.lifetime.oldest_alive_ms(now_ms))?;
+            self.take_from_legacy(now_ms).await;
+            self.held.release_due(&mut self.waiting);
             self.legacy.send(&self.spreading.take_due()).await?;
             let has_rested = self.reread_at.is_some_and(|at| Instant::now() >= at);
             if self.damage_found != Some(status.damage_found) && has_rested {
                 self.forget_the_pool(&status);
             }
+            let listed_from = Instant::now();
             if !self.believes_clock(&status) || !status.allows_wrapping(self.partial_since) || !self.read_all().await? {
                 self.follow_for(RETRY_INTERVAL).await?;
                 continue;
             }
             let rest = self.read_from.elapsed().clamp(*REREADING_REST.start(), *REREADING_REST.end());
             self.reread_at.get_or_insert(Instant::now() + rest);
-            if status.asked.age() > ROUND_TIME_MAX {
-                continue;
-            } else if !self.carry_to_tidewire(now_ms).await? {
-                sleep(RETRY_INTERVAL).await;
-            } else if !has_backlog && self.waiting.is_empty() {
-                sleep(ROUND_INTERVAL).await;
+            let deadline = Instant::now() + listed_from.elapsed().max(TURN_TIME);
+            while status.asked.age() <= ROUND_TIME_MAX && Instant::now() < deadline {
+                if !self.carry_to_tidewire(listed_from).await? {
+                    sleep(RETRY_INTERVAL).await;
+                    break;
+                } else if self.waiting.is_empty() {
+                    sleep(ROUND_INTERVAL).await;
+                    break;
+                }
             }
         }
     }
@@ -269,8 +281,12 @@ impl Bridge<'_> {
         }
     }
 
-    fn forget_before(&mut self, oldest_ms: u64) {
-        self.index.forget_before(oldest_ms);
+    fn expire(&mut self, now_ms: u64) {
+        let oldest_ms = self.lifetime.oldest_alive_ms(now_ms);
+        for (payment, carrier) in self.index.forget_before(oldest_ms) {
+            self.expired.insert(payment, carrier, now_ms);
+        }
+        self.expired.forget_before(oldest_ms);
         self.misdated.forget_before(oldest_ms);
         self.short_lived.forget_before(oldest_ms);
         self.barred.forget_before(oldest_ms);

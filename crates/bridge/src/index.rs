@@ -46,12 +46,15 @@ impl Index {
         self.carriers.remove(payment).inspect(|carrier| _ = self.by_stamp.remove(&(carrier.created_ms, *payment)))
     }
 
-    pub fn forget_before(&mut self, oldest_ms: u64) {
+    /// Returns those that it has forgotten.
+    pub fn forget_before(&mut self, oldest_ms: u64) -> Vec<(PaymentId, TransactionId)> {
+        let mut forgotten = Vec::new();
         while let Some(&(_, payment)) = self.by_stamp.first().filter(|&&(created_ms, _)| created_ms < oldest_ms) {
             self.by_stamp.pop_first();
-            self.carriers.remove(&payment);
+            forgotten.extend(self.carriers.remove_entry(&payment));
             self.sent.remove(&payment);
         }
+        forgotten
     }
 }
 

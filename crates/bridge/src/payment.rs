@@ -8,6 +8,8 @@ use tidewire_transaction::Transaction;
 
 /// The time and the number of parents.
 const HEADER_SIZE: usize = 9;
+/// What a payment takes in memory beside its bytes and its parents' IDs.
+const OVERHEAD: usize = 200;
 
 /// The legacy network's name for a payment: the SHA-256 of its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -63,10 +65,12 @@ impl Payment {
         &self.bytes
     }
 
-    /// Whether it may cross now, in either direction.
-    ///
-    /// That is so for one `ttl` in all, and a network keeps what it is given for no less. Without such a limit, whichever
-    /// network forgot a payment first would get it again from the other, and so on for ever.
+    /// The room that it takes in a queue.
+    pub(crate) fn size_in_memory(&self) -> usize {
+        self.bytes.len() + size_of_val(self.parents()) + OVERHEAD
+    }
+
+    /// Whether a payer whose clock is as right as it must be could have made it at this time.
     pub fn is_recent(&self, now_ms: u64, ttl_ms: u64) -> bool {
         self.time_ms.abs_diff(now_ms) < ttl_ms / 2
     }

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tidewire_client::BATCH_LENGTH_MAX;
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::held::Held;
+use crate::inbox::{self, Inbox};
 use crate::{Payment, PaymentId, legacy};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,11 +37,12 @@ pub(crate) struct Replays {
     links: Arc<Links>,
 }
 
-/// What is known of the links since the first was made.
+/// What is known of the links.
 #[derive(Default)]
 pub(crate) struct Links {
     /// Until then the legacy pool may be empty, and silence is no refusal.
     pub first_has_spoken: AtomicBool,
+    /// At any time since the bridge was started, however often it has started over.
     second_has_spoken: AtomicBool,
     refusals: AtomicU32,
 }
@@ -49,13 +50,16 @@ pub(crate) struct Links {
 struct Replay {
     /// What it has yet to bring.
     wanted: HashSet<PaymentId>,
-    found: mpsc::Receiver<Payment>,
+    found: Inbox,
     /// To drop this closes the link.
     _task: JoinSet<()>,
 }
 
 impl Replays {
+    /// For a first link that has just been made.
     pub fn new(address: &str, links: Arc<Links>) -> Self {
+        links.first_has_spoken.store(false, Relaxed);
+        links.refusals.store(0, Relaxed);
         Self { address: address.into(), under_way: None, review_at: Instant::now(), links }
     }
 
@@ -63,15 +67,16 @@ impl Replays {
     ///
     /// A legacy node that has granted a second link may only be short of slots for now. Then the bridge starts over, which
     /// asks anew.
-    pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, now_ms: u64, ttl_ms: u64) -> Result<()> {
+    pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, oldest_ms: u64) -> Result<()> {
         let is_granted = self.links.second_has_spoken.load(Relaxed);
         if self.links.refusals.load(Relaxed) >= REFUSALS_MAX {
             ensure!(is_granted, NoSecondLink);
             bail!("the legacy node no longer grants a second link");
         }
-        if let Some(Replay { wanted, found, .. }) = &mut self.under_way {
-            let room = (2 * BATCH_LENGTH_MAX).saturating_sub(queue.len());
-            let mut come: Vec<_> = std::iter::from_fn(|| found.try_recv().ok()).take(room).collect();
+        if let Some(Replay { wanted, found, .. }) = &mut self.under_way
+            && queue.len() < BATCH_LENGTH_MAX
+        {
+            let mut come: Vec<_> = std::iter::from_fn(|| found.take()).collect();
             come.retain(|payment| wanted.remove(&payment.id()) && held.is_missing(&payment.id()));
             come.into_iter().rev().for_each(|payment| held.put_back(payment, queue));
         }
@@ -79,10 +84,10 @@ impl Replays {
             return Ok(());
         }
         self.review_at = Instant::now() + REVIEW_INTERVAL;
-        held.settle_missing_before(now_ms.saturating_sub(ttl_ms / 2), queue);
+        held.settle_missing_before(oldest_ms, queue);
         let is_of_use = |replay: &Replay| {
             let is_wanted = !is_granted || replay.wanted.iter().any(|id| held.is_missing(id));
-            is_wanted && !(replay.found.is_closed() && replay.found.is_empty())
+            is_wanted && !replay.found.has_ended()
         };
         let wanted = || Some(held.missing()).filter(|missing| !missing.is_empty() || !is_granted);
         self.under_way = self.under_way.take().filter(is_of_use).or_else(|| wanted().map(|it| self.begin(it)));
@@ -93,19 +98,14 @@ impl Replays {
         if !wanted.is_empty() {
             warn!("reading {} payments again from the legacy node", wanted.len());
         }
-        let ((sender, found), mut task) = (mpsc::channel(BATCH_LENGTH_MAX), JoinSet::new());
+        let ((sender, found), mut task) = (inbox::channel(), JoinSet::new());
         let reading = read(self.address.clone(), wanted.clone(), sender, self.links.clone());
         task.spawn(async { _ = reading.await.inspect_err(|error| warn!("no second link for now: {error:#}")) });
         Replay { wanted, found, _task: task }
     }
 }
 
-async fn read(
-    address: String,
-    mut wanted: HashSet<PaymentId>,
-    found: mpsc::Sender<Payment>,
-    links: Arc<Links>,
-) -> Result<()> {
+async fn read(address: String, mut wanted: HashSet<PaymentId>, found: inbox::Sender, links: Arc<Links>) -> Result<()> {
     let begin = async {
         let (mut reader, writer) = legacy::dial(&address).await?;
         let silence = async {

@@ -1,5 +1,6 @@
 //! Payments cross between real processes, while some of those are killed and paused.
 
+mod backlogs;
 mod networks;
 mod troubles;
 mod waiting;
@@ -134,9 +135,10 @@ async fn a_bridge_that_was_down_or_paused_does_not_wrap_again_what_has_crossed()
 #[tokio::test]
 async fn an_old_payment_crosses_in_neither_direction() {
     let mut networks = Networks::start(APART).await;
-    let old = |terms| Payment::new(now_ms() - 70 * MINUTE_MS, &[], terms).unwrap();
-    let (on_legacy, on_tidewire) = (old(b"on the legacy network"), old(b"on Tidewire"));
-    let [to_tidewire, to_legacy] = [b"1", b"2"].map(|terms| [Payment::new(now_ms(), &[], terms).unwrap()]);
+    let old = |minutes| Payment::new(now_ms() - minutes * MINUTE_MS, &[], b"").unwrap();
+    let (on_legacy, on_tidewire) = (old(122), old(70));
+    // A child is wrapped only once the bridge has dealt with its parent.
+    let [to_tidewire, to_legacy] = [&[on_legacy.id()][..], &[]].map(|it| [Payment::new(now_ms(), it, b"").unwrap()]);
     networks.pay_on_legacy(0, &[on_legacy.clone(), to_tidewire[0].clone()]).await;
     networks
         .submit(0, &[Transaction::new(on_tidewire.time_ms() + 70 * MINUTE_MS, &[], on_tidewire.bytes()).unwrap()])
@@ -176,7 +178,7 @@ async fn a_wallet_that_stamps_by_its_clock_is_told_what_to_do() {
 async fn the_children_of_a_parent_that_is_stamped_far_ahead_cross_and_hold_nothing_up() {
     let (mut networks, time_ms) = (Networks::start(APART).await, now_ms());
     // One is too old to cross again, and the other is an honest payment that an attacker was first to wrap.
-    let parents = [time_ms - 120 * MINUTE_MS, time_ms].map(|time_ms| Payment::new(time_ms, &[], b"parent").unwrap());
+    let parents = [time_ms - 124 * MINUTE_MS, time_ms].map(|time_ms| Payment::new(time_ms, &[], b"parent").unwrap());
     let ahead = parents.each_ref().map(|it| Transaction::new(time_ms + 100 * MINUTE_MS, &[], it.bytes()).unwrap());
     networks.plant(0, &ahead).await;
 
