@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow};
 use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -24,7 +24,8 @@ pub fn parse(text: &str) -> Result<[u8; 32]> {
 
 /// Reads public keys, one a line. A `#` starts a comment.
 pub fn parse_list(text: &str) -> Result<Vec<PublicKey>> {
-    let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(key, _comment)| key).trim());
+    let text = text.replace("\r\n", "\n");
+    let lines = text.split(['\r', '\n']).map(|line| line.split_once('#').map_or(line, |(key, _comment)| key).trim());
     let numbered = (1..).zip(lines).filter(|(_, line)| !line.is_empty());
     numbered.map(|(number, line)| parse(line).with_context(|| format!("line {number}"))).collect()
 }
@@ -43,6 +44,6 @@ pub fn create_secret(path: &Path) -> Result<SigningKey> {
 
 /// Reads such a file.
 pub fn read_secret(path: &Path) -> Result<SigningKey> {
-    let read = || parse(&fs::read_to_string(path)?);
+    let read = || parse(&tidewire::read_text(path)?);
     Ok(read().with_context(|| format!("cannot read a key from {}", path.display()))?.into())
 }

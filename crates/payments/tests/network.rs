@@ -20,6 +20,9 @@ const SPONSOR_KEY: [u8; 32] = [9; 32];
 /// Only ends a test that would otherwise hang.
 const DEADLINE: Duration = Duration::from_secs(60);
 
+/// How a list of keys is saved.
+type Editor = fn(String) -> Vec<u8>;
+
 #[tokio::test]
 async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_not() {
     let (first, bank) = (Process::start(&[]), Bank::start(60));
@@ -30,6 +33,19 @@ async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_no
 
     let complaint = submit_whole(&first, restamped(&payment, 1).bytes()).unwrap_err();
     assert!(complaint.contains("is for another transaction"), "{complaint}");
+}
+
+#[test]
+fn files_of_keys_are_read_whole_however_an_editor_has_saved_them() {
+    let editors: [Editor; 3] = [
+        |text| format!("{} # another\n{text}", "03".repeat(32)).replace('\n', "\r").into(),
+        |text| format!("\u{feff}{text}").replace('\n', "\r\n").into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    for save in editors {
+        let (node, bank) = (Process::start_with(&[], save), Bank::start_with(60, save));
+        submit_whole(&node, bank.pay("alice").unwrap().bytes()).unwrap();
+    }
 }
 
 #[tokio::test]
@@ -191,9 +207,13 @@ struct Process {
 
 impl Process {
     fn start(seeds: &[&str]) -> Self {
+        Self::start_with(seeds, String::into_bytes)
+    }
+
+    fn start_with(seeds: &[&str], save: Editor) -> Self {
         let (folder, mut command) = (tempfile::tempdir().unwrap(), Command::new(NODE));
         let sponsors = folder.path().join("sponsors");
-        fs::write(&sponsors, HEX.encode(&keys::public(&SPONSOR_KEY.into()))).unwrap();
+        fs::write(&sponsors, save(HEX.encode(&keys::public(&SPONSOR_KEY.into())))).unwrap();
         command.args("node --api 127.0.0.1:0 --listen 127.0.0.1:0 --log-format json --data-dir".split(' '));
         command.arg(folder.path().join("data")).arg("--rule-file").arg(sponsors);
         command.args(seeds.iter().flat_map(|seed| ["--seed", seed]));
@@ -231,10 +251,14 @@ struct Bank {
 
 impl Bank {
     fn start(per_minute: usize) -> Self {
+        Self::start_with(per_minute, String::into_bytes)
+    }
+
+    fn start_with(per_minute: usize, save: Editor) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let new_key = |name| output(Command::new(WALLET).current_dir(&folder).args(["new-key", name])).unwrap();
         let [alice, mallory, _] = ["alice", "mallory", "stranger"].map(new_key);
-        fs::write(folder.path().join("payers"), [alice, mallory].concat()).unwrap();
+        fs::write(folder.path().join("payers"), save(String::from_utf8([alice, mallory].concat()).unwrap())).unwrap();
         fs::write(folder.path().join("key"), HEX.encode(&SPONSOR_KEY)).unwrap();
 
         let flags = format!("--key key --payers payers --listen 127.0.0.1:0 --per-minute {per_minute}");

@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
         Command::Run { api, api_token_file, legacy, limits } => {
             let mut node = Client::new(&api)?;
             if let Some(path) = api_token_file {
-                node = node.with_token(std::fs::read_to_string(path).context("cannot read the token")?.trim())?;
+                node = node.with_token(&tidewire::read_text(&path).context("cannot read the token")?)?;
             }
             match tidewire_bridge::run(node, &legacy, limits).await? {}
         }

@@ -37,7 +37,7 @@ struct Flags {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let Flags { key, payers, per_minute, listen } = Flags::parse();
-    let read_payers = || keys::parse_list(&std::fs::read_to_string(&payers)?);
+    let read_payers = || keys::parse_list(&tidewire::read_text(&payers)?);
     let payers = read_payers().with_context(|| format!("cannot read payers from {}", payers.display()))?;
     let sponsor = Arc::new(Mutex::new(Sponsor::new(keys::read_secret(&key)?, payers, per_minute)));
     let key = sponsor.lock().key();
