@@ -42,8 +42,9 @@ pub(crate) struct Replays {
 pub(crate) struct Links {
     /// Until then the legacy pool may be empty, and silence is no refusal.
     pub first_has_spoken: AtomicBool,
-    /// At any time since the bridge was started, however often it has started over.
     second_has_spoken: AtomicBool,
+    /// Whether one had before the bridge last started over.
+    was_granted: AtomicBool,
     refusals: AtomicU32,
 }
 
@@ -58,6 +59,7 @@ struct Replay {
 impl Replays {
     /// For a first link that has just been made.
     pub fn new(address: &str, links: Arc<Links>) -> Self {
+        links.was_granted.fetch_or(links.second_has_spoken.swap(false, Relaxed), Relaxed);
         links.first_has_spoken.store(false, Relaxed);
         links.refusals.store(0, Relaxed);
         Self { address: address.into(), under_way: None, review_at: Instant::now(), links }
@@ -65,13 +67,14 @@ impl Replays {
 
     /// Puts what has come into the queue, and begins another replay if that is called for.
     ///
-    /// A legacy node that has granted a second link may only be short of slots for now. Then the bridge starts over, which
-    /// asks anew.
+    /// A legacy node that has granted a second link may only be short of slots for now. If something is missing then, the
+    /// bridge starts over, which brings it on the first link.
     pub fn advance(&mut self, held: &mut Held, queue: &mut VecDeque<Payment>, oldest_ms: u64) -> Result<()> {
         let is_granted = self.links.second_has_spoken.load(Relaxed);
         if self.links.refusals.load(Relaxed) >= REFUSALS_MAX {
-            ensure!(is_granted, NoSecondLink);
-            bail!("the legacy node no longer grants a second link");
+            ensure!(is_granted || self.links.was_granted.load(Relaxed), NoSecondLink);
+            ensure!(held.missing().is_empty(), "the legacy node no longer grants a second link");
+            self.links.refusals.store(0, Relaxed);
         }
         if let Some(Replay { wanted, found, .. }) = &mut self.under_way
             && queue.len() < BATCH_LENGTH_MAX
