@@ -6,4 +6,4 @@ Two bridges made two transactions of one legacy payment, or one dropped it.
 
 **What it taught.** Parties that cannot talk agree only on a function of the payment alone.
 
-**What ended it.** [The envelope no longer depends on a clock](../decisions/bridge-without-a-clock.md).
+**What ended most of it.** [The stamp no longer depends on a clock](../decisions/bridge-without-a-clock.md). The parents still did ([W298](../bugs/closed/W298-bridges-cut-a-chain-at-different-links.md)), through a limit on age that also lost payments ([N98](../bugs/closed/N98-outage-and-a-slow-clock.md)), until [that limit went](../decisions/bridging-old-payments.md). The stand-in forgets nothing, so test beside a legacy node that does: [W300](../bugs/open/W300-child-of-a-forgotten-parent.md) shows only there.

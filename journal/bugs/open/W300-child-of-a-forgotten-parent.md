@@ -1,0 +1,9 @@
+# W300: a bridge that starts after both networks have forgotten a parent can double its child
+
+- **State:** open.
+- **Found by:** testing of the fix for [W268](../closed/W268-child-of-an-expired-parent.md), beside a legacy node that keeps payments for just one `ttl`.
+- **How it shows:** As W268: a partition, a bridge that starts late, and a child that was made shortly before its parent expired. All four nodes end with two transactions, which a ledger counts once. By reading, it needs no partition if the late bridge wraps the child just as another ends its wait of 15 s. Descendants double too, until each bridge has seen the other's.
+- **Cause:** The child names its parent only by the legacy ID. To the late bridge it looks just like a payment that spends a parent of last week, which must cross without it.
+- **Tried:** Remembering expired envelopes, and working them out from the legacy pool. Those closed W268, but here neither has anything to go by.
+- **Not built:** To wait for the heal, since a bridge cannot tell that it is in a partition. To name only parents within half a `ttl`, which lets a ledger get a child before a parent that is still in the pool, and changes the bytes that today's wallets make. To keep the index on disk, which would help a bridge that restarts, but not a new one.
+- **Test:** The case `late_bridge_doubles_a_child_of_a_forgotten_parent`, which is expected to fail.
