@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use tidewire_protocol::{Acceptance, Debt, Evidence, Saved, Stance, Testimony, TimeSource, Told, Voters};
+use tidewire_protocol::{Acceptance, Debt, Evidence, NamedId, Saved, Stance, Testimony, TimeSource, Told, Voters};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
@@ -93,6 +93,7 @@ impl Lines {
         (self.lines, self.debts) = (debts.iter().map(line_of).collect(), debts.clone());
         let head = head_of(record, uptime);
         let lists = [lines("missing", names.iter()), lines("unbroadcast", strays.iter())];
+        let names = names.clone();
         move |room| {
             let whole = [&head].into_iter().chain(&self.lines).chain(&lists);
             if whole.clone().map(String::len).sum::<usize>() <= room {
@@ -100,7 +101,7 @@ impl Lines {
             }
             let left = |text: &str| room.saturating_sub(text.len());
             let mut text = head.clone() + &self.debts_within(left(&head).min(LIST_ROOM));
-            text += first_lines(&lists[0], left(&text).min(LIST_ROOM));
+            text += &names_within(&names, &lists[0], left(&text).min(LIST_ROOM));
             let strays = first_lines(&lists[1], left(&text));
             text + strays
         }
@@ -125,6 +126,15 @@ impl Lines {
             first_lines(&text, room.saturating_sub(stand_in.len())).to_owned() + &stand_in
         }
     }
+}
+
+/// The first of the names' lines. A debt stands in for the rest, so their stamps stay unproven.
+fn names_within(names: &[NamedId], text: &str, room: usize) -> String {
+    if text.len() <= room {
+        return text.to_owned();
+    }
+    let kept = first_lines(text, room.saturating_sub(lines("debt", Debt::of_names(names)).len()));
+    lines("debt", Debt::of_names(&names[kept.lines().count()..])) + kept
 }
 
 /// All but the lists.

@@ -238,6 +238,18 @@ fn those_that_do_not_fit_even_so_are_missed() {
     assert_eq!((folder.kept().debts.last(), folder.kept().names), (Some(&Debt::forgotten()), sample().names));
 }
 
+/// W293.
+#[test]
+fn a_debt_stands_in_for_the_names_that_do_not_fit() {
+    let name = |at: u64| format!("{:016x}{at:064x} outbound", NOW_MS + 64 * at).parse().unwrap();
+    let (folder, names) = (Folder::with(Saved::default()), Vec::from_iter((0..4000).map(name)));
+    folder.fill();
+    folder.run(Saved { names: names.as_slice().into(), ..sample() });
+    let kept = folder.kept();
+    assert_eq!(*kept.names, names[..kept.names.len()]);
+    assert!(kept.debts.contains(&Debt::of_names(&names[kept.names.len()..]).unwrap()));
+}
+
 #[test]
 fn the_record_shrinks_again_and_reuses_lines_only_for_the_same_debts() {
     let folder = Folder::new();

@@ -42,23 +42,12 @@ struct Want {
     tickets: Vec<Ticket>,
     /// Whom to ask and from when, unless that is done or no peer holds it.
     holder: Option<(LinkId, Instant)>,
-    /// The peer that has said that it holds it, and whether that is inbound.
-    shown_by: Option<(LinkId, bool)>,
-    /// That peer has never been of use.
-    is_strangers: bool,
     until: Instant,
 }
 
 impl Want {
-    /// What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
-    fn give_up(self, node: &mut Node<impl Pool>, id: TransactionId) {
-        if let Some(peer) = self.shown_by.filter(|_| !node.holdings.pool.holds_lookalike(&id)) {
-            node.holdings.named.insert(node.context.now, peer, id);
-            node.holdings
-                .named
-                .note_strangers(node.context.now, |link| (link == peer.0 && self.is_strangers).then_some(true));
-        }
-        self.tickets.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
+    fn give_up(self, context: &mut Context) {
+        self.tickets.into_iter().for_each(|ticket| conclude(context, ticket, Finding::Exists));
     }
 }
 
@@ -85,27 +74,20 @@ impl Fetcher {
         if node.holdings.pool.contains(&id) != Ok(false) || !node.holdings.span().contains(id.slice()) {
             return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
-        let shown_by = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())));
-        let is_strangers = shown_by.is_some_and(|(link, _)| node.knowledge.role(now, link).is_stranger);
-        let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
-        let mut want = Want {
-            tickets: Vec::new(),
-            holder: holder.map(|link| (link, from)),
-            shown_by,
-            is_strangers,
-            until: now + WAIT,
-        };
+        let was_named = node.holdings.named.contains(&id);
+        // What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
+        if let Some(peer) = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())))
+            && !node.holdings.pool.holds_lookalike(&id)
+        {
+            node.holdings.named.prove(now, peer, id);
+        }
         if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
-            want.tickets.extend(ticket);
-            return want.give_up(node, id);
+            return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
-        let (holder, want) = (want.holder, self.wanted.entry(id).or_insert(want));
-        if want.shown_by.is_none() {
-            want.holder = want.holder.or(holder);
-        }
-        if shown_by.is_some() && (want.shown_by.is_none() || want.is_strangers) {
-            (want.shown_by, want.is_strangers) = (shown_by, is_strangers);
-        }
+        let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
+        let holder = holder.map(|link| (link, from));
+        let want = self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, until: now + WAIT });
+        want.holder = want.holder.or(holder.filter(|_| !was_named));
         want.tickets.extend(ticket);
     }
 
@@ -113,13 +95,7 @@ impl Fetcher {
     pub fn want_named(&mut self, now: Instant, link: LinkId, id: TransactionId) {
         if self.wanted.len() < WANTED_MAX {
             let holder = Some((link, now + FLOOD_WAIT));
-            self.wanted.entry(id).or_insert(Want {
-                tickets: Vec::new(),
-                holder,
-                shown_by: None,
-                is_strangers: false,
-                until: now + WAIT,
-            });
+            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, until: now + WAIT });
         }
     }
 
@@ -138,7 +114,7 @@ impl Fetcher {
         for (_, child) in Vec::from_iter(self.children.extract_if(.., |(since, _)| now - *since >= WAIT)) {
             self.waste(node.context, &child);
         }
-        self.wanted.extract_if(.., |_, want| now >= want.until).for_each(|(id, want)| want.give_up(node, id));
+        self.wanted.extract_if(.., |_, want| now >= want.until).for_each(|(_, want)| want.give_up(node.context));
         self.send(node.context);
     }
 
@@ -193,13 +169,7 @@ impl Fetcher {
         let is_here = |id: &TransactionId| self.children.iter().any(|(_, it)| it.id() == id);
         let parents = self.children.iter().flat_map(|(since, child)| child.parents().map(|id| (id, *since + WAIT)));
         for (id, until) in parents.filter(|(id, _)| !is_here(id) && lacks(id, &ready)).take(CHILDREN_MAX) {
-            self.wanted.entry(id).or_insert(Want {
-                tickets: Vec::new(),
-                holder: Some((link, now)),
-                shown_by: None,
-                is_strangers: false,
-                until,
-            });
+            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder: Some((link, now)), until });
         }
         self.send(node.context);
         Ok(ready)

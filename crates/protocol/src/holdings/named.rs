@@ -6,7 +6,9 @@
 //!
 //! A peer can invent IDs. So each link has a quota, inbound links share a part of the table that outbound ones do not need,
 //! and what an inbound peer has named stops the digests of other nodes only while it stays. If that peer has never brought
-//! anything, it stops the node's own only for [`STRANGERS_TIME`] more.
+//! anything, it stops the node's own only for [`STRANGERS_TIME`] more, unless a client has asked for that very ID.
+//!
+//! A name that finds no room is not dropped. Its slice [overflows](Named::take_overflow), and the peer owes all of that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -51,6 +53,8 @@ pub(crate) struct Named {
     /// How much of each share, and of each link's quota, is taken.
     shares: [usize; 2],
     quotas: BTreeMap<LinkId, usize>,
+    /// It is emptied after each input.
+    overflow: Vec<Overflow>,
     arrived: VecDeque<(Instant, NamedId)>,
     /// As of the last review: all of them, the longest awaited first, and how many are overdue and alive.
     by_age: Vec<TransactionId>,
@@ -62,11 +66,20 @@ pub(crate) struct Named {
     saved: Arc<[NamedId]>,
 }
 
+/// What is left of a name for which there was no room.
+pub(crate) struct Overflow {
+    pub link: LinkId,
+    pub slice: Slice,
+    pub is_proven: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Origin {
     /// Unless an earlier run has kept it.
     link: Option<LinkId>,
     is_inbound: bool,
+    /// The peer has completed an ID that a client gave, so it has not invented that.
+    is_proven: bool,
     overdue_at: Instant,
     /// If a stranger has named it, or it has been written off, until when it stops digests.
     lapses_at: Option<Instant>,
@@ -93,6 +106,7 @@ impl Named {
                     Origin {
                         link: None,
                         is_inbound,
+                        is_proven: false,
                         overdue_at: Instant::default(),
                         lapses_at: is_strangers.then(Instant::default),
                     },
@@ -109,20 +123,42 @@ impl Named {
     }
 
     /// A peer holds a transaction that the node lacks. Returns whether there was room for its name.
-    pub fn insert(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId) -> bool {
+    pub fn insert(&mut self, now: Instant, peer: (LinkId, bool), id: TransactionId) -> bool {
+        self.enter(now, peer, id, false)
+    }
+
+    /// The same, if the peer has proven that in reply to a client's question.
+    pub fn prove(&mut self, now: Instant, peer: (LinkId, bool), id: TransactionId) {
+        self.enter(now, peer, id, true);
+    }
+
+    fn enter(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId, is_proven: bool) -> bool {
+        // Another peer's word may count for more, and a proof does.
+        let is_weaker = |it: &Origin| it.lapses_at.is_some() && it.link != Some(link);
         if self.room(link, is_inbound) > 0 {
-            // Another peer's word may count for more.
-            if self.lacking.get(&id).is_some_and(|it| it.lapses_at.is_some() && it.link != Some(link)) {
+            if self.lacking.get(&id).is_some_and(is_weaker) {
                 self.remove(&id);
             }
-            self.add(id, Origin { link: Some(link), is_inbound, overdue_at: now + OVERDUE_AFTER, lapses_at: None });
+            let overdue_at = now + OVERDUE_AFTER;
+            self.add(id, Origin { link: Some(link), is_inbound, is_proven, overdue_at, lapses_at: None });
         }
-        self.lacking.contains_key(&id)
+        let Some(origin) = self.lacking.get_mut(&id) else {
+            self.overflow.push(Overflow { link, slice: id.slice(), is_proven });
+            return false;
+        };
+        origin.is_proven |= is_proven;
+        self.has_changed |= origin.lapses_at.take_if(|_| is_proven).is_some();
+        true
+    }
+
+    /// What has found no room since the last call.
+    pub fn take_overflow(&mut self) -> Vec<Overflow> {
+        std::mem::take(&mut self.overflow)
     }
 
     fn add(&mut self, id: TransactionId, origin: Origin) {
         let side = usize::from(origin.is_inbound);
-        if self.shares[side] < SHARES[side] && !self.lacking.contains_key(&id) {
+        if !self.lacking.contains_key(&id) {
             self.lacking.insert(id, origin);
             self.shares[side] += 1;
             origin.link.into_iter().for_each(|link| *self.quotas.entry(link).or_default() += 1);
@@ -168,7 +204,7 @@ impl Named {
     pub fn note_strangers(&mut self, now: Instant, is_stranger: impl Fn(LinkId) -> Option<bool>) {
         if self.has_changed || now >= self.strangers_due_at {
             self.strangers_due_at = now + OVERDUE_AFTER / 4;
-            for origin in self.lacking.values_mut() {
+            for origin in self.lacking.values_mut().filter(|it| !it.is_proven) {
                 if let Some(is_so) = origin.link.and_then(&is_stranger) {
                     self.has_changed |= is_so != origin.lapses_at.is_some();
                     origin.lapses_at = is_so.then_some(now + STRANGERS_TIME);
@@ -240,6 +276,13 @@ impl Named {
             self.saved = all.iter().map(name).chain(self.arrived.iter().map(|it| it.1)).collect();
         }
         self.review_at = now + RECORD_PAUSE + RECORD_PAUSE_EACH * (all.len() + self.arrived.len()) as u32;
+    }
+}
+
+impl NamedId {
+    /// The slice of its stamp.
+    pub fn slice(&self) -> Slice {
+        self.id.slice()
     }
 }
 

@@ -17,7 +17,7 @@ use super::witness::Witness;
 use crate::holdings::Holdings;
 use crate::types::range::touches;
 use crate::wire::Pseudonym;
-use crate::{Address, NodeKey, Pool, SliceRange};
+use crate::{Address, NamedId, NodeKey, Pool, SliceRange};
 
 /// So many keep their fingerprints, those of outbound peers first.
 const DETAILED_MAX: usize = 64;
@@ -68,7 +68,17 @@ impl Debt {
 
     /// The same for one peer, which settles it by coming back.
     pub(super) fn of_anything(witness: &Witness) -> Self {
-        Self { debtor: witness.identity.clone(), ..Self::forgotten() }
+        Self::of_stamps(witness, SliceRange::ALL)
+    }
+
+    /// The same in only these stamps.
+    pub(super) fn of_stamps(witness: &Witness, stamps: SliceRange) -> Self {
+        Self { debtor: witness.identity.clone(), ..Self::of_unknown(NOBODY, stamps) }
+    }
+
+    /// Stands in for names that cannot be saved, if there are any.
+    pub fn of_names(names: &[NamedId]) -> Option<Self> {
+        hull(names.iter().map(|it| SliceRange::of_slice(it.slice()))).map(|stamps| Self::of_unknown(NOBODY, stamps))
     }
 
     /// In a few bytes, and no weaker for denials: no stamp that it may have held is proven until its debtor is covered.

@@ -247,7 +247,7 @@ impl Readiness {
     pub fn handed_over(&mut self, now: Instant, link: LinkId) {
         self.with(link, |it| {
             it.close(now, now, vec![SliceRange::ALL]);
-            it.has_handed_over = true;
+            (it.has_handed_over, it.unnamed) = (true, None);
         });
     }
 }

@@ -211,7 +211,7 @@ impl Readiness {
     fn cover_wanted(&self, it: &Witness) -> Option<Instant> {
         let for_absence = self.absence.as_ref().map(|_| self.returned.0);
         let for_debt = self.debts.may_be_debtor(it).then(|| self.settles_from(it));
-        for_absence.max(for_debt).max(it.paused_at).max(it.word.milder_since())
+        for_absence.max(for_debt).max(it.paused_at).max(it.word.milder_since()).max(it.unnamed.map(|(_, at)| at))
     }
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, peer: &Peer, is_pinned: bool) {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use super::Readiness;
 use super::identity::Identity;
+use super::unproven::hull;
 use crate::holdings::Named;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, SliceRange};
 
 /// As long as a heal may take to bring it back to that peer.
 const LOST_AFTER: Duration = Duration::from_secs(30);
@@ -30,6 +31,20 @@ impl Namers {
 }
 
 impl Readiness {
+    /// A peer owes the whole slice of each name that has found no room. Only what a stranger may have invented is no evidence.
+    pub fn keep_overflow(&mut self, now: Instant, named: &mut Named) {
+        for name in named.take_overflow() {
+            if let Some(it) = self.witnesses.get_mut(&name.link).filter(|it| name.is_proven || !it.is_stranger) {
+                let earlier = it.unnamed.map(|(stamps, _)| stamps);
+                it.unnamed = hull(earlier.into_iter().chain([SliceRange::of_slice(name.slice)])).zip(Some(now));
+                if earlier.is_none() {
+                    it.recorded_at = None;
+                    self.record_new_debt(now, name.link);
+                }
+            }
+        }
+    }
+
     /// Decides which names still stop digests.
     pub fn review_names(&mut self, now: Instant, named: &mut Named) {
         named.note_strangers(now, |link| self.is_unknown(link));

@@ -50,6 +50,7 @@ impl Readiness {
         let least =
             if owes_all { Some(Weight::Any) } else { self.least_weight(now, it).filter(|_| record.is_unheard()) };
         let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
+        debts.extend(it.unnamed.map(|(stamps, _)| Debt::of_stamps(it, stamps)));
         let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
 
         let stamps = SliceRange { start: Slice(0), end: differences.end(self.latest_stamp()) };

@@ -54,6 +54,8 @@ pub(super) struct Witness {
     pub differences: Differences,
     /// The stamps in which those count just now, and since when any have.
     pub unproven: Option<(SliceRange, Instant)>,
+    /// The stamps of the names that it has given beyond its quota, and when it gave the last. A cover ends that.
+    pub unnamed: Option<(SliceRange, Instant)>,
     pub owes_snapshot: bool,
     pub busy_slices: BusySlices,
     /// When the next run was first given a debt of it.
@@ -99,6 +101,7 @@ impl Witness {
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
         self.cover.tick(now, holdings);
         self.paused_at.take_if(|at| self.cover.is_as_of(*at));
+        self.unnamed.take_if(|(_, at)| self.cover.is_as_of(*at));
         self.record.tick(holdings);
         self.deliveries.tick(now, self.record.is_lacking(now));
         for busy in &mut self.busy_slices.kept {
