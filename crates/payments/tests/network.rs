@@ -51,6 +51,7 @@ fn files_of_keys_are_read_whole_however_an_editor_has_saved_them() {
 #[tokio::test]
 async fn a_payee_watches_its_own_account() {
     let (node, own) = (Process::start(&[]), sample(&[]));
+    let _peer = Process::start(&[&node.listen]);
     accept(&node.client, &Payment::sample(SystemClock.unix_ms(), &SPONSOR_KEY.into())).await;
     accept(&node.client, &own).await;
     let watch = ["watch", "--no-follow", "--key", &HEX.encode(&[2; 32]), "--api", node.client.address()];

@@ -56,7 +56,7 @@ impl Driver {
     /// Returns how many subjects it had.
     pub(super) fn ask(&mut self, Ask { asker, subjects, reply }: Ask) -> usize {
         let (now, first, count) = (self.clocks.now(), self.questions.next_ticket, subjects.len());
-        if count == 0 || self.vitals.knows_no_other() {
+        if count == 0 || self.vitals.stands_alone() {
             _ = reply.send(vec![Finding::Absent; count]);
             return count;
         }

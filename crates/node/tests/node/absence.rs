@@ -141,13 +141,17 @@ fn a_wiped_node_denies_nothing_until_it_has_caught_up() {
     accept_one(&wiped);
 }
 
+/// W296. A listener may have lost its folder.
 #[test]
-fn a_node_that_knows_of_no_other_has_nothing_to_catch_up_on() {
-    for node in [TestNode::start(|_| {}), TestNode::start(|config| config.listen = None)] {
-        assert_eq!(node.request("GET", &path_of(&payment(100)), b"").0, 404);
-        assert_eq!(node.json("GET", "/v1/digest", b"")["count"], 0);
-        assert_eq!(node.request("GET", "/v1/admissions?follow=false", b"").0, 200);
-        assert_eq!(node.submit(&Transaction::new(0, &[], b"").unwrap()), "clock");
+fn a_node_that_knows_of_no_other_has_nothing_to_catch_up_on_unless_it_listens() {
+    for (node, expected) in
+        [(TestNode::start_alone(|_| {}), ([404, 200, 200], "clock")), (TestNode::start(|_| {}), ([503; 3], "busy"))]
+    {
+        let paths = [&path_of(&payment(100)), "/v1/digest", "/v1/admissions?follow=false"];
+        assert_eq!(paths.map(|path| node.request("GET", path, b"").0), expected.0);
+        assert_eq!(node.json("GET", "/v1/digest?partial=true", b"")["count"], 0);
+        assert_eq!(node.submit(&Transaction::new(SystemClock.unix_ms() - 600_000, &[], b"").unwrap()), expected.1);
+        node.accept(&payment(100));
     }
 }
 

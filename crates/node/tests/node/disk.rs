@@ -210,7 +210,7 @@ fn what_is_lost_to_damage_is_not_denied_while_a_peer_may_have_it() {
 #[test]
 fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admits_the_loss() {
     let held = history();
-    let node = holding(&held);
+    let node = holding(&held).restart(|config| config.listen = None);
     damage(&node, &held[220]);
     let (mut client, mut reply) = (TcpStream::connect(node.node.api_address()).unwrap(), Vec::new());
     write!(client, "GET /v1/admissions?follow=false HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();

@@ -131,7 +131,7 @@ fn a_time_that_has_yet_to_come_is_not_forgotten_on_resuming() {
 
 #[test]
 fn pages_give_what_the_stream_does() {
-    let (node, payments) = (TestNode::start(|_| {}), Vec::from_iter((0..2500).map(|_| payment(300))));
+    let (node, payments) = (TestNode::start_alone(|_| {}), Vec::from_iter((0..2500).map(|_| payment(300))));
     accept_all(&node, &payments[..1500]);
     let node = node.restart(|_| {});
     accept_all(&node, &payments[1500..]);
@@ -156,7 +156,7 @@ fn pages_give_what_the_stream_does() {
 #[test]
 fn events_resume_at_the_last_id_even_if_that_was_a_heartbeats() {
     const PATH: &str = "/v1/admissions/events?from=now";
-    let (node, payments) = (TestNode::start(|_| {}), [(); 3].map(|()| payment(100)));
+    let (node, payments) = (TestNode::start_alone(|_| {}), [(); 3].map(|()| payment(100)));
     node.accept(&payments[0]);
     let heartbeat = Lines::open(&node, PATH).paragraph();
     assert_eq!(heartbeat[0], "event: heartbeat");
@@ -172,7 +172,7 @@ fn events_resume_at_the_last_id_even_if_that_was_a_heartbeats() {
 
 #[test]
 fn a_node_that_has_yet_to_fetch_the_pool_takes_over_another_nodes_follower_only_if_asked_to_or_alone() {
-    let first = TestNode::start(|_| {});
+    let first = TestNode::start_alone(|_| {});
     let mut cursor = String::new();
     eventually("there is a checkpoint", || {
         cursor = first.json("GET", "/v1/admissions/page", b"")["next"].as_str().unwrap().to_owned();
@@ -221,7 +221,7 @@ fn pages_get_on_though_each_is_from_another_node_and_skip_nothing() {
 
 #[test]
 fn a_single_move_gives_a_cursor_that_earlier_releases_take() {
-    let [first, second] = [(); 2].map(|()| TestNode::start(|_| {}));
+    let [first, second] = [(); 2].map(|()| TestNode::start_alone(|_| {}));
     let moved = page_after(&second, &cursor_with_a_checkpoint(&first), "");
     assert_eq!(moved["next"].as_str().unwrap().matches('~').count(), 1);
 }
@@ -238,10 +238,10 @@ fn a_node_that_is_behind_says_so_ahead_of_its_lines_and_in_its_pages() {
 
 #[test]
 fn a_follower_that_was_away_for_over_a_ttl_is_told() {
-    let node = TestNode::start(|_| {});
+    let node = TestNode::start_alone(|_| {});
     let cursor = cursor_with_a_checkpoint(&node);
     assert_eq!(page_after(&node, &cursor, "")["overdue"], false);
-    let later = TestNode::start_ahead(7_201_000, |_| {});
+    let later = TestNode::start_ahead(7_201_000, |config| config.listen = None);
     assert_eq!(page_after(&later, &cursor, "")["overdue"], true);
     assert_eq!(
         Lines::open(&later, &format!("/v1/admissions?heartbeats=true&after={cursor}")).take(1)[0]["overdue"],
@@ -260,7 +260,7 @@ fn but_not_by_a_clock_that_has_jumped_and_expires_nothing() {
 /// W179.
 #[test]
 fn so_is_one_whose_node_never_got_what_a_peer_had_shown_and_that_has_expired() {
-    let node = TestNode::start(|_| {});
+    let node = TestNode::start_alone(|_| {});
     let cursor = cursor_with_a_checkpoint(&node);
     let node = node.restart(|config| {
         let end = (config.relay.lifetime.oldest_alive_ms(SystemClock.unix_ms()) + 1000) / 64;
@@ -275,7 +275,7 @@ fn so_is_one_whose_node_never_got_what_a_peer_had_shown_and_that_has_expired() {
 /// A node whose pool has payments with so many seconds left to live, in this order.
 fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
     let mut payments = Vec::new();
-    let node = TestNode::start(|config| {
+    let node = TestNode::start_alone(|config| {
         let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
         let mut pool = Store::open(&config.data_dir.join(POOL_FOLDER), limits, 0).unwrap();
         let now_ms = SystemClock.unix_ms();
@@ -291,7 +291,7 @@ fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
 /// W168. Its last node never had that payment.
 #[test]
 fn so_is_one_that_moves_within_seconds_if_something_has_expired_meanwhile() {
-    let parted = TestNode::start(|_| {});
+    let parted = TestNode::start_alone(|_| {});
     let cursor = cursor_with_a_checkpoint(&parted);
     let (node, payments) = node_with_lives_left(&[4, 5_000]);
     let path = format!("/v1/transactions/{}", payments[0].id());

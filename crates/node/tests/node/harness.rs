@@ -28,6 +28,14 @@ impl TestNode {
         Self::start_behind(None, adjust)
     }
 
+    /// A network of one, which has nothing to catch up on.
+    pub fn start_alone(adjust: impl FnOnce(&mut Config)) -> Self {
+        Self::start(|config| {
+            config.listen = None;
+            adjust(config);
+        })
+    }
+
     /// Its clock is ahead from before it has a folder.
     pub fn start_ahead(ahead_ms: u64, adjust: impl FnOnce(&mut Config)) -> Self {
         let folder = tempfile::tempdir().unwrap();

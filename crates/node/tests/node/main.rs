@@ -201,7 +201,7 @@ fn large_early_children_give_way_to_a_small_one() {
 
 #[test]
 fn readers_that_stop_reading_do_not_starve_one_that_reads() {
-    let node = TestNode::start(|_| {});
+    let node = TestNode::start_alone(|_| {});
     let mut payments: Vec<_> = (0..100).map(|_| payment(65_000)).collect();
     payments.iter().for_each(|payment| node.accept(payment));
     let _stalled: Vec<_> = (0..30).map(|_| node.begin("GET", "/v1/admissions?bodies=true", 0)).collect();
@@ -261,7 +261,7 @@ async fn a_failed_sync_stops_the_node_and_is_never_an_ok() {
 
 #[test]
 fn stamps_are_judged_by_the_clock_that_the_node_was_given() {
-    let node = TestNode::start(|_| {});
+    let node = TestNode::start_alone(|_| {});
     node.faults.clock_ahead_ms.store(600_000, SeqCst);
     let transaction = payment(100);
     let answer = node.json("POST", "/v1/transactions", transaction.bytes());

@@ -42,7 +42,7 @@ fn statuses(node: &TestNode, headers: &str) -> [u16; 2] {
 
 #[test]
 fn a_web_page_can_neither_submit_nor_read() {
-    let node = TestNode::start(|_| {});
+    let node = TestNode::start_alone(|_| {});
     for page in [
         "Host: 127.0.0.1:7401\r\nOrigin: https://evil.example\r\nContent-Type: text/plain",
         "Host: localhost:7401\r\nOrigin: null",
@@ -66,7 +66,7 @@ fn a_web_page_can_neither_submit_nor_read() {
 #[test]
 fn with_the_token_a_web_page_is_a_client_like_any_other() {
     const TOKEN: &str = "correct-horse-battery-staple";
-    let node = TestNode::start(|config| config.api_token = TOKEN.parse().ok());
+    let node = TestNode::start_alone(|config| config.api_token = TOKEN.parse().ok());
     let page = "Host: relay.example\r\nOrigin: https://relay.example";
     assert_eq!(statuses(&node, page), [401, 401]);
     assert_eq!(statuses(&node, &format!("{page}\r\nAuthorization: Bearer {TOKEN}")), [200, 200]);
@@ -84,7 +84,7 @@ fn head(node: &TestNode, request: &str, headers: &str) -> String {
 fn a_page_that_the_operator_allows_gets_what_a_wallet_needs_and_no_more() {
     const PAGE: &str = "Origin: https://wallet.example";
     const ALLOWED: &str = "access-control-allow-origin: https://wallet.example";
-    let node = TestNode::start(|config| config.api_origins = vec!["https://wallet.example".parse().unwrap()]);
+    let node = TestNode::start_alone(|config| config.api_origins = vec!["https://wallet.example".parse().unwrap()]);
     assert_eq!(statuses(&node, PAGE), [200, 200]);
     assert!(head(&node, "GET /v1/transactions/zz", PAGE).contains(ALLOWED));
     for other in ["https://wallet.example.evil.example", "http://wallet.example", "null"] {

@@ -10,7 +10,7 @@ use crate::harness::{TestNode, payment};
 use crate::waiting::{Payees, payment_to};
 
 fn start() -> TestNode {
-    TestNode::start(|config| config.validator = Some(Arc::<Payees>::default()))
+    TestNode::start_alone(|config| config.validator = Some(Arc::<Payees>::default()))
 }
 
 /// Each run of a binary listing, with the cursor of the mark that ends it.

@@ -40,7 +40,7 @@ impl Validator for Payees {
 
 fn start() -> (TestNode, Arc<Payees>) {
     let rule = Arc::<Payees>::default();
-    (TestNode::start(|config| config.validator = Some(rule.clone())), rule)
+    (TestNode::start_alone(|config| config.validator = Some(rule.clone())), rule)
 }
 
 pub fn payment_to(payee: u32) -> Transaction {
