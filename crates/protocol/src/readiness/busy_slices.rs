@@ -1,7 +1,7 @@
 //! Making a peer's fingerprint of a *busy* slice provable.
 //!
 //! Wallets that inherit one stamp add hundreds of payments a second to its slice. No two nodes ever hold the same there, and no
-//! [guess](super::prover) finds which a peer had. So a trusted peer that shows such a slice is asked for its
+//! [guess](super::prover) finds which a peer had. So a peer that shows such a slice, and is no stranger, is asked for its
 //! [parities](crate::holdings::subset) too. Those prove it once what was in flight has come, even if the peer has gone.
 
 use std::time::Duration;
@@ -70,10 +70,9 @@ impl Readiness {
         flooded: SliceRange,
         is_behind_check: bool,
     ) -> Option<ParityQuery> {
-        let it = self
-            .witnesses
-            .get_mut(&link)
-            .filter(|it| it.is_trusted && it.busy_slices.asked.is_none() && it.busy_slices.is_news)?;
+        let it = self.witnesses.get_mut(&link).filter(|it| {
+            (it.is_trusted || !it.is_stranger) && it.busy_slices.asked.is_none() && it.busy_slices.is_news
+        })?;
         let in_flight = |slice| holdings.arrivals.in_flight(slice);
         it.busy_slices.is_news = false;
         let slice = it

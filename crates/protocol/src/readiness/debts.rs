@@ -47,7 +47,7 @@ pub struct Debt {
     pub(super) busy_slices: Vec<BusySlice>,
     /// It counts only once the node's clock has been set forward.
     pub(super) lead: Option<Lead>,
-    /// It is a mere difference, which counts only until the present has reached this slice.
+    /// Its debtor has shown nothing of it, so it is no evidence but a *wait*. That counts only until the present has reached this slice.
     pub(super) lapses: Option<Slice>,
 }
 
@@ -104,6 +104,11 @@ impl Debt {
     /// Whether only its debtor can prove anything of it.
     fn is_brief(&self) -> bool {
         matches!(self.unproven[..], [it] if it == Unproven::all_of(it.range))
+    }
+
+    /// Whether it is [of anything](Self::of_anything), since its debtor could not be asked.
+    fn is_blind(&self) -> bool {
+        self.unproven == [Unproven::all_of(SliceRange::ALL)]
     }
 
     /// Whether the node surely lacks some of it, unless the debtor lied.
@@ -164,10 +169,19 @@ impl Debts {
         if debt.is_brief() {
             // Each run and each link leaves its own, so those of one debtor become one.
             let kind = |it: &Debt| {
-                (it.debtor.key, it.debtor.dialled.clone(), it.debtor.pseudonym, it.lead, it.lapses.is_some())
+                (
+                    it.debtor.key,
+                    it.debtor.dialled.clone(),
+                    it.debtor.pseudonym,
+                    it.lead,
+                    it.lapses.is_some(),
+                    it.is_blind(),
+                )
             };
             let twins = Vec::from_iter(self.list.extract_if(.., |it| it.is_brief() && kind(it) == kind(&debt)));
-            debt = Debt { debtor: debt.debtor.clone(), lead: debt.lead, ..merged(NOBODY, twins.iter().chain([&debt])) };
+            let all = merged(NOBODY, twins.iter().chain([&debt]));
+            let unproven = if debt.is_blind() { debt.unproven } else { all.unproven };
+            debt = Debt { debtor: debt.debtor, lead: debt.lead, unproven, ..all };
         }
         self.list.push(debt);
         let detailed = || self.list.iter().enumerate().filter(|(_, debt)| !debt.is_brief());
@@ -260,7 +274,15 @@ impl Debts {
         self.retain(|debt| debt.ranges().any(|it| it.end > holdings.span().start));
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(&Debt) -> bool) {
+    /// Stops waiting for peers that had shown nothing. A dialler that could not be asked cannot be visited either, so the wait for
+    /// that ends once diallers have `had_their_time`.
+    pub fn end_waits(&mut self, present: Slice, had_their_time: bool) {
+        self.retain(|debt| {
+            debt.lapses.is_none_or(|at| present < at) && (!debt.is_blind() || debt.is_believed(had_their_time))
+        });
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Debt) -> bool) {
         self.list.retain(is_kept);
         if self.indexed != self.size() {
             self.index();

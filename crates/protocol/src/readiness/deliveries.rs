@@ -34,6 +34,8 @@ pub(super) struct Deliveries {
     /// Since when the node has lacked something that it has shown.
     lacking_since: Option<Instant>,
     distrusted_until: Instant,
+    /// That is for its own word, and not only for its delay.
+    has_lied: bool,
 }
 
 impl Deliveries {
@@ -57,6 +59,7 @@ impl Deliveries {
     /// It has said that it has sent all, and sent nothing. That counts against it only if something is then overdue.
     pub fn lied(&mut self, now: Instant) {
         self.distrusted_until = self.distrusted_until.max(now + 2 * OVERDUE);
+        self.has_lied = true;
     }
 
     pub fn tick(&mut self, now: Instant, is_lacking: bool) {
@@ -65,6 +68,12 @@ impl Deliveries {
         if self.lacking_since.is_some_and(is_out_of_time) && !self.is_delivering(now) {
             self.distrusted_until = now + DISTRUST_TIME;
         }
+        self.has_lied &= self.is_distrusted(now);
+    }
+
+    /// Whether it has itself said that it has nothing to send of what it shows.
+    pub fn has_disowned(&self) -> bool {
+        self.has_lied
     }
 
     pub fn is_distrusted(&self, now: Instant) -> bool {

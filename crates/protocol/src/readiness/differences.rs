@@ -4,14 +4,12 @@
 //! own, and other transactions can make up for a surplus. A part leaves on evidence, or when it expires.
 //!
 //! A peer that answers is asked before each denial, so these stamps are [unproven](super::unproven) only once it is slow,
-//! silent or gone. A part that is *firm* stays so. The rest counts for as long as a heal may take, since a peer that is merely
-//! behind differs everywhere too.
+//! silent or gone. Of a stranger, only a part that is *firm* counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::TIMEOUT;
 use super::kept_snapshot::KeptSnapshot;
 use super::record::OVERDUE;
 use super::unproven::{Unproven, hull};
@@ -87,14 +85,13 @@ impl Differences {
         }
     }
 
-    /// Drops what has expired, or has had its time.
+    /// Drops what has expired.
     pub fn tick(&mut self, now: Instant, alive_from: Slice) {
         if now - self.pruned_at < PRUNING_INTERVAL {
             return;
         }
         self.pruned_at = now;
-        let counts = |it: &Part| now - it.shown_at < TIMEOUT || it.weight(self.firm_until) > Weight::Any;
-        self.parts.retain(|_, it| it.left.end > alive_from && counts(it));
+        self.parts.retain(|_, it| it.left.end > alive_from);
         self.snapshot.take_if(|_| self.parts.is_empty() && self.firm_until.is_none_or(|at| now - at > OVERDUE));
     }
 

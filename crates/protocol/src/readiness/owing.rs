@@ -39,7 +39,7 @@ impl Ledger {
 }
 
 impl Readiness {
-    /// What a peer would owe if it left now: for good, and for as long as a heal may take.
+    /// What a peer would owe if it left now. All that it has shown lasts. Only the wait for what it has not shown lapses.
     fn debts_of(&self, now: Instant, it: &Witness) -> Vec<Debt> {
         let Witness { record, deliveries, differences, .. } = it;
         let is_decisive = !it.is_minority || self.has_lapsed() && it.is_trusted;
@@ -47,8 +47,10 @@ impl Readiness {
             self.is_open(it) || self.is_believed(it) && (it.is_ahead() || is_decisive && record.has_count_from(now));
         let owes_all = is_certain || self.has_more(now, it);
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
-        let least =
-            if owes_all { Some(Weight::Any) } else { self.least_weight(now, it).filter(|_| record.is_unheard()) };
+        let is_due = record.is_unheard() || record.is_lacking(now);
+        let is_mere_claim = it.is_stranger || it.is_outvoted || deliveries.has_disowned();
+        let weight = if is_mere_claim { self.least_weight(now, it) } else { Some(Weight::Any) };
+        let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due) };
         let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
         debts.extend(it.unnamed.map(|(stamps, _)| Debt::of_stamps(it, stamps)));
         let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
@@ -62,10 +64,7 @@ impl Readiness {
         if is_certain || it.is_lost && it.is_trusted && least == Weight::Any {
             lasting.unproven.extend(record.counts().take(COUNTS_MAX));
         }
-        for (weight, theirs) in differences.unproven().filter(|&(weight, _)| weight >= least) {
-            let is_lasting = (owes_all || weight > Weight::Any) && (self.is_believed(it) || self.absence.is_some());
-            if is_lasting { &mut lasting } else { &mut lapsing }.unproven.push(theirs);
-        }
+        lasting.unproven.extend(differences.unproven().filter(|&(weight, _)| weight >= least).map(|(_, it)| it));
         // It announces a burst only a little ahead, so the rest may reach the present.
         let burst = record.submissions.map(|it| SliceRange { end: it.end.max(self.present), ..it });
         lasting.unproven.extend(burst.filter(|_| least == Weight::Any).map(Unproven::all_of));
@@ -81,7 +80,7 @@ impl Readiness {
                 .insert(0, Unproven::of_count(stamps, u64::MAX));
         } else if !it.is_trusted && self.is_fit && deliveries.has_supplied_much(now) {
             // It is not probed again, so its backlog may lie anywhere.
-            lapsing.unproven = vec![Unproven::all_of(stamps)];
+            if record.has_answered { &mut lapsing } else { &mut lasting }.unproven.push(Unproven::all_of(stamps));
         }
         if !is_certain {
             lasting.end = lasting.unproven.iter().map(|it| it.range.end.min(stamps.end)).max().unwrap_or(stamps.end);
@@ -118,13 +117,11 @@ impl Readiness {
             }
         }
         let alive = SliceRange { start: holdings.span().start, end: self.present };
-        self.unpaid.look(now, self.debts.iter().filter(|it| it.is_believed(is_vouched)), alive);
+        self.unpaid.look(now, self.debts.iter(), alive);
         let is_filled = is_vouched && !self.is_behind()
             || !self.witnesses.is_empty() && !self.trusted().any(|it| self.is_awaited(it));
         self.debts.prove(holdings, &mut self.prover.turn(now, is_filled));
-        // What only inbound peers have shown has had its time.
-        let are_strangers_out = is_vouched && now - self.returned.0 >= TIMEOUT;
-        self.debts.retain(|it| it.is_believed(are_strangers_out) && it.lapses.is_none_or(|at| self.present < at));
+        self.debts.end_waits(self.present, is_vouched && now - self.returned.0 >= TIMEOUT);
         if self.grounds.is_whole && self.debts.is_empty() && self.witnesses.values().all(|it| it.unproven.is_none()) {
             self.prover = Prover::default();
         }
