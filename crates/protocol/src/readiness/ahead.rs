@@ -8,8 +8,8 @@
 //! The node is *behind* while a trusted peer that is ahead delivers, most are ahead, one has left in the middle of a backlog, or a straggler
 //! has yet to be covered after a pause.
 //! That tells a load balancer to go elsewhere. A liar can make up a backlog and let it trickle, and must not keep the node out
-//! of service by that. So it draws on an allowance of 30 s, unless most peers deliver, nearly 100 a second come, or the holder has
-//! left and no outbound peer is sure.
+//! of service by that. So it draws on an allowance of 30 s, unless most peers deliver, or nearly 100 transactions or 8 kB
+//! come in a second.
 
 use std::time::Duration;
 use tidewire_transaction::Slice;
@@ -36,10 +36,18 @@ pub(super) struct Behind {
     reviewed_at: Instant,
     /// When something last came that the node was waiting for.
     pub progressed_at: Option<Instant>,
+    /// When a peer last left in the middle of a backlog, or else when the run began.
+    pub bereft_at: Instant,
     /// How many it held from before its last return, until a peer began to deliver a backlog.
     history: u64,
     /// That has since doubled. So it caught up with peers that lacked the same.
     is_being_filled: bool,
+}
+
+impl Behind {
+    pub fn new(now: Instant) -> Self {
+        Self { bereft_at: now, ..Self::default() }
+    }
 }
 
 impl Readiness {
@@ -111,18 +119,18 @@ impl Readiness {
         let (ahead, _) = self.count_trusted(|it| it.is_ahead() && !it.is_stranger);
         let is_source = |it: &&Witness| it.record.is_lacking(now) && it.deliveries.is_delivering(now);
         let is_straggler = |it: &Witness| self.pause.is_none() && it.paused_at.is_some() && !it.record.is_silent;
-        let is_waiting = 2 * overdue > all
-            || self.trusted().any(|it| is_source(&it) || is_straggler(it))
-            || self.debts.certain().any(|it| it.is_borne_out);
-        // As in a catch-up, only a peer that is sure can stand in for a holder that had begun to deliver.
-        let is_bereft = self.debts.certain().any(|it| it.is_borne_out && it.debtor.dialled.is_some())
+        let is_bereft = now - self.behind.bereft_at < TIMEOUT && self.debts.certain().any(|it| it.is_borne_out);
+        let is_waiting = 2 * overdue > all || self.trusted().any(|it| is_source(&it) || is_straggler(it)) || is_bereft;
+        // Only a peer that is sure can stand in for a chosen holder that had begun to deliver.
+        let has_no_stand_in = is_bereft
+            && self.debts.certain().any(|it| it.is_borne_out && it.debtor.dialled.is_some())
             && !self.witnesses.values().any(|it| self.vouches(it) && it.word.heeded.own_caveat().is_none());
         let is_certain = is_far_behind
-            || is_bereft
+            || has_no_stand_in
             || 2 * ahead > all && self.behind.progressed_at.is_some_and(|at| now - at < TIMEOUT)
             || self
                 .trusted()
-                .any(|it| it.deliveries.is_pouring(now) || is_source(&it) && it.deliveries.is_supplying(now));
+                .any(|it| it.deliveries.is_pouring(now) || is_source(&it) && it.deliveries.is_more_than_a_trickle(now));
         let behind = &mut self.behind;
         let elapsed = now - std::mem::replace(&mut behind.reviewed_at, now);
         behind.spent = match &self.absence {

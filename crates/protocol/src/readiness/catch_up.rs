@@ -111,7 +111,7 @@ impl Readiness {
             self.pause = Some(Pause { ended_at: now, was_full: true });
         }
         self.is_fit =
-            self.pause.is_none() && self.absence.as_ref().is_none_or(|it| it.has_timed_out && may_stop_waiting);
+            self.pause.is_none() && self.absence.as_ref().is_none_or(|it| it.has_timed_out && !signs.is_far_behind);
     }
 
     fn try_to_end_pause(&mut self, now: Instant) {

@@ -19,6 +19,8 @@ const DISTRUST_TIME: Duration = Duration::from_secs(600);
 const EARNED_BY_EACH: Duration = Duration::from_millis(12);
 /// That counts once it has earned so much ahead, and until it has used all up.
 const SUPPLYING_FROM: Duration = Duration::from_millis(500);
+/// A backlog of large transactions earns so much by each byte. That takes 8 kB a second, which is 100 of the smallest.
+const EARNED_BY_BYTE: Duration = Duration::from_micros(125);
 /// So much ahead is a backlog even if no count shows it, as after an even split, while deliveries are no further apart.
 const POURING_FROM: Duration = Duration::from_secs(5);
 pub(super) const POURING_GAP: Duration = Duration::from_millis(500);
@@ -30,6 +32,7 @@ pub(super) struct Deliveries {
     flooded_at: Option<Instant>,
     earned_until: Instant,
     has_earned_enough: bool,
+    earned_by_bytes_until: Instant,
     supplied_at: Instant,
     /// Since when the node has lacked something that it has shown.
     lacking_since: Option<Instant>,
@@ -39,8 +42,9 @@ pub(super) struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn pulled(&mut self, now: Instant, count: usize) {
+    pub fn pulled(&mut self, now: Instant, count: usize, bytes: u32) {
         self.pulled_at = Some(now);
+        self.earned_by_bytes_until = now + (self.earned_by_bytes_until - now + EARNED_BY_BYTE * bytes).min(TIMEOUT);
         self.supplied(now, count);
     }
 
@@ -95,6 +99,11 @@ impl Deliveries {
 
     pub fn is_supplying(&self, now: Instant) -> bool {
         self.has_earned_enough && now < self.earned_until
+    }
+
+    /// By the number of its transactions, or by their size.
+    pub fn is_more_than_a_trickle(&self, now: Instant) -> bool {
+        self.is_supplying(now) || now < self.earned_by_bytes_until
     }
 
     pub fn has_just_supplied(&self, now: Instant) -> bool {

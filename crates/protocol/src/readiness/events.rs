@@ -145,9 +145,9 @@ impl Readiness {
     // Deliveries.
 
     /// So many that were pulled from a peer have been admitted. Orphans are free to forge, so nothing less bears out its claims.
-    pub fn pulled(&mut self, now: Instant, link: LinkId, (slice, count): (Slice, usize)) {
+    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice, (count, bytes): (usize, u32)) {
         if let Some(it) = self.witnesses.get_mut(&link).filter(|_| is_old(slice, self.present)) {
-            it.deliveries.pulled(now, count);
+            it.deliveries.pulled(now, count, bytes);
         }
         self.note_delivery(now, link, slice);
     }

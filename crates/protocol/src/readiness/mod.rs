@@ -167,7 +167,7 @@ impl Readiness {
             awaits_dials: true,
             missed: Missed::default(),
             is_fit: false,
-            behind: Behind::default(),
+            behind: Behind::new(now),
             debts: Debts::new(debts.clone()),
             ledger: Ledger::new(debts),
             namers: Namers::default(),

@@ -95,6 +95,9 @@ impl Readiness {
         }
         for debt in self.debts_of(now, witness) {
             self.ledger.added_at = now;
+            if debt.is_borne_out && debt.is_certain() {
+                self.behind.bereft_at = now;
+            }
             let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
             self.debts.add(Debt { snapshot, busy_slices: witness.busy_slices.kept.clone(), ..debt });
         }

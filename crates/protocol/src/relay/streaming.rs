@@ -163,7 +163,7 @@ impl<P: Pool> Relay<P> {
             self.holdings.orphans.credit(link, bytes);
             self.holdings.orphans.pull_admitted(now, slice, count);
             self.repair.handover.begin_again(now);
-            self.repair.pull_admitted(now, &self.links, source, slice, count);
+            self.repair.pull_admitted(now, &self.links, source, slice, (count, bytes as u32));
             self.repair.gained(now, link, count);
             self.repair.pulls.stream.admitted(now, count);
         }
