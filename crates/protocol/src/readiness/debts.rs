@@ -248,7 +248,8 @@ impl Debts {
     /// So once the debt `is_stale`, the node waits for it no longer.
     pub fn settle_with(&mut self, witness: &Witness, is_stale: bool) {
         let keys = Vec::from_iter(self.iter().filter(|it| it.is_of(witness)).map(|it| it.debtor.key));
-        self.list.retain(|it| !keys.contains(&it.debtor.key) || it.is_unread_by(witness));
+        let is_its = |it: &Debt| keys.contains(&it.debtor.key) && !witness.identity.is_namesake_of(&it.debtor);
+        self.list.retain(|it| !is_its(it) || it.is_unread_by(witness));
         for debt in self.list.iter_mut().filter(|it| is_stale && witness.identity.resembles(&it.debtor)) {
             let counts = Vec::from_iter(debt.unproven.extract_if(.., |it| it.is_count()));
             let is_bare =

@@ -56,6 +56,7 @@ impl Readiness {
 
     /// A peer has answered any question of a comparison, or a ping, that was sent then.
     pub fn answered(&mut self, now: Instant, link: LinkId, asked_at: Instant, round_trip: Duration) {
+        self.peer_ran(now, link, asked_at);
         // The path is no longer than this very answer took, whatever the handshake did.
         let round_trip = round_trip.min(now - asked_at);
         if self.is_trusted(link) {

@@ -1,6 +1,8 @@
 //! What a peer is known by when it is back, perhaps with a new key.
 //!
 //! Only proof settles a debt: the same key, or the same [`Place`], since only one node at a time runs from one path in one boot.
+//! A key can be copied, so it proves nothing of a *namesake*: a node with another folder or place that was running while the debtor was.
+//! One that only dials does not say since when it runs, so it is a namesake if both its place and its pseudonym differ.
 //!
 //! All else is a *resemblance*, which ends a wait and proves nothing. A load balancer gives several listeners one address, and a
 //! clone says all that the original does after a reboot. A listener resembles any at its address, and a node that only dials any with
@@ -11,13 +13,16 @@
 
 use sha2::{Digest, Sha256};
 use std::net::IpAddr;
+use tidewire_transaction::Slice;
 
 use super::Readiness;
-use crate::wire::{Place, Pseudonym};
-use crate::{Address, LinkId, NodeKey};
+use crate::wire::{Folder, Place, Pseudonym};
+use crate::{Address, Instant, LinkId, NodeKey};
 
 /// How a number of a place begins in a debt.
 pub(super) const PLACE_WORD: &str = "0/0/";
+/// The present is that of the last tick, and so up to so many slices old.
+const PRESENT_LAG_MAX: u64 = 3;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Identity {
@@ -30,6 +35,16 @@ pub(super) struct Identity {
     /// Where it runs, as it says when it is dialled, and when it dials.
     pub place_dialled: Option<Place>,
     pub place_dialling: Option<Place>,
+    /// Only a listener tells that.
+    pub run: Option<Run>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Run {
+    folder: u64,
+    /// By the node's own present, it had begun by the first, and had not ended before the second.
+    began_by: Slice,
+    lasted_to: Slice,
 }
 
 impl Identity {
@@ -37,8 +52,19 @@ impl Identity {
         Self { key, dialled, pseudonym, ..Self::default() }
     }
 
-    pub fn is(&self, other: &Self) -> bool {
-        self.key == other.key || self.has_place_of(other) == Some(true)
+    /// Whether it is a peer that the node has known earlier.
+    pub fn is(&self, earlier: &Self) -> bool {
+        if self.key == earlier.key { !self.is_namesake_of(earlier) } else { self.has_place_of(earlier) == Some(true) }
+    }
+
+    pub fn is_namesake_of(&self, earlier: &Self) -> bool {
+        let is_elsewhere =
+            differ(self.place_dialled, earlier.place_dialled) || differ(self.place_dialling, earlier.place_dialling);
+        match self.run.zip(earlier.run) {
+            _ if self.key != earlier.key => false,
+            Some((run, other)) => run.began_by < other.lasted_to && (is_elsewhere || run.folder != other.folder),
+            None => differ(self.place_dialling, earlier.place_dialling) && differ(self.pseudonym, earlier.pseudonym),
+        }
     }
 
     pub fn resembles(&self, other: &Self) -> bool {
@@ -77,11 +103,16 @@ impl Identity {
         self.pseudonym.get_or_insert_with(|| derive(&pseudonym.0, &ip.map_or_else(String::new, |ip| ip.to_string())));
     }
 
-    /// As ` 0/0/number/index` for each number of the two that is known.
+    /// As ` 0/0/number/index` for each number of the two that is known, and of its run.
     pub fn places_as_text(&self) -> String {
         let places = [self.place_dialled, self.place_dialling].into_iter().zip([0, 3]);
         let numbers = places.filter_map(|(it, first)| Some([it?.host, it?.boot, it?.path].into_iter().zip(first..)));
-        numbers.flatten().map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}")).collect()
+        let run = self.run.map(|it| [it.folder, it.began_by.0, it.lasted_to.0].into_iter().zip(6..));
+        numbers
+            .chain(run)
+            .flatten()
+            .map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}"))
+            .collect()
     }
 
     /// The reverse.
@@ -92,10 +123,36 @@ impl Identity {
         };
         let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
         (self.place_dialled, self.place_dialling) = (place(0), place(3));
+        let run = || Some(Run { folder: number(6)?, began_by: Slice(number(7)?), lasted_to: Slice(number(8)?) });
+        self.run = run();
     }
 }
 
+/// Whether both are known, and not the same.
+fn differ<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
 impl Readiness {
+    /// A listener has said for how long it has been running, and from which folder. Only the first counts that a link brings.
+    pub(super) fn peer_run(&mut self, link: LinkId, uptime_s: u64, folder: Folder) {
+        let began_by =
+            Slice((self.present.0 + PRESENT_LAG_MAX).saturating_sub(uptime_s.saturating_mul(1000) / Slice::MS));
+        self.with(link, |it| {
+            _ = it.identity.run.get_or_insert(Run { folder: folder.name, began_by, lasted_to: Slice(0) })
+        });
+    }
+
+    /// A peer has answered a question that was sent then. How long ago that was is not known if the node has paused since.
+    pub(super) fn peer_ran(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
+        let asked_in = Slice(self.present.0.saturating_sub(((now - asked_at).as_millis() as u64).div_ceil(Slice::MS)));
+        if asked_at > self.returned.0
+            && let Some(it) = self.witnesses.get_mut(&link).filter(|it| Some(asked_at) > it.paused_at)
+        {
+            it.identity.run.iter_mut().for_each(|run| run.lasted_to = asked_in);
+        }
+    }
+
     /// A peer has said where it runs. Only the first counts that a link brings.
     pub(super) fn peer_place(&mut self, link: LinkId, place: Place) {
         let Some((key, is_outbound)) = self.witnesses.get(&link).map(|it| (it.identity.key, it.is_outbound)) else {

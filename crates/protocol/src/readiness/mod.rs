@@ -252,6 +252,7 @@ impl Readiness {
     pub fn receive(&mut self, now: Instant, link: LinkId, message: Message, ip: Option<IpAddr>) {
         match message {
             Message::Place(place) => self.peer_place(link, place),
+            Message::Folder(uptime_s, folder) => self.peer_run(link, uptime_s, folder),
             Message::Pseudonym(pseudonym) => self.with(link, |it| it.identity.name(pseudonym, ip)),
             Message::Sources(sources) => self.with(link, |it| it.bypass.name(sources)),
             other => self.with(link, |it| it.word.receive(now, other)),
