@@ -59,14 +59,15 @@ fn a_diallers_burst_is_denied_only_while_it_could_be_on_its_way() {
 }
 
 #[test]
-fn nor_for_half_a_minute_after_that_dialler_has_died() {
+fn nor_after_that_dialler_has_died() {
     let mut network = beside_three(&[], &[ALICE]);
     let burst = accept_burst(&mut network, 20, 400);
     network.run_for(seconds(8));
     network.kill(HOLDER);
-    run_without_404(&mut network, ALICE, &burst, 29);
-    network.run_for(seconds(3));
-    assert!(denies_all_it_lacks(&network, ALICE));
+    run_without_404(&mut network, ALICE, &burst, 60);
+    network.revive(HOLDER, true, None);
+    network.run_for(seconds(60));
+    assert!(network.holds_all(ALICE, &burst) && denies_all_it_lacks(&network, ALICE));
 }
 
 #[test]

@@ -328,10 +328,9 @@ fn one_payment_that_hides_in_a_slice_that_keeps_gaining_is_not_denied() {
     }
 }
 
-/// A known issue: `journal/bugs/open/W155-more-worlds-that-fail.md`. Alice has given one answer, of wide ranges in which she has fewer.
+/// W155. Alice has given one answer, of wide ranges in which she has fewer.
 #[test]
-#[should_panic(expected = "it denies")]
-fn nor_should_one_be_whose_holder_has_only_seemed_to_be_behind() {
+fn nor_is_one_whose_holder_has_only_seemed_to_be_behind() {
     let mut network = Network::new(&[&[], &[CAROL], &[BOB], &[BOB], &[BOB, CAROL]], |_, _| {});
     let hers = network.load(&[ALICE], 1, seconds(1));
     for _ in 0..20 {

@@ -155,9 +155,9 @@ fn yet_it_should_not_be_ready_without_that_backlog() {
     assert!(!network.is_ready(3) || network.holds_all(3, &hers), "it is ready");
 }
 
-/// W187. Bob and Carol dial each other, and are both fetching Alice's backlog when she dies.
+/// W187 and H35. Bob and Carol dial each other, and are both fetching Alice's backlog when she dies.
 #[test]
-fn nodes_stay_unready_without_a_dead_holders_backlog_while_no_peer_is_sure() {
+fn nodes_are_unready_without_a_dead_holders_backlog_for_half_a_minute_and_never_deny_it() {
     let mut network = Network::new(&[&[], &[CAROL], &[BOB]], |node, config| {
         config.max_upload = [4000, 0, 0][node].try_into().ok();
     });
@@ -171,7 +171,10 @@ fn nodes_stay_unready_without_a_dead_holders_backlog_while_no_peer_is_sure() {
     for second in 0..60 {
         network.run_for(seconds(1));
         assert!(!network.holds_all(BOB, &hers), "it has come");
-        assert!(!network.is_ready(BOB) && !network.is_ready(CAROL), "one is ready after {second} s");
+        for node in [BOB, CAROL] {
+            assert_eq!(network.is_ready(node), second >= 30, "after {second} s");
+            network.assert_undenied(node, &hers);
+        }
     }
     network.heal();
     network.run_for(seconds(30));

@@ -76,15 +76,18 @@ fn nor_while_it_restarts_and_no_longer_than_it_takes_to_answer_then() {
     assert!(network.holds_all(CAROL, &hers) && !network.is_partial(CAROL));
 }
 
+/// W155.
 #[test]
-fn one_that_has_only_differed_and_is_gone_for_good_leaves_no_debt() {
-    let (mut network, _) = hidden_behind(0);
+fn one_that_has_only_differed_and_is_gone_for_good_leaves_only_those_stamps_unproven() {
+    let (mut network, hers) = hidden_behind(0);
     link_withholding(&mut network, is_answer_to_a_split);
     network.run_for(seconds(4));
     network.restart(ALICE);
     network.cut_off([ALICE]);
     network.run_for(seconds(31));
-    assert!(!network.is_partial(CAROL));
+    let fresh = [network.transaction()];
+    assert!(network.is_ready(CAROL) && network.denies(CAROL, &fresh));
+    run_without_404(&mut network, CAROL, &hers, 60);
 }
 
 #[test]
