@@ -37,7 +37,7 @@ pub fn forget(data_dir: &Path, memory: Memory) -> Result<(), OpenError> {
         // The diallers are dated by the time.
         Memory::Clock => (saved.time_ms, saved.went_down_ms, saved.evidence, saved.diallers) = Default::default(),
         Memory::Peers => {
-            (record.has_had_peers, saved.diallers) = (false, None);
+            (record.has_had_peers, saved.diallers, saved.callbacks) = Default::default();
             match small_file::remove(&data_dir.join(address_file::NAME)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}

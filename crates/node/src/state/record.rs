@@ -68,6 +68,7 @@ impl Record {
             names: items(text, "missing").collect(),
             strays: items(text, "unbroadcast").collect(),
             diallers: items(text, "diallers").next(),
+            callbacks: items(text, "call-back").collect(),
             ..Saved::default()
         };
         Self { saved, has_had_peers: items(text, "has-had-peers").any(|it: bool| it) }
@@ -84,7 +85,7 @@ pub(super) struct Lines {
 impl Lines {
     /// Gives a record's text in at most so many bytes. The uptime is that of the record's moment.
     pub fn of<'a>(&'a mut self, record: &Record, uptime: Option<Uptime>) -> impl FnMut(usize) -> String + use<'a> {
-        let Saved { debts, names, strays, .. } = &record.saved;
+        let Saved { debts, names, strays, callbacks, .. } = &record.saved;
         let mut old = Vec::from_iter(self.debts.iter().zip(std::mem::take(&mut self.lines)));
         let line_of = |debt| match old.iter().position(|(it, _)| *it == debt) {
             Some(at) => old.swap_remove(at).1,
@@ -92,7 +93,8 @@ impl Lines {
         };
         (self.lines, self.debts) = (debts.iter().map(line_of).collect(), debts.clone());
         let head = head_of(record, uptime);
-        let lists = [lines("missing", names.iter()), lines("unbroadcast", strays.iter())];
+        let lists =
+            [lines("missing", names.iter()), lines("unbroadcast", strays.iter()) + &lines("call-back", callbacks)];
         let names = names.clone();
         move |room| {
             let whole = [&head].into_iter().chain(&self.lines).chain(&lists);

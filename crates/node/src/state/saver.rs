@@ -115,7 +115,10 @@ impl Saver {
             || is_weighty
             || now.saved.evidence.told != then.saved.evidence.told
             || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
-            || age >= INTERVAL && (is_failing || has_superseded || now.saved.diallers != then.saved.diallers)
+            || age >= INTERVAL
+                && (is_failing
+                    || has_superseded
+                    || (&now.saved.diallers, &now.saved.callbacks) != (&then.saved.diallers, &then.saved.callbacks))
             || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
             || age > Duration::from_millis(Evidence::lag_max_ms(&self.lifetime));
         if is_due {

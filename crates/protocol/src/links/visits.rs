@@ -1,14 +1,14 @@
 //! Brief links to listeners that had shown the node something when their link ended.
 //!
 //! Often only such a peer can settle its debt, and the dialer does not always go back to it: not to a stand-in that has made
-//! way, nor after a restart. So the node calls on each in turn, until it has covered it.
+//! way, nor after a restart. So the node calls on each in turn, until it has covered it. It also calls on those whose debtor it may be.
 //!
 //! Anyone who was once drawn can leave a debt on purpose. So a visit takes no slot and has no vote on the time, there is only
 //! one at a time, and it ends whether or not it has been of use.
 
 use std::time::Duration;
 
-use super::{LastDial, Links, Purpose};
+use super::{LastDial, Links, Peer, Purpose};
 use crate::context::Context;
 use crate::{Address, Instant, LinkId};
 
@@ -32,7 +32,23 @@ impl Visits {
     }
 }
 
+impl Peer {
+    pub fn is_visit(&self) -> bool {
+        self.link.purpose == Purpose::Visit
+    }
+}
+
 impl Links {
+    /// The address that is being dialled for a visit.
+    pub fn visiting(&self) -> Option<&Address> {
+        self.visits.dial.address.as_ref().filter(|_| self.visits.dial.is_under_way)
+    }
+
+    /// Whether that is a lost peer, which gets its slot back once it answers.
+    pub fn is_redialled(&self, address: &Address) -> bool {
+        self.dialer.seniority(address).is_some()
+    }
+
     /// Dials the next of the `debtors`, if it is time. Returns the visit that is over, if one is.
     pub fn visit(
         &mut self,

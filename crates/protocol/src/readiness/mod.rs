@@ -13,6 +13,7 @@
 mod ahead;
 mod busy_slices;
 mod bypass;
+mod callbacks;
 mod catch_up;
 mod cover;
 mod debts;
@@ -47,6 +48,7 @@ use crate::types::range::FLOOD_TIME;
 use crate::wire::Folder;
 use crate::{Instant, LinkId, Message, SliceRange};
 use ahead::Behind;
+use callbacks::Callbacks;
 use catch_up::{Absence, Pause};
 use debts::Debts;
 pub use debts::{Debt, MalformedDebt};
@@ -125,6 +127,7 @@ pub(crate) struct Readiness {
     debts: Debts,
     ledger: Ledger,
     namers: Namers,
+    callbacks: Callbacks,
     prover: Prover,
     unpaid: Unpaid,
     outvoted: Outvoted,
@@ -171,6 +174,7 @@ impl Readiness {
             debts: Debts::new(debts.clone()),
             ledger: Ledger::new(debts),
             namers: Namers::default(),
+            callbacks: Callbacks::default(),
             prover: Prover::default(),
             unpaid: Unpaid::default(),
             outvoted,
@@ -187,6 +191,7 @@ impl Readiness {
         (self.present, self.unread) = (signs.present, holdings.pool.in_doubt());
         self.unadmitted_from = holdings.latecomers.as_ref().and_then(Latecomers::first_slice);
         self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings));
+        self.callbacks.has_held |= holdings.pool.first_slice_from(Slice(0)).is_some();
         self.uncrossed.tick(now);
         self.find_bypasses(now);
         self.review_hearsay(now, holdings.span().start);
@@ -228,6 +233,7 @@ impl Readiness {
         twins.for_each(|twin| witness.identity.share_address(&mut twin.identity));
         witness.paused_at = self.pause.map(|it| it.ended_at);
         self.has_outbound |= peer.is_outbound();
+        self.callbacks.link_up(&witness);
         self.witnesses.insert(link, witness);
         self.rank_peers(now);
         self.plan(now);
@@ -240,6 +246,7 @@ impl Readiness {
         self.has_outbound = self.witnesses.values().any(|it| it.is_outbound);
         self.rank_peers(now);
         self.namers.link_down(now, link, &witness.identity);
+        self.callbacks.link_down(now, &witness);
         self.keep_word(now, &witness);
         self.keep_debts(now, &witness);
         if self.witnesses.is_empty() {

@@ -209,7 +209,10 @@ impl Readiness {
     /// Whether a peer owes nothing, and would not if it left now.
     pub fn is_settled(&self, now: Instant, link: LinkId) -> bool {
         let is_settled = |it: &Witness| {
-            !it.cover.is_wanted() && it.differences.stamps(Weight::Any).is_none() && self.debts_of(now, it).is_empty()
+            !it.cover.is_wanted()
+                && it.differences.stamps(Weight::Any).is_none()
+                && self.debts_of(now, it).is_empty()
+                && !self.callbacks.is_under_way(now, it)
         };
         self.witnesses.get(&link).is_some_and(is_settled) && !self.is_debtor(link)
     }

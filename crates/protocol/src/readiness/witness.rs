@@ -22,6 +22,7 @@ pub(super) struct Witness {
     pub linked_at: Instant,
     pub is_outbound: bool,
     pub is_pinned: bool,
+    pub is_visit: bool,
 
     /// It is outbound, or no peer is.
     pub is_trusted: bool,
@@ -75,6 +76,7 @@ impl Witness {
             linked_at: peer.link.seniority,
             is_outbound: peer.is_outbound(),
             is_pinned,
+            is_visit: peer.is_visit(),
             ..Self::default()
         }
     }

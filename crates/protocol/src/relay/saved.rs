@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Relay;
-use crate::{Debt, Diallers, Evidence, NamedId, Pool, Stray};
+use crate::{Address, Debt, Diallers, Evidence, NamedId, Pool, Stray};
 
 /// All that the protocol keeps across a restart, as of one moment. The default is that of a new node. It is cheap to clone.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct Saved {
     pub strays: Arc<[Stray]>,
     /// Who had dialled it, if it listened.
     pub diallers: Option<Diallers>,
+    /// The listeners that it had dialled, and that may be waiting for what it had shown them.
+    pub callbacks: Vec<Address>,
     /// What its pseudonyms are made from. Without one, it is drawn from the seed.
     pub secret: Option<[u8; 32]>,
     /// The name of its folder, and when that was made by the wall clock. Without them, the folder is new.
@@ -40,6 +42,7 @@ impl<P: Pool> Relay<P> {
             names: self.holdings.named.saved(),
             strays: self.recalled.saved(),
             diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),
+            callbacks: readiness.saved_callbacks(),
             secret: Some(self.secret),
             folder: Some(self.folder),
         }

@@ -5,7 +5,7 @@ use tidewire_protocol::{Config, MemoryPool, Message};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, is_delivery, never_announce};
-use crate::network::{Network, machine_of};
+use crate::network::{Network, address_of, machine_of};
 use crate::unproven::run_without_404;
 use crate::*;
 
@@ -156,4 +156,24 @@ fn the_debtor_itself_does_with_its_key_on_another_machine_and_an_empty_disk() {
     network.restart_with(ALICE, |config| config.place = Some(Place { host: 9, boot: 9, path: 9 }));
     network.run_for(seconds(30));
     assert!(!network.is_partial(CAROL));
+}
+
+/// Carol cannot visit her, and she has found another listener.
+#[test]
+fn a_dialler_goes_back_once_to_a_listener_that_it_has_left_with_a_debt() {
+    let mut network = apart(|config| {
+        (config.max_upload, config.listens) = (20_000.try_into().ok(), false);
+        (config.discovers, config.outbound) = (true, 1);
+    });
+    let hers = backlog(&mut network, 5000, 80);
+    network.link(ALICE, CAROL);
+    network.run_for(seconds(8));
+    network.restart_with(ALICE, |config| config.max_upload = None);
+    network.link(ALICE, TWIN);
+    network.run_for(seconds(1));
+    assert!(network.is_partial(CAROL));
+    run_without_404(&mut network, CAROL, &sample(&hers), 40);
+    assert!(network.holds_all(CAROL, &hers) && !network.is_partial(CAROL));
+    assert_eq!(network.peers(ALICE, |_| true), [TWIN].into());
+    assert_eq!(network.pool(ALICE).saved.callbacks, [address_of(TWIN)]);
 }

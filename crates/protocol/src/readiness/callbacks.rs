@@ -1,0 +1,105 @@
+//! Going back to the listeners that may be keeping a [debt](super::debts) of this node.
+//!
+//! Often only the debtor can settle a debt, and a listener cannot visit one that had dialled it. So the node *calls back* each
+//! listener with which it no longer has a link, also after a restart. That is one visit, which lasts until the listener has
+//! caught up and says that it is owed nothing, or has had the time to cover the node.
+
+use std::collections::VecDeque;
+
+use super::witness::Witness;
+use super::{RETURN_TIME, Readiness};
+use crate::{Address, Instant};
+
+/// Twice the outbound links of a well-connected node. The oldest is given up, which can only prolong that listener's refusals.
+const CALLBACKS_MAX: usize = 64;
+/// The pause after a try is this part of the time since the link ended. That makes some 25 dials in two hours.
+const BACKOFF_ONE_IN: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Callbacks {
+    /// Oldest first.
+    list: VecDeque<Callback>,
+    /// Until the node has held something in this run, it cannot have shown anything.
+    pub has_held: bool,
+}
+
+struct Callback {
+    address: Address,
+    left_at: Instant,
+    due_at: Instant,
+}
+
+impl Callbacks {
+    fn add(&mut self, now: Instant, address: &Address, due_at: Instant) {
+        if !self.contains(address) {
+            self.list.drain(..self.list.len().saturating_sub(CALLBACKS_MAX - 1));
+            self.list.push_back(Callback { address: address.clone(), left_at: now, due_at });
+        }
+    }
+
+    fn contains(&self, address: &Address) -> bool {
+        self.list.iter().any(|it| it.address == *address)
+    }
+
+    fn remove(&mut self, address: &Address) {
+        self.list.retain(|it| it.address != *address);
+    }
+
+    /// A lasting link does as well as a visit.
+    pub fn link_up(&mut self, witness: &Witness) {
+        witness.listener().filter(|_| !witness.is_visit).into_iter().for_each(|address| self.remove(address));
+    }
+
+    /// The first try waits until the listener has noticed that the link has ended.
+    pub fn link_down(&mut self, now: Instant, witness: &Witness) {
+        match witness.listener() {
+            Some(address) if witness.is_visit && witness.has_had_its_callback(now) => self.remove(address),
+            Some(address) if self.has_held && (!witness.is_visit || witness.is_lost) => {
+                self.add(now, address, now + RETURN_TIME)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a visit has to go on for the listener's sake.
+    pub fn is_under_way(&self, now: Instant, witness: &Witness) -> bool {
+        witness.listener().is_some_and(|it| self.contains(it)) && !witness.has_had_its_callback(now)
+    }
+}
+
+impl Witness {
+    fn listener(&self) -> Option<&Address> {
+        self.identity.dialled.as_ref().filter(|_| self.is_outbound)
+    }
+
+    /// A caveat that outlasts that time is for another peer's debt.
+    fn has_had_its_callback(&self, now: Instant) -> bool {
+        self.word.heard.doubt == 0 && (self.word.heard.own_caveat().is_none() || now - self.linked_at >= RETURN_TIME)
+    }
+}
+
+impl Readiness {
+    /// None is due while the node is catching up.
+    pub fn callbacks_due(&self, now: Instant) -> impl Iterator<Item = &Address> {
+        let due = self.callbacks.list.iter().filter(move |it| now >= it.due_at && self.is_fit && !self.is_behind());
+        due.map(|it| &it.address)
+    }
+
+    /// This address is being dialled for a visit. After a lifetime, all that the node had shown there has expired.
+    pub fn visiting(&mut self, now: Instant, address: &Address) {
+        self.callbacks.list.retain(|it| now - it.left_at < self.lifetime);
+        for it in self.callbacks.list.iter_mut().filter(|it| it.address == *address) {
+            it.due_at = now + RETURN_TIME.max((now - it.left_at) / BACKOFF_ONE_IN);
+        }
+    }
+
+    /// The listeners that the next run is to call back, unless it links with them anyway.
+    pub fn saved_callbacks(&self) -> Vec<Address> {
+        let linked = self.witnesses.values().filter_map(Witness::listener).filter(|it| !self.callbacks.contains(it));
+        linked.chain(self.callbacks.list.iter().rev().map(|it| &it.address)).take(CALLBACKS_MAX).cloned().collect()
+    }
+
+    pub fn recall_callbacks(&mut self, now: Instant, listeners: &[Address]) {
+        listeners.iter().for_each(|address| self.callbacks.add(now, address, now));
+    }
+}
