@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use tidewire_transaction::Slice;
 
+use super::TIMEOUT;
 use super::busy_slices::BusySlice;
 use super::identity::{Identity, PLACE_WORD};
 use super::kept_snapshot::KeptSnapshot;
@@ -278,6 +279,9 @@ impl Debts {
     /// Stops waiting for peers that had shown nothing. A dialler that could not be asked cannot be visited either, so the wait for
     /// that ends once diallers have `had_their_time`.
     pub fn end_waits(&mut self, present: Slice, had_their_time: bool) {
+        // The wait may have begun by a clock that was ahead.
+        let latest = Slice(present.0 + TIMEOUT.as_millis() as u64 / Slice::MS);
+        self.list.iter_mut().for_each(|debt| debt.lapses = debt.lapses.min(Some(latest)));
         self.retain(|debt| {
             debt.lapses.is_none_or(|at| present < at) && (!debt.is_blind() || debt.is_believed(had_their_time))
         });

@@ -2,7 +2,7 @@
 
 use tidewire_protocol::wire::{Features, Place};
 use tidewire_protocol::{Config, MemoryPool, Message};
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, never_announce};
 use crate::network::{Network, address_of, machine_of};
@@ -176,4 +176,17 @@ fn a_dialler_goes_back_once_to_a_listener_that_it_has_left_with_a_debt() {
     assert!(network.holds_all(CAROL, &hers) && !network.is_partial(CAROL));
     assert_eq!(network.peers(ALICE, |_| true), [TWIN].into());
     assert_eq!(network.pool(ALICE).saved.callbacks, [address_of(TWIN)]);
+}
+
+#[test]
+fn a_wait_that_began_by_a_clock_that_was_ahead_is_no_longer_for_that() {
+    let mut network = apart(|_| {});
+    let (key, later) = (network.key_of(ALICE), Slice::containing(network.now_ms() + 3_600_000).0);
+    let wait = format!("{key} {} until:{later} {later} 0?{later}", address_of(ALICE));
+    network.pool(CAROL).saved.debts = [wait.parse().unwrap()].into();
+    network.restart(CAROL);
+    network.run_for(seconds(20));
+    assert!(network.is_partial(CAROL));
+    network.run_for(seconds(15));
+    assert!(!network.is_partial(CAROL));
 }
