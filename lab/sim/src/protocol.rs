@@ -161,12 +161,11 @@ impl Protocol for Tidewire {
 
     fn is_ready(&self) -> bool {
         let status = self.status();
-        status.caught_up && status.busy.is_none() && !status.peers.is_empty()
+        status.completeness().is_ready() && status.busy.is_none() && !status.peers.is_empty()
     }
 
     fn is_sure(&self) -> bool {
-        let status = self.status();
-        status.caught_up && status.unverified_before_ms.is_none() && status.unproven_ms.is_empty()
+        self.status().completeness().is_whole()
     }
 
     fn remembered(&self) -> Vec<Remembered> {

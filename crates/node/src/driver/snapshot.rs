@@ -37,7 +37,7 @@ impl Driver {
             misdated: self.relay.pool().deliveries.misdated,
             recent: self.vitals.recent(totals),
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
-            is_caught_up: status.caught_up && !status.is_behind || self.vitals.stands_alone(),
+            is_caught_up: status.completeness().is_ready() || self.vitals.stands_alone(),
             catch_up: self.vitals.catch_up(&status, totals),
             busy: self.vitals.why_busy(&status, shortage),
             not_ready: self.vitals.why_not_ready(&status, shortage).or_else(lacks_ancestors),

@@ -1,5 +1,6 @@
 //! Everything that goes into a [`Relay`](crate::Relay), and everything that comes out.
 
+mod completeness;
 mod config;
 mod evidence;
 mod omissions;
@@ -13,6 +14,7 @@ use tidewire_transaction::{Entry, Invalid, Lifetime, Slice, Transaction, Transac
 
 use crate::wire::{Cell, Message, Reason, Step};
 use crate::{Address, LinkId, NetworkName, NodeKey, Policy, Ticket};
+pub use completeness::Completeness;
 pub use config::Config;
 pub use evidence::{Acceptance, Evidence, Stance, Testimony, TimeSource, Told, Voters};
 pub use omissions::Omissions;

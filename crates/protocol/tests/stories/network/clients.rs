@@ -101,8 +101,8 @@ impl Question {
     /// The API's own check, which it makes before and after all else.
     fn is_open(&self, status: &Status) -> bool {
         match self {
-            Self::Id(id) => status.caught_up && !status.undeniable_ms.contains(&id.created_ms),
-            Self::Digest(stamps) => is_whole(status, stamps.clone()),
+            Self::Id(id) => status.completeness().may_deny(id.created_ms),
+            Self::Digest(stamps) => status.completeness().is_whole_in(stamps.clone()),
         }
     }
 }
@@ -119,12 +119,12 @@ impl Network {
     }
 
     pub fn is_ready(&self, node: usize) -> bool {
-        is_ready(&self.status(node))
+        self.status(node).completeness().is_ready()
     }
 
     /// What its status and its heartbeats say.
     pub fn is_partial(&self, node: usize) -> bool {
-        is_partial(&self.status(node))
+        !self.status(node).completeness().is_whole()
     }
 
     /// Whether it is not ready, and refuses every 404 and digest without asking anybody.
@@ -208,14 +208,16 @@ impl Network {
         ids.sort_unstable_by_key(|id| (id.slice(), *id));
         for form in self.clients.forms.clone() {
             if form == Form::Status {
-                let denied = ids.iter().filter(|_| !is_partial(&status));
+                let denied = ids.iter().filter(|_| status.completeness().is_whole());
                 denied.for_each(|&id| self.note_denial(Denial { node, id, form, asked_at: self.now }, forbidden_at));
                 continue;
             }
             let new = Vec::from_iter(
                 ids.iter()
                     .copied()
-                    .filter(|id| form == Form::NotFound || is_whole(&status, id.created_ms..id.created_ms + 1))
+                    .filter(|id| {
+                        form == Form::NotFound || status.completeness().is_whole_in(id.created_ms..id.created_ms + 1)
+                    })
                     .filter(|&id| self.clients.sought.insert((node, form, id))),
             );
             for sought in new.chunk_by(|one, next| form == Form::Digest && one.slice() == next.slice()) {
@@ -300,19 +302,4 @@ impl Drop for Network {
             self.await_answers();
         }
     }
-}
-
-/// What `/readyz` says of catching up.
-pub fn is_ready(status: &Status) -> bool {
-    status.caught_up && !status.is_behind
-}
-
-fn is_partial(status: &Status) -> bool {
-    !is_whole(status, 0..u64::MAX) || status.missing > 0
-}
-
-fn is_whole(status: &Status, stamps: Range<u64>) -> bool {
-    status.caught_up
-        && stamps.start >= status.unverified_before_ms.unwrap_or(0)
-        && stamps.start.max(status.unproven_ms.start) >= stamps.end.min(status.unproven_ms.end)
 }

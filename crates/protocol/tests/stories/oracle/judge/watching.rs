@@ -8,7 +8,7 @@ use tidewire_protocol::{LinkId, Message, Pool, Room};
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::{HEAL, Judge, Lapse, Life, ON_ITS_WAY, Rule, SILENCE, Shown, Word, is_whole, without};
-use crate::network::{Network, is_ready};
+use crate::network::Network;
 use crate::oracle::world::{Fault, World};
 
 impl Judge<'_> {
@@ -133,7 +133,7 @@ impl Judge<'_> {
             return (it.status, it.is_ready) = Default::default();
         }
         it.status = network.status(node);
-        it.is_ready = is_ready(&it.status);
+        it.is_ready = it.status.completeness().is_ready();
         let has_outbound = it.status.peers.iter().any(|it| it.dialled.is_some());
         let peers = it.status.peers.iter().map(|it| (it.dialled.is_some(), network.peer_on(it.link, node), it.link));
         it.has_met.extend(peers.clone().map(|it| it.1));
