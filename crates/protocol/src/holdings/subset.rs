@@ -42,7 +42,7 @@ pub(crate) fn parities(holdings: &mut Holdings<impl Pool>, query: ParityQuery) -
     Ok(parities)
 }
 
-/// Whether the node holds all that a peer did in one slice, in which that had about so many. Each may lack some of those that the
+/// Whether the node holds all that a peer did in a few slices, in which that had about so many. Each may lack some of those that the
 /// node admitted at about that count.
 pub(crate) fn is_subset_by_parities(
     holdings: &mut Holdings<impl Pool>,
@@ -50,8 +50,10 @@ pub(crate) fn is_subset_by_parities(
     count: usize,
     theirs: &[u128],
 ) -> bool {
-    let mut keys = Vec::new();
-    let is_read = holdings.for_each_key(query.range.start, |key| keys.push(key)).is_ok();
+    let slices = holdings.held_slices(query.range).into_iter().map(|slice| super::entries(&mut holdings.pool, slice));
+    let Ok(mut entries) = slices.collect::<Result<Vec<_>, _>>().map(|it| it.concat()) else { return false };
+    entries.sort_by_key(|it| it.position);
+    let keys = Vec::from_iter(entries.iter().map(|it| Key::of(&it.id.hash)));
     let (earlier, later) = keys.split_at(count.min(keys.len()));
     let mut verifier = Verifier { query, parities: vec![0; query.groups], bases: vec![Vec::new(); query.groups] };
     earlier.iter().map(|&key| place(query, key)).for_each(|(group, vector)| verifier.parities[group] ^= vector);
@@ -60,7 +62,7 @@ pub(crate) fn is_subset_by_parities(
     }
     let Some(mut residues) = verifier.residues(theirs) else { return false };
     verifier.explain(&mut residues);
-    is_read && residues.is_empty()
+    residues.is_empty()
 }
 
 /// A transaction's group and vector.

@@ -1,10 +1,11 @@
 //! Making a peer's fingerprint of a *busy* slice provable.
 //!
 //! Wallets that inherit one stamp add hundreds of payments a second to its slice. No two nodes ever hold the same there, and no
-//! [guess](super::prover) finds which a peer had. So a peer that shows such a slice, and is no stranger, is asked for its
+//! [guess](super::prover) finds which a peer had. So a peer that shows such a slice or its bucket, and is no stranger, is asked for its
 //! [parities](crate::holdings::subset) too. Those prove it once what was in flight has come, even if the peer has gone.
 
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use super::Readiness;
 use crate::context::Context;
@@ -73,20 +74,19 @@ impl Readiness {
         let it = self.witnesses.get_mut(&link).filter(|it| {
             (it.is_trusted || !it.is_stranger) && it.busy_slices.asked.is_none() && it.busy_slices.is_news
         })?;
-        let in_flight = |slice| holdings.arrivals.in_flight(slice);
+        let slices = |range: SliceRange| (range.start.0..range.end.0).map(Slice);
+        let in_flight = |range| slices(range).map(|it| holdings.arrivals.in_flight(it));
         it.busy_slices.is_news = false;
-        let slice = it
-            .differences
-            .without_parities()
-            .filter(|&it| !flooded.contains(it))
-            .max_by_key(|&it| in_flight(it))
-            .filter(|&it| in_flight(it) >= IN_FLIGHT_FROM)?;
-        let groups = (FLIGHTS * in_flight(slice) as usize).div_ceil(ARRIVALS_PER_GROUP).min(GROUPS_MAX);
-        if holdings.is_stuffed(slice) {
+        let ranges = it.differences.without_parities().filter(|it| it.within(flooded).width() == 0);
+        // Among scattered late stamps, some slice has that many by chance.
+        let is_busy = |&(most, range): &(u64, SliceRange)| most >= IN_FLIGHT_FROM && 2 * most > in_flight(range).sum();
+        let (_, range) = ranges.map(|it| (in_flight(it).max().unwrap_or(0), it)).filter(is_busy).max()?;
+        let groups = (FLIGHTS * in_flight(range).sum::<u64>() as usize).div_ceil(ARRIVALS_PER_GROUP).min(GROUPS_MAX);
+        if slices(range).any(|it| holdings.is_stuffed(it)) {
             return None;
         }
         let salt = Salt([0, 1].map(|half| it.salt.hash(Key([context.now.since_start().as_micros() as u64, !half]))));
-        let query = ParityQuery { range: SliceRange::of_slice(slice), salt, groups };
+        let query = ParityQuery { range, salt, groups };
         (it.busy_slices.asked, it.busy_slices.is_news) = (Some((query, is_behind_check)), true);
         Some(query)
     }
@@ -99,7 +99,7 @@ impl Readiness {
             return false;
         };
         // A link keeps the order of its messages, so they stand for all that it has shown there so far.
-        it.differences.note_parities(query.range.start);
+        it.differences.note_parities(query.range);
         kept.retain(|it| it.query.range != query.range);
         kept.drain(..kept.len().saturating_sub(KEPT_MAX - 1));
         if parities.len() == query.groups {

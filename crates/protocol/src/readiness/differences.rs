@@ -13,6 +13,7 @@ use tidewire_transaction::Slice;
 use super::kept_snapshot::KeptSnapshot;
 use super::record::OVERDUE;
 use super::unproven::{Unproven, hull};
+use crate::types::range::BUCKET;
 use crate::{Instant, SliceRange};
 
 /// Beyond this, the oldest are joined into a range that no fingerprint proves.
@@ -135,16 +136,15 @@ impl Differences {
         self.snapshot = Some(snapshot);
     }
 
-    /// The slices for which the peer has given a fingerprint, and no [parities](super::busy_slices) since.
-    pub fn without_parities(&self) -> impl Iterator<Item = Slice> {
-        self.parts
-            .values()
-            .filter(|it| it.theirs.range.width() == 1 && !it.theirs.is_in_parities)
-            .map(|it| it.left.start)
+    /// The slices and buckets for which the peer has given a fingerprint, and no [parities](super::busy_slices) since.
+    pub fn without_parities(&self) -> impl Iterator<Item = SliceRange> {
+        let all = self.parts.values().map(|it| it.theirs);
+        all.filter(|it| it.range.width() <= BUCKET && !it.is_in_parities).map(|it| it.range)
     }
 
-    pub fn note_parities(&mut self, slice: Slice) {
-        self.parts.entry(slice).and_modify(|it| it.theirs.is_in_parities = true);
+    pub fn note_parities(&mut self, range: SliceRange) {
+        let parts = self.parts.range_mut(range.start..range.end).map(|(_, it)| &mut it.theirs);
+        parts.filter(|it| it.range == range).for_each(|it| it.is_in_parities = true);
     }
 
     fn at(&self, slice: Slice) -> Option<&Part> {

@@ -8,6 +8,7 @@ use super::unproven::Unproven;
 use super::{LEASE, Readiness};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
+use crate::types::range::BUCKET;
 use crate::wire::{Fingerprint, Query, SliceFingerprint};
 use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
@@ -108,6 +109,7 @@ impl Readiness {
         for &(query, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {
             let surplus = theirs.count.saturating_sub(holdings.count(query.range));
             it.differences.note(now, Unproven::of(it.salt, query, theirs), shown.is_echo, surplus > BACKLOG_FROM);
+            it.busy_slices.is_news |= query.range.width() <= BUCKET;
             // On a new link that is a backlog, where later it may be what the flood has missed.
             if surplus > BACKLOG_FROM && !it.record.has_answered {
                 it.record.note_slow(now);
