@@ -57,6 +57,7 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | **cover** | To see, range by range, that the node has admitted all that a peer held. Until then a range is *open* |
 | **doubt** | What a node tells its peers of how far it is from being whole |
 | **debt** | What a peer had shown, and the node had not got, when that peer left |
+| **call back** | Of a dialler, to visit a listener with which its link has ended, so that the listener can settle its debt |
 | **outline** | The part of a debt that is known only by the fingerprints of wide ranges |
 | **unproven** | Of a stamp at which a peer that has gone may have held more, though its debt has been met. Nothing with it is called absent, or left out of a digest. A node tells its peers of such stamps by its *caveat* |
 | **bypass** | To be linked with all other peers of a full one, its *sources*, and so not to depend on it |

@@ -94,7 +94,7 @@ The final checks found W203, N75, H85, T110 and T113.
 
 [The fixes were tried on real nodes](decisions/trying-the-last-fixes.md) by someone who wrote none of them, and [every changed test was read](changed-tests.md) by another.
 Snapshots, the last three fixes of W155, and the fetching of names came after both. These checks are of `9cf65797`, in the dev profile, on a crowded machine.
-The product has changed once since: that commit **failed a long heal of the simulator**, and its rule for crowded slices [was narrowed](bugs/open/W155-more-worlds-that-fail.md).
+The product has changed once since: that commit **failed a long heal of the simulator**, and its rule for crowded slices [was narrowed](bugs/closed/W155-more-worlds-that-fail.md).
 
 | Check | Outcome |
 |---|---|
@@ -104,7 +104,7 @@ The product has changed once since: that commit **failed a long heal of the simu
 | The 47 known cases of `answers/`, `clocks/` and `api/` | 46 kept. W68's cannot be set up, since a node now waits to be told the time, and passes as it is in `audit/cases`. The other 47 were not run |
 | `tumult` | No promise broken in eight runs of eight |
 | A heal beside one listener's doubt | Only that listener refused, from 5 s after the heal on |
-| 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bugs/open/W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
+| 19,000 fresh seeds of the oracle | **Four wrong answers** ([W155](bugs/closed/W155-more-worlds-that-fail.md)): three digests and a 404. 12 were late, and in 24 a node stayed unsure after a loss. In two the judge counted one payment twice. 28,000 more, on three earlier commits, had one wrong answer, which is fixed |
 | Five million imported, on a disk, with four cores | 25.7 s, and 23.7 s for a second run that sends nothing |
 
 Ordinary life, on 30 nodes for 660 s, with the share of healthy nodes' answers that were 503. The limit is 5%. No run lost an OK that had a copy, or gave an answer that its checker counts as wrong:

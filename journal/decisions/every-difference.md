@@ -5,7 +5,7 @@
 ## The problem
 
 Readiness kept what a peer had shown in seven forms: counts, samples, an outline, a description, unresolved ranges, crowded slices, and what was left unsaid. Each was kept in some states and not in others.
-Every wrong answer of [W155](../bugs/open/W155-more-worlds-that-fail.md) was a fingerprint that fell between them, and each fix had added a form.
+Every wrong answer of [W155](../bugs/closed/W155-more-worlds-that-fail.md) was a fingerprint that fell between them, and each fix had added a form.
 
 ## Three principles
 

@@ -8,4 +8,4 @@
 - **Test:** `nor_a_network_that_was_full_and_is_restarted_without_the_holder` and `but_that_word_alone_does_not_keep_the_node_out_of_service`.
 - **Cost:** None is known.
 - **Attacked:** With 143 random stories of 3 to 5 nodes that fill, lose the holder and get room. Nothing was denied, and all were whole once it was back.
-  In 17 some were unready until then. In each of those the holder had withheld while the others fetched from each other what it had shown. See [H35](../open/H35-claim-passes-for-a-delivery.md).
+  In 17 some were unready until then. In each of those the holder had withheld while the others fetched from each other what it had shown. See [H35](../closed/H35-claim-passes-for-a-delivery.md).

@@ -39,4 +39,4 @@ A debt of all stamps for each slow peer that dies would be [H81](H81-silent-deat
 - **Attacked:** on real nodes; [the list of tests](../../testing.md) has the finds.
 
 A node now [asks its peers](../../decisions/asking-before-a-denial.md) about the very ID, and compares with them before a digest. Neither depends on counts or samples, or on a comparison being overdue.
-`what_it_differs_in_is_not_denied_however_long_it_takes_to_say_how` failed before. A holder that dies before it has named anything is [W155](../open/W155-more-worlds-that-fail.md).
+`what_it_differs_in_is_not_denied_however_long_it_takes_to_say_how` failed before. A holder that dies before it has named anything is [W155](../closed/W155-more-worlds-that-fail.md).

@@ -29,3 +29,12 @@ Each form has a test in `excuses.rs` that is expected to fail: `yet_it_should_no
 The oracle's seed 5002177 was of the second form. It passes since a node that has only fallen behind takes no last look, which was not aimed at it.
 Seed 915752 passes since the flood's timing changed, with no fix aimed at it. There a peer ended a pull in Done though it had left the bodies out, and the node's own payments met the count. A real node [does not say Done there](../closed/W81-receipt-for-a-body-left-out.md), so that takes a liar, which could as well have shown nothing.
 In seed 8001860, at `5326d0bc`, a node was ready while its only peer was full and passed on a trickle. That turns on the timing, and is not among the tests.
+
+## A backlog of large payments
+
+Testing of the record of clients' requests showed the first form on real nodes: 3,000 payments of 4 kB came at 100 kB/s, and `/readyz` was 200 from 33 s on. That is 25 a second, and a trickle was anything under 83.
+
+Bytes now count too, from 8 kB a second. A liar could already keep a node unready with as many bytes of the smallest payments. Under a validity rule it now needs fewer valid ones: one of 64 kB every 8 s.
+The tests are `evidence::a_node_is_not_ready_while_a_backlog_of_large_payments_comes_from_one_peer_of_three` and the case `ready_while_a_backlog_trickles`. Below that rate the form is still open.
+
+The wait after a holder's death is [30 s again](../closed/H35-claim-passes-for-a-delivery.md), since it could take a whole site out of service until expiry.

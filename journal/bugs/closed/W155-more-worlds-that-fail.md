@@ -1,6 +1,6 @@
 # W155: the search with an oracle still found wrong answers behind very slow lines
 
-- **State:** All known seeds are cured. One form is open, with [two histories](#every-difference-is-kept): `nor_should_one_be_whose_holder_has_only_seemed_to_be_behind` is expected to fail. The two seeds that give a wrong `/readyz` are now part of [W187](W187-ready-though-behind.md).
+- **State:** Fixed. The [last form](#no-difference-lapses) had [two histories](#every-difference-is-kept). The two seeds that give a wrong `/readyz` are now part of [W187](../open/W187-ready-though-behind.md).
 - **Found by:** [that search](../../../docs/simulator.md#the-search-with-an-oracle), on fresh seeds after [W125](../closed/W125-worlds-that-still-fail.md).
 - **How it showed:** In about one simulated world in 2,000, nearly always with payments of 60 kB on a line of 5 kB/s or behind a cap.
 - **Cause, and fix:** Thirteen rules were broken.
@@ -108,3 +108,10 @@ The node dropped its doubt, as that of an inbound peer, and took their "no".
 A node whose outbound peers are all behind now heeds a familiar inbound peer that is behind too (`021c9cae`). That cures the first and the third. Such a peer can stop its 404s for that long.
 
 In 9500951 the inbound peer is by then merely unfed. The node now heeds that too (`d5fed1f8`), which cures it. Its test is `and_that_of_one_that_is_only_unfed`.
+
+## No difference lapses
+
+Testing of the record of clients' requests showed the two histories on real nodes. A listener came back from a cut with one payment of its own, and was killed within 0.7 s. In 13 of 20 trios that payment was denied after 30 s.
+
+The trial above is now the rule: a difference of any peer that is no stranger lasts until it is proven or disowned, or expires. A refusal is right in both histories, and a denial in only one.
+The tests are `digests::nor_is_one_whose_holder_has_only_seemed_to_be_behind` and the case `holder_that_seemed_behind_is_denied`. The cost, and what was done to lower it, is in [the decision](../../decisions/when-evidence-ends.md).
