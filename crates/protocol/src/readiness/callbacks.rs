@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::witness::Witness;
 use super::{RETURN_TIME, Readiness};
-use crate::{Address, Instant};
+use crate::{Address, Instant, LinkId};
 
 /// Twice the outbound links of a well-connected node. The oldest is given up, which can only prolong that listener's refusals.
 const CALLBACKS_MAX: usize = 64;
@@ -79,6 +79,11 @@ impl Witness {
 }
 
 impl Readiness {
+    /// Such a visit mostly ends on the listener's first word. A comparison would keep it going, for seconds under load.
+    pub fn is_only_called_back(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.debts.may_be_debtor(it))
+    }
+
     /// None is due while the node is catching up.
     pub fn callbacks_due(&self, now: Instant) -> impl Iterator<Item = &Address> {
         let due = self.callbacks.list.iter().filter(move |it| now >= it.due_at && self.is_fit && !self.is_behind());
