@@ -1,10 +1,11 @@
 //! Going back to the listeners that may be keeping a [debt](super::debts) of this node.
 //!
 //! Often only the debtor can settle a debt, and a listener cannot visit one that had dialled it. So the node *calls back* each
-//! listener with which it no longer has a link, also after a restart. That is one visit, which lasts until the listener has
-//! caught up and says that it is owed nothing, or has had the time to cover the node.
+//! listener with which it no longer has a link, also after a restart. That is a brief visit. It is repeated until the listener has
+//! caught up, and says that it is owed nothing or does not set out to cover the node.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::witness::Witness;
 use super::{RETURN_TIME, Readiness};
@@ -14,6 +15,8 @@ use crate::{Address, Instant, LinkId};
 const CALLBACKS_MAX: usize = 64;
 /// The pause after a try is this part of the time since the link ended. That makes some 25 dials in two hours.
 const BACKOFF_ONE_IN: u32 = 4;
+/// A listener probes its debtor at its next tick, and this allows for a long path.
+const PROBE_WAIT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Callbacks {
@@ -53,7 +56,9 @@ impl Callbacks {
     /// The first try waits until the listener has noticed that the link has ended.
     pub fn link_down(&mut self, now: Instant, witness: &Witness) {
         match witness.listener() {
-            Some(address) if witness.is_visit && witness.has_had_its_callback(now) => self.remove(address),
+            Some(address) if witness.is_visit && witness.has_had_its_callback(now) && !witness.is_lost => {
+                self.remove(address)
+            }
             Some(address) if self.has_held && (!witness.is_visit || witness.is_lost) => {
                 self.add(now, address, now + RETURN_TIME)
             }
@@ -63,7 +68,10 @@ impl Callbacks {
 
     /// Whether a visit has to go on for the listener's sake.
     pub fn is_under_way(&self, now: Instant, witness: &Witness) -> bool {
-        witness.listener().is_some_and(|it| self.contains(it)) && !witness.has_had_its_callback(now)
+        let stay = if witness.has_probed { RETURN_TIME } else { PROBE_WAIT };
+        witness.listener().is_some_and(|it| self.contains(it))
+            && !witness.has_had_its_callback(now)
+            && now - witness.linked_at < stay
     }
 }
 
@@ -72,9 +80,10 @@ impl Witness {
         self.identity.dialled.as_ref().filter(|_| self.is_outbound)
     }
 
-    /// A caveat that outlasts that time is for another peer's debt.
+    /// The caveat of one that does not probe is for another peer's debt.
     fn has_had_its_callback(&self, now: Instant) -> bool {
-        self.word.heard.doubt == 0 && (self.word.heard.own_caveat().is_none() || now - self.linked_at >= RETURN_TIME)
+        self.word.heard.doubt == 0
+            && (self.word.heard.own_caveat().is_none() || !self.has_probed && now - self.linked_at >= PROBE_WAIT)
     }
 }
 
@@ -82,6 +91,10 @@ impl Readiness {
     /// Such a visit mostly ends on the listener's first word. A comparison would keep it going, for seconds under load.
     pub fn is_only_called_back(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.debts.may_be_debtor(it))
+    }
+
+    pub fn probed_by(&mut self, link: LinkId) {
+        self.with(link, |it| it.has_probed = true);
     }
 
     /// None is due while the node is catching up.
