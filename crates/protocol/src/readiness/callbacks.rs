@@ -2,7 +2,7 @@
 //!
 //! Often only the debtor can settle a debt, and a listener cannot visit one that had dialled it. So the node *calls back* each
 //! listener with which it no longer has a link, also after a restart. That is a brief visit. It is repeated until the listener has
-//! caught up, and says that it is owed nothing or does not set out to cover the node.
+//! caught up, and does not say that the node owes it anything.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,8 +15,8 @@ use crate::{Address, Instant, LinkId};
 const CALLBACKS_MAX: usize = 64;
 /// The pause after a try is this part of the time since the link ended. That makes some 25 dials in two hours.
 const BACKOFF_ONE_IN: u32 = 4;
-/// A listener probes its debtor at its next tick, and this allows for a long path.
-const PROBE_WAIT: Duration = Duration::from_millis(1500);
+/// A listener knows its debtor at the tick after that has introduced itself. This allows for a long path.
+const WORD_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Callbacks {
@@ -68,10 +68,8 @@ impl Callbacks {
 
     /// Whether a visit has to go on for the listener's sake.
     pub fn is_under_way(&self, now: Instant, witness: &Witness) -> bool {
-        let stay = if witness.has_probed { RETURN_TIME } else { PROBE_WAIT };
-        witness.listener().is_some_and(|it| self.contains(it))
-            && !witness.has_had_its_callback(now)
-            && now - witness.linked_at < stay
+        let is_worth_it = witness.is_owed || now - witness.linked_at < WORD_WAIT && !witness.has_had_its_callback(now);
+        is_worth_it && witness.listener().is_some_and(|it| self.contains(it))
     }
 }
 
@@ -80,10 +78,11 @@ impl Witness {
         self.identity.dialled.as_ref().filter(|_| self.is_outbound)
     }
 
-    /// The caveat of one that does not probe is for another peer's debt.
+    /// One without a caveat has no debts at all.
     fn has_had_its_callback(&self, now: Instant) -> bool {
-        self.word.heard.doubt == 0
-            && (self.word.heard.own_caveat().is_none() || !self.has_probed && now - self.linked_at >= PROBE_WAIT)
+        !self.is_owed
+            && self.word.heard.doubt == 0
+            && (self.word.heard.own_caveat().is_none() || now - self.linked_at >= WORD_WAIT)
     }
 }
 
@@ -91,10 +90,6 @@ impl Readiness {
     /// Such a visit mostly ends on the listener's first word. A comparison would keep it going, for seconds under load.
     pub fn is_only_called_back(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.debts.may_be_debtor(it))
-    }
-
-    pub fn probed_by(&mut self, link: LinkId) {
-        self.with(link, |it| it.has_probed = true);
     }
 
     /// None is due while the node is catching up.

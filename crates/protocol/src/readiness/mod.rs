@@ -261,6 +261,9 @@ impl Readiness {
             Message::Place(place) => self.peer_place(link, place),
             Message::Folder(uptime_s, folder) => self.peer_run(link, uptime_s, folder),
             Message::Pseudonym(pseudonym) => self.with(link, |it| it.identity.name(pseudonym, ip)),
+            Message::Owed(is_owed) => {
+                self.with(link, |it| it.is_owed = if it.is_outbound { is_owed > 0 } else { it.is_owed })
+            }
             Message::Sources(sources) => self.with(link, |it| it.bypass.name(sources)),
             other => self.with(link, |it| it.word.receive(now, other)),
         }

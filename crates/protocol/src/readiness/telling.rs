@@ -85,7 +85,11 @@ impl Readiness {
     pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
         let (now, Some(witness)) = (context.now, self.witnesses.get(&link)) else { return };
         let (word, sources) = (self.word_for(witness), self.sources(now, witness));
+        let is_owed = self.is_debtor(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
+        if !witness.is_outbound && std::mem::replace(&mut witness.is_owed, is_owed) != is_owed {
+            context.send(link, Message::Owed(is_owed.into()));
+        }
         let news = witness.word.tell(now, word, word.unfed == 1 && self.grounds.is_still_unfed, self.unread);
         news.into_iter().for_each(|message| context.send(link, message));
         if witness.bypass.told != sources {

@@ -23,8 +23,8 @@ pub(super) struct Witness {
     pub is_outbound: bool,
     pub is_pinned: bool,
     pub is_visit: bool,
-    /// A listener that has outbound peers probes a dialler only to cover it.
-    pub has_probed: bool,
+    /// What the listener of this link has last said: whether it keeps a debt of the dialler.
+    pub is_owed: bool,
 
     /// It is outbound, or no peer is.
     pub is_trusted: bool,
