@@ -33,10 +33,10 @@ struct Callback {
 }
 
 impl Callbacks {
-    fn add(&mut self, now: Instant, address: &Address, due_at: Instant) {
+    fn add(&mut self, now: Instant, address: &Address) {
         if !self.contains(address) {
             self.list.drain(..self.list.len().saturating_sub(CALLBACKS_MAX - 1));
-            self.list.push_back(Callback { address: address.clone(), left_at: now, due_at });
+            self.list.push_back(Callback { address: address.clone(), left_at: now, due_at: now });
         }
     }
 
@@ -53,15 +53,12 @@ impl Callbacks {
         witness.listener().filter(|_| !witness.is_visit).into_iter().for_each(|address| self.remove(address));
     }
 
-    /// The first try waits until the listener has noticed that the link has ended.
     pub fn link_down(&mut self, now: Instant, witness: &Witness) {
         match witness.listener() {
             Some(address) if witness.is_visit && witness.has_had_its_callback(now) && !witness.is_lost => {
                 self.remove(address)
             }
-            Some(address) if self.has_held && (!witness.is_visit || witness.is_lost) => {
-                self.add(now, address, now + RETURN_TIME)
-            }
+            Some(address) if self.has_held && (!witness.is_visit || witness.is_lost) => self.add(now, address),
             _ => {}
         }
     }
@@ -113,6 +110,6 @@ impl Readiness {
     }
 
     pub fn recall_callbacks(&mut self, now: Instant, listeners: &[Address]) {
-        listeners.iter().for_each(|address| self.callbacks.add(now, address, now));
+        listeners.iter().for_each(|address| self.callbacks.add(now, address));
     }
 }
