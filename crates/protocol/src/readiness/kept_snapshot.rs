@@ -57,9 +57,10 @@ impl Readiness {
             true => it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
             false => has_ration && !it.word.heard.is_doubting(),
         };
-        let witness = self.witnesses.get_mut(&link).filter(|it| {
-            (it.is_trusted || it.is_familiar() || it.identity.dialled.is_some()) && is_worth_it(it) && !it.owes_snapshot
-        })?;
+        let witness = self
+            .witnesses
+            .get_mut(&link)
+            .filter(|it| (it.is_trusted || it.identity.dialled.is_some()) && is_worth_it(it) && !it.owes_snapshot)?;
         let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = may_differ
             && (witness.is_ahead()
