@@ -123,6 +123,10 @@ impl Book {
         self.get(address).is_some_and(|entry| entry.is_seed)
     }
 
+    pub fn seeds(&self) -> impl Iterator<Item = &Address> {
+        self.entries.iter().map(|it| &it.address).filter(|it| self.is_seed(it))
+    }
+
     pub fn failures(&self, address: &Address) -> u8 {
         self.get(address).map_or(0, |entry| entry.failures)
     }

@@ -49,6 +49,11 @@ impl Links {
         self.dialer.seniority(address).is_some()
     }
 
+    /// The seeds that it has no outbound link with.
+    pub fn unlinked_seeds(&self) -> impl Iterator<Item = &Address> {
+        self.dialer.book.seeds().filter(|&seed| self.all().all(|(_, link)| link.dialled.as_ref() != Some(seed)))
+    }
+
     /// Dials the next of the `debtors`, if it is time. Returns the visit that is over, if one is.
     pub fn visit(
         &mut self,

@@ -24,6 +24,8 @@ pub(super) struct Callbacks {
     list: VecDeque<Callback>,
     /// Until the node has held something in this run, it cannot have shown anything.
     pub has_held: bool,
+    /// The folder is new, so the list of an earlier run may have been lost.
+    may_be_lost: bool,
 }
 
 struct Callback {
@@ -89,6 +91,13 @@ impl Readiness {
         self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.debts.may_be_debtor(it))
     }
 
+    /// A node that may have been wiped calls back its seeds, which are the likeliest to have been its listeners.
+    pub fn guess_callbacks<'a>(&mut self, now: Instant, seeds: impl Iterator<Item = &'a Address>) {
+        if self.is_fit && std::mem::take(&mut self.callbacks.may_be_lost) && self.callbacks.has_held {
+            seeds.for_each(|address| self.callbacks.add(now, address));
+        }
+    }
+
     /// None is due while the node is catching up.
     pub fn callbacks_due(&self, now: Instant) -> impl Iterator<Item = &Address> {
         let due = self.callbacks.list.iter().filter(move |it| now >= it.due_at && self.is_fit && !self.is_behind());
@@ -109,7 +118,8 @@ impl Readiness {
         linked.chain(self.callbacks.list.iter().rev().map(|it| &it.address)).take(CALLBACKS_MAX).cloned().collect()
     }
 
-    pub fn recall_callbacks(&mut self, now: Instant, listeners: &[Address]) {
+    pub fn recall_callbacks(&mut self, now: Instant, listeners: &[Address], is_folder_new: bool) {
+        self.callbacks.may_be_lost = is_folder_new;
         listeners.iter().for_each(|address| self.callbacks.add(now, address));
     }
 }
