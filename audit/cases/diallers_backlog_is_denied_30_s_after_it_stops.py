@@ -25,7 +25,8 @@ need(until(lambda: listener.status()["transactions"] >= 3_000), "the backlog doe
 if not CONTROL:
     dialler.kill(signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
 
-began, denied, sample = time.time(), [], payments[-1::-500]
+began, sample = time.time(), payments[-1::-500]
+denied: list[bytes] = []
 while not denied and time.time() < began + 50:
     time.sleep(1)
     if listener.get(payments[-1]) == 404:

@@ -29,7 +29,7 @@ for it in paused:
 first.start()
 threading.Timer(5, lambda: [it.process.send_signal(signal.SIGCONT) for it in paused]).start()
 
-began, last, wrong = time.time(), 0, {"404": 0, "short digest": 0, "short listing": 0, "ready": 0}
+began, last, wrong = time.time(), 0.0, {"404": 0, "short digest": 0, "short listing": 0, "ready": 0}
 while time.time() < began + 60:
     is_ready = first.is_ready()
     if first.status()["transactions"] == 100:
