@@ -10,6 +10,7 @@
 //!
 //! A name that finds no room is not dropped. Its slice [overflows](Named::take_overflow), and the peer owes all of that.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
@@ -158,8 +159,8 @@ impl Named {
 
     fn add(&mut self, id: TransactionId, origin: Origin) {
         let side = usize::from(origin.is_inbound);
-        if !self.lacking.contains_key(&id) {
-            self.lacking.insert(id, origin);
+        if let Entry::Vacant(entry) = self.lacking.entry(id) {
+            entry.insert(origin);
             self.shares[side] += 1;
             origin.link.into_iter().for_each(|link| *self.quotas.entry(link).or_default() += 1);
             self.has_changed = true;

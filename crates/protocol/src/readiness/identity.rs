@@ -123,8 +123,8 @@ impl Identity {
         };
         let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
         (self.place_dialled, self.place_dialling) = (place(0), place(3));
-        let run = || Some(Run { folder: number(6)?, began_by: Slice(number(7)?), lasted_to: Slice(number(8)?) });
-        self.run = run();
+        let times = number(7).map(Slice).zip(number(8).map(Slice));
+        self.run = number(6).zip(times).map(|(folder, (began_by, lasted_to))| Run { folder, began_by, lasted_to });
     }
 }
 
