@@ -3,7 +3,7 @@
 mod wide;
 
 use super::*;
-use tidewire_protocol::wire::{Cell, Description, Held, Page, Pull, Reason, Step};
+use tidewire_protocol::wire::{Cell, Description, Held, Inquiry, Page, Pull, Reason, Step, Word};
 use tidewire_protocol::{BodyBatch, Message, Salt};
 use tidewire_store::{Directory, Store};
 use tidewire_transaction::{Slice, Transaction};
@@ -159,6 +159,30 @@ async fn strangers_that_fill_the_total_cannot_have_a_peer_closed_for_one_large_m
     }
     links.iter().for_each(|(link, (_, outbox))| push(outbox, if link.0 == 0 { 512 << 10 } else { 150 << 10 }));
     assert!(deafest(links.iter().map(|(&link, (_, outbox))| (link, outbox))).is_some_and(|link| link.0 != 0));
+}
+
+#[tokio::test]
+async fn replies_overtake_queued_bodies_but_neither_a_doubt_nor_each_other() {
+    let (mut bench, port) = (Bench::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let near = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+    let (far, (ours, theirs)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
+    let [(outbox, _), _far] = [(0, ours, near), (1, theirs, far)].map(|(number, session, stream)| {
+        bench.network.open(LinkId(number), Channel { session, ip: None, stream, redial: None }, number == 0)
+    });
+    let transactions = vec![Transaction::new(0, &[], &[0; 40_000]).unwrap(); 2];
+    let bodies = || Message::Bodies { reason: Reason::Pushed { receipt: None }, transactions: transactions.clone() };
+    let reply = |wave| Message::Inquiry(Box::new(Inquiry::Reply { wave, word: Word::Sure, remarks: Vec::new() }));
+    for message in [bodies(), reply(1), bodies(), reply(2), Message::Doubt(6), bodies(), reply(3)] {
+        assert!(outbox.push(message.into(), 0).is_ok());
+    }
+    for (at, expected) in
+        [reply(1), reply(2), bodies(), bodies(), Message::Doubt(6), reply(3), bodies()].iter().enumerate()
+    {
+        let News::InTurn { input: Input::Received { message, .. }, .. } = bench.next().await else {
+            panic!("that is no message");
+        };
+        assert!(message == *expected, "message {at} is another");
+    }
 }
 
 /// H76.
