@@ -1,4 +1,4 @@
-"""T20: A listener stops saying what is absent when its only outbound peer falls silent, though a whole inbound peer still answers.
+"""T20: A listener reports nothing absent while its only outbound peer is frozen and linked, and everything once that link has ended.
 
 With --control it is killed instead, which closes its links.
 """
@@ -15,10 +15,12 @@ dialler = Node("dialler", "--no-discovery", seed, node).start()
 need(until(lambda: seed.is_ready() and node.is_ready() and dialler.is_ready()))
 time.sleep(10)
 seed.process.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
-doubts = []
-for tenth in range(150):
+began, wrong = time.time(), []
+while (asked_s := time.time() - began) < 20:
     dialler.submit(make())
-    doubts += [tenth / 10] * (node.get(make()) != 404)
+    is_denied = node.get(make()) == 404
+    if node.status()["peers"]["outbound"] > 0 if is_denied else CONTROL or asked_s > 11:
+        wrong.append((round(asked_s, 1), is_denied))
     time.sleep(0.1)
-say(f"{len(doubts)} of 150 answers were not 404", *doubts[:1], *doubts[-1:])
-sys.exit(1 if doubts else 0)
+say(f"{len(wrong)} answers were 404 too soon, or 503 too late", *wrong[:1], *wrong[-1:])
+sys.exit(1 if wrong else 0)

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use std::net::TcpListener;
 use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use crate::harness::{Health, Tap, TestNode, eventually, payment, request};
 
@@ -90,6 +90,21 @@ fn the_peers_that_say_that_they_hold_one_are_counted() {
     eventually("none holds another", || counts(*payment(100).id()) == json!(["absent", 3, 0]));
     let _stall = tap.stall();
     eventually("the silent one does not count", || counts(*held.id())[2] == 2);
+}
+
+/// W304. The peer keeps it for other nodes for 20 s more.
+#[test]
+fn none_is_counted_once_it_has_expired() {
+    let lifetime = Lifetime { ttl_ms: 5000, max_clock_error_ms: 20_000 };
+    let peer = TestNode::start(|config| config.relay.lifetime = lifetime);
+    let seeds = vec![peer.node.listen_address().unwrap().into()];
+    let node = TestNode::start(|config| (config.seeds, config.relay.lifetime) = (seeds, lifetime));
+    eventually("it denies", || states(&node, &[*payment(100).id()]) == ["absent"]);
+    let old = Transaction::new(payment(0).id().created_ms - 15_000, &[], b"old").unwrap();
+    peer.accept(&old);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    eventually("it has expired", || states(&node, &[*old.id()]) == ["expired"]);
+    assert_eq!(look_up(&node, "?peers=true", &[*old.id()])[0]["peers_holding"], 0);
 }
 
 #[test]

@@ -5,8 +5,8 @@
 //! 2. **Settled stamps are compared by the hash tree, and those in flight by a [parity](crate::holdings::subset).** Where that shows no subset, the
 //!    peer's [leg] splits the range down to slices, and the peer [names](super::naming) what the node lacks there.
 //! 3. **Any peer's word that it holds more stops the read,** until that has come: a name, a count or a sample.
-//! 4. **Every peer has to finish,** by [the same rule](Answer) as before a 404. A stranger need not if it is late, refuses or leaves,
-//!    unless the node has nothing to go by but a full peer and its sources, and this is one of them.
+//! 4. **Every peer has to finish,** by [the same rule](Answer) as before a 404. A stranger need not if it is late, refuses or leaves
+//!    before it has shown a difference, unless the node has nothing to go by but a full peer and its sources, and this is one of them.
 
 mod leg;
 

@@ -1,7 +1,7 @@
 //! Counting the peers that hold a transaction. It is the question that a denial asks, but the first "yes" does not end it.
 
 use std::collections::BTreeSet;
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Slice, TransactionId};
 
 use super::wave::Wave;
 use crate::context::Context;
@@ -42,11 +42,12 @@ impl Census {
         self.holders[usize::from(index)].insert(holder);
     }
 
-    pub fn conclude(&self, context: &mut Context, wave: &Wave) {
+    /// Peers keep what has expired a little longer, but only for each other.
+    pub fn conclude(&self, context: &mut Context, wave: &Wave, alive_from: Slice) {
         let asked = wave.legs.values().filter(|leg| leg.due_at.is_none()).count() as u32;
-        for (&(ticket, _), holders) in self.clients.iter().zip(&self.holders) {
-            context
-                .output(Output::Found { ticket, finding: Finding::Holders { asked, holding: holders.len() as u32 } });
+        for (&(ticket, id), holders) in self.clients.iter().zip(&self.holders) {
+            let holding = if id.slice() < alive_from { 0 } else { holders.len() as u32 };
+            context.output(Output::Found { ticket, finding: Finding::Holders { asked, holding } });
         }
     }
 }

@@ -239,7 +239,8 @@ impl Wave {
         for &(leg, is_late) in legs {
             let (answer, owes) = (leg.answer(index, is_late), touches(leg.role.owes, stamps));
             if !answer.allows_absence(leg.role.is_stranger && !owes) && (owes || !self.is_vouched()) {
-                if !self.is_beyond_reach(leg) {
+                // A peer's peer that has left is no cause for doubt at first hand.
+                if !(leg.has_left && matches!(self.origin, Origin::Peer { .. })) {
                     return Outcome::Unknown;
                 }
                 is_partial = true;
@@ -256,17 +257,6 @@ impl Wave {
             () if has_no && !is_doubted => Outcome::Neutral,
             () => Outcome::Hearsay,
         }
-    }
-
-    /// Whether a node that is behind could not pass a question on: the link has ended, or leads to another such with no fuel left.
-    /// That is no doubt of its own.
-    fn is_beyond_reach(&self, leg: &Leg) -> bool {
-        let is_out_of_fuel = self.fuel_per_leg() == 0 && leg.role.word != Word::Sure && leg.word == Some(Word::Unable);
-        matches!(self.origin, Origin::Peer { is_vouched: false, .. }) && (leg.has_left || is_out_of_fuel)
-    }
-
-    pub fn fuel_per_leg(&self) -> u64 {
-        (self.fuel / self.legs.len().max(1) as u64).saturating_sub(1)
     }
 
     /// The IDs to which some peer has not said no, though it now [owes](Role::owes) their stamps. It may not have been asked.

@@ -1,7 +1,7 @@
 //! An absence takes a "no" from every peer that is no stranger. In each story Bob also has Mallory, an outbound peer that is sure.
 
-use tidewire_protocol::wire::{Inquiry, Proof, Remark, Word};
-use tidewire_protocol::{CloseReason, Config, Input, MemoryPool, Message, Subject, Ticket};
+use tidewire_protocol::wire::{Features, Inquiry, Proof, Remark, Word};
+use tidewire_protocol::{CloseReason, Config, Input, MemoryPool, Message, Room, Subject, Ticket};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::interceptors::{behave, never_announce, withhold_bodies};
@@ -85,6 +85,14 @@ fn nor_is_what_a_dialler_has_no_budget_to_list_even_if_it_is_a_stranger() {
     }
 }
 
+/// W278 and W306.
+#[test]
+fn a_dialler_that_could_not_look_has_not_said_no() {
+    let mut network = around_bob(|_, _| {});
+    tamper(&mut network, CAROL, |wave| Some(Inquiry::Reply { wave, word: Word::Unable, remarks: Vec::new() }));
+    assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
+}
+
 /// W279.
 #[test]
 fn nor_what_a_far_dialler_has_had_no_room_to_be_asked_about() {
@@ -114,19 +122,45 @@ fn a_digest_waits_for_a_slow_dialler() {
 fn and_asks_one_that_was_paused_during_the_last() {
     for has_more in [false, true] {
         let mut network = around_bob(|_, _| {});
+        let asked = network.overhear(BOB, |to, it| to == CAROL && matches!(it, Message::Check(_)));
         network.ask(BOB, ALL);
-        network.run_for(ONE_WAY + ONE_WAY / 2);
+        while asked.borrow().is_empty() {
+            network.run_for(milliseconds(1));
+        }
         network.pause(CAROL);
-        network.run_for(seconds(4));
+        network.run_for(milliseconds(1900));
+        // A prompt echo would end her link's rest too.
+        network.intercept(CAROL, |to, it| withhold(to, it).filter(|it| !matches!(it, Message::Echo(_))));
         network.resume(CAROL);
         network.run_for(seconds(1));
-        network.intercept(CAROL, withhold);
         if has_more {
             let hers = network.transaction();
             network.accept(CAROL, &hers);
         }
         assert_eq!(network.await_answer(BOB, ALL), if has_more { Answer::NotReady } else { Answer::Denied });
     }
+}
+
+/// W303.
+#[test]
+fn and_for_a_stranger_that_has_shown_a_difference_though_it_has_fewer() {
+    let mut network = around_bob(|_, _| {});
+    let stamp = network.now_ms() - 60_000;
+    let stranger = network.join(Config { discovers: false, ..Config::default() }, &[BOB]);
+    network.run_for(seconds(5));
+    network.intercept(BOB, withhold);
+    for payment in [(); 2].map(|()| network.stamped(stamp, &[])) {
+        network.accept(BOB, &payment);
+    }
+    network.run_for(seconds(4));
+    let mut has_answered = false;
+    network.intercept(stranger, move |_, it| match it {
+        Message::Check(_) => (!std::mem::replace(&mut has_answered, true)).then_some(it),
+        _ => matches!(it, Message::Inquiry(_)).then_some(it),
+    });
+    let hers = network.stamped(stamp, &[]);
+    network.accept(stranger, &hers);
+    assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
 }
 
 /// W283.
@@ -214,4 +248,41 @@ fn a_peer_that_never_replies_keeps_its_link_while_it_delivers() {
     assert!(!network.close_reasons(BOB).contains(&CloseReason::Late));
     assert!((0..30).any(|_| miss(&mut network, BOB).0 == Answer::Denied));
     assert!(network.close_reasons(BOB).contains(&CloseReason::Late));
+}
+
+/// A row of full listeners that carry nothing, each with three full diallers, joins Alice to a node that also has a sure peer.
+fn beyond_full_nodes(count: usize) -> (Network, usize, Transaction) {
+    let features = Features::ALL.without(Features::CIRCUITS);
+    let config = |listens| Config { listens, features, discovers: false, ..Config::default() };
+    let mut network = Network::new(&[&[], &[]], |_, config| config.features = features);
+    let last = (0..count).fold(ALICE, |last, _| {
+        let listener = network.join(config(true), &[last]);
+        (0..3).for_each(|_| _ = network.join(config(false), &[listener]));
+        listener
+    });
+    let asked = network.join(config(false), &[last, BOB]);
+    network.run_for(seconds(20));
+    (2..asked).for_each(|node| network.pool(node).room = Room::Full);
+    network.run_for(seconds(10));
+    let hers = network.load(&[ALICE], 1, seconds(1)).remove(0);
+    (network, asked, hers)
+}
+
+/// W307.
+#[test]
+fn a_question_that_runs_out_of_fuel_denies_nothing() {
+    let (mut network, asked, hers) = beyond_full_nodes(7);
+    assert_eq!(get(&mut network, asked, &hers).0, Answer::NotReady);
+}
+
+/// W305.
+#[test]
+fn what_was_proven_through_a_full_peer_is_not_denied_once_its_holder_has_gone() {
+    let (mut network, asked, hers) = beyond_full_nodes(1);
+    assert_eq!(get(&mut network, asked, &hers).0, Answer::NotReady);
+    network.cut_off((0..asked).filter(|&node| node != BOB));
+    network.run_for(seconds(60));
+    assert_eq!(miss(&mut network, asked).0, Answer::Denied);
+    assert_eq!(get(&mut network, asked, &hers).0, Answer::NotReady);
+    assert_eq!(network.await_answer(asked, ALL), Answer::NotReady);
 }

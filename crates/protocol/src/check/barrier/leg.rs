@@ -37,7 +37,7 @@ pub(super) struct Leg {
     /// The same for counts that its own peers have claimed.
     pub claimed: Vec<(Slice, u64)>,
     pub has_answered: bool,
-    /// Its peer has been a stranger for all of the round.
+    /// Its peer has been a stranger for all of the round, and has shown no difference.
     pub is_stranger: bool,
     paused_until: Instant,
 }
@@ -140,6 +140,7 @@ impl Leg {
             return Ok(Vec::new());
         }
         self.open.remove(&query.range);
+        self.is_stranger &= found.slices.is_empty() && found.ranges.iter().all(|it| it.theirs.count == 0);
         for it in found.ranges.iter().filter(|it| it.theirs.count > 0) {
             if it.is_surplus() {
                 self.shown.entry(it.query.range).or_insert(it.theirs.count);
