@@ -1,6 +1,6 @@
 # Asking the peers before a denial
 
-**Status:** current.
+**Status:** current, but an absence now [takes every peer's no](every-peers-no.md).
 
 **Problem.** A 404 rested on a standing proof that the node held all that its peers did. No such proof can cover what a peer accepted a moment ago,
 or what a peer holds that could as well be lying. On a line of 150 ms, `c1710f9c` gave 404 or `clock` to 12 of 12 requests for a payment that its only peer had just accepted.

@@ -120,7 +120,7 @@ The release build was held to four cores of a busy machine, so the 24 trials ran
 
 Seven trials were then added, in which the operator's remedies meet further trouble. Writing `restored` led to [L18](../bugs/closed/L18-all-clear-overlooks-a-returned-file.md), which it then met under load,
 losing 1,000 OKs, and to [L21](../bugs/closed/L21-all-clear-overlooks-a-replaced-file.md). The other six broke no promise, each in two runs or more.
-The draft of `restored` held it against a listener that it said `not_ready` while both its outbound peers were cut off, which is [T20](../bugs/open/T20-only-outbound-peer-falls-silent.md). That trial and `salvaged` now excuse every node's doubts during a fault.
+The draft of `restored` held it against a listener that it said `not_ready` while both its outbound peers were cut off, which is [T20](../bugs/closed/T20-only-outbound-peer-falls-silent.md). That trial and `salvaged` now excuse every node's doubts during a fault.
 
 On a development build of `f258e31`, with L18 and L21 fixed, `restored`, `salvaged` and `scarred` broke nothing. **`disks` failed**, beside a compiler on the same cores: a node refused a digest 3 s after it could read again.
 That node had also been cut off, and so had to catch up. Measured seven times on each, this takes 2.4 to 2.9 s on `0420ad8` and 2.1 to 2.8 s on `f258e31`. So the trial's 3 s, which no promise gives, leave almost no margin. It has not been changed.

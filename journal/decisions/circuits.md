@@ -1,6 +1,6 @@
 # Linking round a full node, or through it
 
-**Status:** current. It supersedes [the trial of a carrier](full-node-as-carrier.md), and the ferry that [W35](../bugs/open/W35-denied-behind-a-full-peer.md) describes.
+**Status:** current. It supersedes [the trial of a carrier](full-node-as-carrier.md), and the ferry that [W35](../bugs/closed/W35-denied-behind-a-full-peer.md) describes.
 
 ## The problem
 

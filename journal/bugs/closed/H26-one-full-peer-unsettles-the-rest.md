@@ -16,7 +16,7 @@
 - **Attacked:** with about 5,200 more random networks, and 2,100 with one full node that restarts or has room for moments, each with and without the message.
   - A source that went by the node's own word could still outvote a second full node that dials in, so that both denied what lay behind that. The worst now decides
     (`nor_does_a_source_that_goes_by_the_nodes_own_word_outvote_a_full_node_that_dials_in`). That costs more 503s: any peer that doubts or leaves now counts while all outbound peers are bypassed or sources. The case's third node is in doubt for 5 s in place of 1.
-  - Before that, 7 of the 5,200 had a denial only with the message. All have two full nodes, and deny without it too once one has room. Five of them still do, which was [W35](../open/W35-denied-behind-a-full-peer.md).
+  - Before that, 7 of the 5,200 had a denial only with the message. All have two full nodes, and deny without it too once one has room. Five of them still do, which was [W35](W35-denied-behind-a-full-peer.md).
   - In one of the 2,100, a listener that had restarted twice denied until 11 s after its acceptance what only a dialler held that had been unlinked for over 8 s of those. That is within the time of a heal.
   - By reading, a forged Sources brings about no denial that a doubt of 0 would not. The fuzzers now send it, with names that match.
 - **Again:** It returned with [the new readiness](../../decisions/one-cover.md), since the full node told its debt of the restarted one as a caveat. It no longer does once the debtor is linked again. Only the case shows that.

@@ -1,6 +1,6 @@
 # H30: liars could use the ferry's messages to load a node
 
-- **State:** fixed. It came with [W35](../open/W35-denied-behind-a-full-peer.md)'s fix, and was in no release.
+- **State:** fixed. It came with [W35](W35-denied-behind-a-full-peer.md)'s fix, and was in no release.
 - **How it showed,** in stories:
   1. One stranger's Invites had any node, full or not, make and send 230 MB of Orders in 5 s, which took most of a core. Its Splits got 1.5 MB.
   2. A peer of a full node answered each pull with copies and expired transactions. The full node passed on 12 MB of them in a minute, to peers that the liar could not reach itself.

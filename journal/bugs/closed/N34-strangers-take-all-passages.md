@@ -1,6 +1,6 @@
 # N34: strangers who asked for passages kept a full node's peers apart
 
-- **State:** fixed. It came with the passages of [W35](../open/W35-denied-behind-a-full-peer.md).
+- **State:** fixed. It came with the passages of [W35](W35-denied-behind-a-full-peer.md).
 - **How it showed:** In a story. A full node was all that linked two others. Four strangers each sent it Extend once a second, and nothing crossed in 290 s. With the same strangers quiet, it took 5 s.
 - **Cause:** A crossing needs two peers that are free at once. Each asker had to rest between two passages, but another took the peer meanwhile.
 - **Fix:** Once passages have held a peer with room for 20 s longer than they have left it free, the node closes all for 10 s (`repair/ferry/share.rs`). That is only if it has another peer with room.

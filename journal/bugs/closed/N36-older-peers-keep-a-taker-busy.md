@@ -1,6 +1,6 @@
 # N36: peers of 0.1.0 kept what lay behind a full node from getting out
 
-- **State:** fixed. It came with the ferrying from 0.1.0 for [W35](../open/W35-denied-behind-a-full-peer.md#a-holder-of-010), and was in no release.
+- **State:** fixed. It came with the ferrying from 0.1.0 for [W35](W35-denied-behind-a-full-peer.md#a-holder-of-010), and was in no release.
 - **How it showed:** In a story. A full node was one node's only peer, and also linked with a newer one and 20 honest ones of 0.1.0, among which 100 tx/s flowed. None of the lone node's 30 payments got out in a minute.
   Before that change each took at most 7 s. Four liars that posed as 0.1.0 did the same.
 - **Cause:** All peers took turns in one round, and one that is busy loses its turn. The older ones kept the lone node busy as their taker, and nothing crosses back to such a giver.

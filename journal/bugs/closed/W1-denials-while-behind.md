@@ -1,11 +1,11 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
 - **State:** fixed, [the last cases](#unproven-stamps) at a high price in availability, which is [T33](../open/T33-unproven-for-a-lifetime.md).
-  It has no row among the known issues, since each denial that is left has its own: [W35](../open/W35-denied-behind-a-full-peer.md), [W40](W40-backlog-among-shared-payments.md), [W47](W47-debt-settled-behind-a-balancer.md) and [W48](W48-backlog-that-comes-by-other-peers.md).
+  It has no row among the known issues, since each denial that is left has its own: [W35](W35-denied-behind-a-full-peer.md), [W40](W40-backlog-among-shared-payments.md), [W47](W47-debt-settled-behind-a-balancer.md) and [W48](W48-backlog-that-comes-by-other-peers.md).
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
 - **Fix:** One rule for W1 to W8, H5 and H15, in `repair/readiness.rs` and the folder beside it: a node denies, and says that it is ready, only while it has [present proof](../../../docs/promises.md#what-ready-means) that it is whole.
-  Later holes have their own files: [W23](W23-full-node-forgets.md), [W33](W33-debts-met-by-others.md), [W35](../open/W35-denied-behind-a-full-peer.md) and [W40](W40-backlog-among-shared-payments.md).
+  Later holes have their own files: [W23](W23-full-node-forgets.md), [W33](W33-debts-met-by-others.md), [W35](W35-denied-behind-a-full-peer.md) and [W40](W40-backlog-among-shared-payments.md).
 - **Test:** `node: absence.rs`; `protocol: absence.rs`, with stories of random faults; the case `paused_node_denies_what_it_missed`.
 - **Cost:** Two new messages, Doubt and Unfed, and small files. And time in which the answer is 503. These are from one run of four or five real nodes, 20 ms apart, at 500 tx/s, until `/readyz` was next seen at 200:
 

@@ -1,7 +1,7 @@
 # W35: a node denied what could not get past a full peer
 
-- **State:** partly fixed. It was one of [W1](../closed/W1-denials-while-behind.md)'s holes. The ferry that this page describes has since been replaced by [circuits](../../decisions/circuits.md).
-- **What you may still see:** During an upgrade, a payment [may be denied](#still-open) beyond a full peer. None crosses over 32 full nodes in a row.
+- **State:** fixed. It was one of [W1](../closed/W1-denials-while-behind.md)'s holes. The ferry that this page describes has since been replaced by [circuits](../../decisions/circuits.md).
+- **What you may still see:** No payment crosses over 32 full nodes in a row.
 - **How it showed:** A full node was all that linked a payment's holder with the rest. A node that it dialled, or that also had a whole outbound peer, denied the payment for as long as it stayed full.
   A node whose only outbound peer it was, and that had an inbound one, denied from when it left until just after it was back.
 - **Cause:** Nothing passes a full node, and its doubt is only a word. A word counts only if all outbound peers give it, and it was forgotten with the link.
@@ -70,13 +70,15 @@
 - **Fix:** It refuses surveys. An outbound peer that does so while it says that it is behind is not overruled, and such a peer is now surveyed before a digest too (`denial/surveys.rs`).
 - **Test:** `questions::nor_if_that_peer_has_too_many_others_to_name`. It has not been run against a real node of that release. A status asks nobody, so it does not say `partial` there.
 
-## Still open
+## A full dialler of `c1710f9c`
 
-Between releases only a direct link carries, and [a node doubts](../../decisions/circuits.md#between-releases) beside a full outbound peer that cannot carry for it.
-It does not if **the full node has only dialled in**, and it, the holder or the node that is asked is of `c1710f9c`. That lasts until it has room, is upgraded or is linked round.
+- **Found by:** A story, and then on real nodes by testing against a record of clients' requests.
+- **How it showed:** It had dialled both the holder and the node that was asked. That gave 20 of 20 404s and a whole digest, 30 to 50 s after the OK.
+- **Cause:** Its refusal of a survey counted only on an outbound link. It says the same whether or not anything lies beyond it, so to heed it lets any stranger stop every 404. That was long taken for a reason not to.
+- **Fix:** A refusal is not a no, from any peer ([the one rule](../../decisions/every-peers-no.md)).
+- **Test:** `questions::nor_if_that_peer_has_only_dialled_in`, and the case `denied_beyond_a_full_dialler`.
+- **Cost:** No 404 and no digest beside a full peer of that release, until it has room or is upgraded. A stranger can pose as one.
 
-**Two histories.** A peer of `c1710f9c` dials in, says that it is full and has another peer, and refuses surveys. In one history that other peer holds a payment. In the other it holds none, or does not exist.
-The full node cannot forward a question, and has not seen the payment, so it says the same in both. To refuse would let any stranger stop every 404 of every listener, for as long as it stays.
-`questions::but_one_that_has_only_dialled_in_stops_no_404` is the second history, and `nor_should_it_be_if_that_peer_has_only_dialled_in` the first, which is expected to fail.
+## What does not cross
 
 Nothing crosses more than 32 full nodes in a row, so such a row is a partition. That is a chosen limit, which bounds how many nodes one stranger's circuit ties up. And a far end is drawn at random, so among thousands of full nodes the few with room may take long to meet.
