@@ -129,8 +129,8 @@ fn and_asks_one_that_was_paused_during_the_last() {
         }
         network.pause(CAROL);
         network.run_for(milliseconds(1900));
-        // A prompt echo would end her link's rest too.
-        network.intercept(CAROL, |to, it| withhold(to, it).filter(|it| !matches!(it, Message::Echo(_))));
+        // Any comparison could show her payment, or end her link's rest.
+        network.intercept(CAROL, |_, it| matches!(it, Message::Inquiry(_) | Message::Check(_)).then_some(it));
         network.resume(CAROL);
         network.run_for(seconds(1));
         if has_more {
@@ -146,9 +146,12 @@ fn and_asks_one_that_was_paused_during_the_last() {
 fn and_for_a_stranger_that_has_shown_a_difference_though_it_has_fewer() {
     let mut network = around_bob(|_, _| {});
     let stamp = network.now_ms() - 60_000;
+    for common in [(); 200].map(|()| network.stamped(stamp, &[])) {
+        network.accept(BOB, &common);
+    }
     let stranger = network.join(Config { discovers: false, ..Config::default() }, &[BOB]);
     network.run_for(seconds(5));
-    network.intercept(BOB, withhold);
+    network.intercept(BOB, move |to, it| if to == stranger { withhold(to, it) } else { Some(it) });
     for payment in [(); 2].map(|()| network.stamped(stamp, &[])) {
         network.accept(BOB, &payment);
     }
