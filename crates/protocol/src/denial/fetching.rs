@@ -42,7 +42,18 @@ struct Want {
     tickets: Vec<Ticket>,
     /// Whom to ask and from when, unless that is done or no peer holds it.
     holder: Option<(LinkId, Instant)>,
+    is_fetched: bool,
     until: Instant,
+}
+
+/// How a peer knows of a transaction that it has proven.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    Held,
+    /// It has passed on the proof of a node beyond it.
+    Forwarded,
+    /// It has only a name or an orphan.
+    Known,
 }
 
 impl Want {
@@ -68,26 +79,25 @@ impl Fetcher {
         node: &mut Node<impl Pool>,
         ticket: Option<Ticket>,
         id: TransactionId,
-        holder: Option<LinkId>,
+        (link, source): (LinkId, Source),
     ) {
         let now = node.context.now;
         if node.holdings.pool.contains(&id) != Ok(false) || !node.holdings.span().contains(id.slice()) {
             return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
-        let was_named = node.holdings.named.contains(&id);
-        // What a peer has shown stays owed. Hearsay does not, or one node's names would spread to all that clients ask.
-        if let Some(peer) = holder.and_then(|link| Some((link, !node.links.get(link)?.is_outbound())))
-            && !node.holdings.pool.holds_lookalike(&id)
-        {
-            node.holdings.named.prove(now, peer, id);
+        let peer = (link, node.links.get(link).is_none_or(|it| !it.is_outbound()));
+        match source {
+            Source::Held | Source::Forwarded => node.holdings.named.prove(now, peer, id),
+            Source::Known => node.holdings.named.hear_of(now, peer, id),
         }
         if node.holdings.is_full() || self.wanted.len() >= WANTED_MAX {
             return ticket.into_iter().for_each(|ticket| conclude(node.context, ticket, Finding::Exists));
         }
         let from = if node.knowledge.is_live(id.slice()) { now + FLOOD_WAIT } else { now };
-        let holder = holder.map(|link| (link, from));
-        let want = self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, until: now + WAIT });
-        want.holder = want.holder.or(holder.filter(|_| !was_named));
+        let holder = (source == Source::Held).then_some((link, from));
+        let want =
+            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), is_fetched: false, holder, until: now + WAIT });
+        want.holder = want.holder.or(holder.filter(|_| !want.is_fetched));
         want.tickets.extend(ticket);
     }
 
@@ -95,7 +105,7 @@ impl Fetcher {
     pub fn want_named(&mut self, now: Instant, link: LinkId, id: TransactionId) {
         if self.wanted.len() < WANTED_MAX {
             let holder = Some((link, now + FLOOD_WAIT));
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder, until: now + WAIT });
+            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), is_fetched: false, holder, until: now + WAIT });
         }
     }
 
@@ -126,7 +136,7 @@ impl Fetcher {
                 !self.open.contains_key(link) && due.get(link).is_none_or(|it: &Vec<_>| it.len() < Inquiry::FETCHED_MAX)
             };
             if let Some((link, _)) = want.holder.filter(|(link, from)| context.now >= *from && has_room(link)) {
-                want.holder = None;
+                (want.holder, want.is_fetched) = (None, true);
                 due.entry(link).or_default().push(HalfId::of(id));
             }
         }
@@ -169,7 +179,12 @@ impl Fetcher {
         let is_here = |id: &TransactionId| self.children.iter().any(|(_, it)| it.id() == id);
         let parents = self.children.iter().flat_map(|(since, child)| child.parents().map(|id| (id, *since + WAIT)));
         for (id, until) in parents.filter(|(id, _)| !is_here(id) && lacks(id, &ready)).take(CHILDREN_MAX) {
-            self.wanted.entry(id).or_insert(Want { tickets: Vec::new(), holder: Some((link, now)), until });
+            self.wanted.entry(id).or_insert(Want {
+                tickets: Vec::new(),
+                is_fetched: false,
+                holder: Some((link, now)),
+                until,
+            });
         }
         self.send(node.context);
         Ok(ready)

@@ -133,6 +133,14 @@ impl Named {
         self.enter(now, peer, id, true);
     }
 
+    /// The same, if that peer lacks it too, and may have written it off. So it stops only the 404.
+    pub fn hear_of(&mut self, now: Instant, peer: (LinkId, bool), id: TransactionId) {
+        if !self.contains(&id) {
+            self.prove(now, peer, id);
+            self.lacking.entry(id).and_modify(|origin| origin.lapses_at = Some(now));
+        }
+    }
+
     fn enter(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId, is_proven: bool) -> bool {
         // Another peer's word may count for more, and a proof does.
         let is_weaker = |it: &Origin| it.lapses_at.is_some() && it.link != Some(link);
