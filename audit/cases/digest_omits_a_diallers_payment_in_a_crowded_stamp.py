@@ -44,6 +44,6 @@ for _ in range(3):
     say(f"{total} have been accepted, and the digest is {digest}")
     if is_short := digest.get("count", total) < total:
         break
-    need(until(lambda: {it.status()["transactions"] for it in NODES} == {total}, 60), "they did not heal")
+    need(until(lambda total=total: {it.status()["transactions"] for it in NODES} == {total}, 60), "they did not heal")
 print("a whole digest left out what a linked peer had accepted" if is_short else "no digest was short")
 sys.exit(int(is_short))

@@ -19,7 +19,8 @@ began, wrong = time.time(), []
 while (asked_s := time.time() - began) < 20:
     dialler.submit(make())
     is_denied = node.get(make()) == 404
-    if node.status()["peers"]["outbound"] > 0 if is_denied else CONTROL or asked_s > 11:
+    # The link ends after 10 s, and the node then waits 3 s for its new dial.
+    if node.status()["peers"]["outbound"] > 0 if is_denied else CONTROL or asked_s > 14:
         wrong.append((round(asked_s, 1), is_denied))
     time.sleep(0.1)
 say(f"{len(wrong)} answers were 404 too soon, or 503 too late", *wrong[:1], *wrong[-1:])

@@ -9,6 +9,6 @@
   The node cannot tell this from a cut that leaves it on an island with those that dial it. The inbound peer is honest and whole in both, since this node's answers renew its lease.
   So each would vouch for the other, and both would deny what the rest accept. A safe fix needs a proof that the inbound peer is in touch with some third node, and one that a stranger cannot fake.
   Closing the silent link sooner would only begin such denials sooner, and would [end live links on thin lines](N20-live-link-taken-for-dead.md). A 503 for 8 s is the lesser harm.
-- **Test:** The case `only_outbound_peer_falls_silent` demanded those 404s. It now demands that there is none while the peer is linked, and nothing else from 11 s on.
+- **Test:** The case `only_outbound_peer_falls_silent` demanded those 404s. It now demands that there is none while the peer is linked, and nothing else from 14 s on. A first limit of 11 s was a wrong guess, which `16d6c9c3` fails too: the node waits 3 s more for its new dial.
 - **Cost:** None.
 - **Failed attempts:** None has been made.
