@@ -123,7 +123,9 @@ impl Shared {
         let found = self.ask(segment, |segment| segment.read(id, place))?;
         if found.is_none() {
             self.report_damage(segment);
-            self.catalog().note_spot(segment.number(), (place.offset, 0));
+            let mut catalog = self.catalog();
+            catalog.repairs.note_record(segment.position(place));
+            catalog.note_spot(segment.number(), (place.offset, 0));
         }
         Ok(found)
     }
@@ -135,9 +137,16 @@ impl Shared {
         self.visit_entries(&holders, slice, |entry| entries.push(entry))
     }
 
-    pub fn for_each_entry(&self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
-        let (holders, _) = self.catalog().holders(slice);
-        self.visit_entries(&holders, slice, visit)
+    /// The same without what is known to be damaged. That would head every answer to a pull until its repair, and be left out.
+    pub fn for_each_entry(&self, slice: Slice, mut visit: impl FnMut(Entry)) -> Result<(), ReadError> {
+        let catalog = self.catalog();
+        let ((holders, _), damaged) = (catalog.holders(slice), catalog.repairs.damaged_records());
+        drop(catalog);
+        self.visit_entries(&holders, slice, |entry| {
+            if !damaged.contains(&Position(entry.position)) {
+                visit(entry);
+            }
+        })
     }
 
     /// The IDs in a slice, each once, in ascending order of hash.

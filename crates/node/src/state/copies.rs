@@ -11,6 +11,8 @@
 //! |---|---|
 //! | The second copy | The record may be out of date |
 //! | The empty file [`MARK`] | What it lacks could make an answer wrong |
+//!
+//! So the mark is never removed from beside two intact copies. A node that has never had a peer does without it then.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -58,10 +60,14 @@ impl Copies {
             error!(path = %paths[0].display(), "a file is damaged, or was edited; going by its second copy");
         }
         let about = fs::metadata(&paths[usize::from(texts[0].is_none())]);
+        // Otherwise a network of one would wait for good for a peer to tell it the time.
+        let is_mark_lost = |text: &str| texts[0] == texts[1] && text.lines().any(|line| line == "has-had-peers false");
         let found = Found {
             text: text.unwrap_or_default().into(),
             is_latest: has_second && about.is_ok_and(|it| !is_put_back(&it)),
-            is_complete: text.map_or(!has_first && !has_second && !has_mark, |text| text.is_empty() || mark.exists()),
+            is_complete: text.map_or(!has_first && !has_second && !has_mark, |text| {
+                text.is_empty() || mark.exists() || is_mark_lost(text)
+            }),
         };
         (Self { paths, mark, lengths: texts.map(|text| text.map(str::len)) }, found)
     }
@@ -95,6 +101,9 @@ impl Copies {
 
     /// Until the next save succeeds.
     pub fn declare_incomplete(&self) {
+        if is_intact_at(&self.paths[0]) {
+            let _ = small_file::remove(&self.paths[1]);
+        }
         let _ = small_file::remove(&self.mark);
     }
 
@@ -147,4 +156,21 @@ fn padded(text: &str, length: usize) -> String {
 
 pub(super) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::record::{Lines, Record};
+
+    #[test]
+    fn a_mark_that_a_lone_node_has_lost_is_told_from_one_that_it_has_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut copies, _) = Copies::read(folder.path());
+        copies.save(&mut Lines::default().of(&Record::default(), None)).unwrap();
+        fs::remove_file(folder.path().join(MARK)).unwrap();
+        assert!(Copies::read(folder.path()).1.is_complete);
+        copies.declare_incomplete();
+        assert!(!Copies::read(folder.path()).1.is_complete);
+    }
 }

@@ -79,6 +79,17 @@ fn a_repair_that_a_full_disk_puts_off_holds_up_only_the_descendants_of_what_is_l
     assert_eq!(follow_until(&held[4]), [1, 2, 4]);
 }
 
+#[test]
+fn meanwhile_peers_are_not_offered_what_is_known_to_be_damaged() {
+    let (disk, store, held) = family();
+    disk.set_faults(Faults { capacity: Some(disk.size()), ..Faults::default() });
+    damage(&disk, &held[3]);
+    assert_eq!(store.reader().read(&all_entries(&store)).len(), 5);
+    let mut offered = Vec::new();
+    store.kept().for_each_entry(held[3].id().slice(), |entry| offered.push(entry.id)).unwrap();
+    assert_eq!(offered, [*held[4].id()]);
+}
+
 /// A known issue: `journal/bugs/open/T202-over-a-million-returned-parents-stall-streams.md`.
 #[test]
 #[should_panic(expected = "the check has stalled")]
