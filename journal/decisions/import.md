@@ -1,6 +1,6 @@
 # Importing a pool
 
-**Status:** current.
+**Status:** current, but for its verdict, which now goes by [a balance](import-by-balance.md).
 
 - **The problem.** Operators put files back by copying them into `pool`, and retired a node on the word of its stop. No rule can tell a paused copy from damage ([L15](../bugs/closed/L15-removed-while-being-copied-back.md)), and the stop's all-clear never came at the peak's size ([T77](../bugs/closed/T77-large-pool-gets-no-all-clear.md)).
 - **The choice.** `tidewire import` reads the files from outside and sends their transactions through the API. The node judges them as a peer's. The command keeps no state: it asks the node what that cannot read back, and sends that.

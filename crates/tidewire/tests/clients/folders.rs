@@ -99,6 +99,18 @@ async fn nor_should_damage_to_the_record_of_its_network() {
     assert_starts_with_a_flipped_bit("network", "crc32 01234567\nnetwork ".len()).await;
 }
 
+#[test]
+fn verify_checks_the_key_file_too() {
+    let mut node = Node::start("");
+    node.kill();
+    let key = node.folder().join("key");
+    let verify = || run(&node, &format!("verify --key-file {}", key.display())).0;
+    tidewire_node::public_key(&key).unwrap();
+    assert_eq!(verify(), 0);
+    fs::write(&key, "").unwrap();
+    assert_eq!(verify(), 3);
+}
+
 /// Opening a pipe that nobody reads takes for ever, and a stop saves the address book by way of this draft.
 fn start_on_a_disk_that_hangs() -> Node {
     let node = Node::start("");
