@@ -20,7 +20,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tracing::{debug, error};
 
-use super::{second_copy, small_file};
+use super::{migrate, second_copy, small_file};
 
 pub(super) const NAMES: [&str; 2] = ["state", "state.tidewire-copy"];
 pub(super) const MARK: &str = "state.complete";
@@ -61,7 +61,8 @@ impl Copies {
         }
         let about = fs::metadata(&paths[usize::from(texts[0].is_none())]);
         // Otherwise a network of one would wait for good for a peer to tell it the time.
-        let is_mark_lost = |text: &str| texts[0] == texts[1] && text.lines().any(|line| line == "has-had-peers false");
+        let says_no_peers = |text: &str| text.lines().any(|line| line == "has-had-peers false");
+        let is_mark_lost = |text| texts[0] == texts[1] && says_no_peers(text) && !migrate::has_had_peers(data_dir);
         let found = Found {
             text: text.unwrap_or_default().into(),
             is_latest: has_second && about.is_ok_and(|it| !is_put_back(&it)),

@@ -77,6 +77,10 @@ pub(super) fn declare_outdated(data_dir: &Path, are_debts_too: bool) {
     names.for_each(|name| _ = small_file::remove(&data_dir.join(name)));
 }
 
+pub(super) fn has_had_peers(data_dir: &Path) -> bool {
+    data_dir.join("has-had-peers").exists()
+}
+
 pub(super) fn damaged_files(data_dir: &Path) -> impl Iterator<Item = &'static str> {
     let verdicts = [
         ("debts.txt", debts(data_dir).1),
