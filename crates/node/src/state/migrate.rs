@@ -36,7 +36,7 @@ const OTHER_FILES: [&str; 13] = [
 
 /// Adds all that they say to a record. Only of the time does it go by the record alone, if that has any.
 pub(super) fn add_old_files(record: &mut Record, data_dir: &Path, lifetime: &Lifetime) {
-    record.has_had_peers |= data_dir.join("has-had-peers").try_exists().unwrap_or(true);
+    record.has_had_peers |= has_had_peers(data_dir);
     let saved = &mut record.saved;
     if (saved.time_ms, &saved.evidence) == (None, &Evidence::default())
         && let Some(Record { saved: old, .. }) = time(data_dir, lifetime)
@@ -78,7 +78,7 @@ pub(super) fn declare_outdated(data_dir: &Path, are_debts_too: bool) {
 }
 
 pub(super) fn has_had_peers(data_dir: &Path) -> bool {
-    data_dir.join("has-had-peers").exists()
+    data_dir.join("has-had-peers").try_exists().unwrap_or(true)
 }
 
 pub(super) fn damaged_files(data_dir: &Path) -> impl Iterator<Item = &'static str> {
