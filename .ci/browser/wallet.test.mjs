@@ -69,6 +69,25 @@ describe("a wallet in a browser", { concurrency: true }, () => {
     assert.equal((await (await fetch(`${spare.url}v1/status`)).json()).transactions, 6);
   });
 
+  it("names a parent whose answer is still on its way", async (test) => {
+    const node = await startNode(test, "--api-allow-origin=*");
+    const { page } = await openWallet(test, await serveWallet(test), node);
+    let release;
+    const released = new Promise((resolve) => (release = resolve));
+    await page.route(`${node.url}v1/batches*`, async (route) => {
+      const answer = await (await route.fetch({ url: `${node.url}v1/batches` })).json();
+      await released;
+      await route.fulfill({ json: { results: [{ ...answer.results[0], relayed: true }] }, headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    await page.getByLabel("It spends the change").check();
+    await pay(page, "the parent");
+    await pay(page, "the child");
+    release();
+    await shows(page, "#sent li", "the child accepted");
+    const { admissions } = await (await fetch(`${node.url}v1/admissions/page?bodies=true`)).json();
+    assert.equal(Buffer.from(admissions[1].body, "base64").subarray(10, 50).toString("hex"), admissions[0].id);
+  });
+
   it("needs no code of its own to go on following when a node is not ready", async (test) => {
     const other = await startNode(test);
     let cursor = "";

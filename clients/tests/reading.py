@@ -91,6 +91,15 @@ def now_is_when_the_follower_was_made(client: str) -> bool:
     return "just-now" in read(client, address, start="now", meanwhile=lambda: node.pay(make(payload=b"just-now")))
 
 
+def a_backlog_takes_few_round_trips(client: str) -> bool:
+    node, payloads = Node(client).start(), [f"payment-{number}-".ljust(390, "x") for number in range(40_000)]
+    node.accept([make(payload=it.encode()) for it in payloads])
+    requests: list[str] = []
+    given = read(client, Gateway(node, requests.append).api).removeprefix("made").split()
+    # By pages alone it takes 40.
+    return given == payloads and len(requests) < 30
+
+
 def a_token_is_taken_as_a_file_has_it_and_is_never_printed(client: str) -> bool:
     (ROOT / client).write_text(TOKEN)
     node = Node(client).start()
@@ -107,6 +116,7 @@ for check, clients in {
     the_end_has_what_a_peer_has_just_accepted: [*packages.languages(), "watch"],
     # The command does not say when it has made its follower. Rust's has this test in crates/client/tests/scripts.rs.
     now_is_when_the_follower_was_made: packages.languages(),
+    a_backlog_takes_few_round_trips: [*packages.languages(), "watch"],
     a_token_is_taken_as_a_file_has_it_and_is_never_printed: [*packages.languages(), "watch"],
 }.items():
     with ThreadPoolExecutor() as pool:

@@ -12,6 +12,8 @@ const PATH = "/v1/admissions/page";
 const REMEMBERED_MAX = 1_000_000;
 const GLANCE_TIMEOUT_MS = 1500;
 const MARGIN_MIN_MS = 20;
+const BACKLOG_MIN = 500;
+const LISTING_REST_MS = 60_000;
 
 export interface FollowerOptions {
   /** A saved cursor. */
@@ -70,6 +72,8 @@ export class Follower {
   #wholeAt = performance.now();
   #glanceAt = 0;
   #warnAt = 0;
+  #mayListAt = 0;
+  #hasBacklog = false;
 
   constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
     if (new Set(options.keys?.map((key) => key.length)).size > 1)
@@ -91,7 +95,7 @@ export class Follower {
       tried.add(this.#nodes.current);
       // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
       const isListing: boolean = isAtEnd && !follow;
-      const reading: Promise<Answer> = isListing ? this.#listTheRest() : this.#read(isAtEnd);
+      const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd);
       const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
       failingSince ??= performance.now();
@@ -126,7 +130,24 @@ export class Follower {
     }
   }
 
+  /** A page takes a round trip, so far from its node a follower would never work off a backlog by pages alone. */
   async #read(waits: boolean): Promise<Answer> {
+    const hasBacklog = this.#hasBacklog;
+    this.#hasBacklog = false;
+    if (hasBacklog && performance.now() >= this.#mayListAt) {
+      try {
+        return await this.#list({ inPart: true });
+      } catch {
+        // A proxy may pass only pages.
+        this.#mayListAt = performance.now() + LISTING_REST_MS;
+      }
+    }
+    const page = await this.#nextPage(waits);
+    this.#hasBacklog = page.more && !page.partial && page.admissions.length >= BACKLOG_MIN;
+    return page;
+  }
+
+  async #nextPage(waits: boolean): Promise<Answer> {
     if (this.#cursor) return this.#page({ after: this.#cursor, wait: waits ? "5s" : undefined });
     if (this.#options.start !== "now") return this.#page({ from: this.#options.start });
     for (let tookMs = 0; ;) {
@@ -145,15 +166,23 @@ export class Follower {
     return this.#nodes.current.request(PATH, "next", request);
   }
 
-  /** A listing is checked with the node's peers, and is whole or fails. */
-  async #listTheRest(): Promise<Answer> {
-    const query = { ...this.#filter, follow: false, portable: true, heartbeats: true, after: this.#cursor };
-    const request = { query, body: this.#keys, signal: this.#options.signal };
+  /** A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it. */
+  async #list({ inPart }: { inPart: boolean }): Promise<Answer> {
+    const query = {
+      ...this.#filter,
+      follow: false,
+      partial: inPart,
+      portable: true,
+      heartbeats: true,
+      after: this.#cursor,
+    };
+    const request = { query, body: this.#keys, inPart, signal: this.#options.signal };
     const text = await this.#nodes.current.download("/v1/admissions", request);
     const lines = (text.match(/.+/g) ?? []).map((line) => JSON.parse(line));
     const [admissions, overdue] = [lines.filter((it) => it.id), lines.some((it) => it.overdue)];
+    const [partial, behind] = [inPart && lines.some((it) => it.partial), inPart && lines.some((it) => it.behind)];
     const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
-    return { admissions, next, overdue, more: false, partial: false, behind: false };
+    return { admissions, next, overdue, more: inPart, partial, behind };
   }
 
   async #check(answer: Answer): Promise<CheckedAnswer> {

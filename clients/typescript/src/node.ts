@@ -1,8 +1,14 @@
+import { sleep } from "./clock.js";
 import { NodeError } from "./errors.js";
 import { type Bytes, concat, type Transaction } from "./transaction.js";
 
 export const BATCH_MAX = 1000;
 export const TIMEOUT_MS = 15_000;
+/** A node waits no longer for a request's body. */
+const UPLOAD_MAX_MS = 60_000;
+const LIMIT_WAITS_MAX = 5;
+/** Of an answer that may be very long, a part ends at either. */
+const [PART_BYTES, PART_MS] = [16 << 20, 2000];
 const ANSWER_BYTES_MAX = 128 << 20;
 const SLOWEST_BYTES_PER_MS = 16;
 
@@ -41,6 +47,8 @@ interface Request {
   /** Text is sent as JSON. */
   body?: Bytes | string | undefined;
   timeoutMs?: number;
+  /** The first lines will do. */
+  inPart?: boolean;
   signal?: AbortSignal | undefined;
 }
 
@@ -63,12 +71,23 @@ export class Node {
     return this.request("/v1/status", "time_ms", { timeoutMs });
   }
 
-  /** With `peers`, the node also counts how many of its peers hold each. */
-  async lookUp(ids: readonly string[], { peers = false } = {}): Promise<Lookup[]> {
+  /** With `peers`, the node also counts how many of its peers hold each. More than 1,000 IDs take several requests. */
+  async lookUp(wanted: readonly string[], { peers = false } = {}): Promise<Lookup[]> {
+    const ids = [...wanted];
     const results: Lookup[] = [];
     for (let at = 0; at < ids.length; at += BATCH_MAX) {
       const request = { query: { peers }, body: JSON.stringify({ ids: ids.slice(at, at + BATCH_MAX) }) };
-      results.push(...(await this.request<{ results: Lookup[] }>("/v1/lookups", "results", request)).results);
+      // One part can use up a customer's allowance, so to begin again would never get further.
+      for (let waitsLeft = at > 0 ? LIMIT_WAITS_MAX : 0; ; waitsLeft--) {
+        try {
+          results.push(...(await this.request<{ results: Lookup[] }>("/v1/lookups", "results", request)).results);
+          break;
+        } catch (error) {
+          const { status, retryAfterMs } = NodeError.of(error);
+          if (status !== 429 || waitsLeft === 0) throw error;
+          await sleep(retryAfterMs);
+        }
+      }
     }
     return results;
   }
@@ -79,8 +98,7 @@ export class Node {
       batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]),
     );
     const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
-    const timeoutMs = TIMEOUT_MS + Math.ceil(body.length / SLOWEST_BYTES_PER_MS);
-    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body, timeoutMs })).results;
+    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body })).results;
   }
 
   /** An answer without the member `expected` is not a node's, but that of a proxy or a wrong address. */
@@ -93,9 +111,11 @@ export class Node {
     throw new NodeError(`${this.url}: the answer is not a Tidewire node's`);
   }
 
-  /** The whole answer. The timeout is of silence. */
+  /** The timeout is of silence. */
   async download(path: string, request: Request): Promise<string> {
-    const { query = {}, body, timeoutMs = TIMEOUT_MS, signal } = request;
+    const { query = {}, body, inPart, signal } = request;
+    const uploadMs = Math.min(Math.ceil((body?.length ?? 0) / SLOWEST_BYTES_PER_MS), UPLOAD_MAX_MS);
+    const timeoutMs = (request.timeoutMs ?? TIMEOUT_MS) + uploadMs;
     const url = new URL(this.url + path);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
@@ -109,13 +129,17 @@ export class Node {
       const either = signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal;
       const response = await fetch(url, { method: body ? "POST" : "GET", headers, body: body ?? null, signal: either });
       if (!response.ok) throw await this.#refusal(response);
-      const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+      const [reader, decoder, began] = [response.body?.getReader(), new TextDecoder(), performance.now()];
       for (let text = ""; text.length <= ANSWER_BYTES_MAX;) {
         clearTimeout(timer);
         timer = startTimer();
         const chunk = (await reader?.read())?.value;
         if (!chunk) return text;
         text += decoder.decode(chunk, { stream: true });
+        if (inPart && (text.length >= PART_BYTES || performance.now() - began >= PART_MS)) {
+          await reader?.cancel();
+          return text.slice(0, text.lastIndexOf("\n") + 1);
+        }
       }
       await reader?.cancel();
       throw new Error("the answer is too long");

@@ -1,6 +1,7 @@
 //! What became of many transactions.
 
-use hyper::Method;
+use hyper::body::Incoming;
+use hyper::{Method, Response};
 use serde::Deserialize;
 use tidewire_transaction::TransactionId;
 
@@ -41,17 +42,24 @@ pub enum LookupState {
 impl Client {
     /// What became of up to [`LOOKUP_LENGTH_MAX`] transactions, in their order. With `peers`, also how many peers hold each.
     pub async fn look_up(&self, ids: &[TransactionId], peers: bool) -> Result<Vec<Lookup>, Error> {
-        #[derive(Deserialize)]
-        struct Reply {
-            results: Vec<Lookup>,
-        }
+        read_lookups(self.ask_about(ids, peers).await?, ids).await
+    }
+
+    pub(crate) async fn ask_about(&self, ids: &[TransactionId], peers: bool) -> Result<Response<Incoming>, Error> {
         let body = serde_json::json!({"ids": Vec::from_iter(ids.iter().map(ToString::to_string))}).to_string();
         let path = format!("/v1/lookups?peers={peers}");
-        let response = self.send_as(Method::POST, &path, "application/json", body.into()).await?;
-        let Reply { results } = serde_json::from_slice(&read(require_ok(response).await?).await?)?;
-        if !results.iter().map(|result| &result.id).eq(ids) {
-            return Err(Error::Malformed("it has looked up other IDs than it was given".into()));
-        }
-        Ok(results)
+        self.send_as(Method::POST, &path, "application/json", body.into()).await
     }
+}
+
+pub(crate) async fn read_lookups(response: Response<Incoming>, ids: &[TransactionId]) -> Result<Vec<Lookup>, Error> {
+    #[derive(Deserialize)]
+    struct Reply {
+        results: Vec<Lookup>,
+    }
+    let Reply { results } = serde_json::from_slice(&read(require_ok(response).await?).await?)?;
+    if !results.iter().map(|result| &result.id).eq(ids) {
+        return Err(Error::Malformed("it has looked up other IDs than it was given".into()));
+    }
+    Ok(results)
 }

@@ -445,3 +445,35 @@ async fn a_payment_is_wrapped_anew_only_if_no_node_can_hold_it() {
         }
     }
 }
+
+/// A binary stream begins with a mark, for which its node needs no disk.
+#[tokio::test]
+async fn a_follower_leaves_a_node_whose_streams_only_begin() {
+    let hung = node(|request, _| match request.contains("/readyz") {
+        true => reply(200, ""),
+        false => [&stream(&[])[..], b"{\"cursor\":\"c\"}\n"].concat(),
+    });
+    let sound = node(|_, _| stream(&[payment(0)]));
+    let mut follower = Network::new([hung.await, sound.await]).follow(FollowOptions::default());
+    assert_eq!(next_in_haste(&mut follower).await, [*payment(0).id()]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_set_of_keys_has_time_to_get_through() {
+    let slow = node(|_, _| {
+        tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(5500)));
+        stream(&[payment(0)])
+    });
+    let options = FollowOptions { keys: Some(vec![vec![0; 32]; 100_000].into()), ..FollowOptions::default() };
+    Network::new([slow.await]).with_patience(Duration::ZERO).follow(options).next().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_has_a_long_lookup() {
+    let slow = node(|_, _| {
+        tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(15_500)));
+        let results = vec![format!(r#"{{"id":"{}","state":"held"}}"#, payment(0).id()); 1000];
+        reply(200, format!(r#"{{"results":[{}]}}"#, results.join(",")))
+    });
+    Network::new([slow.await]).with_patience(Duration::ZERO).look_up(&[*payment(0).id(); 1000], false).await.unwrap();
+}

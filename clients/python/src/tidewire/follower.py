@@ -23,6 +23,8 @@ log = logging.getLogger("tidewire")
 REMEMBERED_MAX = 500_000
 GLANCE_TIMEOUT = 1.5
 MARGIN_MIN = 0.02
+BACKLOG_MIN = 500
+LISTING_REST = 60.0
 
 
 @dataclass(frozen=True)
@@ -66,7 +68,8 @@ class Follower:
         self._filter = {"shard": "{}/{}".format(*shard) if shard else None, "shard_by": shard_by, "key_size": key_size}
         self._keys = None if keys is None else b"".join(keys)
         self._given: OrderedDict[str, None] = OrderedDict()
-        self._made_at = self._whole_at = self._glance_at = self._warn_at = time.monotonic()
+        self._made_at = self._whole_at = self._glance_at = self._warn_at = self._may_list_at = time.monotonic()
+        self._has_backlog = False
 
     def __iter__(self) -> Iterator[Page]:
         failing_since: float | None = None
@@ -77,7 +80,7 @@ class Follower:
             try:
                 # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
                 is_listing = is_at_end and not self._follow
-                page = self._list_the_rest() if is_listing else self._read(wait=is_at_end)
+                page = self._list(in_part=False) if is_listing else self._read(wait=is_at_end)
                 taken = self._take(page)
             except NodeError as error:
                 refusals = refusals + 1 if error.is_final else 0
@@ -108,6 +111,19 @@ class Follower:
             time.sleep(min(1, 0.02 * misses**2))
 
     def _read(self, wait: bool) -> Json:
+        """A page takes round trips, so far from its node a follower would never work off a backlog by pages alone."""
+        has_backlog, self._has_backlog = self._has_backlog, False
+        if has_backlog and time.monotonic() >= self._may_list_at:
+            try:
+                return self._list(in_part=True)
+            except NodeError:
+                # A proxy may pass only pages.
+                self._may_list_at = time.monotonic() + LISTING_REST
+        page = self._next_page(wait)
+        self._has_backlog = page["more"] and not page["partial"] and len(page["admissions"]) >= BACKLOG_MIN
+        return page
+
+    def _next_page(self, wait: bool) -> Json:
         if self._cursor:
             return self._page({"after": self._cursor, "wait": "5s" if wait else None})
         if self._start != "now":
@@ -126,10 +142,12 @@ class Follower:
             "/v1/admissions/page", "next", {"bodies": True, **self._filter, **place}, self._keys
         )
 
-    def _list_the_rest(self) -> Json:
-        """A listing is checked with the node's peers, and is whole or fails."""
-        manner = {"follow": False, "bodies": True, "portable": True, "heartbeats": True}
-        text = self._nodes[0].download("/v1/admissions", {**manner, **self._filter, "after": self._cursor}, self._keys)
+    def _list(self, in_part: bool) -> Json:
+        """A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it."""
+        manner = {"follow": False, "partial": in_part, "bodies": True, "portable": True, "heartbeats": True}
+        text = self._nodes[0].download(
+            "/v1/admissions", {**manner, **self._filter, "after": self._cursor}, self._keys, in_part=in_part
+        )
         try:
             lines = [dict(json.loads(line)) for line in text.splitlines()]
         except (ValueError, TypeError):
@@ -138,7 +156,8 @@ class Follower:
             "admissions": [it for it in lines if "id" in it],
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
             "overdue": any(it.get("overdue") for it in lines),
-            **dict.fromkeys(["more", "partial", "behind"], False),
+            "more": in_part,
+            **{flag: in_part and any(it.get(flag) for it in lines) for flag in ("partial", "behind")},
         }
 
     def _take(self, page: Json) -> Page:

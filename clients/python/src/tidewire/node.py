@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import json
 import os
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -19,7 +20,12 @@ from .transaction import Transaction
 
 BATCH_MAX = 1000
 TIMEOUT = 15.0
+# A node waits no longer for a request's body.
+UPLOAD_TIME_MAX = 60.0
+LIMIT_WAITS_MAX = 5
 ANSWER_BYTES_MAX = 128 << 20
+# Of an answer that may be very long, a part ends at either.
+PART_BYTES, PART_TIME = 16 << 20, 2.0
 SLOWEST_BYTES_PER_SECOND = 16_000
 
 Json = dict[str, Any]
@@ -51,19 +57,26 @@ class Node:
         return self.request("/v1/status", "time_ms", timeout=timeout)
 
     def look_up(self, ids: Sequence[str], *, peers: bool = False) -> list[Lookup]:
-        """With `peers`, the node also counts how many of its peers hold each."""
+        """With `peers`, the node also counts how many of its peers hold each. More than 1,000 IDs take several requests."""
         results = []
         for at in range(0, len(ids), BATCH_MAX):
             body = {"ids": ids[at : at + BATCH_MAX]}
-            results += self.request("/v1/lookups", "results", {"peers": peers}, body)["results"]
+            # One part can use up a customer's allowance, so to begin again would never get further.
+            for waits_left in reversed(range(LIMIT_WAITS_MAX + 1 if at else 1)):
+                try:
+                    results += self.request("/v1/lookups", "results", {"peers": peers}, body)["results"]
+                    break
+                except NodeError as error:
+                    if error.status != 429 or not waits_left:
+                        raise
+                    time.sleep(error.retry_after)
         return [Lookup(it["id"], it["state"], it.get("peers_asked"), it.get("peers_holding")) for it in results]
 
     def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False) -> list[Json]:
         """The node's answer to each, with its `code`. It waits for no parent."""
         body = b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
         query = {"wait_for_parents": False, "until": "relayed" if until_relayed else None}
-        timeout = TIMEOUT + len(body) / SLOWEST_BYTES_PER_SECOND
-        results: list[Json] = self.request("/v1/batches", "results", query, body, timeout)["results"]
+        results: list[Json] = self.request("/v1/batches", "results", query, body)["results"]
         return results
 
     def request(
@@ -82,9 +95,15 @@ class Node:
         raise NodeError(f"{self.url}: the answer is not a Tidewire node's")
 
     def download(
-        self, path: str, query: Mapping[str, object] | None, body: bytes | Json | None, timeout: float = TIMEOUT
+        self,
+        path: str,
+        query: Mapping[str, object] | None,
+        body: bytes | Json | None,
+        timeout: float = TIMEOUT,
+        *,
+        in_part: bool = False,
     ) -> bytes:
-        """The whole answer. The timeout is of silence."""
+        """The whole answer, or `in_part` its first lines. The timeout is of silence."""
         pairs = {
             name: json.dumps(it) if isinstance(it, bool) else it for name, it in (query or {}).items() if it is not None
         }
@@ -93,16 +112,14 @@ class Node:
         request.add_header("Content-Type", "application/json" if isinstance(body, dict) else "application/octet-stream")
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        timeout += min(len(data or b"") / SLOWEST_BYTES_PER_SECOND, UPLOAD_TIME_MAX)
         try:
             with urllib.request.urlopen(request, timeout=timeout) as response:
-                answer: bytes = response.read(ANSWER_BYTES_MAX)
-                if response.read(1) or response.length:
-                    raise ValueError("the answer is too long, or was cut short")
+                return read(response, in_part)
         except urllib.error.HTTPError as error:
             raise self._refusal(error) from None
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise NodeError(f"{self.url}: {error}") from error
-        return answer
 
     def _refusal(self, error: urllib.error.HTTPError) -> NodeError:
         with error:
@@ -112,6 +129,19 @@ class Node:
                 detail = error.reason
         seconds = error.headers.get("Retry-After", "")
         return NodeError(f"{self.url}: {error.code} {detail}", error.code, int(seconds) if seconds.isdecimal() else 0)
+
+
+def read(response: http.client.HTTPResponse, in_part: bool) -> bytes:
+    answer, began = bytearray(), time.monotonic()
+    while chunk := response.read1(1 << 20):
+        answer += chunk
+        if in_part and (len(answer) >= PART_BYTES or time.monotonic() - began >= PART_TIME):
+            return bytes(answer[: answer.rfind(b"\n") + 1])
+        if len(answer) > ANSWER_BYTES_MAX:
+            raise ValueError("the answer is too long")
+    if response.length:
+        raise ValueError("the answer was cut short")
+    return bytes(answer)
 
 
 def as_nodes(nodes: Sequence[Node | str]) -> list[Node]:

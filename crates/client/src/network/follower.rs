@@ -20,7 +20,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::streams::{Candidate, check_alive, ended, first_that, open_since};
+use super::streams::{Candidate, check_alive, ended, first_that, open_since, opening_time};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
 use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start};
@@ -113,6 +113,9 @@ struct Reader {
     /// The number of the node that it follows.
     node: usize,
     stream: Option<Admissions>,
+    opened_at: Instant,
+    /// Whether a stream has fallen silent, and none has done more than begin since. Even a node whose reads hang can do that.
+    is_in_doubt: bool,
     /// When it last brought an admission, or its node was last judged.
     quiet_since: Instant,
     /// While its node lacks something: when a better one is next looked for, however much it gives.
@@ -160,6 +163,8 @@ impl Network {
             made_at: now,
             node,
             stream: None,
+            opened_at: now,
+            is_in_doubt: false,
             quiet_since: now,
             judge_at: now,
             lacking_since: None,
@@ -245,7 +250,10 @@ impl Reader {
                     Ok(arrivals) => return Ok(arrivals),
                     Err(setback) => tries.note(node, setback),
                 }
-                self.stream = None;
+                // The grace is for a node that restarts, and silence has taken longer already.
+                if self.stream.take().is_some() && self.is_in_doubt && count == 1 {
+                    tries.lose_patience();
+                }
             }
             tries.rest().await?;
         }
@@ -269,12 +277,17 @@ impl Reader {
                     None if self.query.follow => return Err(Setback::Failed(ended())),
                     None => return Ok(None),
                 },
-                None if !is_due && self.silence() >= SILENCE_MAX => return Err(Setback::Silent(SILENCE_MAX)),
+                None if !is_due && self.silence() >= SILENCE_MAX => {
+                    self.is_in_doubt = true;
+                    return Err(Setback::Silent(SILENCE_MAX));
+                }
                 None => match self.judge().await? {
                     Some(arrivals) => return Ok(Some(arrivals)),
                     // A stream that has not even begun is no sign of life, or a proxy that holds streams back would
                     // never be left.
-                    None if self.stream.as_ref().and_then(Admissions::cursor).is_some() => return Ok(Some(Vec::new())),
+                    None if !self.is_in_doubt && self.stream.as_ref().and_then(Admissions::cursor).is_some() => {
+                        return Ok(Some(Vec::new()));
+                    }
                     None => {}
                 },
             }
@@ -296,14 +309,14 @@ impl Reader {
             if query.after.is_none() && matches!(query.from, Start::Now | Start::Ago(_)) {
                 return open_since(&client, query, made_at).await;
             }
-            within(ANSWER_TIMEOUT, client.admissions(&query)).await
+            within(opening_time(&query), client.admissions(&query)).await
         }
     }
 
     fn adopt(&mut self, number: usize, stream: Admissions) {
         let now = Instant::now();
         (self.stream, self.node, self.lacking_since) = (Some(stream), number, None);
-        (self.search, self.quiet_since) = (None, now);
+        (self.search, self.quiet_since, self.opened_at) = (None, now, now);
     }
 
     /// Moves to a better node if there is one. Returns what has come meanwhile, from either.
@@ -388,6 +401,7 @@ impl Reader {
         }
         self.lacking_since = is_lacking.then(|| self.lacking_since.unwrap_or(now));
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        self.is_in_doubt &= admissions.is_empty() && now < self.opened_at + ANSWER_TIMEOUT;
         if !admissions.is_empty() {
             self.quiet_since = now;
         }

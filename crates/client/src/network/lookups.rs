@@ -2,9 +2,13 @@
 
 use tidewire_transaction::TransactionId;
 
-use super::Network;
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
+use super::upload::upload_time;
+use super::{DOWNLOAD_TIMEOUT, Network};
+use crate::lookups::read_lookups;
 use crate::{LOOKUP_LENGTH_MAX, Lookup, LookupState};
+
+const ID_AS_JSON: usize = 83;
 
 impl Network {
     /// What became of any number of transactions, in their order. With `peers`, also how many of a node's peers hold each.
@@ -26,7 +30,12 @@ impl Network {
             for (number, node) in self.round() {
                 let ids = Vec::from_iter(open.iter().map(|lookup| lookup.id));
                 // The node may wait for its turn and for a frozen peer, once to count and once to deny.
-                match within(3 * ANSWER_TIMEOUT, node.client.look_up(&ids, peers)).await {
+                let limit = 3 * ANSWER_TIMEOUT + upload_time(ID_AS_JSON * ids.len());
+                let download = async {
+                    let response = within(limit, node.client.ask_about(&ids, peers)).await?;
+                    within(DOWNLOAD_TIMEOUT, read_lookups(response, &ids)).await
+                };
+                match download.await {
                     Ok(found) => open.iter_mut().zip(found).for_each(|(lookup, found)| **lookup = found),
                     Err(setback) => {
                         tries.note(node, setback);

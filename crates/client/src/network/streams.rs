@@ -4,22 +4,22 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 use super::tries::{ANSWER_TIMEOUT, Setback, within};
+use super::upload::upload_time;
 use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Start};
 
 /// How long the first request is taken to be on its way, at most.
 const MARGIN_MIN: Duration = Duration::from_millis(20);
+/// A node waits no longer for a request's body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A node's number, a stream from it, and the first that this has brought.
 pub(super) type Candidate = (usize, Admissions, Vec<Admission>);
 
 /// A stream, with the first that it brings. If its node lacks anything, that is a heartbeat which says so.
 async fn begin(opening: impl Future<Output = Result<Admissions, Setback>>) -> Option<(Admissions, Vec<Admission>)> {
-    let beginning = async {
-        let mut stream = opening.await.ok()?;
-        let first = stream.next().await.ok()??;
-        Some((stream, first))
-    };
-    timeout(ANSWER_TIMEOUT, beginning).await.ok()?
+    let mut stream = opening.await.ok()?;
+    let first = timeout(ANSWER_TIMEOUT, stream.next()).await.ok()?.ok()??;
+    Some((stream, first))
 }
 
 pub(super) async fn first_that(
@@ -38,15 +38,22 @@ pub(super) fn ended() -> Error {
     Error::Malformed("the stream ended".into())
 }
 
+/// How long a stream may take to open, which includes the upload of its keys.
+pub(super) fn opening_time(query: &AdmissionsQuery) -> Duration {
+    let size = query.keys.iter().flat_map(|keys| keys.iter().map(Vec::len)).sum();
+    ANSWER_TIMEOUT + upload_time(size).min(BODY_TIMEOUT)
+}
+
 /// Opens a stream whose start is counted from this moment. A node would count from the one at which it gets the request.
 pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: Instant) -> Result<Admissions, Setback> {
-    let open = async |from| within(ANSWER_TIMEOUT, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
+    let limit = opening_time(&query);
+    let open = async |from| within(limit, client.admissions(&AdmissionsQuery { from, ..query.clone() })).await;
     let before_ms = if let Start::Ago(ago_ms) = query.from { ago_ms } else { 0 };
     let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_micros().div_ceil(1000) as u64);
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
-        let margin = ago.clamp(MARGIN_MIN, ANSWER_TIMEOUT);
+        let margin = ago.clamp(MARGIN_MIN, limit);
         match open(Start::Ago(back_ms(ago + margin))).await {
             Ok(_) if asked_at.elapsed() > margin => {}
             opened => return opened,

@@ -144,10 +144,13 @@ impl Node {
         if let Ok(answer) = timeout(limit, &mut request).await {
             return answer.map_err(Setback::Failed);
         }
-        let bytes = u32::try_from(ahead.max(self.uploading.load(Relaxed))).unwrap_or(u32::MAX);
-        let more = UPLOAD_TIME_MAX.min(UPLOAD_TIME_PER_BYTE * bytes);
+        let more = UPLOAD_TIME_MAX.min(upload_time(ahead.max(self.uploading.load(Relaxed))));
         timeout(more, request).await.map_err(|_| Setback::Silent(limit + more))?.map_err(Setback::Failed)
     }
+}
+
+pub(super) fn upload_time(size: usize) -> Duration {
+    UPLOAD_TIME_PER_BYTE * u32::try_from(size).unwrap_or(u32::MAX)
 }
 
 /// Counts among a node's bytes under way, until it is dropped.
