@@ -133,7 +133,7 @@ class Node:
 
 def read(response: http.client.HTTPResponse, in_part: bool) -> bytes:
     answer, began = bytearray(), time.monotonic()
-    while chunk := response.read1(1 << 20):
+    while chunk := response.read1(1 << 16):
         answer += chunk
         if in_part and (len(answer) >= PART_BYTES or time.monotonic() - began >= PART_TIME):
             return bytes(answer[: answer.rfind(b"\n") + 1])

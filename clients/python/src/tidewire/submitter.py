@@ -33,6 +33,8 @@ PENDING_BYTES_MAX = 32 << 20
 REJECTED_MAX = 100_000
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
+# To start the threads anew takes longer than a payment does.
+IDLE_MAX = 0.1
 
 
 class Submitter:
@@ -134,6 +136,10 @@ class Submitter:
         self._sender = self._sender or started("tidewire-submitter", self._run)
         self._caller = self._caller or started("tidewire-callbacks", self._run_callbacks)
 
+    def _expects_work(self) -> bool:
+        self._changed.wait_for(lambda: self._pending or self._callbacks or self._is_closed, IDLE_MAX)
+        return bool(self._pending or self._callbacks)
+
     def _dispatch(self, callback: Callable[[], object]) -> None:
         if threading.current_thread() is self._sender:
             self._callbacks.append(callback)
@@ -143,10 +149,11 @@ class Submitter:
     def _run_callbacks(self) -> None:
         while True:
             with self._changed:
-                self._changed.wait_for(lambda: self._callbacks or not self._pending)
-                if not (callbacks := list(self._callbacks)):
+                if not self._expects_work():
                     self._caller = None
                     return
+                self._changed.wait_for(lambda: self._callbacks or not self._pending)
+                callbacks = list(self._callbacks)
             for callback in callbacks:
                 try:
                     callback()
@@ -172,7 +179,7 @@ class Submitter:
 
     def _next_batch(self) -> list[Pending]:
         with self._changed:
-            while self._pending or self._callbacks:
+            while self._expects_work():
                 now = time.monotonic()
                 transactions = self._uplink.first_batch(it.submission.transaction for it in self._due(now))
                 batch = [self._pending[transaction.id] for transaction in transactions]
