@@ -1,6 +1,6 @@
 # Client packages never wrap a payment anew
 
-**Status:** current.
+**Status:** current, but that [a stamp that grows too old](../bugs/closed/N93-stale-payment-stays-unconfirmed-for-ever.md) now has an error of its own. See also [the six rules](six-rules-for-clients.md).
 
 **Problem.** Users copied `wallet.py` and `ledger.py`, which had grown to 137 and 184 lines of retries, clock checks and moves between nodes. Neither batched, and the wallet knew one node.
 A gateway that went by `accepted` lost 150 payments with a node that died at 7,000 tx/s.
