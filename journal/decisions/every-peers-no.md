@@ -26,6 +26,7 @@ No message has changed its form, so the rule holds beside both earlier releases.
 | Refuse whenever a link ends under a question | 2 of 30 misses were refused beside four restarts with 32 links, against none with 8 |
 | Begin a new wave then | A question in a heal cost more than its fuel of 512 |
 | Let every debt of a full peer bind | A full node cannot settle a debt, so its peers refused for good after one restart beyond it. A debt to a peer that is back is hearsay, since the question is forwarded to that peer |
+| Let a peer's wait for its own dials bind | Each start or return of a peer caused 503s, for up to 3 s. It knows of no payment then, so that is hearsay, like the rest of a catch-up |
 | Call it hearsay when a question runs out of fuel | [W307](../bugs/closed/W307-question-runs-out-of-fuel.md) |
 | Dial a dropped peer again after the usual pause | It was back within the next hundred questions, and the refusals with it. It now waits about 15 s |
 

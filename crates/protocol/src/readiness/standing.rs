@@ -64,14 +64,14 @@ impl Readiness {
 
     /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
     pub fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps) || self.doubts_for_peers(now, stamps)
+        self.debts.touch(stamps) || self.awaits_dials || self.doubts_for_peers(now, stamps)
     }
 
-    /// The same, but for a full node's debts to a peer that is back. It cannot settle those, and forwards questions to that peer.
+    /// The same, but for the dials of a catch-up, and a full node's debts to a peer that is back.
+    /// It cannot settle those, and forwards questions to that peer.
     pub fn doubts_for_peers(&self, now: Instant, stamps: SliceRange) -> bool {
         self.debts.touch(stamps) && self.debts_to_tell().is_some_and(|it| it.within(stamps).width() > 0)
             || self.out_of_reach().is_some_and(|it| it.within(stamps).width() > 0)
-            || self.awaits_dials
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
             || self.unfed_by_departed(now) > 0
     }

@@ -289,3 +289,13 @@ fn what_was_proven_through_a_full_peer_is_not_denied_once_its_holder_has_gone() 
     assert_eq!(get(&mut network, asked, &hers).0, Answer::NotReady);
     assert_eq!(network.await_answer(asked, ALL), Answer::NotReady);
 }
+
+#[test]
+fn a_peer_that_merely_waits_for_its_own_dials_has_said_no() {
+    let mut network = Network::new(&[&[CAROL], &[ALICE, MALLORY], &[], &[]], |_, _| {});
+    network.cut_off([CAROL]);
+    network.restart(ALICE);
+    network.run_for(seconds(2));
+    assert!(network.peers(BOB, |_| true).contains(&ALICE) && !network.is_ready(ALICE));
+    assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
+}
