@@ -12,9 +12,8 @@ No message has changed its form, so the rule holds beside both earlier releases.
 
 - **First hand against hearsay.** An Unsure *remark* is now given only for the sender's own doubt, and binds. What it has merely heard lowers its *word*, which a sure outbound peer still overrules.
   To let all doubt bind was dropped on paper: each listener that catches up would stop the 404s of its 150 peers, for payments that have reached none of them. `16d6c9c3` gives remarks for both, which errs towards 503.
-- **A stranger that answers is heard.** Its proof, its answer to a survey, or a difference in a check holds it to the rule. Its bare `Unable` or doubt does not.
-- **A peer that is late for 30 s loses its link; one that says `Unable` does not.** The second would have bounded what a liar gains. But a peer with a failing disk, a spent budget or a full pool of `c1710f9c` says the same,
-  and its payments would be denied once it was dropped. For that reason a late peer also stays if it delivers or has shown more.
+- **A stranger that answers is heard.** Its proof, its answer to a survey, or a difference in a check holds it to the rule. Its bare `Unable` or doubt does not ([W322](../bugs/open/W322-stranger-that-cannot-look.md)).
+- **No peer loses its link for being late, or for saying `Unable`.** That would bound what a liar gains. But a peer with a slow line, a failing disk or a spent budget does the same, and its payments would be denied once it was dropped.
 - **A link that ends in a wave's first half** is left out, and any other link to that peer is asked.
 - **Replies overtake queued bodies,** but not a doubt, which may change what they are worth. They take turns with bodies, so polling cannot starve a thin line.
   They are not sent *while* a batch waits for the disk or the thread: the link would hold a permit that all links share while its socket is blocked.
@@ -28,7 +27,7 @@ No message has changed its form, so the rule holds beside both earlier releases.
 | Let every debt of a full peer bind | A full node cannot settle a debt, so its peers refused for good after one restart beyond it. A debt to a peer that is back is hearsay, since the question is forwarded to that peer |
 | Let a peer's wait for its own dials bind | Each start or return of a peer caused 503s, for up to 3 s. It knows of no payment then, so that is hearsay, like the rest of a catch-up |
 | Call it hearsay when a question runs out of fuel | [W307](../bugs/closed/W307-question-runs-out-of-fuel.md) |
-| Dial a dropped peer again after the usual pause | It was back within the next hundred questions, and the refusals with it. It now waits about 15 s |
+| Drop a peer that has been late for 30 s (`ad4c8d58`) | It ended the refusal, once the peer was not dialled again for 15 s. But it broke the promise that a slow peer is not cut off, so it was removed, and [T228](../bugs/open/T228-late-peer-stops-denials.md) is open |
 
 ## Measured
 
@@ -51,6 +50,5 @@ A node learns of them when a peer has been shown them, which is two hops from th
 
 ## What it costs
 
-- Any one of a node's peers can stop its 404s and digests: for 10 s by freezing, and for as long as it is too slow but delivers, cannot read, or has a debt in those stamps.
+- Any one of a node's peers can stop its 404s and digests: for 10 s by freezing, and for as long as it is too slow, cannot read, or has a debt in those stamps.
 - So can a liar, once it has delivered one transaction, until it is banned.
-- A peer whose every reply takes over 2.5 s loses its link after 30 s, if it has delivered nothing meanwhile.

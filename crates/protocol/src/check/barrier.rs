@@ -17,7 +17,7 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::pause::Pause;
 use super::{Node, Standing};
 use crate::context::{Context, Violation};
-use crate::denial::{Answer, Lateness};
+use crate::denial::Answer;
 use crate::holdings::Holdings;
 use crate::holdings::subset::{ARRIVALS_PER_GROUP, Verifier};
 use crate::links::Peer;
@@ -57,7 +57,6 @@ pub(super) struct Barrier {
     /// The question that each link has yet to answer, even if its round is over.
     questions: BTreeMap<LinkId, Question>,
     pauses: BTreeMap<LinkId, Pause>,
-    pub lateness: Lateness,
 }
 
 type Reads = BTreeMap<SliceRange, Vec<Ticket>>;
@@ -109,7 +108,6 @@ impl Barrier {
     pub fn link_down(&mut self, link: LinkId) {
         self.questions.remove(&link);
         self.pauses.remove(&link);
-        self.lateness.forget(link);
     }
 
     /// A peer has promptly said that it is sure of a read's range. Its line is clear, so it need not rest.
@@ -273,10 +271,6 @@ impl Barrier {
 
     fn end_round(&mut self, now: Instant) {
         let Some(round) = self.round.take() else { return };
-        let needed = round.legs.iter().filter(|(_, leg)| !leg.is_stranger).map(|(&link, _)| link);
-        let (prompt, mut late): (Vec<_>, Vec<_>) = needed.partition(|link| round.legs[link].has_answered);
-        late.retain(|link| self.questions.contains_key(link));
-        self.lateness.note(now, now - round.began_at, &late, &prompt);
         self.questions.values_mut().for_each(|question| question.is_current = false);
         let rate = self.recent.iter().rev().take_while(|it| now - it.0 <= RECENT).count() as f64 / RECENT.as_secs_f64();
         let pause = Duration::from_secs_f64(round.bytes as f64 / (BYTES_PER_SECOND + BYTES_PER_ADMISSION * rate));

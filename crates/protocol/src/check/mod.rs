@@ -117,11 +117,6 @@ impl Checks {
         std::mem::take(&mut self.awaited)
     }
 
-    /// The peers that have kept reads waiting for too long.
-    pub fn take_overdue(&mut self) -> Vec<LinkId> {
-        self.barrier.lateness.take_overdue()
-    }
-
     /// A peer has promptly replied to the question that precedes a read.
     pub fn was_prompt(&mut self, link: LinkId) {
         self.barrier.was_prompt(link);

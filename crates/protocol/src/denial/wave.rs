@@ -202,15 +202,6 @@ impl Wave {
         unsent.any(|(&link, leg)| !leg.is_late(now, peers.owed_since(link)))
     }
 
-    /// The peers that are needed and have said nothing in their time, and those that have said something.
-    pub fn late_and_prompt(&self, now: Instant, peers: &Peers) -> (Vec<LinkId>, Vec<LinkId>) {
-        let needed = self.legs.iter().filter(|(_, leg)| !leg.role.is_stranger).map(|(&link, _)| link);
-        let (mut late, prompt): (Vec<_>, _) =
-            needed.partition(|link| self.legs[link].word.is_none() && !self.legs[link].is_heard);
-        late.retain(|link| self.legs[link].is_late(now, peers.owed_since(*link)));
-        (late, prompt)
-    }
-
     /// A stranger may have delivered something since the wave began.
     pub fn review_strangers(&mut self, now: Instant, peers: &Peers, knowledge: &dyn Knowledge) {
         for (&link, leg) in self.legs.iter_mut().filter(|(link, leg)| leg.role.is_stranger && peers.has(**link)) {

@@ -267,8 +267,6 @@ pub enum CloseReason {
     Silent,
     #[error("the peer does not read what it asked for")]
     Deaf,
-    #[error("the peer has long answered no question in time")]
-    Late,
     #[error("the uplink is too thin for what is queued on it")]
     Congested,
     #[error("the peer broke the protocol: {0}")]

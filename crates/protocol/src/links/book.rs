@@ -38,8 +38,6 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 pub(super) const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// For an address that would have been forgotten, if the node had all its links.
 const PAUSE_WHEN_HOPELESS: Duration = Duration::from_secs(60);
-/// Long enough for another peer to take the slot. If there is none, the link is back within the time of a heal.
-const PAUSE_WHEN_LATE: Duration = Duration::from_secs(15);
 /// After a breach of the protocol: about a minute at the least.
 const PAUSE_IN_DISGRACE: Duration = Duration::from_secs(120);
 /// For so long an address that has failed waits behind those that have failed less.
@@ -85,8 +83,6 @@ pub(super) enum Finding {
     Sound,
     /// It gave no link, though it may another time.
     Unwelcoming,
-    /// It answered no question in time.
-    Late,
     Silent,
     /// It is silent, and the node lacks links. If it was ever reached, it may be beyond a partition.
     Missed,
@@ -295,7 +291,7 @@ impl Book {
         let Ok(at) = self.find(address) else { return };
         let entry = &mut self.entries[at];
         entry.failures = if finding == Finding::Sound { 0 } else { entry.failures.saturating_add(1) };
-        entry.is_silent = !matches!(finding, Finding::Sound | Finding::Unwelcoming | Finding::Late);
+        entry.is_silent = !matches!(finding, Finding::Sound | Finding::Unwelcoming);
     }
 
     /// Takes back an address that was handed out.
@@ -309,7 +305,6 @@ impl Book {
         let may_be_back = finding == Finding::Foreign || finding == Finding::Missed && entry.trust == Trust::Reached;
         let pause = match finding {
             Finding::Misbehaving => PAUSE_IN_DISGRACE,
-            Finding::Late => PAUSE_WHEN_LATE,
             _ if is_dead && !entry.is_seed => PAUSE_WHEN_HOPELESS,
             _ => pause_after(entry.failures),
         };

@@ -4,10 +4,10 @@ use tidewire_transaction::Transaction;
 
 use super::Relay;
 use crate::context::Violation;
-use crate::denial::{Denial, LATE_FOR_MAX, Node};
+use crate::denial::{Denial, Node};
 use crate::uploads::Uploads;
 use crate::wire::{Inquiry, Parts, Reason};
-use crate::{CloseReason, Event, LinkId, Pool, Subject, Ticket};
+use crate::{Event, LinkId, Pool, Subject, Ticket};
 
 impl<P: Pool> Relay<P> {
     /// How many more IDs clients can [ask](crate::Input::Asked) about now, within the budget.
@@ -21,18 +21,6 @@ impl<P: Pool> Relay<P> {
             Subject::Stamps(stamps) => denial.ask_stamps(node, ticket, stamps),
             Subject::Holders(id) => denial.count_holders(node, ticket, id),
         });
-    }
-
-    /// A late peer keeps its link if it is pinned, delivers or has shown more. To drop it would get its payments denied.
-    pub(super) fn drop_late_peers(&mut self) {
-        let now = self.context.now;
-        for link in self.denial.lateness.take_overdue().into_iter().chain(self.repair.checks.take_overdue()) {
-            let Some(peer) = self.links.get(link).filter(|it| !self.links.is_pinned(&it.link)) else { continue };
-            let is_idle = now - peer.supplied_at() >= LATE_FOR_MAX;
-            if is_idle && self.repair.readiness.role(now, link).owes.is_none() {
-                self.close(link, Some(CloseReason::Late));
-            }
-        }
     }
 
     pub(super) fn with_denial<T>(&mut self, work: impl FnOnce(&mut Denial, &mut Node<P>, &mut Uploads) -> T) -> T {

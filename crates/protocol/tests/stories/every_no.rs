@@ -1,7 +1,7 @@
 //! An absence takes a "no" from every peer that is no stranger. In each story Bob also has Mallory, an outbound peer that is sure.
 
 use tidewire_protocol::wire::{Features, Inquiry, Proof, Remark, Word};
-use tidewire_protocol::{CloseReason, Config, Input, MemoryPool, Message, Room, Subject, Ticket};
+use tidewire_protocol::{Config, Input, MemoryPool, Message, Room, Subject, Ticket};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::interceptors::{behave, never_announce, withhold_bodies};
@@ -240,17 +240,25 @@ fn nor_if_a_peer_that_had_only_heard_of_it_replied_first() {
     assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
 }
 
+/// A known issue: `journal/bugs/open/W322-stranger-that-cannot-look.md`.
 #[test]
-fn a_peer_that_never_replies_keeps_its_link_while_it_delivers() {
+#[should_panic(expected = "it is denied")]
+fn what_a_stranger_has_no_budget_to_look_for_should_not_be_denied() {
     let mut network = around_bob(|_, _| {});
-    tamper(&mut network, CAROL, |_| None);
-    for _ in 0..30 {
-        network.load(&[CAROL], 1, seconds(1));
-        assert_eq!(miss(&mut network, BOB).0, Answer::NotReady);
-    }
-    assert!(!network.close_reasons(BOB).contains(&CloseReason::Late));
-    assert!((0..30).any(|_| miss(&mut network, BOB).0 == Answer::Denied));
-    assert!(network.close_reasons(BOB).contains(&CloseReason::Late));
+    let stranger = network.join(Config { discovers: false, ..Config::default() }, &[BOB]);
+    network.run_for(seconds(5));
+    network.intercept(stranger, |to, message| match message {
+        Message::Inquiry(mut inquiry) => {
+            if let Inquiry::Reply { word, remarks, .. } = &mut *inquiry {
+                (*word, *remarks) = (Word::Unable, Vec::new());
+            }
+            Some(Message::Inquiry(inquiry))
+        }
+        other => withhold(to, other),
+    });
+    let hers = network.transaction();
+    network.accept(stranger, &hers);
+    assert_ne!(get(&mut network, BOB, &hers).0, Answer::Denied, "it is denied");
 }
 
 /// A row of full listeners that carry nothing, each with three full diallers, joins Alice to a node that also has a sure peer.
