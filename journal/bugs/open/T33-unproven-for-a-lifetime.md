@@ -137,3 +137,12 @@ Debts are not the only cause. A heal leaves nearly every node unsure for about 1
 ## Since only proof of identity settles a debt
 
 A debtor without a `key-file` that is back after a reboot, or on a new volume, [counts as gone for good](../../decisions/who-settles-a-debt.md). `and_should_settle_its_debt` is expected to fail in `places.rs` and in `balanced_debts.rs`, and so is the case `new_volume_is_never_known_again`.
+
+## Since no evidence lapses
+
+[That change](../../decisions/when-evidence-ends.md) widens this bug. A peer that only seemed to be behind, or a dialler that is no stranger, now leaves a lasting debt too if it goes for good.
+
+An import of the dead peer's folder does not end a debt. Testing of the record of clients' requests showed that, and the case `no_digest_after_a_peer_is_replaced` is expected to fail. Two fixes were considered, and neither was built:
+
+- Settling by the folder's name is not sound. A backup or a clone has the same name, and fewer payments.
+- An import lists the folder's IDs in the order of admission, so the first so many in a range are just what its fingerprint stood for. That is one more order for the search to guess by, and cannot be wrong. It would not end a range that has no fingerprint.

@@ -1,0 +1,9 @@
+# T197: a restart of a `c1710f9c` listener with `--proxy` can end its peers' digests
+
+- **State:** open, as a form of [T33](T33-unproven-for-a-lifetime.md). No answer is wrong.
+- **Found by:** Testing of the record of clients' requests.
+- **How it shows:** Such a listener, without a `key-file`, is killed while a node fetches from it among late stamps. It comes back whole. The node and its peer refuse digests and 404s for those stamps, with nothing missing.
+- **Cause:** That release does not say where it runs if it has a proxy, and it has a new key. So nothing proves that it is the debtor, and no guess proves its fingerprints.
+- **Not built:** Letting the address and the folder's name settle a debt that has no place. A clone behind the same load balancer says the same, which was [W47](../closed/W47-debt-settled-behind-a-balancer.md), a wrong 404.
+- **Way out:** Give such a listener a `key-file` before the upgrade, or run `tidewire forget debts` at its peers.
+- **Test:** The case `restart_of_an_old_proxied_peer_ends_digests` is expected to fail.
