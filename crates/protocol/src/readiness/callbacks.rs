@@ -98,9 +98,11 @@ impl Readiness {
         }
     }
 
-    /// None is due while the node is catching up.
+    /// None is due in a heal. Lines are full then, and the listener could not yet say that it is owed nothing.
     pub fn callbacks_due(&self, now: Instant) -> impl Iterator<Item = &Address> {
-        let due = self.callbacks.list.iter().filter(move |it| now >= it.due_at && self.is_fit && !self.is_behind());
+        let (whole, all) = self.count_trusted(|it| it.word.heard.doubt == 0);
+        let is_calm = self.is_fit && !self.is_behind() && self.hearsay.unfed == 0 && 2 * whole >= all;
+        let due = self.callbacks.list.iter().filter(move |it| now >= it.due_at && is_calm);
         due.map(|it| &it.address)
     }
 
