@@ -47,6 +47,8 @@ How long to stay took four tries. They were judged by the story of a rolling upg
 Seed 1 of `tumult` failed with the last two, and late probes were wrongly blamed. Its dialler had been wiped, and had lost its list.
 Asking diallers for snapshots (`fa3e9ae8`) did not prove that debt, and was undone. A node with a new folder now calls back its seeds. If its listeners were others, it counts as gone for good.
 
+With callbacks during a heal, new payments took 10.06 s at p99 in `sole-holder-restarted.toml`, where 10 are allowed. They now wait until half of the outbound peers are whole, and that passes. It is one seed, so the cause is not certain.
+
 A node that has held nothing calls nobody back, since it can have shown nothing. That was added when a story without payments counted one link too many.
 
 ### Buckets with a busy slice
