@@ -5,3 +5,4 @@
 - **Cause:** A newcomer whose clock is behind needs those transactions, and nothing tells a stranger from a newcomer.
 - **Tried:** Nothing since N16. To keep no more than fits in the peers' reserve would bring N16 back for a short `ttl`.
 - **Test:** The store's `nor_does_it_if_the_clock_error_is_a_large_part_of_the_ttl` is expected to fail.
+- **Why it stays:** In that test a third of a full pool is kept for a peer, and clients are to get as much again. Both cannot fit within `--max-pool-size`. The choice is between `busy` for some seconds and payments that never reach a newcomer, and a refusal is the lesser harm.

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tidewire_node::{POOL_FOLDER, SystemClock, WallClock};
@@ -270,6 +270,27 @@ fn so_is_one_whose_node_never_got_what_a_peer_had_shown_and_that_has_expired() {
     });
     eventually("it is told", || page_after(&node, &cursor, "&partial=true")["overdue"] == true);
     assert_eq!(node.json("GET", "/v1/admissions/page", b"")["overdue"], false, "a new one has missed nothing");
+}
+
+/// W267. It keeps another peer, and so counts as caught up throughout.
+#[test]
+fn so_is_one_whose_node_was_parted_from_a_running_peer_for_a_ttl() {
+    let short =
+        |config: &mut tidewire_node::Config| (config.relay.lifetime.ttl_ms, config.relay.discovers) = (20_000, false);
+    let (near, far, detour) =
+        (TestNode::start(short), TestNode::start(short), TcpListener::bind("127.0.0.1:0").unwrap());
+    let node = TestNode::start(|config| {
+        short(config);
+        config.seeds = vec![near.node.listen_address().unwrap().into(), detour.local_addr().unwrap().into()];
+    });
+    std::thread::sleep(Duration::from_secs(30));
+    let mut cursor = cursor_with_a_checkpoint(&node);
+    crate::harness::forward(detour, far.node.listen_address().unwrap());
+    eventually("it is told, though it keeps up", || {
+        let page = page_after(&node, &cursor, "&partial=true");
+        cursor = page["next"].as_str().unwrap().to_owned();
+        page["overdue"] == true
+    });
 }
 
 /// A node whose pool has payments with so many seconds left to live, in this order.

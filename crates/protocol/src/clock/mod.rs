@@ -309,6 +309,14 @@ impl Clock {
         Some(u64::try_from(latest - self.wall).unwrap_or(0).min(self.lifetime.ttl_ms))
     }
 
+    /// Whether by that evidence some living stamps lie beyond those that the node takes from its peers.
+    pub fn misses_living_stamps(&self) -> bool {
+        let Lifetime { ttl_ms, max_clock_error_ms } = self.lifetime;
+        let hides_living = self.bounds.earliest_ms.saturating_add(max_clock_error_ms) < self.bounds.expiry_ms;
+        self.refuted_lag_ms()
+            .is_some_and(|lag_ms| hides_living || lag_ms >= ttl_ms.saturating_sub(max_clock_error_ms.saturating_mul(2)))
+    }
+
     /// Why nothing may be accepted by it: that evidence, unless the promise would be kept even if the evidence is right, and
     /// it is not the word of most outbound links.
     ///
