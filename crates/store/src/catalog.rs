@@ -204,7 +204,7 @@ impl Catalog {
         let lost = losses.iter().filter(|(slice, _)| *slice >= copied_from).map(|(_, count)| u64::from(*count)).sum();
         if lost > 0 {
             self.stats.damage_found += u64::from(!was_damaged);
-            self.ancestry.note_gap(number);
+            self.note_gap(number);
         }
         lost
     }
@@ -266,6 +266,11 @@ impl Catalog {
     /// Counts damage, which may have left no segment to mark.
     pub fn note_damage(&mut self, number: u64) {
         self.stats.damage_found += 1;
+        self.note_gap(number);
+    }
+
+    fn note_gap(&mut self, number: u64) {
+        self.stats.damaged_before = self.stats.damaged_before.max(crate::record::Position::new(number + 1, 0).0);
         self.ancestry.note_gap(number);
     }
 

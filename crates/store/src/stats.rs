@@ -19,6 +19,8 @@ pub struct Stats {
     pub syncs: u64,
     /// Times that a segment was found damaged.
     pub damage_found: u64,
+    /// All of that lay before this [position](crate::Cursor::position).
+    pub damaged_before: u64,
     /// Times that `format` or a part of the manifest was, which costs no record.
     pub formats_lost: u64,
     /// Files in its folder that are no part of it, as of a few seconds ago.

@@ -2,9 +2,10 @@
 //!
 //! Its checkpoint says when it last had everything. If that is a `ttl` ago, anything may have come and gone, here or
 //! elsewhere. Otherwise only what came late or was there already can have, and this node's pool tells whether any has.
-//! Besides, the node may know of something that it never got.
+//! Besides, the node may know of something that it never got, or damage may have taken something whose stamp is not known.
 
-use tidewire_store::{Checkpoint, Cursor, Unread};
+use std::sync::Mutex;
+use tidewire_store::{Checkpoint, Cursor, Reader, Unread};
 use tidewire_transaction::Slice;
 
 use super::Api;
@@ -24,8 +25,35 @@ pub(super) struct Lookout {
     unread: Unread,
     /// It need not hear of debts that had expired when the living stamps began here.
     told_before_ms: u64,
+    /// The same as of its checkpoint, and how much damage had been found at its last look.
+    alive_from_ms: u64,
+    damage_found: u64,
     /// Whether something has expired unread, and the follower has yet to be told.
     pub has_missed: bool,
+}
+
+/// The damage that the store had found when a follower last looked.
+#[derive(Default)]
+pub(crate) struct Damage(Mutex<Found>);
+
+#[derive(Clone, Copy, Default)]
+struct Found {
+    count: u64,
+    /// It lay up to this position.
+    reach: u64,
+    /// Where the living stamps began when the last was noticed.
+    alive_from_ms: u64,
+}
+
+impl Damage {
+    fn of(&self, pool: &Reader) -> Found {
+        let (stats, mut found) = (pool.stats(), self.0.lock().expect("panics abort"));
+        if stats.damage_found > found.count {
+            let reach = stats.damaged_before.saturating_sub(1).min(pool.end().position());
+            *found = Found { count: stats.damage_found, reach, alive_from_ms: pool.expired_before_ms() };
+        }
+        *found
+    }
 }
 
 impl Api {
@@ -51,6 +79,7 @@ impl Lookout {
         let alive_at = |time_ms| Slice::containing(lifetime.oldest_alive_ms(time_ms));
         let unread = Unread { after: 0, admitted_from_ms: 0, stamped_from: alive_at(taken_at_ms) };
         let told_before_ms = lifetime.oldest_alive_ms(taken_at_ms.saturating_sub(NEWS_LAG_MS));
+        let fresh = Self { unread, told_before_ms, alive_from_ms: told_before_ms, damage_found: 0, has_missed: false };
         let unread = if checkpoint.is_of_nothing() {
             unread
         } else if api.pool.owns(checkpoint.end()) {
@@ -62,31 +91,48 @@ impl Lookout {
             let unread =
                 Unread { after: cursor.position(), admitted_from_ms, stamped_from: alive_at(admitted_from_ms) };
             if api.pool.has_cleared_away(unread) || was_never_offered(api, checkpoint, unread).await? {
-                return Ok(Self { unread: Unread { after, ..unread }, told_before_ms, has_missed: true });
+                return Ok(Self { unread: Unread { after, ..unread }, has_missed: true, ..fresh });
             }
             Unread { after, ..unread }
         };
-        let mut lookout = Self { unread, told_before_ms, has_missed: false };
+        let mut lookout = Self { unread, ..fresh };
         lookout.look(api, cursor).await.map(|_| lookout)
+    }
+
+    /// The follower begins at this cursor, and wants all that was admitted since a time, of which some may have expired.
+    pub async fn look_back(&mut self, api: &Api, cursor: Cursor, since_ms: u64) -> Result<(), Problem> {
+        let stamped_from = Slice::containing(api.relay.lifetime.oldest_alive_ms(since_ms));
+        let unread = Unread { after: cursor.position(), admitted_from_ms: since_ms, stamped_from };
+        self.has_missed |=
+            api.pool.has_cleared_away(Unread { after: 0, ..unread }) || has_any_expired(api, unread).await?;
+        Ok(())
     }
 
     /// Whether anything after this cursor has expired since the last look.
     pub async fn look(&mut self, api: &Api, cursor: Cursor) -> Result<bool, Problem> {
         let floor = Slice::containing(api.pool.expired_before_ms());
         let unread = Unread { after: self.unread.after.max(cursor.position()), ..self.unread };
-        let has_missed = match api.pool.has_any_expired_lately(unread) {
-            Some(has_missed) => has_missed,
-            None => {
-                let pool = api.pool.clone();
-                unless_stalled(api.search(move || pool.has_any_expired(unread))).await?
-            }
-        };
+        let has_missed = has_any_expired(api, unread).await?;
         let unpaid_before_ms = api.milestones.unpaid_before_ms();
-        let has_missed = has_missed || unpaid_before_ms > self.told_before_ms;
+        let damage = api.checkpointer.damage.of(&api.pool);
+        let is_damage_ahead = std::mem::replace(&mut self.damage_found, damage.count) < damage.count
+            && unread.after < damage.reach
+            && self.alive_from_ms < damage.alive_from_ms;
+        let has_missed = has_missed || is_damage_ahead || unpaid_before_ms > self.told_before_ms;
         self.told_before_ms = self.told_before_ms.max(unpaid_before_ms);
         self.unread.stamped_from = self.unread.stamped_from.max(floor);
         self.has_missed |= has_missed;
         Ok(has_missed)
+    }
+}
+
+async fn has_any_expired(api: &Api, unread: Unread) -> Result<bool, Problem> {
+    match api.pool.has_any_expired_lately(unread) {
+        Some(has_expired) => Ok(has_expired),
+        None => {
+            let pool = api.pool.clone();
+            unless_stalled(api.search(move || pool.has_any_expired(unread))).await
+        }
     }
 }
 

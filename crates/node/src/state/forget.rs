@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use tidewire_store::{Directory, OpenError};
 
-use super::copies::Copies;
+use super::copies::{Copies, NAMES};
 use super::downtime::Uptime;
 use super::record::{Lines, Record};
 use super::{address_file, migrate, small_file};
@@ -26,6 +26,14 @@ pub enum Memory {
 /// The node must be stopped. All else in its record stays as it is.
 pub fn forget(data_dir: &Path, memory: Memory) -> Result<(), OpenError> {
     let pool = data_dir.join(POOL_FOLDER);
+    // The files that it removes have names that anyone might use.
+    if !pool.is_dir() && !data_dir.join(NAMES[1]).try_exists()? {
+        return Err(io::Error::new(
+            io::ErrorKind::NotFound,
+            "it has neither a pool nor a state, so it is no node's folder",
+        )
+        .into());
+    }
     // Locking would make the folder, and a node that runs has one.
     let _lock = pool.try_exists()?.then(|| Directory::lock(&pool)).transpose()?;
     let (mut copies, found) = Copies::read(data_dir);

@@ -511,3 +511,12 @@ fn it_went_down_no_later_than_the_time_at_which_its_list_of_diallers_was_true() 
     fs::write(folder.file("diallers.txt"), "at:1799999700000 linked\n").unwrap();
     assert_eq!((folder.kept().went_down_ms, folder.kept().diallers), (Some(NOW_MS - 300_000), sample().diallers));
 }
+
+/// W312.
+#[test]
+fn nothing_is_forgotten_in_a_folder_that_is_no_nodes() {
+    let folder = Folder::new();
+    fs::write(folder.file("missing.txt"), "the operator's notes").unwrap();
+    assert!(forget(folder.path(), Memory::Missing).is_err());
+    assert_eq!(Vec::from_iter(fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().file_name())), ["missing.txt"]);
+}

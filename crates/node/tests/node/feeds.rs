@@ -309,6 +309,35 @@ fn node_with_lives_left(seconds: &[u64]) -> (TestNode, Vec<Transaction>) {
     (node, payments)
 }
 
+/// W311.
+#[test]
+fn so_is_one_that_begins_at_a_time_since_which_something_has_come_and_expired() {
+    let before_ms = SystemClock.unix_ms();
+    let (node, payments) = node_with_lives_left(&[1, 5_000]);
+    let after_ms = SystemClock.unix_ms() + 1;
+    eventually("it has expired", || crate::disk::status_of(&node, &payments[0]) == 404);
+    let overdue = |from_ms| node.json("GET", &format!("/v1/admissions/page?from={from_ms}"), b"")["overdue"] == true;
+    assert_eq!([before_ms, after_ms].map(overdue), [true, false]);
+}
+
+/// W309. Nothing tells the stamp of what was damaged.
+#[test]
+fn so_is_one_that_had_yet_to_read_what_damage_has_taken() {
+    let (node, victim) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&payment(100));
+    let before = cursor_with_a_checkpoint(&node);
+    [&victim, &payment(100)].into_iter().for_each(|it| node.accept(it));
+    crate::disk::damage(&node, &victim);
+    let node = node.restart(|_| {});
+    eventually("it is dropped", || crate::disk::status_of(&node, &victim) != 200);
+    eventually("it is told", || page_after(&node, &before, "&partial=true")["overdue"] == true);
+    assert_eq!(
+        node.json("GET", "/v1/admissions/page?partial=true", b"")["overdue"],
+        false,
+        "a new one has missed nothing"
+    );
+}
+
 /// W168. Its last node never had that payment.
 #[test]
 fn so_is_one_that_moves_within_seconds_if_something_has_expired_meanwhile() {
