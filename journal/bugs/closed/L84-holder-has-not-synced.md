@@ -10,4 +10,6 @@
   The case `peer_that_is_counted_as_holding_has_not_synced` now cuts the power at once, and not after 10 s.
 - **Cost:** `until=relayed` and `peers=true` wait for a sync at the peer. If all a node's peers have slow disks, their late receipts can pass for a thin uplink, and bring `busy`.
   A peer of an earlier release still answers without a sync, and nothing shows that to the origin.
+- **What the first fix missed:** An orphan earns a receipt, and no sync keeps it. To withhold that receipt would pass for a thin uplink, as in [T75](T75-busy-for-dropped-orphans.md). So a peer that has orphans from a link gives its receipts twice in a row,
+  which earlier releases take for one. The origin then asks, half a second later (`protocol: a_child_is_relayed_only_once_a_peer_has_admitted_it`).
 - **Wrong guess:** That an AckNow went before each such batch. It went only before the first hop, and not when the batch was announced to another peer.

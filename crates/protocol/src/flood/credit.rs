@@ -49,6 +49,10 @@ struct Account {
     acked_at: Instant,
     /// When it last asked for its receipts at once, if that still holds.
     hurried_at: Option<Instant>,
+    /// It has ever done so, and may tell a payer to rely on them.
+    awaits_custody: bool,
+    /// Some of the receipts may be for orphans, which no sync keeps. Each is then given twice in a row, to say so.
+    has_orphans: bool,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
     pushed_at: Instant,
@@ -96,7 +100,7 @@ impl Credit {
     /// A peer wants its receipts at once.
     pub fn hurry(&mut self, now: Instant, link: LinkId) {
         let account = self.links.entry(link).or_default();
-        account.hurried_at = Some(now);
+        (account.hurried_at, account.awaits_custody) = (Some(now), true);
         self.is_urgent |= !account.receipts.is_empty();
     }
 
@@ -106,6 +110,13 @@ impl Credit {
         account.has_dropped |= !is_kept;
         let receipt = receipt.filter(|_| !std::mem::take(&mut account.has_dropped));
         self.confirm(link, receipt);
+    }
+
+    /// Call it before each flush.
+    pub fn note_orphans(&mut self, has_orphans: impl Fn(LinkId) -> bool) {
+        for (&link, account) in &mut self.links {
+            account.has_orphans = account.awaits_custody && !account.receipts.is_empty() && has_orphans(link);
+        }
     }
 
     /// Sends the acks that are due. `room` is what a peer may have in flight, and is nothing if it is not to push.
@@ -128,7 +139,9 @@ impl Credit {
                 }
                 (account.granted, account.acked_at) = (account.received + room, context.now);
                 account.most_granted = account.most_granted.max(account.granted);
-                let receipts = std::mem::take(&mut account.receipts);
+                let times = 1 + usize::from(account.has_orphans);
+                let due = account.receipts.drain(..account.receipts.len().min(crate::wire::SHORT_IDS_MAX / times));
+                let receipts = due.flat_map(|receipt| std::iter::repeat_n(receipt, times)).collect();
                 context.send(link, Message::Ack { credit: account.granted, receipts });
             }
         }

@@ -267,3 +267,28 @@ fn two_listeners_that_only_a_dialler_joins_both_get_their_receipts() {
     network.load(&[ALICE, BOB], 2000, seconds(8));
     assert!([ALICE, BOB].into_iter().all(|node| network.status(node).unbroadcast < 1000));
 }
+
+/// L84. An orphan is only in memory, so no payer may rely on its receipt.
+#[test]
+fn a_child_is_relayed_only_once_a_peer_has_admitted_it() {
+    let mut network = Network::line(2);
+    network.intercept(ALICE, never_pull);
+    let parent = network.stamped(network.now_ms() - 600_000, &[]);
+    network.salvage(BOB, &parent);
+    network.run_for(seconds(5));
+    for (payment, is_relayed) in [(network.transaction(), true), (network.child_of(&[&parent]), false)] {
+        network.tell(
+            BOB,
+            tidewire_protocol::Input::Submitted {
+                ticket: tidewire_protocol::Ticket(u64::from(is_relayed)),
+                transaction: payment,
+            },
+        );
+        network.relay(BOB).hurry();
+        network.run_for(seconds(1));
+        assert_eq!(
+            (network.status(BOB).unbroadcast, network.relay(BOB).take_receipted().count()),
+            (0, usize::from(is_relayed))
+        );
+    }
+}
