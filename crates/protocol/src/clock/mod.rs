@@ -217,7 +217,9 @@ impl Clock {
     }
 
     /// A peer's clock shows this time or a later one. `keeping` says whether its own expiry has followed that.
-    pub fn heard(&mut self, link: LinkId, voter: Voter, unix_ms: u64, keeping: Keeping) {
+    /// Returns whether that is the first word since the boot, or begins or ends a dispute.
+    pub fn heard(&mut self, link: LinkId, voter: Voter, unix_ms: u64, keeping: Keeping) -> bool {
+        let before = (self.told, self.bounds.latest_ms.is_some());
         let (now, clock) = (self.now.instant, offset(unix_ms, self.now.instant));
         // What has waited through a pause looks earlier, but was still said after the last reading.
         let has_waited = |(earlier, heard_at): (Offset, Instant)| {
@@ -236,6 +238,7 @@ impl Clock {
             }
             self.set_bounds();
         }
+        before != (self.told, self.bounds.latest_ms.is_some())
     }
 
     /// The node keeps so many outbound links for good.

@@ -58,7 +58,8 @@ pub trait Pool {
     fn hide_before(&mut self, slice: Slice);
 
     /// What is stamped before this has expired by one credible time and not by another, so clients get it in no answer, and
-    /// it is not denied either. It is 0 if there is no such dispute. Called just before [`Self::hide_before`].
+    /// it is not denied either. It is 0 if there is no such dispute. Called just before [`Self::hide_before`], and when a
+    /// peer's word begins or ends one.
     fn dispute_before(&mut self, _created_ms: u64) {}
 
     /// What is hidden with these stamps, and not yet forgotten, is not denied: the node may have accepted it less than a `ttl`
