@@ -9,4 +9,5 @@
 - **Failed attempt:** The same for every wrong clock. One that is a `ttl` behind can take nothing that is new, so it passes for having covered all its peers at once. `and_deny_nothing_that_lies_at_or_behind_that_node` then showed
   four wiped nodes that called themselves complete, without the 1,000 payments of a holder that only that node knew. They did so 4 s after their start.
   Both before this fix and with it they do so after 20 s, for a reason that was not traced. That holder is as if beyond a partition, since such a node carries nothing.
+- **On the way:** With this fix, seed 1 of the story `tumult` failed. Over 48 runs that story failed once with it and four times without. The four that were traced were [T198](../closed/T198-wait-outlasts-a-wrong-clock.md), which was fixed first.
 - **Cost:** None.
