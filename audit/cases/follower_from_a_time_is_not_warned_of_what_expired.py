@@ -32,7 +32,7 @@ time.sleep(9)
 kept = node.pay(make())
 need(until(lambda: node.get(missed) == 404, 20, 0.2))
 is_broken = False
-starts = [["--after", position], []] if CONTROL else [["--from", since_ms]] * 2
+starts: list[list[object]] = [["--after", position], []] if CONTROL else [["--from", since_ms]] * 2
 for name, command, start in zip(["watch", "ledger.py"], [WATCH, LEDGER], starts):
     done = call(*command, *start)
     need(missed not in done.stdout and (kept in done.stdout or done.returncode), f"{name} has given something else")

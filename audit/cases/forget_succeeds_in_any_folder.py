@@ -12,6 +12,6 @@ node = Node("node").start()
 node.stop()
 notes = ROOT / "missing.txt"
 notes.write_text("the payments that we must ask customers to send again\n")
-status = subprocess.run([BINARY, "forget", "missing", "--data-dir", node.folder if CONTROL else ROOT]).returncode
+status = subprocess.run([BINARY, "forget", "missing", "--data-dir", node.folder if CONTROL else ROOT], check=False).returncode
 say(f"status {status}, and the folder has", sorted(it.name for it in ROOT.iterdir()))
 sys.exit(0 if notes.exists() and (status == 0) == CONTROL else 1)
