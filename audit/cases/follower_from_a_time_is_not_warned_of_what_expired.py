@@ -19,8 +19,8 @@ def call(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([*map(str, words)], env=environment, capture_output=True, text=True, timeout=40, check=False)
 
 
-WATCH = [BINARY, "watch", "--no-follow"]
-LEDGER = [sys.executable, "examples/ledger.py", ROOT / "books", "--no-follow"]
+WATCH: list[object] = [BINARY, "watch", "--no-follow"]
+LEDGER: list[object] = [sys.executable, "examples/ledger.py", ROOT / "books", "--no-follow"]
 node.pay(make())
 position = json.loads(call(*WATCH, "--json").stdout)["position"]
 if CONTROL:

@@ -1,7 +1,6 @@
 """L10: A lone node's clock is put right by a reboot, or comes up hours ahead. It denies a payment that is seconds old.
 
-No peer has told it the time, so it must keep that, and go on accepting. It answers 503, since its clock may be right (W265).
-A boot in 1970 then revives nothing, since nothing was hidden (W181).
+No peer has told it the time, so it must serve that, and go on accepting. A boot in 1970 then revives nothing, since nothing was hidden (W181).
 """
 
 import sys
@@ -19,4 +18,4 @@ for error_ms in (0, HOURS_MS, 5000 - now()):
     node.set_clock_error(error_ms).start()
     answers += [node.get(paid), node.submit(make(created=now() + error_ms))]
 say("the payment, and a new one, after each boot:", answers)
-sys.exit(0 if node.holds_on_disk(paid) and answers[:4] == [503, "accepted"] * 2 and answers[4:] in ([200, "busy"], [503, "busy"]) else 1)
+sys.exit(0 if answers[:4] == [200, "accepted"] * 2 and answers[4:] in ([200, "busy"], [503, "busy"]) else 1)

@@ -9,7 +9,7 @@
 | Rule | Its case on real nodes fails at `c1710f9c`, and passes now | What it costs |
 |---|---|---|
 | 1. A node that knows of others is `busy` until a peer has told it the time since the boot | `stale_clock_accepts_before_the_seed_answers` | One that boots during a cut takes nothing |
-| 2. At a node that was never told, a reboot's downtime counts as a step of the clock | `lone_node_counts_a_reboots_downtime` | A lone node may keep a payment until tomorrow, and [answers 503](../bugs/closed/W265-lone-reboot-serves-the-expired.md) for it |
+| 2. At a node that was never told, a reboot's downtime counts as a step of the clock | `lone_node_counts_a_reboots_downtime` | A lone node may [serve a payment tomorrow](../bugs/open/W265-lone-reboot-serves-the-expired.md) |
 | 3. Peers that were stepped too confirm no step | `nodes_stepped_together_confirm_each_other` | Nodes on a machine that has slept serve what expired meanwhile, for the life that it had left |
 | 4. What has expired by the latest credible time gets 503, unless most of two or more outbound votes settle the time | `expired_is_served_on_one_peers_word` | One wrong clock of three makes the others refuse what it calls expired |
 

@@ -11,5 +11,5 @@
 - **Cost:** `until=relayed` and `peers=true` wait for a sync at the peer. If all a node's peers have slow disks, their late receipts can pass for a thin uplink, and bring `busy`.
   A peer of an earlier release still answers without a sync, and nothing shows that to the origin.
 - **What the first fix missed:** An orphan earns a receipt, and no sync keeps it. To withhold that receipt would pass for a thin uplink, as in [T75](T75-busy-for-dropped-orphans.md). So a peer that has orphans from a link gives its receipts twice in a row,
-  which earlier releases take for one. The origin then asks, half a second later (`protocol: a_child_is_relayed_only_once_a_peer_has_admitted_it`).
+  which earlier releases take for one. The origin then asks, half a second later (`protocol: a_child_is_relayed_only_once_a_peer_has_admitted_it`, and the case `relayed_is_true_for_a_peers_orphan`).
 - **Wrong guess:** That an AckNow went before each such batch. It went only before the first hop, and not when the batch was announced to another peer.

@@ -47,5 +47,5 @@ Testing against a record of clients' requests showed two forms on real processes
    In `lone_node_hours_behind_loses_an_ok` the three nodes gave 404, and the bytes were gone. Now they give 503, 404 and 404, and the bytes are there. So **the case still fails**
    (`node: nor_does_it_deny_that_once_a_peer_has_confirmed_the_later_time` shows what is gained).
    - *Why it cannot spread:* the peers get the same bytes and the same story from a node that revives a payment of three hours ago. They must turn that down, and 503 is no answer for them either, since they cannot tell it from any other expired ID. To refuse the submission would stop every first node.
-   - Digests and listings leave it out, or they would differ from those of all other nodes. A pool that is over four fifths full deletes it all the same: after an ordinary reboot the rule covers all that has expired meanwhile, which would have kept the living out for two hours.
-   - *Cost:* after a reboot or a sleep of over `max-clock-error`, a node that had accepted anything keeps what expired meanwhile for the life that it had left, and answers 503 for those IDs in place of 404.
+   - Digests and listings leave it out, or they would differ from those of all other nodes. A pool that is over four fifths full deletes it all the same, since all that is stamped later has to stay with it, and would keep the living out.
+   - *Wrong guess:* that it could hold for every clock. After each ordinary reboot, expired payments then got 503 ([T229](../closed/T229-no-expired-after-a-reboot.md)). Now it holds for a clock that no peers have confirmed, or that they have put in doubt.

@@ -1,6 +1,6 @@
 //! The times that the rest of the node goes by. Each is the end of the credible range that is safe for one action.
 
-use super::{Clock, JITTER_MS, Offset, offset};
+use super::{Clock, JITTER_MS, Offset, Told, offset};
 use crate::wire::Keeping;
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -28,8 +28,10 @@ impl Clock {
         let hidden_by = self.wall.max(offset(expiry_ms, self.now.instant));
         let earliest_ms = self.poll.earlier_than(hidden_by).map_or(expiry_ms, |said| self.read(said).min(expiry_ms));
 
-        // A step forward does not count, since the steady clock shows how much time has really passed.
-        let own = self.first_credible_setting().max(self.floor());
+        // A step forward does not count, since the steady clock shows how much time has really passed. Nor does a downtime,
+        // until a peer has told the time.
+        let own = if self.told == Told::Never { self.settings[0].clock } else { self.first_credible_setting() };
+        let own = own.max(self.floor());
         let latest_ms = self.read(self.poll.latest(own, self.wall).max(self.upheld().unwrap_or(Offset::MIN)));
 
         let is_gainsaid =

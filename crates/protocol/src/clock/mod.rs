@@ -202,8 +202,8 @@ impl Clock {
         }
         (self.now, self.wall) = (now, offset(now.unix_ms, now.instant));
         self.poll.count_if_due(now.instant);
-        self.waking.advance(self.running(), (self.tolerance, self.wall), longest_life(&self.lifetime));
-        self.forget_old_acceptances();
+        self.waking.advance(self.running(), self.tolerance, self.wall);
+        self.review_acceptances();
         self.reckon();
         self.note_setting();
         self.move_certain();
@@ -233,6 +233,9 @@ impl Clock {
             let own = Own { tolerance, wall, unchanged_from, reckoned };
             self.waking.heard(self.running(), (link, reading), own, || self.poll.votes_contested_by(link, voter, own));
             self.poll.heard(link, reading, own);
+            if keeping == Keeping::AfterStep {
+                self.doubt_acceptances_before(clock);
+            }
             if unix_ms >= EARLIEST_MS {
                 self.told = Told::SinceBoot;
             }

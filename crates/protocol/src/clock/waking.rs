@@ -52,6 +52,7 @@ struct Objection {
     voter: Voter,
     clock: Offset,
     needed: usize,
+    needs_outbound: bool,
     confirmed_by: BTreeSet<LinkId>,
 }
 
@@ -81,17 +82,17 @@ impl Waking {
         self.redials.take_if(|it| it.awaited.is_empty());
     }
 
-    /// `votes_for` counts the links of that kind whose last word is for the wall clock, if this link's was not against it.
+    /// `votes_for` gives [the votes that it would contest](super::poll::Poll::votes_contested_by).
     pub(super) fn heard(
         &mut self,
         now: Instant,
         (link, Reading { voter, clock, .. }): (LinkId, Reading),
         own: Own,
-        votes_for: impl FnOnce() -> usize,
+        votes_for: impl FnOnce() -> (bool, usize),
     ) {
         self.redials = None;
         if let Some(objection) = &mut self.objection {
-            if own.agrees(clock) && (voter != Voter::Inbound || objection.voter == Voter::Inbound) {
+            if own.agrees(clock) && (voter != Voter::Inbound || !objection.needs_outbound) {
                 objection.confirmed_by.insert(link);
             }
             if objection.confirmed_by.len() >= objection.needed {
@@ -100,21 +101,23 @@ impl Waking {
                 self.objection = None;
             }
         } else if own.tolerance.is_behind(own.wall, clock) && self.overruled.iter().all(|it| it.1 != voter) {
-            let needed = votes_for().min(CONFIRMATIONS);
-            self.objection =
-                (needed > 0).then(|| Objection { since: now, voter, clock, needed, confirmed_by: BTreeSet::new() });
+            let (needs_outbound, votes_for) = votes_for();
+            let needed = votes_for.min(CONFIRMATIONS);
+            self.objection = (needed > 0).then(|| Objection {
+                since: now,
+                voter,
+                clock,
+                needed,
+                needs_outbound,
+                confirmed_by: BTreeSet::new(),
+            });
         }
     }
 
-    /// An outbound peer's objection that nobody has answered lasts as long as any word.
-    pub(super) fn advance(&mut self, now: Instant, (tolerance, wall): (Tolerance, Offset), words_last: Duration) {
+    pub(super) fn advance(&mut self, now: Instant, tolerance: Tolerance, wall: Offset) {
         while self.resets.pop_front_if(|(at, _)| now - *at > TOGETHER_WITHIN).is_some() {}
         while self.overruled.pop_back_if(|(at, _)| now - *at > OVERRULED_FOR).is_some() {}
         self.redials.take_if(|it| now - it.since > REDIALS_END_AFTER);
-        self.objection.take_if(|it| {
-            let is_unanswered = it.voter != Voter::Inbound && it.confirmed_by.is_empty();
-            !tolerance.is_behind(wall, it.clock)
-                || now - it.since > if is_unanswered { words_last } else { DEAD_LINKS_LAST }
-        });
+        self.objection.take_if(|it| !tolerance.is_behind(wall, it.clock) || now - it.since > DEAD_LINKS_LAST);
     }
 }

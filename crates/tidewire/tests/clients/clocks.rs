@@ -162,9 +162,7 @@ async fn correct_the_only_clock() -> (Node, tidewire_client::TransactionId) {
 #[tokio::test]
 async fn a_payment_outlasts_the_correction_of_the_only_clock_that_its_node_and_its_client_had() {
     let (node, id) = correct_the_only_clock().await;
-    assert_eq!(node.client().status().await.unwrap().transactions, 1);
-    let answer = node.client().transaction(&id).await;
-    assert!(matches!(answer, Err(tidewire_client::Error::Refused { status: 503, .. })), "{answer:?}");
+    assert!(holds(&node, &id).await);
 }
 
 /// To all three this is exactly a right clock and three hours of downtime, after which the payment must be gone.

@@ -422,8 +422,7 @@ fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
     }
 }
 
-/// W181, W265 and L10. It cannot tell that downtime from a correction, or from a boot with the clock ahead. So what has expired
-/// only by its clock is neither hidden nor served.
+/// W181 and L10. It cannot tell that downtime from a correction, or from a boot with the clock ahead.
 #[test]
 fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
     let mut bench = Bench::start(0, None);
@@ -432,7 +431,7 @@ fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
         bench.error_ms = error_ms;
         bench.restart(downtime_ms as u64, true);
         bench.run(4);
-        assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, error_ms.max(-HOUR_MS)), "{error_ms}");
+        assert_eq!((bench.errors().0, bench.serving_error()), (-HOUR_MS, -HOUR_MS), "{error_ms}");
     }
     bench.set_peers(&[0], &[]);
     bench.run(1);
@@ -484,13 +483,17 @@ fn a_kill_and_a_small_step_back_bring_back_nothing_that_was_hidden_since_the_las
 
 /// L10.
 #[test]
-fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_whoever_confirms_a_later_time() {
-    for is_reboot in [false, true] {
+fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_unless_peers_stand_for_that_clock() {
+    // Its peers when it accepts and just after, and whether a reboot puts its clock right.
+    let alike = &[-HOUR_MS; 3][..];
+    for (before, after, is_reboot) in [(&[][..], &[][..], false), (&[], &[], true), (alike, &[0; 3], false)] {
         let mut bench = Bench::start(-HOUR_MS, None);
-        bench.set_peers(&[-HOUR_MS; 3], &[]);
+        bench.set_peers(before, &[]);
         bench.run(15);
         bench.clock.accepted();
         let stamp_ms = bench.time_ms(-HOUR_MS);
+        bench.set_peers(after, &[]);
+        bench.run(2);
         assert_eq!(bench.clock.cut_short_ms(), None);
         bench.error_ms = 0;
         bench.restart(1000, is_reboot);
@@ -499,5 +502,21 @@ fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_whoever_confirms_a
         assert!(bench.clock.cut_short_ms().is_some_and(|it| it.contains(&stamp_ms)));
         bench.run(21);
         assert_eq!((bench.errors(), bench.clock.cut_short_ms()), ((0, 0), None));
+    }
+}
+
+/// T229. If its peers say that they were stepped too, all were behind, and it has not slept.
+#[test]
+fn after_a_reboot_or_a_sleep_among_right_clocks_nothing_is_cut_short() {
+    for (is_reboot, stepped_peers) in [(true, 0), (false, 0), (false, 1)] {
+        let mut bench = Bench::start(-HOUR_MS, None);
+        bench.clock.accepted();
+        bench.set_peers(&[-HOUR_MS; 3], &[]);
+        bench.run(15);
+        (bench.error_ms, bench.stepped_peers) = (0, stepped_peers);
+        is_reboot.then(|| bench.restart(1000, true));
+        bench.set_peers(&[0; 3], &[]);
+        bench.run(15);
+        assert_eq!((bench.errors().0, bench.clock.cut_short_ms().is_some()), (0, stepped_peers > 0));
     }
 }

@@ -68,16 +68,27 @@ fn votes_from_before_a_later_time_was_told_do_not_overrule_it() {
     assert_eq!(bench.hear(1, 0), None);
 }
 
+/// L85.
 #[test]
-fn such_a_word_outlasts_its_link_and_ends_when_the_clock_is_put_right() {
+fn nor_if_a_dialler_has_told_it() {
     let mut bench = watched();
-    bench.hear(3, 15_000);
-    (0..4).for_each(|link| bench.clock.link_down(LinkId(link)));
-    bench.run(30);
-    assert_eq!(bench.clock.refusal(), Some(Busy::ClockContested));
-    bench.error_ms = 15_000;
-    bench.run(1);
-    assert_eq!(bench.clock.refusal(), None);
+    for (link, error_ms) in [(3, HOUR_MS), (4, 0), (5, 0)] {
+        bench.clock.heard(LinkId(link), Voter::Inbound, bench.time_ms(error_ms), Keeping::No);
+    }
+    assert_eq!([bench.hear(0, 0), bench.hear(1, 0)], [Some(Busy::ClockContested), None]);
+}
+
+/// T230.
+#[test]
+fn such_a_word_ends_when_the_clock_is_put_right_or_the_dead_links_have_closed() {
+    for (error_ms, seconds) in [(15_000, 1), (0, 13)] {
+        let mut bench = watched();
+        assert_eq!(bench.hear(3, 15_000), Some(Busy::ClockContested));
+        (0..4).for_each(|link| bench.clock.link_down(LinkId(link)));
+        bench.error_ms = error_ms;
+        bench.run(seconds);
+        assert_eq!(bench.clock.refusal(), None);
+    }
 }
 
 #[test]
