@@ -2,13 +2,16 @@
 //!
 //! A resolver waits 5 s for each name server that is down. A dial that waited for that would keep its slot from others,
 //! and for long, since only a few look-ups run at once. So the dial fails, and the late answer is kept for the next.
+//!
+//! Anybody can introduce names whose server is silent. So each name that the operator has given has a thread of its own.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tidewire_protocol::{Address, DIAL_TIMEOUT};
+use tidewire_protocol::{Address, DIAL_TIMEOUT, Policy};
+use tokio::sync::{Semaphore, oneshot};
 
 use super::LinkError;
 use crate::blocking::BlockingPool;
@@ -17,6 +20,8 @@ use crate::blocking::BlockingPool;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// More than come in that time, from the few look-ups that run at once and are late.
 const KEPT_MAX: usize = 256;
+/// For all the pins, and as many seeds.
+const OWN_THREADS_MAX: usize = 128;
 
 type Resolver = fn(&str) -> io::Result<Vec<SocketAddr>>;
 type Answers = BTreeMap<Address, (Instant, Vec<SocketAddr>)>;
@@ -26,6 +31,8 @@ type Answers = BTreeMap<Address, (Instant, Vec<SocketAddr>)>;
 pub(crate) struct Lookups {
     resolver: Resolver,
     threads: BlockingPool,
+    /// For each of the operator's names, the one permit to run its thread.
+    reserved: Arc<Mutex<BTreeMap<Address, Arc<Semaphore>>>>,
     /// Those that no dial has fetched in time, with when each came.
     late: Arc<Mutex<Answers>>,
 }
@@ -33,18 +40,33 @@ pub(crate) struct Lookups {
 impl Lookups {
     pub fn at_most(count: usize) -> Self {
         let resolver = |name: &str| name.to_socket_addrs().map(Iterator::collect);
-        Self { resolver, threads: BlockingPool::at_most(count), late: Arc::default() }
+        Self { resolver, threads: BlockingPool::at_most(count), reserved: Arc::default(), late: Arc::default() }
+    }
+
+    pub fn reserve_threads(&self, policy: &Policy) {
+        let mut reserved = self.reserved.lock().expect("panics abort");
+        let names = policy.pinned.iter().chain(&policy.seeds).map(|it| &it.address).filter(|it| it.socket().is_none());
+        let permit = |name| reserved.get(name).cloned().unwrap_or_else(|| Semaphore::new(1).into());
+        *reserved = names.take(OWN_THREADS_MAX).map(|name| (name.clone(), permit(name))).collect();
     }
 
     pub(super) async fn find(&self, name: &Address) -> Result<Vec<SocketAddr>, LinkError> {
         if let Some((_, found)) = self.with_late(|late| late.get(name).cloned()) {
             return Ok(found);
         }
-        let (lookups, own_name) = (self.clone(), name.clone());
-        let found = self.threads.run(move || lookups.look_up(own_name));
-        let found = tokio::time::timeout(DIAL_TIMEOUT, found).await?.map_err(io::Error::from)??;
+        let found = tokio::time::timeout(DIAL_TIMEOUT, self.look_up_in_turn(name.clone())).await??;
         self.with_late(|late| late.remove(name));
         Ok(found)
+    }
+
+    async fn look_up_in_turn(&self, name: Address) -> io::Result<Vec<SocketAddr>> {
+        let (lookups, reserved) = (self.clone(), self.reserved.lock().expect("panics abort").get(&name).cloned());
+        let Some(reserved) = reserved else { return self.threads.run(move || lookups.look_up(name)).await? };
+        let (permit, (tell, told)) = (reserved.acquire_owned().await, oneshot::channel());
+        std::thread::Builder::new()
+            .name("look-up".into())
+            .spawn(move || (tell.send(lookups.look_up(name)), permit).0)?;
+        told.await.map_err(io::Error::other)?
     }
 
     /// Blocks. The answer counts as late until it has been fetched.
@@ -77,6 +99,15 @@ mod tests {
             dials += 1;
             assert!(dials < 20, "no dial gets the answer");
         }
+    }
+
+    #[tokio::test]
+    async fn a_pin_is_looked_up_while_other_names_have_taken_all_shared_threads() {
+        let lookups = Lookups { resolver: |_| Ok(Vec::new()), ..Lookups::at_most(0) };
+        let name: Address = "relay.example.org:7400".parse().unwrap();
+        assert!(lookups.find(&name).await.is_err());
+        lookups.reserve_threads(&Policy { pinned: vec![name.clone().into()], ..Policy::default() });
+        assert!(lookups.find(&name).await.is_ok() || lookups.find(&name).await.is_ok());
     }
 
     #[tokio::test]
