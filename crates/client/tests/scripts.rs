@@ -446,6 +446,32 @@ async fn a_payment_is_wrapped_anew_only_if_no_node_can_hold_it() {
     }
 }
 
+/// The `clock` may be the answer of another node, which the first has not reached yet.
+#[tokio::test]
+async fn a_later_clock_from_the_same_address_does_not_show_that_a_busy_node_has_stored_nothing() {
+    let check = async |cause: &'static str, may_hold: bool| {
+        let first = std::sync::OnceLock::new();
+        let balancer = node(move |request, body| match request.contains("/v1/status") {
+            true => status(now_ms(), "0"),
+            false if first.set(body.clone()).is_ok() => reply(503, format!(r#"{{"code":"busy","detail":""{cause}}}"#)),
+            false if first.get() == Some(&body) => reply(422, format!(r#"{{"code":"clock","time_ms":{}}}"#, now_ms())),
+            false => accept(body),
+        });
+        match Network::new([balancer.await]).with_patience(DEADLINE).submit(&[], b"payment").await {
+            Err(SubmitError::Unconfirmed { sent, why }) => {
+                assert!(may_hold && sent.len() == 1 && why.is_outdated(), "{cause}: {why}")
+            }
+            outcome => assert!(!may_hold && outcome.unwrap().superseded.len() == 1, "wrapped anew after busy{cause}"),
+        }
+    };
+    tokio::join!(
+        check("", true),
+        check(r#","cause":"of_a_later_release""#, true),
+        check(r#","cause":"not_stored""#, false),
+        check(r#","cause":"may_be_repeat""#, false),
+    );
+}
+
 /// A binary stream begins with a mark, for which its node needs no disk.
 #[tokio::test]
 async fn a_follower_leaves_a_node_whose_streams_only_begin() {

@@ -7,4 +7,4 @@
 - **Fix:** After a request that got no answer, a payment is never wrapped anew. After `busy` it is only once that node has said `clock`. Otherwise the error says that it is outdated, and the user decides.
 - **Test:** The case `submit_wraps_anew_what_a_dead_node_holds`; `a_payment_is_wrapped_anew_only_if_no_node_can_hold_it`.
 - **Other options:** To let a later `clock` from the same address clear an unanswered request too is unsafe behind a load balancer.
-- **Cost:** Such a payment ends with status 3. Behind a load balancer, `busy` and the later `clock` may still be two nodes' answers. The second has then asked its peers, and the old ID is reported.
+- **Cost:** Such a payment ends with status 3. The rule for `busy` was unsafe behind a load balancer, and [W323](W323-submit-wraps-anew-what-a-busy-node-holds.md) replaced it.

@@ -1,15 +1,13 @@
 //! A submission that has yet to be answered, and when it gets a new envelope.
 //!
 //! Bytes that got no OK may still spread, so every try sends the same bytes, to whichever node. A new envelope is a
-//! second transaction with the same payment, so one is made only if no node can hold the first:
-//!
-//! - After a request that got no answer, never. Behind a load balancer, a later answer may be another node's.
-//! - After `busy`, only once that node has found the stamp too old. One that held it would say `accepted`.
+//! second transaction with the same payment, so one is made only if no node can hold the first: the answer to each
+//! request has shown that it stored nothing. No later answer removes a doubt, since behind a load balancer it may be
+//! another node's.
 //!
 //! And only if it is needed: each node that answers finds the stamp too old. If the new envelope is invalid, as when a parent
 //! has grown too old for it, that says nothing of the earlier one, which is then all that is left to try.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -24,8 +22,6 @@ pub(super) struct Pending {
     contents: Option<(Vec<TransactionId>, Vec<u8>)>,
     /// Its envelopes. Only the last is sent.
     sent: Vec<Transaction>,
-    /// The numbers of the nodes that have said `busy`, and so may hold that.
-    may_hold: BTreeSet<usize>,
     /// A time by which it is too old, and when that was heard.
     pub outdated: Option<(u64, Moment)>,
     round: Round,
@@ -52,8 +48,8 @@ impl Pending {
                 (Transaction::size_of(parents.len(), payload.len()), Some((parents, payload)), Vec::new())
             }
         };
-        let (may_hold, outdated, round, outcome) = Default::default();
-        Self { contents, sent, may_hold, outdated, round, outcome, tries: Tries::new(patience), size }
+        let (outdated, round, outcome) = Default::default();
+        Self { contents, sent, outdated, round, outcome, tries: Tries::new(patience), size }
     }
 
     /// Its envelope, unless it has none yet, or has its outcome.
@@ -78,7 +74,7 @@ impl Pending {
         if self.outcome.is_some() || self.tries.setbacks().next().is_none() {
             return self.outcome.take();
         }
-        if self.contents.is_some() && self.may_hold.is_empty() && !round.may_be_accepted {
+        if self.contents.is_some() && !round.may_be_accepted {
             let time_ms = self.tries.setbacks().filter_map(Setback::outdated_at_ms).min();
             self.outdated = time_ms.map(|time_ms| (time_ms, Moment::now()));
         } else if self.tries.setbacks().all(|setback| setback.outdated_at_ms().is_some()) {
@@ -116,14 +112,14 @@ impl Pending {
     /// Returns whether it has got through. `status` is the node's, if it has said `clock`.
     pub fn take_reply(
         &mut self,
-        (number, node): (usize, &Node),
+        node: &Node,
         transaction: Transaction,
         reply: Reply,
         status: Option<&Result<Status, Setback>>,
         options: SubmitOptions,
     ) -> bool {
         let (cause, is_limited) = (reply.cause, reply.is_limited());
-        self.contents.take_if(|_| reply.is_stale);
+        self.contents.take_if(|_| reply.leaves_doubt());
         let Err(setback) = self.take_answer(transaction, reply.answer, status, options) else {
             return self.outcome.as_ref().is_some_and(Result::is_ok);
         };
@@ -137,15 +133,11 @@ impl Pending {
             Setback::Busy(_) if cause == Some(Cause::ClockRefuted) => node.note_busy(true),
             Setback::Busy(_) => {
                 node.note_busy(false);
-                self.may_hold.insert(number);
                 round.may_be_accepted = true;
                 round.is_its_own_fault |= cause == Some(Cause::MayBeRepeat);
                 round.waits_its_turn |= cause != Some(Cause::MayBeRepeat);
             }
-            Setback::Clock { .. } if setback.outdated_at_ms().is_some() => {
-                self.may_hold.remove(&number);
-                round.is_its_own_fault = true;
-            }
+            Setback::Clock { .. } if setback.outdated_at_ms().is_some() => round.is_its_own_fault = true,
             Setback::Clock { .. } | Setback::MissingParents(_) => {
                 (round.may_be_accepted, round.is_its_own_fault) = (true, true)
             }

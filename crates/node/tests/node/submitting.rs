@@ -97,6 +97,41 @@ fn so_are_those_of_the_batch_that_first_meets_the_trouble() {
     }
 }
 
+/// W323
+#[test]
+fn busy_says_not_stored_of_what_is_turned_away_and_never_of_what_only_lacks_its_sync() {
+    let node = TestNode::start_alone(|_| {});
+    let submit = |it: &Transaction| node.json("POST", "/v1/transactions", it.bytes());
+    // A starved node may turn any request away unseen.
+    let is_about_the_disk = |answer: &serde_json::Value| answer["detail"].as_str().unwrap().contains("disk");
+    let (mut unsynced, mut answer) = (payment(100), serde_json::Value::Null);
+    eventually("one is stored whose sync hangs", || {
+        node.faults.set_disk(Health::Sound);
+        node.accept(&payment(100));
+        node.faults.set_disk(Health::SyncsHang);
+        unsynced = payment(100);
+        answer = submit(&unsynced);
+        answer["detail"].as_str().unwrap().starts_with("the disk is falling behind")
+    });
+    assert!(answer["cause"].is_null(), "{answer}");
+    eventually("its repeat is judged", || {
+        answer = submit(&unsynced);
+        is_about_the_disk(&answer)
+    });
+    assert!(answer["cause"].is_null(), "{answer}");
+    let refused = payment(100);
+    eventually("a new one is judged", || {
+        answer = submit(&refused);
+        is_about_the_disk(&answer)
+    });
+    assert_eq!(answer["cause"], "not_stored");
+    node.faults.set_disk(Health::Sound);
+    for (transaction, status) in [(unsynced, 200), (refused, 404)] {
+        let path = format!("/v1/transactions/{}", transaction.id());
+        eventually("only the first is held", || node.request("GET", &path, b"").0 == status);
+    }
+}
+
 /// W165
 #[test]
 fn a_child_whose_stamp_grows_too_old_in_its_wait_gets_clock_from_a_node_that_has_caught_up() {
