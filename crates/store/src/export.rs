@@ -147,7 +147,8 @@ impl Export {
         let Ok((file, full_size)) = folder::open_with_size(&*self.disk, name) else { return Some(Flaw::Unreadable) };
         let (mut unreadable, size) = (Unreadable::default(), u32::try_from(full_size).unwrap_or(0));
         let Some(checksum) = self.checksum_of(name, &*file, size, &mut unreadable) else {
-            let loss = (must_have_records && full_size > 0).then_some(Flaw::LostBytes(full_size));
+            let flaw = if self.secrets.is_empty() { Flaw::NeedsFormat } else { Flaw::LostBytes(full_size) };
+            let loss = (must_have_records && full_size > 0).then_some(flaw);
             return if unreadable.is_empty() { loss } else { Some(Flaw::Unreadable) };
         };
         let table = Table::open(&*file, checksum, size.into()).ok().flatten().map(|(table, _)| table);

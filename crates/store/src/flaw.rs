@@ -11,6 +11,8 @@ pub enum Flaw {
     LostBytes(u64),
     /// It cannot be opened, or reads of it fail where a transaction may lie.
     Unreadable,
+    /// It lies apart from its pool, and has too little that is intact to show the secret in its checksums.
+    NeedsFormat,
     /// It is finished, and has lost both its index and its count.
     Uncounted,
     /// The manifest lacks it, but it may be the pool's own.
@@ -50,6 +52,9 @@ impl fmt::Display for Flaw {
             Self::LostTransactions(count) => write!(out, "{count} of its transactions cannot be read"),
             Self::LostBytes(count) => write!(out, "{count} bytes of transactions cannot be read"),
             Self::Unreadable => write!(out, "it cannot be opened, or reads of it fail"),
+            Self::NeedsFormat => {
+                write!(out, "it is damaged, or has one transaction and needs its pool's `format` beside it")
+            }
             Self::Uncounted => write!(out, "its index and its count are gone, so it may have lost its end"),
             Self::Unlisted => write!(out, "the manifest has lost it; a start takes back its transactions"),
             Self::Spare => write!(out, "it is a second copy that a crash has left, which is harmless"),

@@ -20,8 +20,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
-use tidewire_node::{Export, Exported, Flaw, POOL_FOLDER, Provenance, SystemClock, WallClock};
+use tidewire_node::{Export, Exported, Flaw, OpenError, POOL_FOLDER, Provenance, SystemClock, WallClock};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
 use crate::{connect, print, tell};
 use delivery::Destination;
@@ -34,8 +35,10 @@ const BATCHES_IN_FLIGHT: usize = 6;
 const BATCH_BYTES: usize = 512 << 10;
 /// So many transactions are asked for, to see whether a node that does not name its network is of the source's.
 const SAMPLES_MAX: u64 = 8;
-/// How long a node that has only just started gets for a peer to tell it the time, in tenths of a second.
-const WAITS_FOR_PEERS: usize = 50;
+/// How long a node that has only just started gets for a peer to tell it the time.
+const WAIT_FOR_PEERS: Duration = Duration::from_secs(5);
+/// And, after a reboot, to be sure of it and to record that.
+const WAIT_FOR_RECORD: Duration = Duration::from_secs(30);
 const DAMAGED: u8 = 3;
 
 #[derive(Args)]
@@ -68,7 +71,12 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right, same_network } = flags;
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.api_token_file = admin_token_file.or(node.api_token_file);
-    let (export, source) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
+    let (export, data_dir) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
+    let labels = export.labels()?;
+    let read_source = || Provenance::read(&labels, &data_dir, SystemClock.unix_ms());
+    // So it is when the node starts afresh.
+    let is_state_in_use = matches!(Export::open(&data_dir.join(POOL_FOLDER)), Err(OpenError::Locked));
+    let source = read_source();
     let terms = Terms { source, given_ttl: source_ttl, is_same_network: same_network, is_clock_right: clock_is_right };
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
@@ -79,14 +87,14 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
             prove_same_network(&export, &node).await?;
         }
         let (tally, flaws) = import(&Arc::new(export), &node).await?;
-        anyhow::Ok((objections(&terms, &tally, &node).await?, tally, flaws))
+        anyhow::Ok((objections(terms, is_state_in_use.then_some(read_source), &tally, &node).await?, tally, flaws))
     });
     let (objections, tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
     report(&tally, &flaws, &objections)
 }
 
-/// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read.
-fn open(path: &Path) -> Result<(Export, Provenance)> {
+/// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read. Gives its data folder too.
+fn open(path: &Path) -> Result<(Export, PathBuf)> {
     let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir()).unwrap_or_else(|| path.to_owned());
     let export = Export::open(&pool)?;
     if let Some(other) = path.is_dir().then(|| other_pool(path, &pool)).transpose()?.flatten() {
@@ -94,9 +102,8 @@ fn open(path: &Path) -> Result<(Export, Provenance)> {
         bail!("it holds a pool in {pool}, and another in {other}; move them apart, and import each");
     }
     let whole_path = std::path::absolute(&pool)?;
-    let data_dir = whole_path.ancestors().nth(if pool.is_dir() { 1 } else { 2 }).unwrap_or(Path::new("/"));
-    let source = Provenance::read(&export.labels()?, data_dir, SystemClock.unix_ms());
-    Ok((export, source))
+    let folder = whole_path.ancestors().find(|it| it.is_dir()).unwrap_or(&whole_path);
+    Ok((export, Provenance::data_dir_of(folder).to_owned()))
 }
 
 /// A folder other than `pool`, at or below `folder`, that has a segment in it.
@@ -155,18 +162,25 @@ async fn import(export: &Arc<Export>, node: &Destination) -> Result<(Tally, Vec<
     }
 }
 
-/// Those of the [`Terms`], by the node's status at the end.
-async fn objections(terms: &Terms, tally: &Tally, node: &Destination) -> Result<Vec<String>> {
-    let mut status = node.status_again().await?;
-    for _ in 0..WAITS_FOR_PEERS {
-        let awaits_peers = time_of_peers(&status).is_none() && status.known_addresses + status.links.len() > 0;
-        if !awaits_peers || terms.objections(tally, &status).is_empty() {
-            break;
+/// Those of the [`Terms`], by the node's status at the end. `read_source` is given if what the source says may still change.
+async fn objections(
+    mut terms: Terms,
+    read_source: Option<impl Fn() -> Provenance>,
+    tally: &Tally,
+    node: &Destination,
+) -> Result<Vec<String>> {
+    let deadline = Instant::now() + if read_source.is_some() { WAIT_FOR_RECORD } else { WAIT_FOR_PEERS };
+    loop {
+        let status = node.status_again().await?;
+        let may_learn = read_source.is_some() || time_of_peers(&status).is_none();
+        let knows_of_peers = status.known_addresses + status.links.len() > 0;
+        let objections = terms.objections(tally, &status);
+        if objections.is_empty() || !may_learn || !knows_of_peers || Instant::now() >= deadline {
+            return Ok(objections);
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        status = node.status_again().await?;
+        sleep(Duration::from_millis(200)).await;
+        terms.source = read_source.as_ref().map_or(terms.source, |read| read());
     }
-    Ok(terms.objections(tally, &status))
 }
 
 async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {

@@ -7,4 +7,4 @@
 - **Fix:** The status has `network`, with the rule. If it differs, nothing is sent. Under a shorter life all is sent, and the status is 1. A node of an earlier release must show that it holds one of eight samples of the source, or the operator says `--same-network`. The file `network` stands in for a lost label.
 - **Test:** The cases `import_into_another_network_is_complete`, `import_into_another_network_says_complete` and `import_into_a_release_that_does_not_name_its_network`.
 - **Cost:** A move to other settings takes `adopt` first. An import into an earlier release that shares no payment with the source takes a flag.
-- **Left:** A pool of 0.1.0, or a file by itself, names no network, so that is not checked. To refuse would end the runbook's restore of one file.
+- **Left:** A pool of 0.1.0 outside its data folder, or a file by itself, names no network, so that is not checked. To refuse would end the runbook's restore of one file.

@@ -212,7 +212,9 @@ pub(super) fn recorded(labels: &[String], data_dir: &Path) -> Vec<(String, Lifet
         let network = with_rule(value_of(NAME, &text)?, value_of(RULE, &text).filter(|&rule| rule != NO_RULE));
         Some((network, Lifetime { ttl_ms: time_ms(TTL)?, max_clock_error_ms: time_ms(MAX_CLOCK_ERROR)? }))
     };
-    let in_file = labels.is_empty().then(|| second_copy::read_sealed(&data_dir.join(NAME)).ok()?).flatten();
+    let read =
+        || migrate::network(data_dir).ok().flatten().or_else(|| second_copy::read_sealed(&data_dir.join(NAME)).ok()?);
+    let in_file = labels.is_empty().then(read).flatten();
     labels.iter().map(|label| text_of(label)).chain(in_file).filter_map(parse).collect()
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 use tidewire_protocol::TimeSource;
 
-use super::{Record, network_file, time};
+use super::{Record, copies, network_file, time};
 
 /// All of it may be unknown, as for a single file.
 #[derive(Debug, Clone, Default)]
@@ -24,7 +24,12 @@ pub struct Provenance {
 }
 
 impl Provenance {
-    /// It changes nothing. `data_dir` is the folder that the pool lies in, and this machine's clock shows `wall_ms`.
+    /// Where the `state` of a pool's node is: around the pool, or in the same folder if that is a backup.
+    pub fn data_dir_of(pool: &Path) -> &Path {
+        pool.parent().filter(|_| !pool.join(copies::NAMES[0]).exists()).unwrap_or(pool)
+    }
+
+    /// It changes nothing. This machine's clock shows `wall_ms`.
     pub fn read(labels: &[String], data_dir: &Path, wall_ms: u64) -> Self {
         let settings = network_file::recorded(labels, data_dir);
         let lifetime = settings.iter().map(|(_, lifetime)| *lifetime).max_by_key(|it| it.expires_at_ms(0));
@@ -42,5 +47,19 @@ impl Provenance {
             reckoned_ms: promises.map(|it| it.time_ms.saturating_add(passed_ms)).chain(reckoned_ms).min(),
             wall_ms,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_of_the_first_release_names_its_network_in_a_file_without_a_checksum() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("network"), "network staging\nttl 1h\nmax-clock-error 2m\nrule (none)\n")
+            .unwrap();
+        let Provenance { networks, life, .. } = Provenance::read(&[], folder.path(), 0);
+        assert_eq!((networks, life), (vec!["staging".into()], Some(Duration::from_secs(3720))));
     }
 }

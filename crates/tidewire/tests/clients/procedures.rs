@@ -126,3 +126,13 @@ fn a_pool_is_not_set_aside_at_a_node_that_would_refuse_to_import_it() {
         assert_eq!(beside_node(&Node::absent(""), &script), "kept");
     }
 }
+
+#[test]
+fn a_network_of_one_restores_a_backup_in_which_something_has_expired() {
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let be_alone = "end_node KILL; rm -r data; sed -i /^seed/d node.toml; backup=backup";
+    let be_brief = "export TIDEWIRE_TTL=1s TIDEWIRE_MAX_CLOCK_ERROR=5s; start_node";
+    // Its record vouches for the time only from the tick after its first OK.
+    let script = [be_alone, be_brief, PAY, "sleep 2", &back_up, "sleep 7", &restore, "echo $?"].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "0");
+}
