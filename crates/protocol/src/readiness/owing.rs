@@ -193,8 +193,8 @@ impl Readiness {
 
     /// The debtors that are worth one. While a backlog is coming, other peers may still settle their debts.
     pub fn debtors_to_visit(&self, now: Instant) -> Vec<&Address> {
-        let is_time =
-            self.is_fit || now - self.behind.progressed_at.unwrap_or_default().max(self.returned.0) >= FLOOD_TIME;
+        let is_time = self.is_fit && !self.is_behind()
+            || now - self.behind.progressed_at.unwrap_or_default().max(self.returned.0) >= FLOOD_TIME;
         self.debts
             .iter()
             .filter(|it| is_time && it.lapses.is_none())
