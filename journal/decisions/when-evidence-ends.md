@@ -49,6 +49,8 @@ Asking diallers for snapshots (`fa3e9ae8`) did not prove that debt, and was undo
 
 With callbacks during a heal, new payments took 10.06 s at p99 in `sole-holder-restarted.toml`, where 10 are allowed. They now wait until half of the outbound peers are whole, and that passes. It is one seed, so the cause is not certain.
 
+The heal with an eighth of a core then missed its 30 s by under 10 ms. Visits to debtors now wait while a backlog is coming, and it passes. That test is marginal: with slightly less processor time, four seeds took 28.3 to 32.1 s on `16d6c9c3`, and 29.0 to 30.6 s just before this change.
+
 A node that has held nothing calls nobody back, since it can have shown nothing. That was added when a story without payments counted one link too many.
 
 ### Buckets with a busy slice
