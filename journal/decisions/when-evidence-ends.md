@@ -51,6 +51,9 @@ With callbacks during a heal, new payments took 10.06 s at p99 in `sole-holder-r
 
 The heal with an eighth of a core then missed its 30 s by under 10 ms. Visits to debtors now wait while a backlog is coming, and it passes. That test is marginal: with slightly less processor time, four seeds took 28.3 to 32.1 s on `16d6c9c3`, and 29.0 to 30.6 s just before this change.
 
+`an_even_split_heals_with_each_body_sent_once` had one duplicate among 240,000 deliveries. No visit was under way then. But two needless callbacks, for links that had made way as they came up, had shifted the run's timing 37 s earlier.
+Such links no longer cause one. The duplicate itself was a pulled payment of 4.7 s, and that race was not traced.
+
 A node that has held nothing calls nobody back, since it can have shown nothing. That was added when a story without payments counted one link too many.
 
 ### Buckets with a busy slice

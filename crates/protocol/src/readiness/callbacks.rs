@@ -60,6 +60,8 @@ impl Callbacks {
             Some(address) if witness.is_visit && witness.has_had_its_callback(now) && !witness.is_lost => {
                 self.remove(address)
             }
+            // A link that had to make way as it came up has shown nothing.
+            Some(_) if now == witness.greeted_at => {}
             Some(address) if self.has_held && (!witness.is_visit || witness.is_lost) => self.add(now, address),
             _ => {}
         }

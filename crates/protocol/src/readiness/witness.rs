@@ -23,6 +23,8 @@ pub(super) struct Witness {
     pub is_outbound: bool,
     pub is_pinned: bool,
     pub is_visit: bool,
+    /// Unlike `linked_at`, never that of an earlier link.
+    pub greeted_at: Instant,
     /// What the listener of this link has last said: whether it keeps a debt of the dialler.
     pub is_owed: bool,
 
