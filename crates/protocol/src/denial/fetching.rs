@@ -50,9 +50,9 @@ struct Want {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
     Held,
-    /// It has passed on the proof of a node beyond it.
+    /// It has passed on the proof of a node beyond it that holds it.
     Forwarded,
-    /// It has only a name or an orphan.
+    /// It, or a node beyond it, has only a name or an orphan.
     Known,
 }
 

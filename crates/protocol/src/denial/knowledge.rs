@@ -12,8 +12,8 @@ pub(crate) trait Knowledge {
     /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
     fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool;
 
-    /// Whether that must stop its peers' denials too.
-    fn doubts_for_peers(&self, now: Instant, stamps: SliceRange) -> bool;
+    /// Whether that must stop this peer's denials too.
+    fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange) -> bool;
 
     /// Whether its clients are refused in this slice, whatever its peers say.
     fn is_undeniable(&self, now: Instant, slice: Slice) -> bool;

@@ -24,6 +24,8 @@ pub(super) struct Wave {
     pub deadline: Instant,
     pub fuel: u64,
     pub legs: BTreeMap<LinkId, Leg>,
+    /// Those that have asked the same since, and wait only until the peers that owe something [have replied](Self::debtors_have_replied).
+    pub later_askers: BTreeSet<LinkId>,
 }
 
 pub(super) enum Origin {
@@ -40,7 +42,7 @@ pub(super) enum Origin {
         is_vouched: bool,
         /// The fuel was too little for all the peers that it should have gone to.
         is_partial: bool,
-        proofs: BTreeSet<(u16, Proof)>,
+        proofs: BTreeSet<(u16, Proof, bool)>,
     },
 }
 
@@ -134,7 +136,7 @@ impl Leg {
 
 impl Wave {
     pub fn new(origin: Origin, topic: Topic, deadline: Instant, fuel: u64) -> Self {
-        Self { origin, topic, deadline, fuel, legs: BTreeMap::new() }
+        Self { origin, topic, deadline, fuel, legs: BTreeMap::new(), later_askers: BTreeSet::new() }
     }
 
     pub fn add_legs(&mut self, node: &Node<impl Pool>, links: &[LinkId]) {
@@ -146,6 +148,7 @@ impl Wave {
 
     /// A peer that leaves before its last reply may have held anything.
     pub fn link_down(&mut self, link: LinkId) {
+        self.later_askers.remove(&link);
         if let Origin::Peer { nearer, .. } = &mut self.origin {
             nearer.remove(&link);
         }
@@ -164,7 +167,7 @@ impl Wave {
         self.legs.len() < count
     }
 
-    /// Takes a reply. Returns its unchecked proofs, each with the index of its ID and whether the peer holds that itself.
+    /// Takes a reply. Returns its unchecked proofs, each with the index of its ID and whether that is held.
     pub fn replied(&mut self, link: LinkId, word: Word, remarks: Vec<(u16, Remark)>) -> Vec<(u16, Proof, bool)> {
         let Some(leg) = self.legs.get_mut(&link).filter(|leg| leg.is_open()) else { return Vec::new() };
         let mut claims = Vec::new();
@@ -219,7 +222,8 @@ impl Wave {
             Origin::Peer { asker, .. } if node.may_lack(asker) => Outcome::Hearsay,
             _ => Outcome::Unknown,
         };
-        self.owed(node).into_iter().map(usize::from).for_each(|index| outcomes[index] = outcomes[index].max(least));
+        let owed = self.owed(node, |leg, index| leg.answer(index, true) == Answer::No);
+        owed.into_iter().map(usize::from).for_each(|index| outcomes[index] = outcomes[index].max(least));
         outcomes
     }
 
@@ -250,8 +254,19 @@ impl Wave {
         }
     }
 
+    pub fn debtors_have_replied(&self) -> bool {
+        self.legs.values().all(|leg| leg.role.owes.is_none() || leg.word.is_some())
+    }
+
+    /// Whether each peer that [owes](Role::owes) the stamp of an ID has looked, and neither knows nor doubts any.
+    pub fn is_cleared(&self, node: &Node<impl Pool>) -> bool {
+        let has_nothing =
+            |leg: &Leg, _| leg.word.is_some_and(|it| it != Word::Unable) && leg.claims == 0 && leg.unsure.is_empty();
+        self.owed(node, has_nothing).is_empty()
+    }
+
     /// The IDs to which some peer has not said no, though it now [owes](Role::owes) their stamps. It may not have been asked.
-    fn owed(&self, node: &Node<impl Pool>) -> BTreeSet<u16> {
+    fn owed(&self, node: &Node<impl Pool>, is_no: impl Fn(&Leg, u16) -> bool) -> BTreeSet<u16> {
         let key_of = |link| node.links.get(link).map(|peer| peer.link.key);
         let asker = if let Origin::Peer { asker, .. } = self.origin { key_of(asker) } else { None };
         let mut owed = BTreeSet::new();
@@ -262,7 +277,7 @@ impl Wave {
                 .iter()
                 .filter(|(other, _)| key_of(**other) == Some(peer.link.key) && peer.features.has(Features::ASK));
             let legs = Vec::from_iter(legs.map(|(_, leg)| leg));
-            let has_said_no = |index| legs.iter().any(|leg| leg.answer(index, true) == Answer::No);
+            let has_said_no = |index| legs.iter().any(|leg| is_no(leg, index));
             let ids =
                 (0..).zip(self.topic.ids()).filter(|&(index, id)| stamps.contains(id.slice) && !has_said_no(index));
             owed.extend(ids.map(|(index, _)| index));

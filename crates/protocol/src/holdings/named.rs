@@ -236,11 +236,13 @@ impl Named {
     /// only if it `is_heeded`.
     pub fn to_tell(
         &self,
+        now: Instant,
         range: SliceRange,
         is_heeded: impl Fn(LinkId) -> bool,
     ) -> impl Iterator<Item = TransactionId> {
-        let is_told =
-            move |it: &Origin| if it.is_inbound { it.link.is_some_and(&is_heeded) } else { it.lapses_at.is_none() };
+        let is_told = move |it: &Origin| {
+            if it.is_inbound { it.counts(now) && it.link.is_some_and(&is_heeded) } else { it.lapses_at.is_none() }
+        };
         self.by_age
             .iter()
             .copied()

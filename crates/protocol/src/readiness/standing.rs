@@ -64,13 +64,13 @@ impl Readiness {
 
     /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
     pub fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps) || self.awaits_dials || self.doubts_for_peers(now, stamps)
+        self.debts.touch(stamps) || self.awaits_dials || self.doubts_for(now, None, stamps)
     }
 
-    /// The same, but for the dials of a catch-up, and a full node's debts to a peer that is back.
-    /// It cannot settle those, and forwards questions to that peer.
-    pub fn doubts_for_peers(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps) && self.debts_to_tell().is_some_and(|it| it.within(stamps).width() > 0)
+    /// The same, but for the dials of a catch-up, and the debts that are [not told](Self::debts_to_tell).
+    pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange) -> bool {
+        let asker = asker.and_then(|link| self.witnesses.get(&link));
+        self.debts.touch(stamps) && self.debts_to_tell(asker).is_some_and(|it| it.within(stamps).width() > 0)
             || self.out_of_reach().is_some_and(|it| it.within(stamps).width() > 0)
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
             || self.unfed_by_departed(now) > 0

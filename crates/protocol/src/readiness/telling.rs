@@ -109,17 +109,20 @@ impl Readiness {
         });
         let mut caveat =
             if !witness.is_outbound && grounds.has_caveat.except(key) { grounds.passed_on } else { Caveat::default() };
-        caveat.0[0] = hull(self.debts_to_tell().into_iter().chain(self.unread).chain(changing));
+        caveat.0[0] = hull(self.debts_to_tell(Some(witness)).into_iter().chain(self.unread).chain(changing));
         Word { doubt, unfed, caveat }
     }
 
     /// A full node cannot settle a debt. A debtor that is back is one of its [sources](super::bypass), and speaks for itself.
-    pub(super) fn debts_to_tell(&self) -> Option<SliceRange> {
-        if !self.was_full() {
+    /// Nor can a node whose clock is refuted, so that tells no peer of what that very peer owes.
+    pub(super) fn debts_to_tell(&self, peer: Option<&Witness>) -> Option<SliceRange> {
+        let spared = peer.filter(|_| self.refuted_lag.is_some());
+        if !self.was_full() && spared.is_none() {
             return self.debts.hull();
         }
         let is_back = |debt: &Debt| debt.is_certain() && self.witnesses.values().any(|it| it.identity.is(&debt.debtor));
-        hull(self.debts.iter().filter(|it| !is_back(it)).flat_map(Debt::ranges))
+        let is_untold = |debt: &Debt| self.was_full() && is_back(debt) || spared.is_some_and(|it| debt.is_of(it));
+        hull(self.debts.iter().filter(|it| !is_untold(it)).flat_map(Debt::ranges))
     }
 
     pub(super) fn grounds(&self, now: Instant) -> Grounds {

@@ -122,7 +122,7 @@ pub enum Word {
 /// What is said of one ID or range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Remark {
-    /// The sender holds it.
+    /// The sender holds it. In a [`Word::Pending`] reply after the first, a node beyond it does.
     Held(Proof),
     /// The sender has seen it or had it named, or a node beyond it has.
     Known(Proof),

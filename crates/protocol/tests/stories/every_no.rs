@@ -307,3 +307,75 @@ fn a_peer_that_merely_waits_for_its_own_dials_has_said_no() {
     assert!(network.peers(BOB, |_| true).contains(&ALICE) && !network.is_ready(ALICE));
     assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
 }
+
+/// Alice sends late stamps, and will not compare. All others dial her and each other.
+fn around_a_mute_listener() -> Network {
+    let mut network = Network::new(&[&[1, 2, 3], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2], &[1, 2, 3]], |node, config| {
+        config.max_upload = 100_000.try_into().ok().filter(|_| node == ALICE);
+    });
+    for step in 0..150 {
+        for at in 0..60 {
+            let stamp = network.now_ms() - if at == 0 { 10_000 + step * 7919 % 90_000 } else { 0 };
+            let payment = network.stamped(stamp, &[]);
+            network.submit(ALICE, &payment);
+        }
+        network.run_for(milliseconds(100));
+    }
+    network
+}
+
+/// T99.
+#[test]
+fn a_question_that_reaches_a_capped_listeners_peer_twice_meets_no_doubt() {
+    let mut network = around_a_mute_listener();
+    for node in 1..5 {
+        assert_eq!(miss(&mut network, node).0, Answer::Denied);
+    }
+}
+
+#[test]
+fn unless_that_listener_holds_the_payment_or_has_not_looked() {
+    let mut network = around_a_mute_listener();
+    let hers = network.stamped(network.now_ms() - 200_000, &[]);
+    network.salvage(ALICE, &hers);
+    assert_eq!(get(&mut network, 4, &hers).0, Answer::NotReady);
+    tamper(&mut network, ALICE, |wave| Some(Inquiry::Reply { wave, word: Word::Unable, remarks: Vec::new() }));
+    assert_eq!(miss(&mut network, 4).0, Answer::NotReady);
+    tamper(&mut network, ALICE, |_| None);
+    assert_eq!(miss(&mut network, 4).0, Answer::NotReady);
+}
+
+/// T231. Node 4 asks through Carol, and Mallory's "known" stands for a name that was written off.
+#[test]
+fn a_name_that_nobody_holds_stops_no_digest_wherever_it_is_asked_for() {
+    let mut network = Network::new(&[&[], &[ALICE, MALLORY], &[BOB], &[], &[CAROL]], |_, _| {});
+    let lost = network.transaction();
+    let known = Remark::Known(Proof::of(lost.id()));
+    let knows = move |wave| Some(Inquiry::Reply { wave, word: Word::Sure, remarks: vec![(0, known)] });
+    tamper(&mut network, MALLORY, knows);
+    assert_eq!(get(&mut network, BOB, &lost).0, Answer::NotReady);
+    network.intercept(MALLORY, behave);
+    for asked in [ALICE, 4] {
+        assert_eq!(get(&mut network, asked, &lost).0, Answer::NotReady);
+        network.run_for(seconds(10));
+        for node in 0..5 {
+            assert_eq!(network.await_answer(node, ALL), Answer::Denied, "node {node}, after {asked} was asked");
+        }
+    }
+}
+
+/// T232.
+#[test]
+fn a_dialler_with_a_wrong_clock_does_not_hold_its_listeners_own_debt_against_it() {
+    let mut network = around_bob(|_, _| {});
+    network.intercept(BOB, |to, it| if to == CAROL { withhold_bodies(to, it) } else { Some(it) });
+    network.load(&[ALICE, CAROL], 20, seconds(15));
+    network.cut_off([CAROL]);
+    network.run_for(seconds(12));
+    network.intercept(BOB, behave);
+    network.set_clock_error(CAROL, -600_000);
+    network.heal();
+    network.restart(CAROL);
+    network.run_for(seconds(40));
+    assert_eq!(network.await_answer(BOB, ALL), Answer::Denied);
+}
