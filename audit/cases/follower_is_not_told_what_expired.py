@@ -12,6 +12,8 @@ from harness import BINARY, CONTROL, ROOT, Node, Proxy, id_of, make, need, say, 
 
 HEAL, FLAGS = "--heal" in sys.argv, ["--ttl", "30s", "--max-clock-error", "2s"]
 node = Node("node", *FLAGS, listens=True).start()
+Node("peer", *FLAGS, "--no-discovery", node).start()
+need(until(lambda: node.ask("/v1/digest")[0] == 200), "the listener has had no peer")
 watch = lambda *flags: subprocess.run([BINARY, "watch", "--api", node.api, "--json", "--no-follow", *flags], capture_output=True, text=True)
 ledger = lambda: subprocess.run([sys.executable, "examples/ledger.py", ROOT / "books", "--no-follow"], env={**os.environ, "TIDEWIRE_API": node.api}, capture_output=True, text=True)
 if HEAL:
