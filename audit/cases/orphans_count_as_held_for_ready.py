@@ -13,6 +13,8 @@ Node.timeout_s = 30
 
 flags = ["--ttl", "30s", "--max-clock-error", "20s", "--no-discovery"]
 old = Node("old", *flags, listens=True).start()
+Node("peer", *flags, old).start()
+need(until(lambda: old.get(make()) == 404), "the listener has had no peer")
 stamp = now()
 parent = make(created=stamp - 19_000)
 child = make([parent], created=stamp + 10_000)

@@ -6,7 +6,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::interceptors::{behave, never_announce, withhold_bodies};
 use crate::network::{Answer, Network, ONE_WAY, Question};
-use crate::questions::{around_bob, get, hide, miss, tamper, without_questions};
+use crate::questions::{around_bob, get, hide, miss, question, tamper, without_questions};
 use crate::{ALICE, BOB, CAROL, MALLORY, milliseconds, seconds};
 
 const ALL: Question = Question::Digest(0..u64::MAX);
@@ -308,41 +308,49 @@ fn a_peer_that_merely_waits_for_its_own_dials_has_said_no() {
     assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
 }
 
-/// Alice sends late stamps, and will not compare. All others dial her and each other.
-fn around_a_mute_listener() -> Network {
-    let mut network = Network::new(&[&[1, 2, 3], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2], &[1, 2, 3]], |node, config| {
-        config.max_upload = 100_000.try_into().ok().filter(|_| node == ALICE);
-    });
-    for step in 0..150 {
-        for at in 0..60 {
-            let stamp = network.now_ms() - if at == 0 { 10_000 + step * 7919 % 90_000 } else { 0 };
-            let payment = network.stamped(stamp, &[]);
-            network.submit(ALICE, &payment);
-        }
-        network.run_for(milliseconds(100));
-    }
-    network
+/// Alice announces payments, and neither sends them nor answers probes.
+fn beside_a_mute_listener() -> (Network, Transaction) {
+    let mut network = around_bob(|_, _| {});
+    network.intercept(ALICE, |to, it| withhold_bodies(to, it).filter(|it| !matches!(it, Message::Echo(_))));
+    let hers = network.load(&[ALICE], 20, seconds(15)).remove(0);
+    (network, hers)
+}
+
+/// Whether Bob doubts in his last reply to Mallory, who passes on Carol's question after this delay.
+fn doubts_when_asked_again(network: &mut Network, payment: Transaction, delay_ms: u64) -> bool {
+    let replies = network.overhear(BOB, |to, it| to == MALLORY && matches!(it, Message::Inquiry(_)));
+    let asked = question(1, &[payment]);
+    network.forge(CAROL, BOB, asked.clone());
+    network.run_for(milliseconds(delay_ms));
+    network.forge(MALLORY, BOB, asked);
+    network.run_for(seconds(3));
+    let Some((_, Message::Inquiry(last))) = replies.take().pop_back() else { panic!("there is no reply") };
+    let Inquiry::Reply { word: Word::Neutral, remarks, .. } = *last else { panic!("it is not neutral: {last:?}") };
+    remarks.contains(&(0, Remark::Unsure))
 }
 
 /// T99.
 #[test]
-fn a_question_that_reaches_a_capped_listeners_peer_twice_meets_no_doubt() {
-    let mut network = around_a_mute_listener();
-    for node in 1..5 {
-        assert_eq!(miss(&mut network, node).0, Answer::Denied);
+fn a_question_that_reaches_a_mute_listeners_peer_twice_meets_no_doubt() {
+    for delay_ms in [10, 500] {
+        let (mut network, _) = beside_a_mute_listener();
+        let unknown = network.transaction();
+        assert!(!doubts_when_asked_again(&mut network, unknown, delay_ms));
     }
 }
 
 #[test]
 fn unless_that_listener_holds_the_payment_or_has_not_looked() {
-    let mut network = around_a_mute_listener();
-    let hers = network.stamped(network.now_ms() - 200_000, &[]);
-    network.salvage(ALICE, &hers);
-    assert_eq!(get(&mut network, 4, &hers).0, Answer::NotReady);
-    tamper(&mut network, ALICE, |wave| Some(Inquiry::Reply { wave, word: Word::Unable, remarks: Vec::new() }));
-    assert_eq!(miss(&mut network, 4).0, Answer::NotReady);
-    tamper(&mut network, ALICE, |_| None);
-    assert_eq!(miss(&mut network, 4).0, Answer::NotReady);
+    for delay_ms in [10, 500] {
+        let (mut network, hers) = beside_a_mute_listener();
+        assert!(doubts_when_asked_again(&mut network, hers, delay_ms));
+        for word in [Some(Word::Unable), None] {
+            let (mut network, _) = beside_a_mute_listener();
+            tamper(&mut network, ALICE, move |wave| Some(Inquiry::Reply { wave, word: word?, remarks: Vec::new() }));
+            let unknown = network.transaction();
+            assert!(doubts_when_asked_again(&mut network, unknown, delay_ms));
+        }
+    }
 }
 
 /// T231. Node 4 asks through Carol, and Mallory's "known" stands for a name that was written off.

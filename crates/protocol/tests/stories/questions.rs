@@ -62,7 +62,7 @@ pub fn tamper(network: &mut Network, node: usize, change: impl Fn(u64) -> Option
     });
 }
 
-fn question(wave: u64, payments: &[Transaction]) -> Message {
+pub fn question(wave: u64, payments: &[Transaction]) -> Message {
     let mut ids = Vec::from_iter(payments.iter().map(|it| HalfId::of(it.id())));
     ids.sort_unstable();
     let terms = Terms { fuel: 1 << 40, within_ms: 1 << 40, is_sole_source: true };
