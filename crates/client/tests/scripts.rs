@@ -472,6 +472,29 @@ async fn a_later_clock_from_the_same_address_does_not_show_that_a_busy_node_has_
     );
 }
 
+/// T235
+#[tokio::test]
+async fn an_outdated_payload_does_not_end_the_queue() {
+    let first = std::sync::OnceLock::new();
+    let paused = node(move |request, body| match request.contains("/v1/status") {
+        true => status(now_ms(), "0"),
+        false if first.set(body.clone()).is_ok() => reply(502, ""),
+        false if first.get() == Some(&body) => reply(422, format!(r#"{{"code":"clock","time_ms":{}}}"#, now_ms())),
+        false => accept(body),
+    });
+    let (network, (queue, input)) = (Network::new([paused.await]), tokio::sync::mpsc::channel(1));
+    let pay = async move {
+        for is_accepted in [false, true] {
+            let (answered, answer) = tokio::sync::oneshot::channel();
+            let reply = move |outcome: Result<Receipt, SubmitError>| _ = answered.send(outcome);
+            let payload = Submission::Payload { parents: Vec::new(), payload: b"payment".into() };
+            assert!(queue.send((payload, reply)).await.is_ok());
+            assert_eq!(answer.await.unwrap().is_ok(), is_accepted);
+        }
+    };
+    tokio::join!(pay, network.submit_all(input, SubmitOptions { until_relayed: false, wait_for_parents: true }));
+}
+
 /// A binary stream begins with a mark, for which its node needs no disk.
 #[tokio::test]
 async fn a_follower_leaves_a_node_whose_streams_only_begin() {

@@ -174,6 +174,8 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                 Some(outcome) => {
                     match &outcome {
                         Ok(_) => self.accepted_at = Some(Instant::now()),
+                        // A node that has judged its stamp may well take the others.
+                        Err(SubmitError::Unconfirmed { why, .. }) if why.is_outdated() => {}
                         Err(SubmitError::Unconfirmed { why, .. }) if !is_its_own_fault && !self.is_served() => {
                             // Whoever gets this outcome can tell that it is the end.
                             self.input.close();
