@@ -7,4 +7,4 @@
 - **Fix:** Nothing enters the outbox while it can still be rejected. Descendants of a rejected payment are rejected too.
 - **Test:** The case `rejected_payment_is_sent_later_as_an_ancestor`; the row `tokens_are_refused` of `clients/tests/faults.py`.
 - **Other options:** To remove it from the outbox on rejection was dropped on paper: a forked process, or another that shares the folder, may have a copy by then.
-- **Cost:** A Python program that is killed between a node's OK and its result leaves no file of that payment. Nobody had been told that it was accepted.
+- **Cost:** A Python program that is killed between a node's OK and its result leaves no file of that payment. That was thought harmless, and was [N107](N107-python-outbox-lacks-what-was-accepted-before-a-kill.md).

@@ -1,9 +1,14 @@
-"""What has been submitted lately, so that a chain can be sent again when the node that accepted it has died."""
+"""What has been submitted lately, so that a chain can be sent again when the node that accepted it has died.
+
+What is on its way can still be rejected, and must then never be sent. So its file is only a draft. Another process takes a
+draft by renaming it, and its writer withdraws it by removing it. Only one of the two can succeed.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import logging
+import os
 import threading
 import time
 from collections import OrderedDict, deque
@@ -19,6 +24,7 @@ MEMORY_BYTES_MAX = 64 << 20
 # What a kept transaction takes beside its bytes.
 ENTRY_BYTES = 400
 FILE_LIFE = 600.0
+DRAFT = ".draft"
 
 
 class Outbox:
@@ -30,11 +36,26 @@ class Outbox:
         self._bytes = 0
         self._clean_at = 0.0
         self._unconfirmed: set[str] = set()
+        self._drafts: dict[str, Path] = {}
         self._lock = threading.Lock()
         forks.watch(self)
 
     def _after_fork(self) -> None:
-        self._lock = threading.Lock()
+        self._lock, self._drafts = threading.Lock(), {}
+
+    def draft(self, transaction: Transaction) -> None:
+        """Leaves it for a later run, in case this one is killed before it has a result."""
+        if path := self._save(transaction, transaction.id + DRAFT):
+            self._drafts[transaction.id] = path
+
+    def withdraw(self, id: str) -> bool:
+        """Removes its draft. Returns whether it is sure that no other process has taken that."""
+        try:
+            if path := self._drafts.pop(id, None):
+                path.unlink()
+        except OSError:
+            return False
+        return True
 
     def keep(self, transaction: Transaction, *, is_unconfirmed: bool = False) -> None:
         with self._lock:
@@ -46,11 +67,7 @@ class Outbox:
                 id, oldest = self._kept.popitem(last=False)
                 self._bytes -= len(oldest.raw) + ENTRY_BYTES
                 self._unconfirmed.discard(id)
-        if self._folder:
-            try:
-                self._write(self._folder, transaction)
-            except OSError as error:
-                log.warning("%s cannot be kept, so a later run cannot send it again: %s", transaction.id, error)
+        self._save(transaction, transaction.id)
 
     def is_unconfirmed(self, id: str) -> bool:
         """Whether it is kept, and no second node is known to have it."""
@@ -85,18 +102,31 @@ class Outbox:
                 stack += [transaction, *transaction.parents]
         return chain, left_out
 
-    def _write(self, folder: Path, transaction: Transaction) -> None:
+    def _save(self, transaction: Transaction, name: str) -> Path | None:
+        if self._folder:
+            try:
+                self._write(self._folder, name, transaction)
+                return self._folder / name
+            except OSError as error:
+                log.warning("%s cannot be kept, so a later run cannot send it again: %s", transaction.id, error)
+        return None
+
+    def _write(self, folder: Path, name: str, transaction: Transaction) -> None:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (folder / transaction.id).write_bytes(transaction.raw)
         if time.monotonic() >= self._clean_at:
             self._clean_at = time.monotonic() + FILE_LIFE / 10
             for path in folder.iterdir():
-                with contextlib.suppress(FileNotFoundError):
-                    if ID_PATTERN.fullmatch(path.name) and path.stat().st_mtime < time.time() - FILE_LIFE:
+                with contextlib.suppress(OSError):
+                    is_ours = ID_PATTERN.fullmatch(path.name.removesuffix(DRAFT))
+                    if is_ours and path.stat().st_mtime < time.time() - FILE_LIFE:
                         path.unlink()
+        (folder / name).write_bytes(transaction.raw)
 
     def _read(self, id: str) -> Transaction | None:
         if self._folder and ID_PATTERN.fullmatch(id):
+            if id not in self._drafts and not os.path.exists(self._folder / id):
+                with contextlib.suppress(OSError):
+                    (self._folder / (id + DRAFT)).rename(self._folder / id)
             with contextlib.suppress(OSError, ValueError):
                 transaction = Transaction((self._folder / id).read_bytes())
                 # A file that a crash has cut short would be another transaction.

@@ -5,20 +5,23 @@ Every try sends the same bytes, to whichever node, so nothing that a submitter d
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import logging
 import random
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import wait
 from typing import Literal
 
 from . import forks
 from .ancestors import Resending
 from .batches import Uplink
 from .clock import STATUS_TIMEOUT, Clock
-from .errors import NodeError, Rejected, TidewireError
+from .errors import NodeError, Rejected, TidewireError, Unconfirmed
 from .node import Json, Node, as_nodes
 from .outbox import Outbox
 from .pending import Obstacle, Pending, Setback, Submission
@@ -33,8 +36,24 @@ PENDING_BYTES_MAX = 32 << 20
 REJECTED_MAX = 100_000
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
-# To start the threads anew takes longer than a payment does.
-IDLE_MAX = 0.1
+# How often the thread that holds up a program's end looks whether there is still work.
+KEEPER_REST = 0.02
+KEEPER, CALLER = "tidewire-keeper", "tidewire-callbacks"
+
+_submitters: weakref.WeakSet[Submitter] = weakref.WeakSet()
+
+
+@atexit.register
+def _finish_all() -> None:
+    """For what was submitted too late for the interpreter to wait for a thread."""
+    for submitter in list(_submitters):
+        with submitter._changed:
+            submitter._is_ending = True
+    # One's callback may submit to another.
+    while busy := next((it for it in list(_submitters) if it._is_ending and it._unfinished()), None):
+        with busy._changed:
+            while busy._unfinished():
+                busy._changed.wait()
 
 
 class Submitter:
@@ -63,9 +82,12 @@ class Submitter:
         self._rejected: Recent[str, bool] = Recent(REJECTED_MAX)
         self._answering: Node | None = self._nodes[0]
         self._served_at = float("-inf")
-        self._is_closed = False
+        self._is_closed = self._is_ending = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
+        _submitters.add(self)
+        with self._changed:
+            self._start_threads()
 
     def _start_afresh(self) -> None:
         self._pending: dict[str, Pending] = {}
@@ -75,6 +97,7 @@ class Submitter:
         self._changed = threading.Condition()
         self._sender: threading.Thread | None = None
         self._caller: threading.Thread | None = None
+        self._keeper: threading.Thread | None = None
 
     def _after_fork(self) -> None:
         for pending in self._pending.values():
@@ -114,11 +137,19 @@ class Submitter:
             self._changed.wait_for(lambda: self._unfinished() < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX)
             if self._is_closed and threading.current_thread() is not self._caller:
                 raise RuntimeError("the submitter is closed")
+            if threading.current_thread().daemon and threading.current_thread().name != CALLER:
+                if self._is_ending:
+                    raise RuntimeError("the program is ending")
+                self._is_fed_by_a_daemon = True
             self._start_threads()
+            # If it is too late for that, `_finish_all` is still to come. That alone would not do: `multiprocessing` skips it.
+            with contextlib.suppress(RuntimeError):
+                self._keeper = self._keeper or started(KEEPER, self._hold_up_the_end, daemon=False)
             if pending := self._pending.get(transaction.id):
                 pending.is_new = False
                 return pending.submission
             self._rejected.forget(transaction.id)
+            self._outbox.draft(transaction)
             submission, deadline = Submission(transaction, self._dispatch), time.monotonic() + self._patience
             self._pending[transaction.id] = Pending(submission, transaction.parents, deadline, is_new)
             self._pending_bytes += len(transaction.raw)
@@ -126,18 +157,28 @@ class Submitter:
             return submission
 
     def _start_threads(self) -> None:
-        """Both run for just as long as there is work, and are no daemons, so the interpreter waits for that at its exit."""
+        """Both last until it is closed, since Python 3.12 starts no thread once the main one has ended."""
+        self._sender = self._sender or started("tidewire-submitter", self._run, daemon=True)
+        self._caller = self._caller or started(CALLER, self._run_callbacks, daemon=True)
 
-        def started(name: str, work: Callable[[], None]) -> threading.Thread:
-            thread = threading.Thread(target=work, name=name, daemon=False)
-            thread.start()
-            return thread
-
-        self._sender = self._sender or started("tidewire-submitter", self._run)
-        self._caller = self._caller or started("tidewire-callbacks", self._run_callbacks)
+    def _hold_up_the_end(self) -> None:
+        """Until there is no work, or only daemon threads still bring more."""
+        while True:
+            time.sleep(KEEPER_REST)
+            is_last = all(it.daemon or it.name == KEEPER or not it.is_alive() for it in threading.enumerate())
+            with self._changed:
+                if not self._unfinished():
+                    self._keeper = None
+                    return
+                if not is_last:
+                    continue
+                self._is_fed_by_a_daemon, submissions = False, [it.submission for it in self._pending.values()]
+            wait(submissions)
+            if self._is_fed_by_a_daemon:
+                return
 
     def _expects_work(self) -> bool:
-        self._changed.wait_for(lambda: self._pending or self._callbacks or self._is_closed, IDLE_MAX)
+        self._changed.wait_for(lambda: self._pending or self._callbacks or self._is_closed)
         return bool(self._pending or self._callbacks)
 
     def _dispatch(self, callback: Callable[[], object]) -> None:
@@ -281,15 +322,18 @@ class Submitter:
         jitter = random.uniform(1, 1.5)
         for pending, setback in failures:
             if error := pending.note(node, setback, len(self._nodes), jitter):
+                id = pending.submission.id
+                if isinstance(error, Rejected) and not self._outbox.withdraw(id):
+                    error = Unconfirmed(f"{id} may still spread, since another process may send it: {error}")
                 self._finish(pending, error)
             elif pending.was_accepted:
                 self._outbox.keep(pending.submission.transaction, is_unconfirmed=True)
 
     def _finish(self, pending: Pending, error: TidewireError | None) -> None:
-        """Nothing enters the outbox while it can still be rejected, since another process may send what is there."""
         submission = pending.submission
         if not isinstance(error, Rejected):
             self._outbox.keep(submission.transaction, is_unconfirmed=error is not None)
+        self._outbox.withdraw(submission.id)
         if error and not threading.main_thread().is_alive():
             log.error("the program ends, and %s is %s: %s", submission.id, type(error).__name__, error)
         with self._changed:
@@ -302,6 +346,12 @@ class Submitter:
             del self._pending[submission.id]
             self._pending_bytes -= len(submission.transaction.raw)
             self._changed.notify_all()
+
+
+def started(name: str, work: Callable[[], None], *, daemon: bool) -> threading.Thread:
+    thread = threading.Thread(target=work, name=name, daemon=daemon)
+    thread.start()
+    return thread
 
 
 def setback_of(error: NodeError) -> Setback:

@@ -1,6 +1,7 @@
 //! What earlier runs of `submit` have sent, and that may spread, so that a later one can send a whole chain again.
 //!
 //! The folder has a file for each transaction, named by its ID. `examples/wallet.py` keeps its own in the same way.
+//! That may also leave a draft, which must be renamed before it is sent, so that its writer no longer rejects it.
 
 use anyhow::{Context, Result};
 use std::collections::HashSet;
@@ -12,6 +13,7 @@ use tidewire_client::{Network, Transaction, TransactionId};
 
 /// A node refuses a stamp that is over `max-clock-error` old, and this is five times its default.
 const KEPT_FOR: Duration = Duration::from_secs(600);
+const DRAFT: &str = ".draft";
 
 pub(super) struct Outbox {
     folder: Arc<Path>,
@@ -24,7 +26,7 @@ impl Outbox {
         let entries = fs::create_dir_all(folder).and_then(|()| fs::read_dir(folder));
         let mut unread = HashSet::new();
         for entry in entries.with_context(|| format!("cannot use {} as the outbox", folder.display()))?.flatten() {
-            let Ok(id) = entry.file_name().to_string_lossy().parse() else { continue };
+            let Ok(id) = entry.file_name().to_string_lossy().trim_end_matches(DRAFT).parse() else { continue };
             if entry.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok()) > Some(KEPT_FOR) {
                 // Another run may have been first.
                 let _ = fs::remove_file(entry.path());
@@ -50,7 +52,7 @@ impl Outbox {
         let mut found = Vec::new();
         while let Some(id) = ids.pop() {
             if self.unread.remove(&id)
-                && let Ok(bytes) = fs::read(self.folder.join(id.to_string()))
+                && let Ok(bytes) = self.take(&id)
                 && let Some(transaction) = Transaction::parse(bytes.into()).ok().filter(|it| *it.id() == id)
             {
                 ids.extend(transaction.parents());
@@ -59,5 +61,14 @@ impl Outbox {
         }
         // If not all fit, the network forgets the first.
         found.into_iter().rev().for_each(|transaction| network.remember(transaction));
+    }
+
+    fn take(&self, id: &TransactionId) -> std::io::Result<Vec<u8>> {
+        let path = self.folder.join(id.to_string());
+        fs::read(&path).or_else(|_| {
+            // Another process may have been first.
+            let _ = fs::rename(self.folder.join(format!("{id}{DRAFT}")), &path);
+            fs::read(&path)
+        })
     }
 }
