@@ -1,13 +1,42 @@
 //! A signal ends `submit` as it does any program, but only once that has named what was under way.
 
 use anyhow::Result;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tidewire_client::TransactionId;
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 /// Output that nobody reads holds the end up for no longer.
 const GRACE: Duration = Duration::from_secs(3);
+/// And standard error for no longer after that.
+const LAST_WORDS_MAX: Duration = Duration::from_secs(1);
+
+/// The IDs that may spread, by the numbers of their lines, until their answers have left the process.
+#[derive(Clone, Default)]
+pub(super) struct Unprinted(Arc<Mutex<BTreeMap<u64, TransactionId>>>);
+
+impl Unprinted {
+    pub fn insert(&self, number: u64, id: TransactionId) {
+        self.0.lock().expect("no holder panics").insert(number, id);
+    }
+
+    pub fn forget_up_to(&self, number: u64) {
+        let mut ids = self.0.lock().expect("no holder panics");
+        *ids = ids.split_off(&(number + 1));
+    }
+
+    pub fn name_all(&self) {
+        let ids = std::mem::take(&mut *self.0.lock().expect("no holder panics"));
+        for (number, id) in ids {
+            crate::tell(format_args!(
+                "error: line {number}: its answer may not have been printed, and {id} may still spread"
+            ));
+        }
+    }
+}
 
 pub(super) struct Interruption {
     caught: watch::Receiver<Option<SignalKind>>,
@@ -15,16 +44,24 @@ pub(super) struct Interruption {
 }
 
 impl Interruption {
-    /// With it comes a future that is ready once SIGINT or SIGTERM has come.
-    pub fn watch(runtime: &Runtime) -> Result<(Self, impl Future<Output = ()> + use<>)> {
+    /// With it comes a future that is ready once SIGINT or SIGTERM has come. `last_words` is called if the grace runs out.
+    pub fn watch<F>(runtime: &Runtime, last_words: F) -> Result<(Self, impl Future<Output = ()> + use<F>)>
+    where
+        F: FnOnce() + Clone + Send + 'static,
+    {
         let (_context, (catch, caught)) = (runtime.enter(), watch::channel(None));
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let (mut signals, catch) = (signal(kind)?, catch.clone());
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().filter(|&kind| !is_ignored(kind)) {
+            let (mut signals, catch, last_words) = (signal(kind)?, catch.clone(), last_words.clone());
             runtime.spawn(async move {
                 if signals.recv().await.is_some() {
                     // The runtime's own thread may be the one that cannot write.
                     std::thread::spawn(move || {
                         std::thread::sleep(GRACE);
+                        last_words();
+                        die_of(kind);
+                    });
+                    std::thread::spawn(move || {
+                        std::thread::sleep(GRACE + LAST_WORDS_MAX);
                         die_of(kind);
                     });
                     catch.send_replace(Some(kind));
@@ -59,6 +96,17 @@ impl Interruption {
     /// If a signal has come. A mere exit status would let a shell's loop go on with its next payment.
     pub fn end_process(&self) {
         self.caught.borrow().into_iter().for_each(die_of);
+    }
+}
+
+/// A shell starts a background job so, and `trap ''` any command.
+#[allow(unsafe_code, reason = "no safe call reads a signal's disposition")]
+fn is_ignored(signal: SignalKind) -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and with no new action the call only writes the current one there.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal.as_raw_value(), std::ptr::null(), &raw mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
     }
 }
 
