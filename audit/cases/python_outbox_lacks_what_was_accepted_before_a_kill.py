@@ -37,6 +37,7 @@ def wallet(node: Node, *words: str) -> subprocess.Popen[str]:
 
 
 run = wallet(first, "relayed")
+assert run.stdout
 parent: str = run.stdout.readline().strip()
 need(until(lambda: first.get(parent) == 200), "the node did not admit it")
 if CONTROL:

@@ -37,7 +37,12 @@ else:
 node = Node("node").start()
 environment: dict[str, str] = {**os.environ, "PYTHONPATH": str(Path("clients/python/src").resolve())}
 run = subprocess.run(
-    [sys.executable, "-c", GATEWAY, node.api, str(CONTROL)], env=environment, capture_output=True, text=True, timeout=30
+    [sys.executable, "-c", GATEWAY, node.api, str(CONTROL)],
+    env=environment,
+    capture_output=True,
+    text=True,
+    timeout=30,
+    check=False,
 )
 say(sys.version.split()[0], "status", run.returncode, "paid:", run.stdout.split()[::2], run.stderr.splitlines()[-1:])
 sys.exit(0 if node.status()["transactions"] == 6 else 1)
