@@ -120,7 +120,7 @@ impl Readiness {
         if !self.was_full() && spared.is_none() {
             return self.debts.hull();
         }
-        let is_back = |debt: &Debt| debt.is_certain() && self.witnesses.values().any(|it| it.identity.is(&debt.debtor));
+        let is_back = |debt: &Debt| self.witnesses.values().any(|it| debt.is_of(it));
         let is_untold = |debt: &Debt| self.was_full() && is_back(debt) || spared.is_some_and(|it| debt.is_of(it));
         hull(self.debts.iter().filter(|it| !is_untold(it)).flat_map(Debt::ranges))
     }

@@ -387,3 +387,17 @@ fn a_dialler_with_a_wrong_clock_does_not_hold_its_listeners_own_debt_against_it(
     network.run_for(seconds(40));
     assert_eq!(network.await_answer(BOB, ALL), Answer::Denied);
 }
+
+/// T237. Mallory is full, and keeps only fingerprints of what her dialler Alice has shown.
+#[test]
+fn a_full_peers_restart_stops_no_digest_once_its_peers_are_back() {
+    let seeds: [&[usize]; 4] = [&[BOB, CAROL, MALLORY], &[ALICE, CAROL], &[ALICE, BOB], &[CAROL]];
+    let mut network = Network::new(&seeds, |_, _| {});
+    network.load(&[BOB, MALLORY], 40, seconds(3));
+    network.pool(MALLORY).room = Room::Full;
+    network.load(&[BOB], 40, seconds(10));
+    network.restart(MALLORY);
+    network.load(&[BOB], 40, seconds(45));
+    network.run_for(seconds(2));
+    assert_eq!(network.await_answer(ALICE, ALL), Answer::Denied);
+}

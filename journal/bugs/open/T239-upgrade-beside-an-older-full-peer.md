@@ -1,0 +1,9 @@
+# T239: an upgraded node refuses 404s and digests beside a full peer of `16d6c9c3`
+
+- **State:** open. It came with [every peer's no](../../decisions/every-peers-no.md). Upgrading full nodes first avoids it.
+- **Found by:** Testing of the fixes of denials.
+- **How it showed:** A listener was upgraded while one of its diallers was full. It was ready, and refused every 404 and digest for the 60 s that were watched.
+- **Cause:** The restart leaves the full peer a debt that it cannot settle. `16d6c9c3` gives an Unsure remark for that, and expects to be overruled.
+- **Fix:** None. That release gives the same remark for a bad sector and for a dead holder's debt, so to overrule it would deny accepted payments again. One could heed an older peer's remark only within its Unread, or where its Sources show a debtor that is away. That needs a feature bit.
+- **Test:** The case `upgraded_node_refuses_beside_an_older_full_peer` is expected to fail.
+- **Failed attempts:** None was built.
