@@ -421,7 +421,12 @@ async fn a_parent_that_is_lost_for_good_holds_up_neither_strangers_nor_its_desce
 /// As when another file cannot be read.
 #[tokio::test]
 async fn nor_does_it_for_long_if_the_node_stays_partial() {
-    carry_past_a_lost_parent(None, Some(|status, _| status.replace(r#""partial":false"#, r#""partial": true"#))).await;
+    // The node may say so itself. The space makes that count as an edit too.
+    let caught_up_and_partial = |status: String, _| match status.contains(r#""caught_up":true"#) {
+        true => status.replace(r#""partial":false"#, r#""partial":true"#).replace(r#""partial":"#, r#""partial": "#),
+        false => status,
+    };
+    carry_past_a_lost_parent(None, Some(caught_up_and_partial)).await;
 }
 
 #[tokio::test]

@@ -53,7 +53,8 @@ pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: I
     loop {
         // The request may be on its way for a while too. To start too early only repeats.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
-        let margin = ago.clamp(MARGIN_MIN, limit);
+        // With the rounding, it still starts no more than twice as long ago.
+        let margin = (ago * 15 / 16).clamp(MARGIN_MIN, limit);
         match open(Start::Ago(back_ms(ago + margin))).await {
             Ok(_) if asked_at.elapsed() > margin => {}
             opened => return opened,
