@@ -53,8 +53,6 @@ struct Account {
     awaits_custody: bool,
     /// Some of the receipts may be for orphans, which no sync keeps. Each is then given twice in a row, to say so.
     has_orphans: bool,
-    /// Some of them are for what it only announced.
-    has_only_seen: bool,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
     pushed_at: Instant,
@@ -89,16 +87,11 @@ impl Credit {
         }
     }
 
-    /// The node has seen what a peer announced with these receipts. That may have been as an orphan, of any link.
+    /// The node holds what a peer sent with these receipts.
     pub fn confirm(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Receipt>) {
-        self.add_receipts(link, receipts, true);
-    }
-
-    fn add_receipts(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Receipt>, are_only_seen: bool) {
         let mut receipts = receipts.into_iter().peekable();
         if receipts.peek().is_some() {
-            let Account { receipts: pending, hurried_at, has_only_seen, .. } = self.links.entry(link).or_default();
-            *has_only_seen = are_only_seen || *has_only_seen && !pending.is_empty();
+            let Account { receipts: pending, hurried_at, .. } = self.links.entry(link).or_default();
             self.is_urgent |= hurried_at.is_some();
             pending.extend(receipts.take(crate::wire::SHORT_IDS_MAX - pending.len()));
         }
@@ -116,14 +109,13 @@ impl Credit {
         let account = self.links.entry(link).or_default();
         account.has_dropped |= !is_kept;
         let receipt = receipt.filter(|_| !std::mem::take(&mut account.has_dropped));
-        self.add_receipts(link, receipt, false);
+        self.confirm(link, receipt);
     }
 
     /// Call it before each flush.
     pub fn note_orphans(&mut self, has_orphans: impl Fn(LinkId) -> bool) {
         for (&link, account) in &mut self.links {
-            account.has_orphans =
-                account.awaits_custody && !account.receipts.is_empty() && (account.has_only_seen || has_orphans(link));
+            account.has_orphans = account.awaits_custody && !account.receipts.is_empty() && has_orphans(link);
         }
     }
 
