@@ -145,6 +145,14 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
 | [scale](decisions/scale.md) | A full pool and ten times the peak, on real nodes |
 
+| One rule for a family of bugs | |
+|---|---|
+| [every-peers-no](decisions/every-peers-no.md), [when-evidence-ends](decisions/when-evidence-ends.md) | What an absence takes, and what that costs in refusals |
+| [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |
+| [synced-before-said](decisions/synced-before-said.md) | A peer syncs before it says what a payer relies on |
+| [six-rules-for-clients](decisions/six-rules-for-clients.md), [equal-bytes-from-two-clients](decisions/equal-bytes-from-two-clients.md) | What all three clients do |
+| [bridging-old-payments](decisions/bridging-old-payments.md) | How bridges agree, whenever each reads a payment |
+
 | Testing | |
 |---|---|
 | [testnet-wires](decisions/testnet-wires.md), [testnet-checker](decisions/testnet-checker.md), [testnet-faults](decisions/testnet-faults.md) | Real processes, judged from outside |

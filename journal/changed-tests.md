@@ -992,3 +992,23 @@ Expected failures in Rust were checked only for their messages, and most ordinar
 ## With the slow comparing under an overload
 
 `comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge` expected seed 2 to resume late. It now demands that all four seeds pass.
+
+## With the fixes after `16d6c9c3`
+
+| Tests | Change | Second reading |
+|---|---|---|
+| `admin`, `customers`, `connections`, `procedures`, the manifests' and the OpenAPI check | The operator's routes need the admin token | As strict |
+| 19 tests of the node, and one of payments | Their lone node does not listen, or has a peer | The assertions stand, but they then missed W327 |
+| `a_frozen_peer_among_many_...`, `a_peer_that_is_frozen_or_has_been_wiped_...`, `late_stamps_that_meet_a_liars_counts_...`, the case `only_outbound_peer_falls_silent`, the audit's `frozen` | 503 while a frozen peer is linked, where they demanded 404. That case's new limit was first 11 s, and was raised to 14: old and new code refuse until 13 | They follow the amended promise: stricter on safety, weaker on availability |
+| `but_one_that_has_only_dialled_in_stops_no_404` | Removed, since it demanded W35. Its twin no longer fails | Follows the amended promise |
+| `an_outbound_peer_that_will_not_say_...` | No bound of 35 s for a peer that says that it cannot look. **Two stories that passed are now expected to fail (T228)** | **Weaker,** though the amended promise covers it |
+| Three stories that demanded that evidence lapse after 30 s | They demand that it is kept | As strict |
+| `nodes_stay_unready_without_a_dead_holders_backlog_...`, and two in `vouching.rs` | Ready after 30 s, still with no denial, where they demanded unready for 60 to 90 s. That is H35's fix | **Judged weaker:** the promise's 30 s speak of a linked peer |
+| `json_names_the_parents_...`, `a_follower_from_now_that_has_had_nothing_yet_...` | They wait 5.1 s before following | **Weaker.** W325's case has the strict demand, and is expected to fail |
+| Five tests of reboots and downtime | Eased for W265 and L10 | Judged weaker. Those parts of the fixes were undone, and the tests restored |
+| Two of the bridge | Ages of 122 and 124 minutes in place of 70 and 120, for N98 | The promise is not weakened |
+| `nor_does_it_for_long_if_the_node_stays_partial` | The node now says `partial` itself, so the test demands that the bridge has seen it caught up and partial, whoever said so | None |
+| `heal_spreads_one_listeners_doubt` | Digests are demanded of three further listeners, **and no longer of the doubter's own peers** | None |
+| `Node.pay` of the cases; `follower_is_not_told_what_expired`, `orphans_count_as_held_for_ready` | Set-up only: it waits out the `busy` after a reset of all links; a lone listener gets a peer | None |
+| `lost_parent_blocks_all_later_payments`, `new_node_chases_expiry`, `newcomer_among_full_pools`, `two_full_nodes_in_a_row`, `dead_seeds_push_out_a_lost_peer`, the audit's `absentee` | Stricter: a GET is no delivery, the limits are the promised 10 and 30 s, and no wrong 404 is excused | None |
+| `heal_starved_by_newest_orphans`, `strangers_splits_take_a_core` | Marked as expected to fail (T37, T26). Both failed on `16d6c9c3`. The first now allows 30 s, not 40 | None |

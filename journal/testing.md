@@ -405,3 +405,169 @@ Without their test files, the crates have grown from 61,202 lines to 64,390. The
 | Seed 52, with `--spend-others 0` | **Failed:** 10.4% and 9.2%. Eight OKs went with their only holder, and no other was missing |
 | All cases, on `fc53bb51` | 388 passed, and **N1, T26 and T93 failed.** N1 is a regression: 40 to 50 s, where `c1710f9c` takes under 30 |
 | The audit, on `fc53bb51` | 40 of 49 were clean. **The rest had needless refusals or warnings, or failed in their set-up** |
+
+## `16d6c9c3`: new bugs, and the fixes of losses, wrong answers, holes and hangs
+
+Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A verdict on time is weak there.
+
+| Part | Found | Found nothing, or was not tried |
+|---|---|---|
+| The core, by a record against the 129 promises | 12 bugs, and no loss. 14 promises broken, 63 kept, many by one narrow check | 52 promises were not tested. 119,664 OKs under 46 faults and 2 to 5% packet loss, and 41 followers amid 111 faults, showed nothing |
+| Clients and connectors | 13, six of them in the bridge | Followers of three languages behind TLS, amid faults. The sponsor was only read |
+| The operator's tools | 23, two of them losses | 1,500 reloads under load, 4,200 traces, 31,000 mutated messages. Not systemd or alerts |
+| The first fixes of keeping, for 16 minutes | 9, of which 5 came from the fixes | 4,400 kills before `verify` and `import`; folders of three releases; mixed releases with 83,776 OKs |
+| Their second fixes | 5, of which 3 came from them | Six random runs with full disks, damage, kills and pauses |
+| The fixes of absences | 5 lasting refusals, all from the fixes, and no wrong answer | Three records of 15 nodes, one upgraded node by node from `16d6c9c3`. In one, 82 to 100% of absences were refused during 70 s of overlapping faults |
+| The fixes of the clients | 7, of which 6 came from them | **The fixes of the API, peering, the bridge and TypeScript were partly read, and not attacked.** Nor were the fixes of the last three rows' finds |
+
+### The API and peering
+
+| Check | Result |
+|---|---|
+| 17 new or changed tests, without their fixes | All fail. The unit tests of T191, T206, T211, N99 and the lookups' bound were not run so |
+| The nine cases of the API, and the table of routes through nginx | All pass |
+| The node's tests, first run | 200 of 202. Two hung for want of an admin token (H96) |
+| 154 tests of peering, first run | One failed, by the first rule for T208 |
+| The 18 cases of the operator's tools | 16 pass. H111 and T213 fail, and are open |
+| The audit's `absentee`, no longer excused under W48 | No promise broken, in one run |
+| Five older cases, made stricter | All pass |
+
+### Import and the store
+
+| Check | Result |
+|---|---|
+| The 16 cases of import and the store, and 19 older ones near them | All pass |
+| `runbook_as_written`, from this release, `16d6c9c3` and `c1710f9c` | All three pass |
+| `import_search` on `16d6c9c3`, two earlier kinds of read fault, over 300 seeds | Found T204, but not L87 |
+| `import_search` on `16d6c9c3`, seeds 0–159 | 10 fail; seed 147 with status 0 and a loss |
+| `import_search`, first form, seeds 0–119, fixed code | No find |
+| Trial `c017696f` for T200 | Failed 4 of 4 |
+| `import_search`, seeds 10000–10239, fixed code | No find; 119 gave status 0. The 2,000 seeds were not run |
+| 16 new tests of the store, on the store of `16d6c9c3` | All fail there, and pass now. The new unit tests of export, the scrub and `state`, and the runbook's, were not run on the old code |
+| T202 with its bound lifted | The check ends, in 150 MB for one million; not kept |
+| Suites of `store`, `node` and `tidewire` | Pass. Earlier runs caught 10 failures of old tests, all mended in the code |
+| The attack on these fixes | Two regressions (T225, T226) and one gap (L96), now fixed; T227 is open |
+
+### Clocks and syncs
+
+| Check | Result |
+|---|---|
+| 101 cases with wrong clocks, reboots or `relayed`, after the fixes of L10, L85, W106, W265 and W266 | 98 passed. L10's lone node and T186, not yet fixed, failed, and T82 as expected |
+| 93 such cases after the fixes of T186 and W267 | 92 passed, and L10's lone node failed |
+| 30 cases of followers and `relayed` after W309 to W312 and the fix for orphans | 28 passed, and T82 failed as expected. `outbox_omits_what_was_not_relayed` failed once, and passed 8 of 8 after the fix of T218, which is not proven to be its cause |
+| Conformance, after the fixes of the clock | 50 of 50 |
+| 17 new tests, with their fixes switched off | All fail |
+| The story `tumult`, seeds 1 to 24, with clocks 1 h and 3 h out | 4 of 48 failed without the fix of T186, and 1 with it (seed 1, which CI runs). All four that were traced had a debt whose 30 s were dated by a clock that was ahead |
+| A story of four wiped nodes, whose holder lies behind a node that is 8 h behind | Their status is complete after 20 s without its payments, before and after the fix of T186. Not traced. The story checks only the first 15 s of that form |
+| `a_node_that_starts_hours_ahead_relays_...` | Failed in one of four runs (T218) |
+| The whole suites of protocol, store, node and tidewire, before the last fixes | 1,895 of 1,896. `tumult` passes since the fix of T198 |
+| After the fixes of N106, T229 and T230: 690 tests of node and clocks, and 27 cases | All tests and 25 cases passed. L10's lone node and W265 failed, as expected |
+| Not run | The other audit cases, the simulator's and the lab's tests, and any measurement of `until=relayed` on a real disk |
+
+### Questions
+
+| Check | Result |
+|---|---|
+| Protocol's tests, first form of the rule | 9 of 1,012 failed. Six are changed above, one is T228, and two showed needless refusals that were fixed |
+| Stories of questions, three later forms | Three more designs failed; see the decision |
+| The new stories on the code before each fix | All fail. Two passed at first, and were sharpened |
+| `conformance.py`, just before the first landing | 50 of 50 |
+| `.ci/readme`, with `tidewire-lab testnet`, after it | Passed |
+| Node, command, oracle and hostile tests; simulator and heavy stories | 640 of 640; 249 of 249 |
+| The 15 cases, first form of the rule | 15 kept |
+| Recorded networks 71 (`sites`) and 72 (`sparse old thin`) | No wrong absence beside a linked or reachable holder. 40% and 48% of digests refused. In 72 a node was twice ready without a payment that most outbound peers held (RY3, not traced) |
+| All 20 cases, on top of the changes to evidence | 20 kept |
+| Node and protocol tests then, without the heavy stories | 1,379 of 1,381. `tumult` and `versions` failed, and passed with later fixes of evidence |
+| The replaced `only_outbound_peer_falls_silent` | Failed with a limit of 11 s, on `16d6c9c3` too; passes with 14 s |
+| `audit/misses.py fresh latency frozen` | 600 of 600 served; a 404 takes 18 ms. `frozen` failed: 5 of 550 got 503 as the peer came back. Fixed, then 550 of 550 |
+| `conformance.py` again, before that fix; stories of answers after it | 50 of 50; 385 of 385 |
+| Not run | `.ci/readme`, the simulator and the heavy stories after the first landing's runs; real peers of `16d6c9c3`; the older cases of `audit/cases`; the cases' `--control` |
+| Stories of answers and links, once late peers were no longer dropped | 347 of 347, counting those that are expected to fail |
+
+### Evidence and readiness
+
+| Check | Result |
+|---|---|
+| The nine cases of W293 to W297, W155, W187 and H35, on the first build with the fixes | All kept |
+| Five new stories in `evidence.rs` on `16d6c9c3` | All fail; the control passes |
+| `conformance.py`, on that first build | 50 of 50 |
+| `tumult`, seeds 1 to 24: before, without timers, with the first callbacks | 1, 10 and 1 end with a node refusing |
+| Tests of protocol, node, tidewire, client, bridge and payments, midway | 1,696 of 1,720. 22 demanded the old answers; two were regressions (siege, rolling upgrade), since fixed |
+| `audit/cases/run --quick`, midway | 51 passed; lone_listener_sends_every_dialler_a_copy failed at a load of 86. Run once more by itself, it passed in 33 s (34 s before the change) |
+| `ordinary_life.py --rate 300`, before: seeds 1, 2, 3 | Digests refused 1.9%, 3.5%, 2.3%; 3, 1 and 13 404s for older OKs within 10 s of a heal |
+| The same after, seed 1 (first form of the callbacks) | 2.8%; no wrong 404 |
+| The eleven cases, `conformance.py` and `tidewire-lab testnet`, on `fb122ab3` | Nine kept, T33 and T197 fail; 50 of 50; pass |
+| 859 stories, on `1a027c02` | 858 pass; `an_even_split_heals_with_each_body_sent_once` had one duplicate |
+| The simulator's heals, on `500e8c96` and `fb122ab3` | The restarted sole holder failed (10.06 s of 10), then the eighth of a core (30.00 s of 30). Each passed once visits were kept out of heals. Both are marginal |
+| Nine simulated heals and 41 stories, the even split among them, on the last change | All pass |
+
+### Clients
+
+| Check | Result |
+|---|---|
+| The 25 testers' cases of these bugs | Passed |
+| 79 cases that use a client, on an early build | 77 passed. T82 failed as expected, and W267, which was not fixed then |
+| 39 such cases, after the last change | 39 passed |
+| `clients/tests/run`, with the table and `through_faults.py`, on four cores | Passed, in 128 and 138 s |
+| The table of faults, first run | 1 of 9 rows failed, which is W319 |
+| The table, with new clients and nodes of `16d6c9c3` | 10 of 10 passed |
+| The table, and seeds 1 to 24, on `16d6c9c3` | 7 of 9 and 22 of 24 failed |
+| Seeds 1 to 40 (before the step `long_chain` was added) and 101 to 220 | 160 passed, before the last changes to followers and threads |
+| Tests of `tidewire-client` and `tidewire` | 141 passed, and last 152. Between those, `a_backup_that_is_restored_takes_the_place_of_nothing` failed once with empty output, at a load of 90. The cause was not found. The passing run had a newer runbook |
+| `.ci/browser/run` | 14 passed |
+| Five new scripted tests, the new browser test, `reading.py` and W316's case, on the old clients | Each failed |
+
+### Clients, after the attack on their fixes
+
+| Check | Result |
+|---|---|
+| W323's case | Failed before the fix, with 2 transactions at each of 3 nodes, while its control passed. Passed after |
+| The test programs `scripts`, `clients` and `node`, with W323's fix | 322 of 323 passed. The new test of `not_stored` wrongly expected a 404 from a listener that never had a peer. It passed with a lone node |
+| 21 cases of `submit`, with W323's fix | 21 passed |
+| `clients/tests/requests_in_parts.py` | 4 of 4 passed. With the shrinking and the waits taken out of both packages, 4 of 4 failed |
+| W323's scripted test, on the client before the fix | Failed, as it should |
+| The cases of W324, H114, T233, T234, T235, and python_rejects_what_another_process_has_sent | Each failed before the fixes, and passed after. T233's also passed on Python 3.12.1 and 3.13.0, before H114's fix |
+| python_outbox_lacks_what_was_accepted_before_a_kill | Failed in 4 of 6 runs before the fix, since it races with the node's answer. Passed twice after |
+| W325's case | Failed, as expected |
+| `clients/tests/run`, with the last Python code | Passed |
+| The test programs `scripts` and `clients`, with all fixes | 116 passed |
+
+### The bridge
+
+| Check | Result |
+|---|---|
+| The tests of the bridge and payments crates | 85 of 85. The first run failed one old test; see the changed tests |
+| Nine new tests, without their fixes | Eight fail on the old code. The test of the wait passes there, and fails with the wait removed |
+| All 37 cases of bridges | 36 pass, and W300 fails as expected. An earlier form failed `bridge_hangs_on_a_half_open_link`, and was changed |
+| A backlog of 900,000 at the edge of expiry | The first form carried at most 634. Now all cross in 40 s |
+| A bridge of `16d6c9c3` and a new one, started together in either order | None of 240 doubled or missing, one run each |
+| The audit's trial `bridged` | 2,382 payments crossed as 2,382 transactions, but the trial fails its own check "a parent was really lost". It does so on `16d6c9c3` too. Not diagnosed; probably the bridge restores the same bytes |
+
+### The older cases, and refusals that the fixes brought
+
+| Check | Result |
+|---|---|
+| All audit cases, on a build from before the last fixes, on a crowded machine | 484 passed, 27 failed, 8 as expected |
+| Those 27 | 1 regression (T99), fixed. 10 set-ups adapted, and pass. 7 are listed as open, and were not rerun. 4 pass with later fixes (W267, T196, T206, T186). T54, T61, T111 and T93 passed one rerun on a quieter machine, not traced; T93 also failed on `16d6c9c3`. `strangers_splits_take_a_core` (T26) still fails, with 0.85 of a core against 0.66 on `16d6c9c3` (limit 0.5) |
+| The stories of T99, T231, T232 and T237, with their fixes switched off | All fail |
+| Their cases, and eight older cases of denials beside full or doubtful peers | All pass |
+| Protocol's stories, hostile and arbitrary tests after the first three fixes | 978 of 979; `an_even_split_...` was failing before them |
+| The same with unit tests, after T237 | 1,217 of 1,217 |
+| The simulator's tests and `true_time`, with all four fixes | 88 of 88 |
+| Not run | Node's tests, conformance, forwarded proofs beside real nodes of `16d6c9c3` |
+
+### Whole runs
+
+| Check | Result |
+|---|---|
+| `.ci/run` on `26ae889e`, beside other work, 18 minutes | **Failed:** four tests and one case. Two heals were tipped over by visits; a follower's start was rounded a millisecond too far; a test of the bridge and H85's case no longer fitted the stricter answers |
+
+### Leads
+
+- A recorded node was twice ready without a payment that most of its outbound peers held. Wiped nodes called their status complete after 20 s, while the only holder lay behind a node whose clock was 8 h slow.
+- A damaged grandparent that no peer holds gets 404, while its damaged child gets 503. `overdue` was once missing after a wipe.
+- Two full nodes that both restart can refuse digests. Four stops took 5.4 to 5.7 s on saturated cores.
+- After one `until=relayed`, a peer whose syncs hang received 56,000 payments against 97,000. `c1710f9c` rejects the new `bans.txt`.
+- `submit` takes `a\rb\rc\n` for one payment, and a zero byte in the first line refuses all input. `watch --shard` once ended on an older node's 400 behind a balancer.
+- A waiting child is admitted after its token is revoked. Pins mask `TidewireFewPeers`. A batch that is refused whole counts once in the alert for `busy`.
+- The audit's `bridged` fails its own check that a parent was lost, on `16d6c9c3` too.

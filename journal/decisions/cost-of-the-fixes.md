@@ -68,3 +68,19 @@ overhead was 4.89 B before and 4.77 after, p99 0.93 and 0.95 s, CPU 9.9 and 10.3
 ## Answers
 
 The other cost is time in which a node [answers 503](../bugs/closed/W1-denials-while-behind.md), where it used to deny. After a peer has died for good, that can last [until expiry](../bugs/open/T33-unproven-for-a-lifetime.md).
+
+## The fixes after `16d6c9c3`
+
+`16d6c9c3` and `b07fbd59` ran in turn on 32 quiet AMD EPYC cores, three times each: 120 nodes with 32 links, 7,000 transactions a second for 20 s, on tmpfs. The uneven load had a kill every 4 s, a pause
+every 5 s, a tenth of clients with wrong clocks, and a tenth of payments sent to several nodes. Every run kept every promise that it checks, and no difference is beyond the spread.
+
+| | `16d6c9c3` | `b07fbd59` |
+|---|---|---|
+| Steady (seed 90109): p99, s | 1.05, 1.09, 1.06 | 1.06, 0.93, 0.94 |
+| Overhead, B | 4.68, 4.71, 4.69 | 4.71, 4.58, 4.69 |
+| CPU, µs | 8.4, 6.2, 5.8 | 6.1, 5.8, 6.5 |
+| Uneven (seed 90110): p99, s | 3.26, 2.64, 3.00 | 2.28, 3.28, 3.21 |
+| Overhead, B | 10.3, 11.5, 10.2 | 9.5, 10.6, 10.6 |
+| CPU, µs | 10.4, 10.4, 9.9 | 10.0, 10.2, 11.3 |
+
+Those runs measure no absences and no syncs, which is where [the refusals](every-peers-no.md) and [the wait for a peer's sync](synced-before-said.md) cost. A heal was not timed.
