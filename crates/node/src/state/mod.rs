@@ -11,6 +11,7 @@
 pub mod address_file;
 pub mod ban_file;
 mod copies;
+mod debt_versions;
 mod downtime;
 mod forget;
 mod migrate;

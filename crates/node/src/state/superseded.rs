@@ -8,11 +8,14 @@ use std::sync::{Arc, mpsc};
 use tidewire_protocol::{Debt, Saved};
 use tidewire_store::Reader;
 
+use super::debt_versions;
 use super::record::{Record, union};
 
 /// While the pool cannot be synced, a record takes over so many. Twice what the protocol keeps.
 const DEBTS_MAX: usize = 512;
 const NAMES_MAX: usize = 40_960;
+/// Beyond so many superseded debts, the versions of each are merged.
+const UNMERGED_MAX: usize = 32;
 
 /// Begins to sync all that the pool has admitted. The channel gets a message if that succeeds, and is closed if not.
 pub(crate) type SyncPool = Box<dyn Fn() -> mpsc::Receiver<()> + Send>;
@@ -40,7 +43,9 @@ pub(super) fn with_all_of(mut record: Record, last: &Saved) -> Record {
     let Saved { debts, names, .. } = &mut record.saved;
     let known = BTreeSet::from_iter(names.iter());
     let all_names: Arc<[_]> = names.iter().chain(last.names.iter().filter(|it| !known.contains(it))).copied().collect();
-    let all_debts = union(debts, last.debts.iter().cloned());
+    let old = Vec::from_iter(last.debts.iter().filter(|it| !debts.contains(it)).cloned());
+    let merged = (old.len() > UNMERGED_MAX).then(|| debt_versions::merged(&old)).flatten();
+    let all_debts = union(debts, merged.unwrap_or(old));
     if all_debts.len() <= DEBTS_MAX && all_names.len() <= NAMES_MAX {
         (*debts, *names) = (all_debts, all_names);
     } else {

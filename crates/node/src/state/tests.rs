@@ -152,6 +152,26 @@ fn the_clocks_by_which_it_has_accepted_are_kept() {
     assert_eq!(Folder::with(saved.clone()).kept(), saved);
 }
 
+/// T240.
+#[test]
+fn debts_that_keep_changing_on_a_full_disk_keep_their_debtors_and_all_their_stamps() {
+    let folder = Folder::with(Saved::default());
+    folder.fill();
+    let mut saver = folder.saver_with(Arc::new(false.into()));
+    let debtors = [1, 2].map(|peer| format!("{peer:064x} 192.0.2.{peer}:7400"));
+    for end in 1..300 {
+        let version = |debtor| format!("{debtor} claimed {end} {}?{end} 0/0/1/6 0/0/2/7 0/0/{end}/8", end - 1);
+        let debts = debtors.iter().map(|it| version(it).parse().unwrap()).collect();
+        saver.begin(Saved { debts, ..at(NOW_MS) }, Instant::now());
+    }
+    let kept = folder.kept().debts;
+    assert!(!kept.contains(&Debt::forgotten()));
+    for debtor in debtors {
+        let own: String = kept.iter().map(Debt::to_string).filter(|it| it.starts_with(&debtor)).collect();
+        assert!((1..300).all(|end| own.contains(&format!(" {}?{end} ", end - 1))));
+    }
+}
+
 #[test]
 fn too_many_unsynced_debts_give_way_to_a_doubt_of_everything() {
     let last = Saved { debts: (0..1000).map(|peer| debt(peer, 1)).collect(), ..Saved::default() };
