@@ -114,7 +114,7 @@ settle("a look for damage")
 
 key, segment = c.status()["key"], max(c.segments(), key=lambda it: it.stat().st_size)
 c.do(f"systemctl stop tidewire && mv {segment} . && : > key && tail -n 1 key.tidewire-copy > key && systemctl start tidewire")
-c.do(f"backup=$PWD/{segment.name}\n" + block('import "$backup"'))
+c.do(block('import "$backup').replace("$backup/pool", segment.name))
 check(c.status()["key"] == key, "the key is another")
 settle("putting a file and a key back")
 
@@ -129,7 +129,7 @@ b.do(block("$aside"))
 check(not list(b.folder.glob("pool*/witness")), "the old pool is kept")
 settle("starting afresh")
 
-b.do("backup=$PWD/backup\n" + block("cp --archive") + block('import "$backup"'))
+b.do("backup=$PWD/backup\n" + block("cp --archive") + block('import "$backup'))
 settle("restoring a backup")
 
 c.do("systemctl stop tidewire && cp -a /var/lib/tidewire backup && systemctl start tidewire")

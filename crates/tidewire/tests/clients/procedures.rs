@@ -94,7 +94,7 @@ fn the_look_for_damage_gets_past_the_token() {
 
 #[test]
 fn a_backup_that_is_restored_takes_the_place_of_nothing() {
-    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup"));
     let lose_and_pay = "end_node KILL; rm -r data/pool; start_node; printf later | tidewire submit >> id";
     let read = "end_node KILL; start_node; tidewire get -f lines < id | xargs";
     let script = [PAY, "backup=backup", &back_up, lose_and_pay, &restore, read].join("\n");
@@ -103,16 +103,25 @@ fn a_backup_that_is_restored_takes_the_place_of_nothing() {
 
 #[test]
 fn a_backup_can_be_made_again_under_its_name_and_holds_a_pool_that_is_only_linked() {
-    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup"));
     let link = "end_node TERM; mv data/pool disk; ln -s $PWD/disk data/pool; start_node; backup=backup";
     let (pay_again, lose) = ("printf later | tidewire submit >> id", "end_node KILL; rm disk/*; start_node");
     let script = [link, PAY, &back_up, pay_again, &back_up, lose, &restore, "tidewire get -f lines < id | xargs"];
     assert_eq!(beside_node(&Node::absent(""), &script.join("\n")), "payment later");
 }
 
+/// L97.
+#[test]
+fn a_backup_goes_into_a_linked_folder_and_moves_nothing_else() {
+    let link = "mkdir volume; touch volume/other; ln -s volume backup; backup=backup";
+    let outcome = "[ $? = 0 ] && [ -L backup ] && [ -e volume/pool/witness ] && ls volume | xargs";
+    let script = [PAY, link, &procedure(RUNBOOK, "cp --archive"), outcome].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "other pool");
+}
+
 #[test]
 fn a_backup_whose_copy_fails_says_so_and_leaves_the_node_running() {
-    let outcome = "status=$?; [ -e backup ] || echo $status $(tidewire get < id)";
+    let outcome = "status=$?; rmdir backup && echo $status $(tidewire get < id)";
     let script = [PAY, "backup=backup; cp() { return 1; }", &procedure(RUNBOOK, "cp --archive"), outcome].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "1 payment");
 }
@@ -129,7 +138,7 @@ fn a_pool_is_not_set_aside_at_a_node_that_would_refuse_to_import_it() {
 
 #[test]
 fn a_network_of_one_restores_a_backup_in_which_something_has_expired() {
-    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup\""));
+    let (back_up, restore) = (procedure(RUNBOOK, "cp --archive"), procedure(RUNBOOK, "import \"$backup"));
     let be_alone = "end_node KILL; rm -r data; sed -i /^seed/d node.toml; backup=backup";
     let be_brief = "export TIDEWIRE_TTL=1s TIDEWIRE_MAX_CLOCK_ERROR=5s; start_node";
     // Its record vouches for the time only from the tick after its first OK.
