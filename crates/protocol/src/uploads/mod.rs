@@ -88,8 +88,16 @@ struct Leaving {
     since: Instant,
     class: Class,
     is_requested: bool,
+    served: Served,
+}
+
+/// What a body batch held.
+pub(crate) struct Served {
+    pub bytes: usize,
     /// That of the first hop which it ends.
-    receipt: Option<Receipt>,
+    pub receipt: Option<Receipt>,
+    /// Where its oldest transaction lies in the pool, if it answers a pull.
+    pub pulled_from: Option<u64>,
 }
 
 struct Job {
@@ -133,14 +141,14 @@ impl Uploads {
         Ok(())
     }
 
-    /// The driver has handed a link's oldest body batch to the network. Returns the receipt of the first hop that it ends.
-    pub fn served(&mut self, context: &mut Context, link: LinkId) -> Option<Receipt> {
-        let Leaving { is_requested, receipt, .. } = self.links.get_mut(&link)?.leaving.pop_front()?;
+    /// The driver has handed a link's oldest body batch to the network.
+    pub fn served(&mut self, context: &mut Context, link: LinkId) -> Option<Served> {
+        let Leaving { is_requested, served, .. } = self.links.get_mut(&link)?.leaving.pop_front()?;
         if is_requested {
             self.requested_at.insert(link, context.now);
         }
         self.dispatch(context, link);
-        receipt
+        Some(served)
     }
 
     /// Lets out what the operator's cap held back, and returns the links whose peers do not read.
@@ -270,7 +278,9 @@ impl Queue {
                 Purpose::Pull(_) | Purpose::Fetch => None,
             };
             let is_requested = matches!(job.purpose, Purpose::Request(_));
-            self.leaving.push_back(Leaving { since: context.now, class, is_requested, receipt });
+            let pulled_from = entries.first().filter(|_| reason == Reason::Pulled).map(|entry| entry.position);
+            let served = Served { bytes: size, receipt, pulled_from };
+            self.leaving.push_back(Leaving { since: context.now, class, is_requested, served });
             context.output(Output::Serve { link, body_batch: BodyBatch { entries, reason, cell: None } });
         }
         if let Some(Job { purpose: Purpose::Pull(outcomes), .. }) = jobs.pop_front_if(|_| is_last) {

@@ -161,7 +161,8 @@ impl Links {
     pub fn tick_circuits(&mut self, context: &mut Context, is_full: bool) {
         let (now, routing) = (context.now, &mut self.circuits.routing);
         routing.full_since = routing.full_since.or(Some(now)).filter(|_| is_full);
-        let renewed = routing.full_since.filter(|&since| now - since >= FULL_AFTER).map(|_| now + FULL_FOR);
+        let is_lasting = |since: &Instant| now - *since >= FULL_AFTER || routing.carries_until.is_some();
+        let renewed = routing.full_since.filter(is_lasting).map(|_| now + FULL_FOR);
         routing.carries_until = renewed.or(routing.carries_until).filter(|&until| now < until);
         let is_carrier = self.is_carrier();
         self.tell_fullness(context);

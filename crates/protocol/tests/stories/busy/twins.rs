@@ -32,7 +32,9 @@ fn offer(network: &mut Network, rate: u64, duration: Duration) -> Outcome {
     let held = accept(network, rate, duration);
     let lacked = held.iter().find(|(_, payment)| !network.holds(CAROL, payment));
     let behind = lacked.map_or(Duration::ZERO, |(at, _)| network.now() - *at);
-    Outcome { accepted: held.len() as f64 / (rate * duration.as_secs()) as f64, behind }
+    let accepted = held.len() as f64 / (rate * duration.as_secs()) as f64;
+    println!("{accepted:.2} of the load was accepted, and Carol is behind by {behind:?}");
+    Outcome { accepted, behind }
 }
 
 fn assert_keeps_up(Outcome { accepted, behind }: Outcome) {

@@ -1,0 +1,146 @@
+//! Accepting no faster than a peer that is falling behind takes what was accepted.
+//!
+//! Receipts say nothing of what leaves by pulls, over a link or a circuit. But each pull shows the age of the oldest submission
+//! that its sender lacks. **If that age keeps growing, clients get only a share of the bytes a second that this peer is sent,** by
+//! whatever route. The share falls with the age, so the peer catches up, and a load that is light beside its pace is never refused.
+//!
+//! A peer may be slow by its own fault, or on purpose. So it sets the pace only while it is the node's best way out, or while the
+//! node's line is full and it takes a fair part of that.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewire_transaction::Entry;
+
+use crate::measure::Rate;
+use crate::uploads::Served;
+use crate::{Instant, LinkId};
+
+/// Submissions are dated to within this time, for as long as they live. That takes at most 512 kB.
+const MARK_INTERVAL: Duration = Duration::from_millis(250);
+const MARKS_MAX: usize = 32_768;
+/// Over how long rates and ages are averaged.
+const MEMORY: Duration = Duration::from_secs(2);
+/// In seconds. A peer that keeps up pulls what is younger than the first. From the second on, the promise is broken.
+const PROMPT_AGE: f64 = 4.0;
+const LATE_AGE: f64 = 10.0;
+/// A peer is falling behind once the age has grown by so many seconds, and the load is so many times its pace. Once it is late, less
+/// will do, since some of what it is sent is not the node's own.
+const AGE_GROWTH: f64 = 0.25;
+const OVERLOAD: f64 = 1.25;
+const OVERLOAD_IF_LATE: f64 = 0.75;
+/// The clients' share of its pace falls from all of it to this, between those ages.
+const SHARE_MIN: f64 = 0.25;
+/// A part of a full line is fair if it is so much of the largest.
+const FAIR_PART: f64 = 0.25;
+/// A limit that no late pull renews grows by so much each second, and then ends.
+const GAIN: f64 = 0.1;
+const LIMIT_LIFE: Duration = Duration::from_secs(10);
+/// A peer that lacks more pulls again within this time.
+const PULLS_WITHIN: Duration = Duration::from_secs(5);
+
+pub(in crate::flood) struct Pacer {
+    /// Some submissions' positions in the pool, and when they were accepted, in that order.
+    marks: VecDeque<(u64, Instant)>,
+    accepted: Rate,
+    takers: BTreeMap<LinkId, Taker>,
+    /// The bytes that clients may still submit, if they are paced. They can save those of one second.
+    balance: Option<f64>,
+    paid_at: Instant,
+}
+
+/// A peer or a circuit that is sent transactions.
+struct Taker {
+    sent: Rate,
+    /// The bytes that it has pulled, and the same times their age in milliseconds.
+    pulled: Rate,
+    aged: Rate,
+    pulled_at: Option<Instant>,
+    /// The least age of what it has pulled since it was last prompt.
+    least_age: Option<f64>,
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    bytes_per_second: f64,
+    set_at: Instant,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        let (marks, takers, balance, paid_at) = Default::default();
+        Self { marks, accepted: Rate::new(MEMORY), takers, balance, paid_at }
+    }
+}
+
+impl Pacer {
+    pub fn accepted(&mut self, now: Instant, entry: &Entry) {
+        if self.marks.back().is_none_or(|&(position, at)| entry.position > position && now - at >= MARK_INTERVAL) {
+            self.marks.drain(..usize::from(self.marks.len() == MARKS_MAX));
+            self.marks.push_back((entry.position, now));
+        }
+        self.accepted.add(now, entry.size as usize);
+        self.balance.iter_mut().for_each(|balance| *balance -= f64::from(entry.size));
+    }
+
+    pub fn served(&mut self, now: Instant, link: LinkId, served: &Served) {
+        let taker = self.takers.entry(link).or_insert_with(Taker::new);
+        taker.sent.add(now, served.bytes);
+        let Some(oldest) = served.pulled_from else { return };
+        let next_own = self.marks.get(self.marks.partition_point(|&(position, _)| position < oldest));
+        let age = next_own.map_or(Duration::ZERO, |&(_, at)| now - at);
+        taker.pulled.add(now, served.bytes);
+        taker.aged.add(now, served.bytes.saturating_mul(age.as_millis() as usize));
+        taker.pulled_at = Some(now);
+    }
+
+    /// `has_receipts` says whether first hops take most submissions, and `is_starved` whether the node's line holds a peer up.
+    pub fn tick(&mut self, now: Instant, has_receipts: bool, is_starved: impl Fn(LinkId) -> bool) {
+        let last = std::mem::replace(&mut self.paid_at, now);
+        let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
+        for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
+            let pace = taker.sent.per_second(now);
+            let sets_pace = !has_receipts && pace >= best || pace >= FAIR_PART * best && is_starved(link);
+            taker.review(now, self.accepted.per_second(now), sets_pace);
+        }
+        let rate = self.takers.values().filter_map(|taker| taker.limit(now)).reduce(f64::min);
+        self.balance = rate.map(|rate| rate.min(self.balance.unwrap_or(0.0) + rate * (now - last).as_secs_f64()));
+    }
+
+    pub fn link_down(&mut self, link: LinkId) {
+        self.takers.remove(&link);
+    }
+
+    pub fn do_circuits_pull(&self, now: Instant) -> bool {
+        let is_pulling = |taker: &Taker| taker.pulled_at.is_some_and(|at| now - at < PULLS_WITHIN);
+        self.takers.iter().any(|(link, taker)| link.is_circuit() && is_pulling(taker))
+    }
+
+    pub fn is_used_up(&self) -> bool {
+        self.balance.is_some_and(|balance| balance < 0.0)
+    }
+}
+
+impl Taker {
+    fn new() -> Self {
+        let [sent, pulled, aged] = [Rate::new(MEMORY); 3];
+        Self { sent, pulled, aged, pulled_at: None, least_age: None, limit: None }
+    }
+
+    /// It has just pulled, while clients submit `load` bytes a second.
+    fn review(&mut self, now: Instant, load: f64, sets_pace: bool) {
+        let (age, pace) = (self.aged.count(now) / self.pulled.count(now).max(1.0) / 1000.0, self.sent.per_second(now));
+        self.least_age = (age > PROMPT_AGE).then(|| age.min(self.least_age.unwrap_or(age)));
+        let Some(least_age) = self.least_age.filter(|_| sets_pace) else { return };
+        let overload = if age > LATE_AGE { OVERLOAD_IF_LATE } else { OVERLOAD };
+        if self.limit(now).is_some() || age > least_age + AGE_GROWTH && load > overload * pace {
+            let lateness = ((age - PROMPT_AGE) / (LATE_AGE - PROMPT_AGE)).min(1.0);
+            self.limit = Some(Limit { bytes_per_second: pace * (1.0 - lateness * (1.0 - SHARE_MIN)), set_at: now });
+        }
+    }
+
+    /// The bytes a second to which it holds clients.
+    fn limit(&self, now: Instant) -> Option<f64> {
+        let limit = self.limit.as_ref().filter(|limit| now - limit.set_at < LIMIT_LIFE)?;
+        Some(limit.bytes_per_second * (GAIN * (now - limit.set_at).as_secs_f64()).exp())
+    }
+}

@@ -1,0 +1,109 @@
+//! Submissions that get no receipts, since they leave by pulls. Bob takes them, and reaches Carol only through Alice.
+
+use tidewire_protocol::{Config, Room, Verdict};
+
+use crate::bypass::around_a_full_node;
+use crate::network::Network;
+use crate::overload::payment;
+use crate::*;
+
+const ENDS: &[&[usize]] = &[&[], &[ALICE], &[ALICE]];
+/// It carries about 500 payments a second.
+const LINE: u32 = 200_000;
+
+fn cap(capped: usize) -> impl Fn(usize, &mut Config) {
+    move |node, config| {
+        config.discovers = false;
+        config.max_upload = u64::from(LINE).try_into().ok().filter(|_| node == capped);
+    }
+}
+
+/// Offers Bob so many a second for two minutes, and calls `each_tenth` meanwhile. Of the second minute, returns how many a second he
+/// accepted, and the longest that Carol lacked one.
+fn offer(network: &mut Network, rate: usize, each_tenth: impl Fn(&mut Network, usize)) -> (usize, Duration) {
+    let (mut lacked, mut accepted, mut longest) = (std::collections::VecDeque::new(), 0, Duration::ZERO);
+    for tenth in 0..1200 {
+        each_tenth(network, tenth);
+        for _ in 0..rate / 10 {
+            let payment = payment(network);
+            let ticket = network.submit(BOB, &payment);
+            if network.verdict(ticket) == Some(Verdict::Held) {
+                accepted += usize::from(tenth >= 600);
+                lacked.push_back((network.now(), payment));
+            }
+        }
+        network.run_for(milliseconds(100));
+        while lacked.pop_front_if(|(_, payment)| network.holds(CAROL, payment)).is_some() {}
+        if let Some((at, _)) = lacked.front().filter(|_| tenth >= 600) {
+            longest = longest.max(network.now() - *at);
+        }
+    }
+    println!("{} of {rate} a second were accepted, and took up to {longest:?}", accepted / 60);
+    (accepted / 60, longest)
+}
+
+#[track_caller]
+fn assert_paced(build: impl Fn() -> Network, accepted_min: usize) {
+    for rate in [600, 1000, 2000] {
+        let (accepted, longest) = offer(&mut build(), rate, |_, _| {});
+        assert!(longest < seconds(15) && accepted > accepted_min, "{accepted} of {rate} took up to {longest:?}");
+    }
+}
+
+#[test]
+fn a_capped_node_behind_a_full_peer_accepts_only_what_leaves() {
+    assert_paced(|| around_a_full_node(ENDS, cap(BOB)), 300);
+}
+
+#[test]
+fn so_does_one_whose_full_peer_has_the_cap() {
+    assert_paced(|| around_a_full_node(ENDS, cap(ALICE)), 300);
+}
+
+fn behind_a_thin_line(seeds: &[&[usize]]) -> Network {
+    let mut network = around_a_full_node(seeds, |_, config| config.discovers = false);
+    network.limit_uplink(BOB, LINE);
+    network
+}
+
+#[test]
+fn so_does_one_with_a_thin_line() {
+    assert_paced(|| behind_a_thin_line(ENDS), 300);
+}
+
+#[test]
+fn so_does_one_that_makes_no_first_hops() {
+    let configure = |node, config: &mut Config| {
+        cap(BOB)(node, config);
+        config.first_hops = 0;
+    };
+    assert_paced(|| Network::new(ENDS, configure), 300);
+}
+
+/// Each payment has to leave twice.
+#[test]
+fn so_does_one_that_gets_receipts_from_a_dead_end() {
+    let seeds: &[&[usize]] = &[&[], &[ALICE, 3], &[ALICE], &[]];
+    assert_paced(|| around_a_full_node(seeds, cap(BOB)), 120);
+    assert_paced(|| behind_a_thin_line(seeds), 120);
+}
+
+fn give_alice_room(network: &mut Network, has_room: bool) {
+    network.pool(ALICE).room = if has_room { Room::Plenty } else { Room::Full };
+}
+
+#[test]
+fn a_full_peer_that_has_room_now_and_then_costs_clients_nothing() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    let (accepted, longest) = offer(&mut network, 1000, |network, tenth| give_alice_room(network, tenth % 60 >= 57));
+    assert!(accepted == 1000 && longest < seconds(10));
+}
+
+#[test]
+fn circuits_last_though_it_is_never_full_for_a_whole_second() {
+    let mut network = around_a_full_node(ENDS, |_, _| {});
+    let claims = network.overhear(ALICE, |_, message| *message == tidewire_protocol::Message::Full(0));
+    let (accepted, longest) = offer(&mut network, 300, |network, tenth| give_alice_room(network, tenth % 8 == 0));
+    assert!(claims.borrow().is_empty(), "she has said that she has room");
+    assert!(accepted == 300 && longest < seconds(10));
+}
