@@ -1,8 +1,9 @@
 //! Accepting no faster than a peer that is falling behind takes what was accepted.
 //!
-//! Receipts say nothing of what leaves by pulls, over a link or a circuit. But each pull shows the age of the oldest submission
-//! that its sender lacks. **If that age keeps growing, clients get only a share of the bytes a second that this peer is sent,** by
-//! whatever route. The share falls with the age, so the peer catches up, and a load that is light beside its pace is never refused.
+//! Receipts say nothing of what leaves by pulls, over a link or a circuit. But each pull shows the oldest submission that
+//! its sender lacks. All that has been accepted since, divided by the *pace* at which that peer is sent anything by any route, is
+//! the *wait* of the next submission. **If that keeps growing, clients get only a share of this pace.** The share falls with the
+//! wait, so the peer catches up, and a load that is light beside its pace is never refused.
 //!
 //! A peer may be slow by its own fault, or on purpose. So it sets the pace only while it is the node's best way out, or while the
 //! node's line is full and it takes a fair part of that.
@@ -15,17 +16,17 @@ use crate::measure::Rate;
 use crate::uploads::Served;
 use crate::{Instant, LinkId};
 
-/// Submissions are dated to within this time, for as long as they live. That takes at most 512 kB.
+/// A submission is marked so often, for as long as it lives. That takes at most 512 kB.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKS_MAX: usize = 32_768;
-/// Over how long rates and ages are averaged.
+/// Over how long rates and waits are averaged.
 const MEMORY: Duration = Duration::from_secs(2);
-/// In seconds. A peer that keeps up pulls what is younger than the first. From the second on, the promise is broken.
-const PROMPT_AGE: f64 = 4.0;
-const LATE_AGE: f64 = 10.0;
-/// A peer is falling behind once the age has grown by so many seconds, and the load is so many times its pace. Once it is late, less
+/// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
+const PROMPT_WAIT: f64 = 4.0;
+const LATE_WAIT: f64 = 10.0;
+/// A peer is falling behind once the wait has grown by so many seconds, and the load is so many times its pace. Once it is late, less
 /// will do, since some of what it is sent is not the node's own.
-const AGE_GROWTH: f64 = 0.25;
+const WAIT_GROWTH: f64 = 0.25;
 const OVERLOAD: f64 = 1.25;
 const OVERLOAD_IF_LATE: f64 = 0.75;
 /// The clients' share of its pace falls from all of it to this, between those ages.
@@ -39,8 +40,10 @@ const LIMIT_LIFE: Duration = Duration::from_secs(10);
 const PULLS_WITHIN: Duration = Duration::from_secs(5);
 
 pub(in crate::flood) struct Pacer {
-    /// Some submissions' positions in the pool, and when they were accepted, in that order.
-    marks: VecDeque<(u64, Instant)>,
+    /// Some submissions' positions in the pool, in order, each with the `total` bytes that had been accepted before it.
+    marks: VecDeque<(u64, u64)>,
+    marked_at: Instant,
+    total: u64,
     accepted: Rate,
     takers: BTreeMap<LinkId, Taker>,
     /// The bytes that clients may still submit, if they are paced. They can save those of one second.
@@ -51,12 +54,12 @@ pub(in crate::flood) struct Pacer {
 /// A peer or a circuit that is sent transactions.
 struct Taker {
     sent: Rate,
-    /// The bytes that it has pulled, and the same times their age in milliseconds.
+    /// The bytes that it has pulled, and the same weighted by the bytes that had been accepted after them.
     pulled: Rate,
-    aged: Rate,
+    owed: Rate,
     pulled_at: Option<Instant>,
-    /// The least age of what it has pulled since it was last prompt.
-    least_age: Option<f64>,
+    /// The least wait since it was last prompt.
+    least_wait: Option<f64>,
     limit: Option<Limit>,
 }
 
@@ -67,17 +70,19 @@ struct Limit {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let (marks, takers, balance, paid_at) = Default::default();
-        Self { marks, accepted: Rate::new(MEMORY), takers, balance, paid_at }
+        let (marks, marked_at, total, takers, balance, paid_at) = Default::default();
+        Self { marks, marked_at, total, accepted: Rate::new(MEMORY), takers, balance, paid_at }
     }
 }
 
 impl Pacer {
     pub fn accepted(&mut self, now: Instant, entry: &Entry) {
-        if self.marks.back().is_none_or(|&(position, at)| entry.position > position && now - at >= MARK_INTERVAL) {
+        if self.marks.back().is_none_or(|&(last, _)| entry.position > last && now - self.marked_at >= MARK_INTERVAL) {
             self.marks.drain(..usize::from(self.marks.len() == MARKS_MAX));
-            self.marks.push_back((entry.position, now));
+            self.marks.push_back((entry.position, self.total));
+            self.marked_at = now;
         }
+        self.total += u64::from(entry.size);
         self.accepted.add(now, entry.size as usize);
         self.balance.iter_mut().for_each(|balance| *balance -= f64::from(entry.size));
     }
@@ -87,9 +92,9 @@ impl Pacer {
         taker.sent.add(now, served.bytes);
         let Some(oldest) = served.pulled_from else { return };
         let next_own = self.marks.get(self.marks.partition_point(|&(position, _)| position < oldest));
-        let age = next_own.map_or(Duration::ZERO, |&(_, at)| now - at);
+        let owed = next_own.map_or(0, |&(_, before)| self.total - before);
         taker.pulled.add(now, served.bytes);
-        taker.aged.add(now, served.bytes.saturating_mul(age.as_millis() as usize));
+        taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
         taker.pulled_at = Some(now);
     }
 
@@ -122,18 +127,19 @@ impl Pacer {
 
 impl Taker {
     fn new() -> Self {
-        let [sent, pulled, aged] = [Rate::new(MEMORY); 3];
-        Self { sent, pulled, aged, pulled_at: None, least_age: None, limit: None }
+        let [sent, pulled, owed] = [Rate::new(MEMORY); 3];
+        Self { sent, pulled, owed, pulled_at: None, least_wait: None, limit: None }
     }
 
     /// It has just pulled, while clients submit `load` bytes a second.
     fn review(&mut self, now: Instant, load: f64, sets_pace: bool) {
-        let (age, pace) = (self.aged.count(now) / self.pulled.count(now).max(1.0) / 1000.0, self.sent.per_second(now));
-        self.least_age = (age > PROMPT_AGE).then(|| age.min(self.least_age.unwrap_or(age)));
-        let Some(least_age) = self.least_age.filter(|_| sets_pace) else { return };
-        let overload = if age > LATE_AGE { OVERLOAD_IF_LATE } else { OVERLOAD };
-        if self.limit(now).is_some() || age > least_age + AGE_GROWTH && load > overload * pace {
-            let lateness = ((age - PROMPT_AGE) / (LATE_AGE - PROMPT_AGE)).min(1.0);
+        let pace = self.sent.per_second(now).max(1.0);
+        let wait = self.owed.count(now) / self.pulled.count(now).max(1.0) / pace;
+        self.least_wait = (wait > PROMPT_WAIT).then(|| wait.min(self.least_wait.unwrap_or(wait)));
+        let Some(least_wait) = self.least_wait.filter(|_| sets_pace) else { return };
+        let overload = if wait > LATE_WAIT { OVERLOAD_IF_LATE } else { OVERLOAD };
+        if self.limit(now).is_some() || wait > least_wait + WAIT_GROWTH && load > overload * pace {
+            let lateness = ((wait - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT)).min(1.0);
             self.limit = Some(Limit { bytes_per_second: pace * (1.0 - lateness * (1.0 - SHARE_MIN)), set_at: now });
         }
     }
