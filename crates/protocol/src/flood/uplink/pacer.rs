@@ -6,7 +6,7 @@
 //! wait, so the peer catches up, and a load that is light beside its pace is never refused.
 //!
 //! A peer may be slow by its own fault, or on purpose. So it sets the pace only while it is the node's best way out, or while the
-//! node's line is full and it takes a fair part of that.
+//! node's line is full and its pulls take a fair part of that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -103,8 +103,8 @@ impl Pacer {
         let last = std::mem::replace(&mut self.paid_at, now);
         let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
         for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
-            let pace = taker.sent.per_second(now);
-            let sets_pace = !has_receipts && pace >= best || pace >= FAIR_PART * best && is_starved(link);
+            let is_best_way = !has_receipts && taker.sent.per_second(now) >= best;
+            let sets_pace = is_best_way || taker.pulled.per_second(now) >= FAIR_PART * best && is_starved(link);
             taker.review(now, self.accepted.per_second(now), sets_pace);
         }
         let rate = self.takers.values().filter_map(|taker| taker.limit(now)).reduce(f64::min);
