@@ -27,7 +27,7 @@ use super::{Links, Peer};
 use crate::context::{Context, Violation};
 use crate::wire::{Cell, Step};
 use crate::{BodyBatch, Instant, LinkId, Message, Output};
-use routing::Routing;
+use routing::{DISTANCE_LABEL, Routing};
 use trunk::{Hop, Leg, Role, Trunk, WAITING_MAX};
 
 /// What may wait for all links together. Beyond this or a link's own limit, the circuit with the longest queue is closed.
@@ -191,6 +191,9 @@ impl Links {
         match (cell.step, circuits.leg(hop)) {
             (Step::Open(setup), _) => return self.asked_to_open(context, hop, setup),
             (Step::Opened(setup), _) => return Ok(self.opened(context, hop, setup)),
+            (Step::Close { hops }, None) if cell.label == DISTANCE_LABEL => {
+                circuits.routing.heard_distance(context, link, hops)
+            }
             (Step::Close { hops }, _) => circuits.closed(context, hop, hops),
             (Step::Carry(message), _) if !message.fits_circuit() => {
                 return Err(Violation("a message that no circuit carries"));

@@ -40,6 +40,21 @@ fn payments_cross_a_row_both_ways_though_both_ends_open_circuits_at_once() {
 }
 
 #[test]
+fn so_do_they_a_row_in_which_each_has_full_diallers() {
+    for full in [5, 12] {
+        let mut network = row_of(full, |_, _| {});
+        for listener in (1..=full).flat_map(|listener| [listener; 3]) {
+            let dialler = network.join(Config { discovers: false, ..Config::default() }, &[listener]);
+            network.pool(dialler).room = Room::Full;
+        }
+        network.run_for(seconds(15));
+        let accepted = network.offer(0, 10, seconds(1));
+        network.run_for(seconds(10));
+        assert!(accepted.len() == 10 && network.holds_all(full + 1, &accepted), "it has not crossed {full}");
+    }
+}
+
+#[test]
 fn so_do_they_a_row_of_eighteen() {
     let mut network = row_of(18, |_, _| {});
     let accepted = network.offer(0, 10, seconds(1));

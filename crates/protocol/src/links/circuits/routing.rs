@@ -4,7 +4,9 @@
 //! 2. **A carrier extends each link's circuits to all its other peers in turn.** Nothing tells it which of those are honest or
 //!    have no other way, so every two of them meet: within half a second for each peer that it has, if it is their only full one.
 //! 3. **Every other circuit stops short,** one carrier further each time, since a full node may be the only holder of something.
-//! 4. **A node refuses one** that comes from a peer of its own, by a path that it has a circuit on, or round a loop.
+//! 4. **Every other one that does not is guided:** it is extended only towards nodes with room. Otherwise the dead ends of each
+//!    carrier in a row would multiply the wait. So carriers tell their full peers how far the nearest such node is, as in RIP.
+//! 5. **A node refuses one** that comes from a peer of its own, by a path that it has a circuit on, or round a loop.
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -38,6 +40,8 @@ const LEGS_MAX: usize = 128;
 const ENDS_MAX: usize = 64;
 /// How many openings are known again if they come round.
 const SEEN_MAX: usize = 512;
+/// No circuit has this label. A Close with it tells a distance.
+pub(super) const DISTANCE_LABEL: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct Routing {
@@ -59,8 +63,12 @@ struct Route {
     /// Keys the hash of a path, so that no other peer can have its circuits pass for this one's.
     secret: [u8; 16],
     opens: TokenBucket,
-    /// The links that its circuits have yet to be extended to in this round.
-    turns: Vec<LinkId>,
+    /// The links that its circuits have yet to be extended to in this round, and the same without the dead ends.
+    turns: [Vec<LinkId>; 2],
+    /// How many carriers lie between the peer and the nearest node with room beyond it, and what it has been told of the node.
+    /// At [`HOPS_MAX`] there is none.
+    distance: u8,
+    told_distance: u8,
     /// The node has yet to open any through it.
     is_new: bool,
     /// Of the node's own circuits through it: whether the last was to stop short, after how many carriers the last such did,
@@ -68,6 +76,7 @@ struct Route {
     was_short: bool,
     stopped_after: u8,
     longest: u8,
+    was_guided: bool,
 }
 
 impl Routing {
@@ -80,11 +89,33 @@ impl Routing {
         self.routes.entry(link).and_modify(|route| route.longest = route.longest.max(hops.min(HOPS_MAX)));
     }
 
+    pub fn heard_distance(&mut self, context: &mut Context, link: LinkId, distance: u8) {
+        self.route(context, link).distance = distance;
+    }
+
+    /// How many carriers a circuit by this link needs to reach a node with room. It is [`HOPS_MAX`] for a dead end.
+    fn distance_by(&self, link: LinkId, peer: &Peer) -> u8 {
+        let beyond = self.routes.get(&link).map_or(0, |route| route.distance);
+        if peer.is_full() { beyond.saturating_add(1).min(HOPS_MAX) } else { 0 }
+    }
+
     fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
         self.routes.entry(link).or_insert_with(|| {
             let opens = TokenBucket::full(4.0 * OPENS_PER_SECOND, OPENS_PER_SECOND, context.now);
-            let (turns, was_short, stopped_after, longest) = Default::default();
-            Route { secret: context.random.random(), opens, turns, is_new: true, was_short, stopped_after, longest }
+            let (turns, distance, told_distance, was_short, stopped_after, longest, was_guided) = Default::default();
+            let (secret, is_new) = (context.random.random(), true);
+            Route {
+                secret,
+                opens,
+                turns,
+                distance,
+                told_distance,
+                is_new,
+                was_short,
+                stopped_after,
+                longest,
+                was_guided,
+            }
         })
     }
 }
@@ -166,6 +197,9 @@ impl Links {
         routing.carries_until = renewed.or(routing.carries_until).filter(|&until| now < until);
         let is_carrier = self.is_carrier();
         self.tell_fullness(context);
+        if is_carrier {
+            self.tell_distances(context);
+        }
         let is_over = |(_, leg): &(Hop, &Leg)| match leg.role {
             Role::Opening(_) => (now - leg.opened_at).as_millis() > 2 * u128::from(ROUND_TRIP_MAX_MS),
             Role::Carrier { .. } => !is_carrier,
@@ -197,6 +231,20 @@ impl Links {
         }
     }
 
+    /// No peer is told of a way that leads back through itself.
+    fn tell_distances(&mut self, context: &mut Context) {
+        let routing = &mut self.circuits.routing;
+        let able = || self.peers.iter().filter(|(_, peer)| peer.features.has(Features::CIRCUITS));
+        let mut ways = Vec::from_iter(able().map(|(&link, peer)| (routing.distance_by(link, peer), peer.link.key)));
+        ways.sort_unstable();
+        for (&link, peer) in able().filter(|(_, peer)| peer.is_full()) {
+            let hops = ways.iter().find(|(_, key)| *key != peer.link.key).map_or(HOPS_MAX, |&(distance, _)| distance);
+            if std::mem::replace(&mut routing.route(context, link).told_distance, hops) != hops {
+                tell(context, (link, DISTANCE_LABEL), Step::Close { hops });
+            }
+        }
+    }
+
     fn open_next(&mut self, context: &mut Context, is_outbound: bool) {
         let last = &mut self.circuits.routing.opened_through[usize::from(is_outbound)];
         let is_fit = |it: &Peer| it.is_full() && it.is_outbound() == is_outbound && it.features.has(Features::CIRCUITS);
@@ -207,8 +255,10 @@ impl Links {
         // As many as will be kept are opened at once through a new carrier, since a backlog may be waiting.
         let is_new = std::mem::take(&mut self.circuits.routing.route(context, link).is_new);
         for _ in 0..if is_new { KEPT } else { 1 } {
-            let hops = self.circuits.routing.route(context, link).next_hops();
-            let setup = Setup { hops, ..own_setup(context, self.key) };
+            let route = self.circuits.routing.route(context, link);
+            let hops = route.next_hops();
+            route.was_guided ^= hops == HOPS_MAX;
+            let setup = Setup { hops, ..own_setup(context, self.key, route.was_guided && hops == HOPS_MAX) };
             self.circuits.open(context, (link, peer), Role::Opening(setup.salt), setup);
         }
     }
@@ -240,7 +290,7 @@ impl Links {
             tell(context, hop, Step::Close { hops: 0 });
             return Ok(None);
         }
-        let own = own_setup(context, self.key);
+        let own = own_setup(context, self.key, false);
         tell(context, hop, Step::Opened(own));
         let end = End { probed_at: Some(context.now), ..self.new_end(context, hop, own.salt, setup) };
         Ok(Some(self.circuits.add_end(context, end)))
@@ -248,11 +298,15 @@ impl Links {
 
     /// Opens a circuit on to the next peer in turn, if there is any. Two listeners may have a link each way.
     fn extend(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<()> {
-        let (key, turns) = (self.peers.get(&hop.0)?.link.key, &mut self.circuits.routing.route(context, hop.0).turns);
+        let (key, routing) = (self.peers.get(&hop.0)?.link.key, &mut self.circuits.routing);
+        let others = || self.peers.iter().filter(|(_, it)| it.link.key != key && it.features.has(Features::CIRCUITS));
+        let ways = Vec::from_iter(others().map(|(&link, peer)| (link, routing.distance_by(link, peer) < HOPS_MAX)));
+        let has_choice = ways.iter().any(|way| way.1) && ways.iter().any(|way| !way.1);
+        let avoids_dead_ends = is_guided(&setup) && has_choice;
+        let turns = &mut routing.route(context, hop.0).turns[usize::from(avoids_dead_ends)];
         turns.retain(|link| self.peers.contains_key(link));
         if turns.is_empty() {
-            let others = self.peers.iter().filter(|(_, it)| it.link.key != key && it.features.has(Features::CIRCUITS));
-            turns.extend(others.map(|(&link, _)| link));
+            turns.extend(ways.iter().filter(|(_, leads_on)| *leads_on || !avoids_dead_ends).map(|&(link, _)| link));
             // In a fixed order, those that stop short could always get the same turns.
             turns.shuffle(&mut context.random);
         }
@@ -301,7 +355,12 @@ impl Links {
     }
 }
 
-fn own_setup(context: &mut Context, key: NodeKey) -> Setup {
-    let (features, salt) = (context.config.features, context.new_salt());
+fn is_guided(setup: &Setup) -> bool {
+    setup.salt.0[0] & 1 == 1
+}
+
+fn own_setup(context: &mut Context, key: NodeKey, is_guided: bool) -> Setup {
+    let (features, mut salt) = (context.config.features, context.new_salt());
+    salt.0[0] = salt.0[0] & !1 | u64::from(is_guided);
     Setup { hops: 0, features, salt, name: Source::of(key, &salt), path: 0, round_trip_ms: 0 }
 }
