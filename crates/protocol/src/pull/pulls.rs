@@ -3,7 +3,7 @@
 //! 1. **Window.** A peer may owe what its [window] allows. So little waits on any link, whoever is slow.
 //! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
 //!    Parents thus come before their children, and no body comes twice. Only what the flood has just missed goes ahead,
-//!    and even if that fills the line, history gets a pull each second.
+//!    and even if that fills the line, history gets one pull in eight.
 //! 3. **The timeout belongs to the claim.** It waits for what others owe for [`HEDGE_AFTER`] in all, however many they
 //!    are, and is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue
 //!    claims are taken in random order, or an attacker could deliver each just before, and keep the honest peer's
@@ -232,9 +232,8 @@ impl Pulls {
             return;
         };
         source.was_prompt = false;
-        if open.claims.iter().any(|(_, claim)| !claim.is_urgent()) {
-            source.history_pulled_at = now;
-        }
+        let is_urgent = open.claims.iter().all(|(_, claim)| claim.is_urgent());
+        source.urgent_pulls = if is_urgent { source.urgent_pulls.saturating_add(1) } else { 0 };
         open.claims.iter().for_each(|(slice, _)| *self.busy.entry(*slice).or_default() += 1);
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);

@@ -154,7 +154,9 @@ fn nodes_that_are_all_full_spend_next_to_nothing_on_circuits() {
 fn a_carrier_keeps_to_the_cap_on_uploads() {
     let mut network =
         around_a_full_node(LAYOUTS[1], |node, it| it.max_upload = [20_000, 0, 0, 0][node].try_into().ok());
-    let his = network.load(&[DAVE], 1000, seconds(10));
+    // All at once, before he can find that they do not leave in time.
+    let his = network.load(&[DAVE], 5000, seconds(2));
+    network.run_for(seconds(8));
     let before = network.fetched(BOB);
     network.run_for(seconds(30));
     assert!(network.fetched(BOB) - before <= 33 * 20_000);

@@ -98,7 +98,8 @@ fn also_in_the_only_second_of_many_in_which_it_has_any() {
 /// Whenever Carol compares, the present has moved on to some more of Bob's, which she leaves to the flood.
 #[test]
 fn stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past() {
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {});
+    // A fourth node gives Bob receipts, so that he accepts all, however late it crosses.
+    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
     network.set_clock_error(CAROL, 8000);
     let mut lead_ms = 0;
     let mut ahead = |it: &mut Network| {

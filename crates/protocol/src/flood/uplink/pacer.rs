@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::Entry;
 
+use super::MANY_BYTES;
 use crate::measure::Rate;
 use crate::uploads::Served;
 use crate::{Instant, LinkId};
@@ -24,18 +25,23 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
 const PROMPT_WAIT: f64 = 4.0;
 const LATE_WAIT: f64 = 10.0;
-/// A peer is falling behind once the wait has grown by so many seconds, and the load is so many times its pace. Once it is late, less
-/// will do, since some of what it is sent is not the node's own.
-const WAIT_GROWTH: f64 = 0.25;
-const OVERLOAD: f64 = 1.25;
+/// A peer loses ground while the load is so many times its pace. Less will do if it is late behind a full line, or its wait is
+/// longer than any heal's, since some of what it is sent is not the node's own.
+const OVERLOAD: f64 = 1.1;
 const OVERLOAD_IF_LATE: f64 = 0.75;
+const HEAL_WAIT: f64 = 60.0;
+/// It has to do so for this long, unless nothing but the operator's cap keeps submissions from leaving.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_IF_CAPPED: Duration = Duration::from_secs(2);
 /// The clients' share of its pace falls from all of it to this, between those ages.
 const SHARE_MIN: f64 = 0.25;
+/// A peer that takes less than this part of its best pace, and loses no ground, is not late for want of room.
+const STRETCHED_FROM: f64 = 0.75;
 /// A part of a full line is fair if it is so much of the largest.
 const FAIR_PART: f64 = 0.25;
 /// A limit that no late pull renews grows by so much each second, and then ends.
 const GAIN: f64 = 0.1;
-const LIMIT_LIFE: Duration = Duration::from_secs(10);
+const LIMIT_LIFE: Duration = Duration::from_secs(30);
 /// A peer that lacks more pulls again within this time.
 const PULLS_WITHIN: Duration = Duration::from_secs(5);
 
@@ -58,13 +64,24 @@ struct Taker {
     pulled: Rate,
     owed: Rate,
     pulled_at: Option<Instant>,
-    /// The least wait since it was last prompt.
-    least_wait: Option<f64>,
+    /// Since when each of its pulls has found it losing ground.
+    loses_since: Option<Instant>,
     limit: Option<Limit>,
 }
 
+/// What holds up a peer's pulls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::flood) enum Bottleneck {
+    /// The node's line is full.
+    Line,
+    Cap,
+    Unknown,
+}
+
 struct Limit {
-    bytes_per_second: f64,
+    /// The most bytes a second that the peer has been sent since it last lost ground.
+    best_pace: f64,
+    share: f64,
     set_at: Instant,
 }
 
@@ -95,17 +112,28 @@ impl Pacer {
         let owed = next_own.map_or(0, |&(_, before)| self.total - before);
         taker.pulled.add(now, served.bytes);
         taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
-        taker.pulled_at = Some(now);
+        if taker.pulled_at.replace(now).is_some_and(|at| now - at > 2 * PULLS_WITHIN) {
+            taker.loses_since = None;
+        }
     }
 
-    /// `has_receipts` says whether first hops take most submissions, and `is_starved` whether the node's line holds a peer up.
-    pub fn tick(&mut self, now: Instant, has_receipts: bool, is_starved: impl Fn(LinkId) -> bool) {
+    /// `has_receipts` says whether first hops take most submissions.
+    pub fn tick(&mut self, now: Instant, has_receipts: bool, bottleneck: impl Fn(LinkId) -> Bottleneck) {
         let last = std::mem::replace(&mut self.paid_at, now);
         let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
         for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
             let is_best_way = !has_receipts && taker.sent.per_second(now) >= best;
-            let sets_pace = is_best_way || taker.pulled.per_second(now) >= FAIR_PART * best && is_starved(link);
-            taker.review(now, self.accepted.per_second(now), sets_pace);
+            let bottleneck = bottleneck(link);
+            let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
+            let (patience, wait_max) = match bottleneck {
+                Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
+                _ => (PATIENCE, LATE_WAIT),
+            };
+            let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
+                && taker.wait(now) > wait_max;
+            if is_best_way || is_starved {
+                taker.review_limit(now, is_falling_behind);
+            }
         }
         let rate = self.takers.values().filter_map(|taker| taker.limit(now)).reduce(f64::min);
         self.balance = rate.map(|rate| rate.min(self.balance.unwrap_or(0.0) + rate * (now - last).as_secs_f64()));
@@ -128,25 +156,47 @@ impl Pacer {
 impl Taker {
     fn new() -> Self {
         let [sent, pulled, owed] = [Rate::new(MEMORY); 3];
-        Self { sent, pulled, owed, pulled_at: None, least_wait: None, limit: None }
+        Self { sent, pulled, owed, pulled_at: None, loses_since: None, limit: None }
+    }
+
+    /// The bytes that have been accepted after what it is pulling.
+    fn backlog(&self, now: Instant) -> f64 {
+        self.owed.count(now) / self.pulled.count(now).max(1.0)
+    }
+
+    /// In seconds.
+    fn wait(&self, now: Instant) -> f64 {
+        self.backlog(now) / self.sent.per_second(now).max(1.0)
     }
 
     /// It has just pulled, while clients submit `load` bytes a second.
-    fn review(&mut self, now: Instant, load: f64, sets_pace: bool) {
-        let pace = self.sent.per_second(now).max(1.0);
-        let wait = self.owed.count(now) / self.pulled.count(now).max(1.0) / pace;
-        self.least_wait = (wait > PROMPT_WAIT).then(|| wait.min(self.least_wait.unwrap_or(wait)));
-        let Some(least_wait) = self.least_wait.filter(|_| sets_pace) else { return };
-        let overload = if wait > LATE_WAIT { OVERLOAD_IF_LATE } else { OVERLOAD };
-        if self.limit(now).is_some() || wait > least_wait + WAIT_GROWTH && load > overload * pace {
-            let lateness = ((wait - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT)).min(1.0);
-            self.limit = Some(Limit { bytes_per_second: pace * (1.0 - lateness * (1.0 - SHARE_MIN)), set_at: now });
+    fn loses_ground_for(&mut self, now: Instant, load: f64, bottleneck: Bottleneck) -> Duration {
+        let wait = self.wait(now);
+        let is_late = wait > if bottleneck == Bottleneck::Line { LATE_WAIT } else { HEAL_WAIT };
+        let is_outrun = load > self.sent.per_second(now) * if is_late { OVERLOAD_IF_LATE } else { OVERLOAD };
+        let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
+        self.loses_since = self.loses_since.or(Some(now)).filter(|_| is_behind && is_outrun);
+        now - self.loses_since.unwrap_or(now)
+    }
+
+    fn review_limit(&mut self, now: Instant, is_falling_behind: bool) {
+        let pace = self.sent.per_second(now);
+        // Over a long way the wait is long under any load. The pace then follows the load, and they would drag each other down.
+        let best_pace = match &self.limit {
+            _ if is_falling_behind => pace,
+            Some(limit) if now - limit.set_at < LIMIT_LIFE => limit.best_pace.max(pace),
+            _ => return,
+        };
+        let lateness = (self.wait(now) - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT);
+        let is_stretched = self.loses_since.is_some() || pace > STRETCHED_FROM * best_pace;
+        if lateness > 0.0 && is_stretched {
+            self.limit = Some(Limit { best_pace, share: 1.0 - lateness.min(1.0) * (1.0 - SHARE_MIN), set_at: now });
         }
     }
 
     /// The bytes a second to which it holds clients.
     fn limit(&self, now: Instant) -> Option<f64> {
         let limit = self.limit.as_ref().filter(|limit| now - limit.set_at < LIMIT_LIFE)?;
-        Some(limit.bytes_per_second * (GAIN * (now - limit.set_at).as_secs_f64()).exp())
+        Some(limit.share * limit.best_pace * (GAIN * (now - limit.set_at).as_secs_f64()).exp())
     }
 }

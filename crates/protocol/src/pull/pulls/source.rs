@@ -33,8 +33,8 @@ const OVERESTIMATE_MAX: usize = 16;
 const SPARE_IN_CATCH_UP: usize = 32;
 /// A backlog with fewer in each slice is thin.
 const THIN_BELOW: u64 = 8;
-/// The longest that history is passed over, once it has waited.
-const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
+/// How many pulls in a row may pass over history that has waited.
+const URGENT_PULLS_MAX: u8 = 7;
 
 pub(super) struct Source {
     pub claims: BTreeMap<Slice, Claim>,
@@ -50,8 +50,8 @@ pub(super) struct Source {
     pub was_prompt: bool,
     /// It has refused something that the node then had to insist on.
     pub was_insisted_with: bool,
-    /// When it was last asked for anything that is not urgent.
-    pub history_pulled_at: Instant,
+    /// How many of its last pulls in a row were only for urgent claims.
+    pub urgent_pulls: u8,
     pub last_answer: LastAnswer,
     pub tardiness: Tardiness,
     /// By what factor its pulls have lately brought less than was expected. A claim that is unlike the node's slice is taken
@@ -94,7 +94,7 @@ impl Source {
             failed_at,
             was_prompt,
             was_insisted_with: false,
-            history_pulled_at: now,
+            urgent_pulls: 0,
             last_answer,
             tardiness: Tardiness::default(),
             overestimate: 1,
@@ -144,7 +144,7 @@ impl Source {
     /// Whether urgent claims keep going ahead of the oldest of these.
     pub fn is_history_starved(&self, now: Instant, candidates: &[Slice]) -> bool {
         let has_waited = |slice| now - self.claims[slice].made_at > HEDGE_AFTER;
-        now - self.history_pulled_at > HISTORY_INTERVAL && candidates.first().is_some_and(has_waited)
+        self.urgent_pulls >= URGENT_PULLS_MAX && candidates.first().is_some_and(has_waited)
     }
 
     /// Takes claims for one pull, until there is no more `room`, and drops those on the way that are worth nothing.

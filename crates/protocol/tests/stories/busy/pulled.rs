@@ -18,23 +18,23 @@ fn cap(capped: usize) -> impl Fn(usize, &mut Config) {
     }
 }
 
-/// Offers Bob so many a second for two minutes, and calls `each_tenth` meanwhile. Of the second minute, returns how many a second he
+/// Offers Bob so many a second for three minutes, and calls `each_tenth` meanwhile. Of the last minute, returns how many a second he
 /// accepted, and the longest that Carol lacked one.
 fn offer(network: &mut Network, rate: usize, each_tenth: impl Fn(&mut Network, usize)) -> (usize, Duration) {
     let (mut lacked, mut accepted, mut longest) = (std::collections::VecDeque::new(), 0, Duration::ZERO);
-    for tenth in 0..1200 {
+    for tenth in 0..1800 {
         each_tenth(network, tenth);
         for _ in 0..rate / 10 {
             let payment = payment(network);
             let ticket = network.submit(BOB, &payment);
             if network.verdict(ticket) == Some(Verdict::Held) {
-                accepted += usize::from(tenth >= 600);
+                accepted += usize::from(tenth >= 1200);
                 lacked.push_back((network.now(), payment));
             }
         }
         network.run_for(milliseconds(100));
         while lacked.pop_front_if(|(_, payment)| network.holds(CAROL, payment)).is_some() {}
-        if let Some((at, _)) = lacked.front().filter(|_| tenth >= 600) {
+        if let Some((at, _)) = lacked.front().filter(|_| tenth >= 1200) {
             longest = longest.max(network.now() - *at);
         }
     }
@@ -86,6 +86,15 @@ fn so_does_one_that_gets_receipts_from_a_dead_end() {
     let seeds: &[&[usize]] = &[&[], &[ALICE, 3], &[ALICE], &[]];
     assert_paced(|| around_a_full_node(seeds, cap(BOB)), 120);
     assert_paced(|| behind_a_thin_line(seeds), 120);
+}
+
+/// A payment takes several seconds to cross, whatever the load.
+#[test]
+fn a_long_way_does_not_keep_clients_out_once_they_have_been_paced() {
+    let mut network = around_a_full_node(ENDS, cap(BOB));
+    network.starve(ALICE, milliseconds(500));
+    network.offer(BOB, 2000, seconds(20));
+    assert_eq!(offer(&mut network, 100, |_, _| {}).0, 100);
 }
 
 fn give_alice_room(network: &mut Network, has_room: bool) {
