@@ -26,9 +26,9 @@ const MEMORY: Duration = Duration::from_secs(2);
 const PROMPT_WAIT: f64 = 4.0;
 const LATE_WAIT: f64 = 10.0;
 /// A peer loses ground while the load is so many times its pace. Less will do if it is late behind a full line, or its wait is
-/// longer than any heal's, since some of what it is sent is not the node's own.
+/// longer than any heal's. It then has to catch up within twice that wait.
 const OVERLOAD: f64 = 1.1;
-const OVERLOAD_IF_LATE: f64 = 0.75;
+const OVERLOAD_IF_LATE: f64 = 0.5;
 const HEAL_WAIT: f64 = 60.0;
 /// It has to do so for this long, unless nothing but the operator's cap keeps submissions from leaving.
 const PATIENCE: Duration = Duration::from_secs(5);
