@@ -14,6 +14,8 @@ use super::Driver;
 /// In 4 MiB. That is ten minutes of 200 messages a second.
 const RUNS_MAX: usize = 1 << 17;
 const _: () = assert!(size_of::<Run>() <= 32);
+/// Twice as many circuits as can end at a node, since an orphan may outlast its own.
+const CARRIERS_MAX: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Trail {
@@ -22,6 +24,8 @@ pub(crate) struct Trail {
     /// How the last of them came.
     last: Option<Arrival>,
     senders: BTreeMap<LinkId, Arc<Sender>>,
+    /// The circuits that have brought transactions, the latest first, each with the link that it came over.
+    carriers: VecDeque<(LinkId, LinkId)>,
 }
 
 /// Transactions that came together.
@@ -49,6 +53,12 @@ impl Trail {
         self.senders.insert(link, sender.into());
     }
 
+    pub fn note_carrier(&mut self, circuit: LinkId, link: LinkId) {
+        self.carriers.retain(|&(other, _)| other != circuit);
+        self.carriers.truncate(CARRIERS_MAX - 1);
+        self.carriers.push_front((circuit, link));
+    }
+
     pub fn add(&mut self, position: u64, admitted_at_ms: u64, arrival: Arrival) {
         if self.last.replace(arrival) == Some(arrival)
             && let Some(run) = self.runs.back_mut().filter(|run| run.admitted_at_ms == admitted_at_ms)
@@ -60,7 +70,8 @@ impl Trail {
         if self.runs.len() == RUNS_MAX {
             self.runs.pop_front();
         }
-        let sender = arrival.link.and_then(|link| self.senders.get(&link).cloned());
+        let carrier = self.carriers.iter().find(|&&(circuit, _)| Some(circuit) == arrival.link).map(|&(_, link)| link);
+        let sender = carrier.or(arrival.link).and_then(|link| self.senders.get(&link).cloned());
         let waited_ms = arrival.waited.as_millis().try_into().unwrap_or(u16::MAX);
         self.runs.push_back(Run { first: position, span: 0, admitted_at_ms, way: arrival.way, sender, waited_ms });
     }
@@ -83,6 +94,15 @@ impl Driver {
 mod tests {
     use super::*;
     use std::time::Duration;
+
+    #[test]
+    fn what_comes_along_a_circuit_is_from_its_last_carrier() {
+        let (mut trail, link, circuit) = (Trail::default(), LinkId(1), LinkId(u64::MAX));
+        trail.link_up(link, Sender { key: NodeKey([7; 32]), address: None }, |_| true);
+        trail.note_carrier(circuit, link);
+        trail.add(400, 7, Arrival { way: Way::Repaired, link: Some(circuit), waited: Duration::ZERO });
+        assert_eq!(trail.find(400).unwrap().sender.as_ref().map(|it| it.key), Some(NodeKey([7; 32])));
+    }
 
     #[test]
     fn a_message_takes_one_entry_and_the_oldest_make_way() {

@@ -3,7 +3,7 @@
 use tidewire_transaction::{Entry, Slice, Summary, Transaction, TransactionId};
 
 use crate::wire::HalfId;
-use crate::{Arrival, Key, SliceRange};
+use crate::{Arrival, Key, LinkId, SliceRange};
 
 /// The transactions that a node holds, indexed by slice.
 ///
@@ -25,6 +25,9 @@ pub trait Pool {
 
     /// Tells how the transaction that has just been inserted came, for the operator's sake.
     fn note_arrival(&mut self, _entry: &Entry, _now_ms: u64, _arrival: Arrival) {}
+
+    /// Tells over which link the transactions come that are about to arrive along a circuit.
+    fn note_carrier(&mut self, _circuit: LinkId, _link: LinkId) {}
 
     /// Goes through everything held in one slice, in any order. It may be millions, so they are never all in memory.
     fn for_each_entry(&mut self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), Unreadable>;

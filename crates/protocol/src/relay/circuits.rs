@@ -18,6 +18,9 @@ impl<P: Pool> Relay<P> {
             }
             // The carrier cannot tell what the far end may send, so a breach costs only the circuit.
             Some(Arrival::Message(circuit, message)) => {
+                if message.is_backlog() {
+                    self.holdings.pool.note_carrier(circuit, link);
+                }
                 if self.receive(circuit, message).is_err() {
                     self.close(circuit, None);
                 }
