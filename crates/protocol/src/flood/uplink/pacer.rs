@@ -33,8 +33,11 @@ const HEAL_WAIT: f64 = 60.0;
 /// It has to do so for this long, unless nothing but the operator's cap keeps submissions from leaving.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_IF_CAPPED: Duration = Duration::from_secs(2);
-/// The clients' share of its pace falls from all of it to this, between those ages.
-const SHARE_MIN: f64 = 0.25;
+/// When clients first get a window, all peers pull what was accepted before, whether or not they have another way.
+const PATIENCE_UNDER_WINDOW: Duration = Duration::from_secs(20);
+/// The clients' share of its pace falls from all of it to this, between a prompt wait and a late one. Beyond a heal's it is the second.
+const SHARE_IF_LATE: f64 = 0.25;
+const SHARE_MIN: f64 = 0.1;
 /// A peer that takes less than this part of its best pace, and loses no ground, is not late for want of room.
 const STRETCHED_FROM: f64 = 0.75;
 /// A part of a full line is fair if it is so much of the largest.
@@ -64,8 +67,10 @@ struct Taker {
     pulled: Rate,
     owed: Rate,
     pulled_at: Option<Instant>,
-    /// Since when each of its pulls has found it losing ground.
-    loses_since: Option<Instant>,
+    /// Whether its last pull found it losing ground, when that was, and for how much longer it has lately done so than not.
+    is_losing: bool,
+    judged_at: Option<Instant>,
+    lost_for: Duration,
     limit: Option<Limit>,
 }
 
@@ -112,9 +117,7 @@ impl Pacer {
         let owed = next_own.map_or(0, |&(_, before)| self.total - before);
         taker.pulled.add(now, served.bytes);
         taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
-        if taker.pulled_at.replace(now).is_some_and(|at| now - at > 2 * PULLS_WITHIN) {
-            taker.loses_since = None;
-        }
+        taker.pulled_at = Some(now);
     }
 
     /// `has_receipts` says whether first hops take most submissions.
@@ -127,6 +130,7 @@ impl Pacer {
             let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
             let (patience, wait_max) = match bottleneck {
                 Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
+                Bottleneck::Line if !link.is_circuit() => (PATIENCE_UNDER_WINDOW, LATE_WAIT),
                 _ => (PATIENCE, LATE_WAIT),
             };
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
@@ -156,7 +160,16 @@ impl Pacer {
 impl Taker {
     fn new() -> Self {
         let [sent, pulled, owed] = [Rate::new(MEMORY); 3];
-        Self { sent, pulled, owed, pulled_at: None, loses_since: None, limit: None }
+        Self {
+            sent,
+            pulled,
+            owed,
+            pulled_at: None,
+            is_losing: false,
+            judged_at: None,
+            lost_for: Duration::ZERO,
+            limit: None,
+        }
     }
 
     /// The bytes that have been accepted after what it is pulling.
@@ -175,8 +188,13 @@ impl Taker {
         let is_late = wait > if bottleneck == Bottleneck::Line { LATE_WAIT } else { HEAL_WAIT };
         let is_outrun = load > self.sent.per_second(now) * if is_late { OVERLOAD_IF_LATE } else { OVERLOAD };
         let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
-        self.loses_since = self.loses_since.or(Some(now)).filter(|_| is_behind && is_outrun);
-        now - self.loses_since.unwrap_or(now)
+        let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
+        let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
+        self.lost_for = match was_losing && self.is_losing && elapsed < 2 * PULLS_WITHIN {
+            true => (self.lost_for + elapsed).min(PATIENCE_UNDER_WINDOW),
+            false => self.lost_for.saturating_sub(elapsed),
+        };
+        if self.is_losing { self.lost_for } else { Duration::ZERO }
     }
 
     fn review_limit(&mut self, now: Instant, is_falling_behind: bool) {
@@ -188,9 +206,11 @@ impl Taker {
             _ => return,
         };
         let lateness = (self.wait(now) - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT);
-        let is_stretched = self.loses_since.is_some() || pace > STRETCHED_FROM * best_pace;
+        let is_stretched = self.is_losing || pace > STRETCHED_FROM * best_pace;
         if lateness > 0.0 && is_stretched {
-            self.limit = Some(Limit { best_pace, share: 1.0 - lateness.min(1.0) * (1.0 - SHARE_MIN), set_at: now });
+            let share = 1.0 - lateness.min(1.0) * (1.0 - SHARE_IF_LATE);
+            let share = if self.wait(now) > HEAL_WAIT { SHARE_MIN } else { share };
+            self.limit = Some(Limit { best_pace, share, set_at: now });
         }
     }
 
