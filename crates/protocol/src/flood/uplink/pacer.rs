@@ -17,7 +17,7 @@ use crate::measure::Rate;
 use crate::uploads::Served;
 use crate::{Instant, LinkId};
 
-/// A submission is marked so often, for as long as it lives. That takes at most 512 kB.
+/// A submission is marked so often, for as long as it lives. That takes at most 768 kB.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKS_MAX: usize = 32_768;
 /// Over how long rates and waits are averaged.
@@ -34,7 +34,8 @@ const HEAL_WAIT: f64 = 60.0;
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_IF_CAPPED: Duration = Duration::from_secs(2);
 /// When clients first get a window, all peers pull what was accepted before, whether or not they have another way.
-const PATIENCE_UNDER_WINDOW: Duration = Duration::from_secs(20);
+/// Those that do have it by this age.
+const SPREAD_AGE: Duration = Duration::from_secs(20);
 /// The clients' share of its pace falls from all of it to this, between a prompt wait and a late one. Beyond a heal's it is the second.
 const SHARE_IF_LATE: f64 = 0.25;
 const SHARE_MIN: f64 = 0.1;
@@ -49,9 +50,8 @@ const LIMIT_LIFE: Duration = Duration::from_secs(30);
 const PULLS_WITHIN: Duration = Duration::from_secs(5);
 
 pub(in crate::flood) struct Pacer {
-    /// Some submissions' positions in the pool, in order, each with the `total` bytes that had been accepted before it.
-    marks: VecDeque<(u64, u64)>,
-    marked_at: Instant,
+    /// Some submissions' positions in the pool, in order, each with the `total` bytes that had been accepted before it, and its time.
+    marks: VecDeque<(u64, u64, Instant)>,
     total: u64,
     accepted: Rate,
     takers: BTreeMap<LinkId, Taker>,
@@ -66,7 +66,9 @@ struct Taker {
     /// The bytes that it has pulled, and the same weighted by the bytes that had been accepted after them.
     pulled: Rate,
     owed: Rate,
+    /// When it last pulled, and the age of the oldest submission that it then lacked.
     pulled_at: Option<Instant>,
+    age: Duration,
     /// Whether its last pull found it losing ground, when that was, and for how much longer it has lately done so than not.
     is_losing: bool,
     judged_at: Option<Instant>,
@@ -92,17 +94,16 @@ struct Limit {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let (marks, marked_at, total, takers, balance, paid_at) = Default::default();
-        Self { marks, marked_at, total, accepted: Rate::new(MEMORY), takers, balance, paid_at }
+        let (marks, total, takers, balance, paid_at) = Default::default();
+        Self { marks, total, accepted: Rate::new(MEMORY), takers, balance, paid_at }
     }
 }
 
 impl Pacer {
     pub fn accepted(&mut self, now: Instant, entry: &Entry) {
-        if self.marks.back().is_none_or(|&(last, _)| entry.position > last && now - self.marked_at >= MARK_INTERVAL) {
+        if self.marks.back().is_none_or(|&(last, _, at)| entry.position > last && now - at >= MARK_INTERVAL) {
             self.marks.drain(..usize::from(self.marks.len() == MARKS_MAX));
-            self.marks.push_back((entry.position, self.total));
-            self.marked_at = now;
+            self.marks.push_back((entry.position, self.total, now));
         }
         self.total += u64::from(entry.size);
         self.accepted.add(now, entry.size as usize);
@@ -113,8 +114,9 @@ impl Pacer {
         let taker = self.takers.entry(link).or_insert_with(Taker::new);
         taker.sent.add(now, served.bytes);
         let Some(oldest) = served.pulled_from else { return };
-        let next_own = self.marks.get(self.marks.partition_point(|&(position, _)| position < oldest));
-        let owed = next_own.map_or(0, |&(_, before)| self.total - before);
+        let next_own = self.marks.get(self.marks.partition_point(|&(position, ..)| position < oldest));
+        let owed = next_own.map_or(0, |&(_, before, _)| self.total - before);
+        taker.age = next_own.map_or(Duration::ZERO, |&(.., at)| now - at);
         taker.pulled.add(now, served.bytes);
         taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
         taker.pulled_at = Some(now);
@@ -130,7 +132,7 @@ impl Pacer {
             let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
             let (patience, wait_max) = match bottleneck {
                 Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
-                Bottleneck::Line if !link.is_circuit() => (PATIENCE_UNDER_WINDOW, LATE_WAIT),
+                Bottleneck::Line if !link.is_circuit() && taker.age < SPREAD_AGE => continue,
                 _ => (PATIENCE, LATE_WAIT),
             };
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
@@ -165,6 +167,7 @@ impl Taker {
             pulled,
             owed,
             pulled_at: None,
+            age: Duration::ZERO,
             is_losing: false,
             judged_at: None,
             lost_for: Duration::ZERO,
@@ -191,7 +194,7 @@ impl Taker {
         let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
         let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
         self.lost_for = match was_losing && self.is_losing && elapsed < 2 * PULLS_WITHIN {
-            true => (self.lost_for + elapsed).min(PATIENCE_UNDER_WINDOW),
+            true => (self.lost_for + elapsed).min(PATIENCE),
             false => self.lost_for.saturating_sub(elapsed),
         };
         if self.is_losing { self.lost_for } else { Duration::ZERO }
