@@ -145,11 +145,6 @@ impl Pacer {
         self.balance = rate.map(|rate| rate.min(self.balance.unwrap_or(0.0) + rate * (now - last).as_secs_f64()));
     }
 
-    /// The peers that hold clients back.
-    pub fn laggards(&self, now: Instant) -> impl Iterator<Item = LinkId> {
-        self.takers.iter().filter(move |(_, taker)| taker.limit(now).is_some()).map(|(&link, _)| link)
-    }
-
     pub fn link_down(&mut self, link: LinkId) {
         self.takers.remove(&link);
     }

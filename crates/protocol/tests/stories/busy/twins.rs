@@ -99,7 +99,7 @@ fn strangers_take_more_than_the_line_has_left() -> impl Iterator<Item = Outcome>
 /// No node can pass both this and the next, which judge the very same runs.
 #[test]
 fn strangers_that_have_no_other_way_do_not_fall_behind() {
-    strangers_take_more_than_the_line_has_left().collect::<Vec<_>>().into_iter().for_each(assert_keeps_up);
+    strangers_take_more_than_the_line_has_left().for_each(assert_keeps_up);
 }
 
 /// A known issue. They run the same program, for someone who has no use for the payments.
