@@ -25,11 +25,13 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
 const PROMPT_WAIT: f64 = 4.0;
 const LATE_WAIT: f64 = 10.0;
-/// A peer loses ground while the load is so many times its pace. Less will do if it is late behind a full line, or its wait is
-/// longer than any heal's. It then has to catch up within twice that wait.
+/// A peer loses ground while the load is so many times its pace.
 const OVERLOAD: f64 = 1.1;
-const OVERLOAD_IF_LATE: f64 = 0.5;
+/// Less will do once its wait is longer than any heal's, since some of what it is sent is not the node's own.
 const HEAL_WAIT: f64 = 60.0;
+const OVERLOAD_BEYOND_HEAL: f64 = 0.75;
+/// One that is late behind a full line has to catch up within twice its wait.
+const OVERLOAD_IF_LATE: f64 = 0.5;
 /// It has to do so for this long, unless nothing but the operator's cap keeps submissions from leaving.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_IF_CAPPED: Duration = Duration::from_secs(2);
@@ -188,8 +190,12 @@ impl Taker {
     /// It has just pulled, while clients submit `load` bytes a second.
     fn loses_ground_for(&mut self, now: Instant, load: f64, bottleneck: Bottleneck) -> Duration {
         let wait = self.wait(now);
-        let is_late = wait > if bottleneck == Bottleneck::Line { LATE_WAIT } else { HEAL_WAIT };
-        let is_outrun = load > self.sent.per_second(now) * if is_late { OVERLOAD_IF_LATE } else { OVERLOAD };
+        let overload = match bottleneck {
+            Bottleneck::Line if wait > LATE_WAIT => OVERLOAD_IF_LATE,
+            _ if wait > HEAL_WAIT => OVERLOAD_BEYOND_HEAL,
+            _ => OVERLOAD,
+        };
+        let is_outrun = load > overload * self.sent.per_second(now);
         let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
         let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
         let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
