@@ -84,6 +84,8 @@ pub(in crate::flood) enum Bottleneck {
     /// The node's line is full.
     Line,
     Cap,
+    /// All answers wait in some queue, which may be the line's.
+    Queue,
     Unknown,
 }
 
@@ -134,7 +136,7 @@ impl Pacer {
             let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
             let (patience, wait_max) = match bottleneck {
                 Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
-                Bottleneck::Line if !link.is_circuit() && taker.age < SPREAD_AGE => continue,
+                Bottleneck::Line if taker.age < SPREAD_AGE => continue,
                 _ => (PATIENCE, LATE_WAIT),
             };
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
