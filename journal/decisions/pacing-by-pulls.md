@@ -1,0 +1,39 @@
+# Pacing clients by what peers pull
+
+**Status:** current. It adds to [one queue](one-queue.md).
+
+- **The problem.** `busy` went by receipts. What left by pulls had no bound: behind a full peer ([N103](../bugs/closed/N103-never-busy-behind-a-full-peer.md)), and for diallers with no other way ([N26](../bugs/open/N26-thin-uplink-between-peers.md)).
+- **The choice.** One place sees every body batch that leaves, on links and circuits. A peer that keeps losing ground holds clients to a share of its pace, if it is the best way out or takes a fair part of a full line.
+- **The number.** Offered 1.2 to 4 times a cap of about 500 payments a second behind a full peer, a node accepts 486, which cross in 4.3 s.
+
+## Refusing clients, or ending the link
+
+Each row is the five lines of `busy::twins`, with three strangers for 240 s. Posing strangers cost clients just what honest ones do.
+
+| Design | Accepted | A stranger is behind by | Refused beside 16 strangers under a cap |
+|---|---|---|---|
+| Before | 40 to 57% | 17 to 163 s | 88% |
+| Refusing clients | 31 to 38% | 1 to 3 s | 88%, in a draft |
+| Ending the link of a stranger that would set the pace (the commit "Try ending the link of a stranger that falls behind") | 31 to 38% | 1 to 3 s | 88% |
+
+Ending the link gained clients nothing. Why they were refused just as much was not traced. No other listener was there to refer the strangers to, which is the case that matters.
+Refusing was kept, since it is as good and cuts no honest peer off.
+
+**What a stranger can do:** while the line is full, one that pulls a quarter as much as the best peer is sent can hold clients to a tenth of that.
+
+## Wrong guesses
+
+| Guess | What happened | Cure |
+|---|---|---|
+| The age of what is pulled is the measure | At four times the line, payments still took 24 to 38 s in the second minute | The wait that the next submission faces: 5 s |
+| A growing wait is enough | Ten stories of heals and opening windows got `busy` | 5 s of losing ground, a wait of 10 s and 192 KiB. It costs the first seconds: at four times the line they take a minute to leave |
+| The limit can be a share of the present pace | Over a long way the wait is long under any load, so both would sink | A share of the best pace since it last lost ground |
+| Two seconds show whether it loses ground | Pulls come in lumps over a long way: 9% of a light load was refused for good | Twenty must show it too |
+| Any late peer under a window has no other way | A node with well-linked peers accepted 17,000 of the 45,000 that its line carried | What it lacks must be 20 s old. Waiting 20 s in its place left a dialler 67 s behind |
+| On a full line all answers queue | A link that was made meanwhile shows no queue, and a circuit was 118 s behind | Half will do |
+
+## Not covered
+
+- The search of `busy` draws no full carriers, and was not run on fresh seeds with this.
+- A node that gets receipts from one peer is not held back by a slow full node that alone leads to others.
+- With the cap at the full node, payments take up to 13 s, since its queue is out of sight.
