@@ -22,8 +22,6 @@ const MARK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKS_MAX: usize = 32_768;
 /// Over how long rates and waits are averaged.
 const MEMORY: Duration = Duration::from_secs(2);
-/// Over a long way pulls come in lumps, so a peer also has to lose ground over this time.
-const LONG_MEMORY: Duration = Duration::from_secs(20);
 /// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
 const PROMPT_WAIT: f64 = 4.0;
 const LATE_WAIT: f64 = 10.0;
@@ -58,7 +56,6 @@ pub(in crate::flood) struct Pacer {
     marks: VecDeque<(u64, u64, Instant)>,
     total: u64,
     accepted: Rate,
-    accepted_lately: Rate,
     takers: BTreeMap<LinkId, Taker>,
     /// The bytes that clients may still submit, if they are paced. They can save those of one second.
     balance: Option<f64>,
@@ -68,7 +65,6 @@ pub(in crate::flood) struct Pacer {
 /// A peer or a circuit that is sent transactions.
 struct Taker {
     sent: Rate,
-    sent_lately: Rate,
     /// The bytes that it has pulled, and the same weighted by the bytes that had been accepted after them.
     pulled: Rate,
     owed: Rate,
@@ -88,8 +84,6 @@ pub(in crate::flood) enum Bottleneck {
     /// The node's line is full.
     Line,
     Cap,
-    /// Most answers wait in some queue, which may be the line's.
-    Queue,
     Unknown,
 }
 
@@ -103,15 +97,7 @@ struct Limit {
 impl Default for Pacer {
     fn default() -> Self {
         let (marks, total, takers, balance, paid_at) = Default::default();
-        Self {
-            marks,
-            total,
-            accepted: Rate::new(MEMORY),
-            accepted_lately: Rate::new(LONG_MEMORY),
-            takers,
-            balance,
-            paid_at,
-        }
+        Self { marks, total, accepted: Rate::new(MEMORY), takers, balance, paid_at }
     }
 }
 
@@ -123,14 +109,12 @@ impl Pacer {
         }
         self.total += u64::from(entry.size);
         self.accepted.add(now, entry.size as usize);
-        self.accepted_lately.add(now, entry.size as usize);
         self.balance.iter_mut().for_each(|balance| *balance -= f64::from(entry.size));
     }
 
     pub fn served(&mut self, now: Instant, link: LinkId, served: &Served) {
         let taker = self.takers.entry(link).or_insert_with(Taker::new);
         taker.sent.add(now, served.bytes);
-        taker.sent_lately.add(now, served.bytes);
         let Some(oldest) = served.pulled_from else { return };
         let next_own = self.marks.get(self.marks.partition_point(|&(position, ..)| position < oldest));
         let owed = next_own.map_or(0, |&(_, before, _)| self.total - before);
@@ -150,11 +134,10 @@ impl Pacer {
             let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
             let (patience, wait_max) = match bottleneck {
                 Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
-                Bottleneck::Line if taker.age < SPREAD_AGE => continue,
+                Bottleneck::Line if !link.is_circuit() && taker.age < SPREAD_AGE => continue,
                 _ => (PATIENCE, LATE_WAIT),
             };
-            let is_falling_behind = taker.loses_ground_for(now, [self.accepted, self.accepted_lately], bottleneck)
-                >= patience
+            let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
                 && taker.wait(now) > wait_max;
             if is_best_way || is_starved {
                 taker.review_limit(now, is_falling_behind);
@@ -183,7 +166,6 @@ impl Taker {
         let [sent, pulled, owed] = [Rate::new(MEMORY); 3];
         Self {
             sent,
-            sent_lately: Rate::new(LONG_MEMORY),
             pulled,
             owed,
             pulled_at: None,
@@ -205,16 +187,15 @@ impl Taker {
         self.backlog(now) / self.sent.per_second(now).max(1.0)
     }
 
-    /// It has just pulled, and clients have submitted so much over each memory.
-    fn loses_ground_for(&mut self, now: Instant, loads: [Rate; 2], bottleneck: Bottleneck) -> Duration {
+    /// It has just pulled, while clients submit `load` bytes a second.
+    fn loses_ground_for(&mut self, now: Instant, load: f64, bottleneck: Bottleneck) -> Duration {
         let wait = self.wait(now);
         let overload = match bottleneck {
             Bottleneck::Line if wait > LATE_WAIT => OVERLOAD_IF_LATE,
             _ if wait > HEAL_WAIT => OVERLOAD_BEYOND_HEAL,
             _ => OVERLOAD,
         };
-        let is_outrun = std::iter::zip(loads, [self.sent, self.sent_lately])
-            .all(|(load, pace)| load.per_second(now) > overload * pace.per_second(now));
+        let is_outrun = load > overload * self.sent.per_second(now);
         let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
         let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
         let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
