@@ -4,6 +4,7 @@
 
 - **The problem.** `busy` went by receipts. What left by pulls had no bound: behind a full peer ([N103](../bugs/closed/N103-never-busy-behind-a-full-peer.md)), and for diallers with no other way ([N26](../bugs/open/N26-thin-uplink-between-peers.md)).
 - **The choice.** One place sees every body batch that leaves, on links and circuits. A peer that keeps losing ground holds clients to a share of its pace, if it is the best way out or takes a fair part of a full line.
+  That applies to circuits, and to links only with `--first-hops 0`.
 - **The number.** Offered 1.2 to 4 times a cap of about 500 payments a second behind a full peer, a node accepts 486, which cross in 4.3 s.
 
 ## Refusing clients, or ending the link
@@ -13,13 +14,13 @@ Each row is the five lines of `busy::twins`, with three strangers for 240 s. Pos
 | Design | Accepted | A stranger is behind by | Refused beside 16 strangers under a cap |
 |---|---|---|---|
 | Before | 40 to 57% | 17 to 163 s | 88% |
-| Refusing clients | 31 to 38% | 1 to 3 s | 88%, in a draft |
+| Refusing clients (the commit "Refuse no light load while peers copy the pool under a cap") | 31 to 38% | 1 to 3 s | 88%, in a draft |
 | Ending the link of a stranger that would set the pace (the commit "Try ending the link of a stranger that falls behind") | 31 to 38% | 1 to 3 s | 88% |
 
 Ending the link gained clients nothing. Why they were refused just as much was not traced. No other listener was there to refer the strangers to, which is the case that matters.
-Refusing was kept, since it is as good and cuts no honest peer off.
+Refusing is the better, since it cuts no honest peer off. But it also refused light loads in a heal, so neither was kept for links.
 
-**What a stranger can do:** while the line is full, one that pulls a quarter as much as the best peer is sent can hold clients to a tenth of that.
+**What a stranger can do:** while the line is full, one whose circuit pulls a quarter as much as the best peer is sent can hold clients to a tenth of that.
 
 ## Wrong guesses
 
@@ -28,9 +29,9 @@ Refusing was kept, since it is as good and cuts no honest peer off.
 | The age of what is pulled is the measure | At four times the line, payments still took 24 to 38 s in the second minute | The wait that the next submission faces: 5 s |
 | A growing wait is enough | Ten stories of heals and opening windows got `busy` | 5 s of losing ground, a wait of 10 s and 192 KiB. It costs the first seconds: at four times the line they take a minute to leave |
 | The limit can be a share of the present pace | Over a long way the wait is long under any load, so both would sink | A share of the best pace since it last lost ground |
-| Two seconds show whether it loses ground | Pulls come in lumps over a long way: 9% of a light load was refused for good | Twenty must show it too |
+| Two seconds show whether it loses ground | Pulls come in lumps over a long way: 9% of a light load was refused for good | None. Twenty cured it, but see the last row |
 | Any late peer under a window has no other way | A node with well-linked peers accepted 17,000 of the 45,000 that its line carried | What it lacks must be 20 s old. Waiting 20 s in its place left a dialler 67 s behind |
-| On a full line all answers queue | A link that was made meanwhile shows no queue, and a circuit was 118 s behind | Half will do |
+| On a full line all answers queue | A link that was made meanwhile shows no queue. In a draft that trusted queues less, a circuit was 118 s behind | None. With half, and the longer memory, one was 94 s behind. Both were taken back |
 
 ## Not covered
 

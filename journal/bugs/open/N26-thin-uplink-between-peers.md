@@ -1,7 +1,7 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Open as a delay. Diallers [now catch up](#with-the-pacer), but new ones are late until they have the history. The sections before that one tell of earlier designs.
-- **What you may still see.** What a listener with a full line accepts in the first seconds after new diallers come reaches them only after its history. Strangers that pull can hold its clients to a tenth of their own pace.
+- **State.** Open only [where strangers alone fall behind](#only-strangers-fall-behind), which has a twin with the same inputs. The form with outbound peers is fixed. [One queue](#with-one-queue) has replaced the rules under "Peers in arrears", "The bound" and "A minority falls behind".
+- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Strangers](#only-strangers-fall-behind) have no bound once their copies of the usual load exceed the line.
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
   A node that reads its links 0.9 s late took its uplink for thin, and did the same.
@@ -108,8 +108,8 @@ On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the l
 
 ## With the pacer
 
-- **Found by:** Testing against the record of clients' requests, which showed the strangers' form on real nodes.
-- **Fix.** The promise comes first: a dialler that takes a fair part of a full line and is 20 s behind [sets the clients' pace](../../decisions/pacing-by-pulls.md). Ending its link was built too, and is compared there.
-- **On real nodes,** watched for 240 s, the diallers were 232 s behind at the end. Now they catch up after about 180 s, and then stay within 3 s. 35% of the load is accepted, where 52% was.
-- **Test.** `busy::twins::strangers_that_have_no_other_way_do_not_fall_behind` passes. The case `diallers_fall_ever_further_behind` is **still expected to fail**. It allows 100 s, and three copies of the history alone take the line 80 s.
-- **Not tried.** Having a new node pull what was accepted since it linked before older history.
+- **Found by:** Testing against the record of clients' requests, which showed the strangers' form on real nodes. Its case, `diallers_fall_ever_further_behind`, is expected to fail.
+- **Tried, and taken back.** A dialler that took a fair part of a full line and was 20 s behind [set the clients' pace](../../decisions/pacing-by-pulls.md). Ending its link was built too.
+  The strangers' story passed on all five lines. Real diallers caught up after about 180 s and stayed within 3 s, where they are otherwise 232 s behind after 240 s. The case allows 100 s, of which three copies of the history take 80.
+  But the holders of a backlog then turned clients away in a heal: in `few-holders.toml`, 3.9% of payments were never accepted, where 1% is allowed.
+- **Not tried.** Pacing for strangers only while no outbound peer pulls late. Having a new node pull what was accepted since it linked before older history.

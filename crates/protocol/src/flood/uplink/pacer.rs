@@ -35,9 +35,6 @@ const OVERLOAD_IF_LATE: f64 = 0.5;
 /// It has to do so for this long, unless nothing but the operator's cap keeps submissions from leaving.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_IF_CAPPED: Duration = Duration::from_secs(2);
-/// When clients first get a window, all peers pull what was accepted before, whether or not they have another way.
-/// Those that do have it by this age.
-const SPREAD_AGE: Duration = Duration::from_secs(20);
 /// The clients' share of its pace falls from all of it to this, between a prompt wait and a late one. Beyond a heal's it is the second.
 const SHARE_IF_LATE: f64 = 0.25;
 const SHARE_MIN: f64 = 0.1;
@@ -68,9 +65,7 @@ struct Taker {
     /// The bytes that it has pulled, and the same weighted by the bytes that had been accepted after them.
     pulled: Rate,
     owed: Rate,
-    /// When it last pulled, and the age of the oldest submission that it then lacked.
     pulled_at: Option<Instant>,
-    age: Duration,
     /// Whether its last pull found it losing ground, when that was, and for how much longer it has lately done so than not.
     is_losing: bool,
     judged_at: Option<Instant>,
@@ -118,23 +113,21 @@ impl Pacer {
         let Some(oldest) = served.pulled_from else { return };
         let next_own = self.marks.get(self.marks.partition_point(|&(position, ..)| position < oldest));
         let owed = next_own.map_or(0, |&(_, before, _)| self.total - before);
-        taker.age = next_own.map_or(Duration::ZERO, |&(.., at)| now - at);
         taker.pulled.add(now, served.bytes);
         taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
         taker.pulled_at = Some(now);
     }
 
-    /// `has_receipts` says whether first hops take most submissions.
-    pub fn tick(&mut self, now: Instant, has_receipts: bool, bottleneck: impl Fn(LinkId) -> Bottleneck) {
+    /// `has_receipts` says whether first hops take most submissions. A peer with no `bottleneck` is left to the ration.
+    pub fn tick(&mut self, now: Instant, has_receipts: bool, bottleneck: impl Fn(LinkId) -> Option<Bottleneck>) {
         let last = std::mem::replace(&mut self.paid_at, now);
         let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
         for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
             let is_best_way = !has_receipts && taker.sent.per_second(now) >= best;
-            let bottleneck = bottleneck(link);
+            let Some(bottleneck) = bottleneck(link) else { continue };
             let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
             let (patience, wait_max) = match bottleneck {
                 Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
-                Bottleneck::Line if !link.is_circuit() && taker.age < SPREAD_AGE => continue,
                 _ => (PATIENCE, LATE_WAIT),
             };
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
@@ -169,7 +162,6 @@ impl Taker {
             pulled,
             owed,
             pulled_at: None,
-            age: Duration::ZERO,
             is_losing: false,
             judged_at: None,
             lost_for: Duration::ZERO,
