@@ -3,7 +3,7 @@
 //! 1. **Window.** A peer may owe what its [window] allows. So little waits on any link, whoever is slow.
 //! 2. **Oldest first, one peer at a time.** A peer with room is asked for its oldest slices in which nobody owes anything.
 //!    Parents thus come before their children, and no body comes twice. Only what the flood has just missed goes ahead,
-//!    and even if that fills the line, history gets one pull in eight.
+//!    but along a circuit that is everything new, so there history gets one pull in eight.
 //! 3. **The timeout belongs to the claim.** It waits for what others owe for [`HEDGE_AFTER`] in all, however many they
 //!    are, and is then pulled anyway, once its peer has nothing else to send. Renewing a claim renews nothing. Overdue
 //!    claims are taken in random order, or an attacker could deliver each just before, and keep the honest peer's
@@ -225,7 +225,7 @@ impl Pulls {
         candidates.retain(|slice| left.binary_search(slice).is_err());
         candidates.retain(|&slice| self.left_to_flood.is_none_or(|it| !it.contains(slice)));
         let Some(source) = self.sources.get_mut(&link) else { return };
-        if takes_newest && !source.is_history_starved(now, &candidates) {
+        if takes_newest && !(link.is_circuit() && source.is_history_starved(now, &candidates)) {
             candidates.sort_by_cached_key(|slice| !source.claims[slice].is_urgent() || self.busy.contains_key(slice));
         }
         let Some((pull, open)) = source.compose(context, holdings, (link, peer), candidates, (room, terms)) else {
