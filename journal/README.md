@@ -151,6 +151,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |
 | [synced-before-said](decisions/synced-before-said.md) | A peer syncs before it says what a payer relies on |
 | [six-rules-for-clients](decisions/six-rules-for-clients.md), [equal-bytes-from-two-clients](decisions/equal-bytes-from-two-clients.md) | What all three clients do |
+| [pacing-by-pulls](decisions/pacing-by-pulls.md) | `busy` for what leaves along circuits, and why not yet for what linked peers pull |
 | [bridging-old-payments](decisions/bridging-old-payments.md) | How bridges agree, whenever each reads a payment |
 
 | Testing | |

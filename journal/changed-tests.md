@@ -1012,3 +1012,6 @@ Expected failures in Rust were checked only for their messages, and most ordinar
 | `Node.pay` of the cases; `follower_is_not_told_what_expired`, `orphans_count_as_held_for_ready` | Set-up only: it waits out the `busy` after a reset of all links; a lone listener gets a peer | None |
 | `lost_parent_blocks_all_later_payments`, `new_node_chases_expiry`, `newcomer_among_full_pools`, `two_full_nodes_in_a_row`, `dead_seeds_push_out_a_lost_peer`, the audit's `absentee` | Stricter: a GET is no delivery, the limits are the promised 10 and 30 s, and no wrong 404 is excused | None |
 | `heal_starved_by_newest_orphans`, `strangers_splits_take_a_core` | Marked as expected to fail (T37, T26). Both failed on `16d6c9c3`. The first now allows 30 s, not 40 | None |
+| `a_carrier_keeps_to_the_cap_on_uploads` | It demanded that five times the cap be accepted for 10 s, which is N103. The same 10,000 now come in 2 s | None |
+| `stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past` | A fourth node gives receipts. Without it, some payments are now refused on an idle line | None |
+| `procedures.rs`, `runbook_as_written` | They follow the runbook's new lines for a backup and a restore | None |

@@ -446,6 +446,7 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 | 16 new tests of the store, on the store of `16d6c9c3` | All fail there, and pass now. The new unit tests of export, the scrub and `state`, and the runbook's, were not run on the old code |
 | T202 with its bound lifted | The check ends, in 150 MB for one million; not kept |
 | Suites of `store`, `node` and `tidewire` | Pass. Earlier runs caught 10 failures of old tests, all mended in the code |
+| The tests and cases of T240 and L97 | Fail without their fixes, and pass with them. The form of T240 with two full nodes was not tried |
 | The attack on these fixes | Two regressions (T225, T226) and one gap (L96), now fixed; T227 is open |
 
 ### Clocks and syncs
@@ -505,7 +506,7 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 
 | Check | Result |
 |---|---|
-| The 25 testers' cases of these bugs | Passed |
+| The 25 cases of these bugs | Passed |
 | 79 cases that use a client, on an early build | 77 passed. T82 failed as expected, and W267, which was not fixed then |
 | 39 such cases, after the last change | 39 passed |
 | `clients/tests/run`, with the table and `through_faults.py`, on four cores | Passed, in 128 and 138 s |
@@ -555,6 +556,18 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 | The same with unit tests, after T237 | 1,217 of 1,217 |
 | The simulator's tests and `true_time`, with all four fixes | 88 of 88 |
 | Not run | Node's tests, conformance, forwarded proofs beside real nodes of `16d6c9c3` |
+
+### Leaving through a full peer
+
+| Check | Result |
+|---|---|
+| All stories, on four drafts of the pacer | 17, 3, 2 and 1 failed |
+| The whole protocol suite and all 70 simulated scenarios, just before the last rebase | Passed |
+| All stories, after it | 985 passed |
+| All simulated scenarios, on the draft that paced for links too | 3 of 70 failed, all heals with few holders. That part was taken back |
+| The six fixed cases, and N103's with `--first-hops 0` and with the cap on the full node, before history's turn was confined to circuits | Passed. N103's p99: 7.3, 11.6 and 11.6 s |
+| The cases of N26 and T222, on drafts | Failed, but T222's passed on one that refused three quarters |
+| T224's case; the search for `busy` on fresh seeds; the new stories on the old code | Not run |
 
 ### Whole runs
 
