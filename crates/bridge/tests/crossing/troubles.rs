@@ -55,13 +55,14 @@ async fn start_holding(transactions: &[Transaction]) -> (Node, TempDir) {
 
 /// Overwrites a transaction on the disk, and has the node find out.
 async fn destroy(victim: &Transaction, folder: &TempDir, client: &Client) {
-    for path in fs::read_dir(folder.path().join(POOL_FOLDER)).unwrap().map(|entry| entry.unwrap().path()) {
-        let (Ok(bytes), payload) = (fs::read(&path), victim.payload()) else { continue };
-        if let Some(offset) = bytes.windows(payload.len()).position(|window| window == payload) {
-            fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xff; 8], offset as u64).unwrap();
-        }
-    }
+    let overwrite = |path| {
+        let (file, payload) = (fs::File::options().write(true).open(&path).ok()?, victim.payload());
+        let offset = fs::read(&path).ok()?.windows(payload.len()).position(|window| window == payload)?;
+        file.write_all_at(&[0xff; 8], offset as u64).ok()
+    };
     let has_found_out = async || {
+        // The node may rename the file just then, as it does when it seals one.
+        fs::read_dir(folder.path().join(POOL_FOLDER)).unwrap().for_each(|entry| _ = overwrite(entry.unwrap().path()));
         let _ = client.transaction(victim.id()).await;
         (client.status_json().await.ok()?["damage_found"] != 0).then_some(())
     };
