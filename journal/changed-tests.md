@@ -1007,11 +1007,12 @@ Expected failures in Rust were checked only for their messages, and most ordinar
 | `json_names_the_parents_...`, `a_follower_from_now_that_has_had_nothing_yet_...` | They wait 5.1 s before following | **Weaker.** W325's case has the strict demand, and is expected to fail |
 | Five tests of reboots and downtime | Eased for W265 and L10 | Judged weaker. Those parts of the fixes were undone, and the tests restored |
 | Two of the bridge | Ages of 122 and 124 minutes in place of 70 and 120, for N98 | The promise is not weakened |
-| `nor_does_it_for_long_if_the_node_stays_partial` | The node now says `partial` itself, so the test demands that the bridge has seen it caught up and partial, whoever said so | None |
-| `heal_spreads_one_listeners_doubt` | Digests are demanded of three further listeners, **and no longer of the doubter's own peers** | None |
-| `Node.pay` of the cases; `follower_is_not_told_what_expired`, `orphans_count_as_held_for_ready` | Set-up only: it waits out the `busy` after a reset of all links; a lone listener gets a peer | None |
+| `nor_does_it_for_long_if_the_node_stays_partial` | The node now says `partial` itself, so the test demands that the bridge has seen it caught up and partial, whoever said so | Sound |
+| `heal_spreads_one_listeners_doubt` | Digests are demanded of three further listeners, **and no longer of the doubter's own peers** | Sound, by the amended promise |
+| `Node.pay` of the cases; `follower_is_not_told_what_expired`, `orphans_count_as_held_for_ready` | Set-up only: it waits out the `busy` after a reset of all links; a lone listener gets a peer | The listeners are sound. **`pay` is eased,** and the case of T242 has the strict demand |
 | `lost_parent_blocks_all_later_payments`, `new_node_chases_expiry`, `newcomer_among_full_pools`, `two_full_nodes_in_a_row`, `dead_seeds_push_out_a_lost_peer`, the audit's `absentee` | Stricter: a GET is no delivery, the limits are the promised 10 and 30 s, and no wrong 404 is excused | None |
 | `heal_starved_by_newest_orphans`, `strangers_splits_take_a_core` | Marked as expected to fail (T37, T26). Both failed on `16d6c9c3`. The first now allows 30 s, not 40 | None |
-| `a_carrier_keeps_to_the_cap_on_uploads` | It demanded that five times the cap be accepted for 10 s, which is N103. The same 10,000 now come in 2 s | None |
-| `stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past` | A fourth node gives receipts. Without it, some payments are now refused on an idle line | None |
-| `procedures.rs`, `runbook_as_written` | They follow the runbook's new lines for a backup and a restore | None |
+| `a_carrier_keeps_to_the_cap_on_uploads` | It demanded that five times the cap be accepted for 10 s, which is N103. The same 10,000 now come in 2 s | Sound |
+| `stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past` | A fourth node gives receipts. Without it, some payments are now refused on an idle line | **Eased.** The old form is back beside it, and is expected to fail (T241) |
+| `procedures.rs`, `runbook_as_written` | They follow the runbook's new lines for a backup and a restore | Sound |
+| `lone_listener_sends_every_dialler_a_copy` | **It passed, and is now expected to fail (T243)** | None |

@@ -575,6 +575,7 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 |---|---|
 | `.ci/run` on `26ae889e`, beside other work, 18 minutes | **Failed:** four tests and one case. Two heals were tipped over by visits; a follower's start was rounded a millisecond too far; a test of the bridge and H85's case no longer fitted the stricter answers |
 | `.ci/run` on `0269079c`, ended after its tests and cases | **Failed:** one test of 2,300. A test of the bridge read a segment, and opened it again just after the node had renamed it. It now tries until the node has found the damage |
+| `.ci/run` on `e01ade2e`, ended after its tests and cases | All 2,315 tests passed. **T61's case failed,** which is T243 |
 
 ### Leads
 

@@ -7,3 +7,4 @@
 - **Fix:** None. It ends once the dialler has delivered one transaction, or proves one ID of the same wave. Left to try: let a node that is out of budget still look among its own unbroadcast submissions.
 - **Test:** `what_a_stranger_has_no_budget_to_look_for_should_not_be_denied`, which is expected to fail.
 - **Failed attempts:** To heed that word was dropped on paper: `a_stranger_that_will_not_say_stops_none` sends the same replies, and demands the 404.
+- **Another form,** with no test of its own: what a stranger has only shown, and no client has asked for, [still lapses](../../decisions/when-evidence-ends.md) after it has left.

@@ -99,7 +99,17 @@ fn also_in_the_only_second_of_many_in_which_it_has_any() {
 #[test]
 fn stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past() {
     // A fourth node gives Bob receipts, so that he accepts all, however late it crosses.
-    let mut network = around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {});
+    cross_amid_stamps_that_are_ahead(around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {}));
+}
+
+/// A known issue: `journal/bugs/open/T241-paced-on-an-idle-line.md`.
+#[test]
+#[should_panic(expected = "Busy")]
+fn and_all_should_be_accepted_though_its_only_peer_is_full() {
+    cross_amid_stamps_that_are_ahead(around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {}));
+}
+
+fn cross_amid_stamps_that_are_ahead(mut network: Network) {
     network.set_clock_error(CAROL, 8000);
     let mut lead_ms = 0;
     let mut ahead = |it: &mut Network| {
