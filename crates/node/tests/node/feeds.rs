@@ -187,7 +187,9 @@ fn a_node_that_has_yet_to_fetch_the_pool_takes_over_another_nodes_follower_only_
 }
 
 fn page_after(node: &TestNode, cursor: &str, query: &str) -> Value {
-    node.json("GET", &format!("/v1/admissions/page?after={cursor}{query}"), b"")
+    let page = node.json("GET", &format!("/v1/admissions/page?after={cursor}{query}"), b"");
+    assert!(page["next"].is_string(), "{page}");
+    page
 }
 
 fn cursor_with_a_checkpoint(node: &TestNode) -> String {
@@ -201,7 +203,8 @@ fn cursor_with_a_checkpoint(node: &TestNode) -> String {
 
 #[test]
 fn pages_get_on_though_each_is_from_another_node_and_skip_nothing() {
-    let (nodes, common) = ([(); 3].map(|()| TestNode::start(|_| {})), Vec::from_iter((0..50).map(|_| payment(100))));
+    let (nodes, common) =
+        ([(); 3].map(|()| TestNode::start_alone(|_| {})), Vec::from_iter((0..50).map(|_| payment(100))));
     let (portable, mut all) = (cursor_with_a_checkpoint(&nodes[0]), ids_of(&common));
     for node in &nodes {
         let own = payment(100);
