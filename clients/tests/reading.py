@@ -91,6 +91,14 @@ def now_is_when_the_follower_was_made(client: str) -> bool:
     return "just-now" in read(client, address, start="now", meanwhile=lambda: node.pay(make(payload=b"just-now")))
 
 
+def nor_is_it_earlier_though_the_first_request_is_slow(client: str) -> bool:
+    node, delays = Node(client).start(), iter([3])
+    node.pay(make(payload=b"too-early"))
+    time.sleep(2)
+    address = Gateway(node, lambda _: time.sleep(next(delays, 0))).api
+    return read(client, address, start="now", meanwhile=lambda: node.pay(make(payload=b"new"))) == "made new"
+
+
 def a_backlog_takes_few_round_trips(client: str) -> bool:
     node, payloads = Node(client).start(), [f"payment-{number}-".ljust(390, "x") for number in range(40_000)]
     node.accept([make(payload=it.encode()) for it in payloads])
@@ -116,6 +124,7 @@ for check, clients in {
     the_end_has_what_a_peer_has_just_accepted: [*packages.languages(), "watch"],
     # The command does not say when it has made its follower. Rust's has this test in crates/client/tests/scripts.rs.
     now_is_when_the_follower_was_made: packages.languages(),
+    nor_is_it_earlier_though_the_first_request_is_slow: packages.languages(),
     a_backlog_takes_few_round_trips: [*packages.languages(), "watch"],
     a_token_is_taken_as_a_file_has_it_and_is_never_printed: [*packages.languages(), "watch"],
 }.items():

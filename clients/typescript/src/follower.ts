@@ -2,7 +2,7 @@
 
 import { sleep } from "./clock.js";
 import { NodeError, Rejected, Unavailable } from "./errors.js";
-import { type Node, type Query, TIMEOUT_MS } from "./node.js";
+import type { Node, Query } from "./node.js";
 import { Recent } from "./recent.js";
 import { Rotation } from "./rotation.js";
 import { type Bytes, concat, Transaction } from "./transaction.js";
@@ -12,6 +12,8 @@ const PATH = "/v1/admissions/page";
 const REMEMBERED_MAX = 1_000_000;
 const GLANCE_TIMEOUT_MS = 1500;
 const MARGIN_MIN_MS = 20;
+/** How much faster than this machine's a node's clock may run. */
+const CLOCK_RATE_MAX = 1.001;
 const BACKLOG_MIN = 500;
 const LISTING_REST_MS = 60_000;
 
@@ -43,7 +45,8 @@ export interface Page {
 }
 
 interface Answer {
-  admissions: { id: string; body: string }[];
+  admissions: { id: string; body: string; admitted_at_ms: number }[];
+  time_ms?: number;
   next: string;
   more: boolean;
   partial: boolean;
@@ -150,14 +153,21 @@ export class Follower {
   async #nextPage(waits: boolean): Promise<Answer> {
     if (this.#cursor) return this.#page({ after: this.#cursor, wait: waits ? "5s" : undefined });
     if (this.#options.start !== "now") return this.#page({ from: this.#options.start });
+    return this.#firstPageFromNow();
+  }
+
+  /** Starts when the follower was made. It asks for more, since the request takes time, and leaves out what is too early. */
+  async #firstPageFromNow(): Promise<Answer> {
     for (let tookMs = 0; ;) {
-      // "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
       const askedAt = performance.now();
       const agoMs = askedAt - this.#madeAt;
-      const marginMs = MARGIN_MIN_MS + Math.max(Math.min(agoMs, TIMEOUT_MS), 1.5 * tookMs);
-      const page = await this.#page({ from: `now-${Math.ceil(agoMs + marginMs)}` });
+      const marginMs = MARGIN_MIN_MS + 1.5 * tookMs;
+      const page = await this.#page({ from: `now-${Math.ceil((agoMs + marginMs) * CLOCK_RATE_MAX)}` });
       tookMs = performance.now() - askedAt;
-      if (tookMs <= marginMs) return page;
+      if (tookMs > marginMs) continue;
+      const startMs = (page.time_ms ?? 0) - Math.ceil((agoMs + tookMs) * CLOCK_RATE_MAX);
+      const first = page.admissions.findIndex((it) => it.admitted_at_ms >= startMs);
+      return { ...page, admissions: first < 0 ? [] : page.admissions.slice(first) };
     }
   }
 

@@ -4,10 +4,12 @@ use bytes::{Buf, Bytes, BytesMut};
 use compact_str::CompactString;
 use data_encoding::{BASE64, HEXLOWER};
 use http_body_util::BodyExt;
+use hyper::Response;
 use hyper::body::Incoming;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use std::sync::Arc;
+use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::Instant;
 
@@ -170,12 +172,18 @@ pub struct Admissions {
     condition: Condition,
     is_overdue: bool,
     heard_at: Instant,
+    /// The node's time when it answered, unless it is of an earlier release.
+    opened_at_ms: Option<u64>,
+    /// Admissions are left out until there is one of this time or later.
+    from_ms: u64,
 }
 
 impl Admissions {
-    pub(crate) fn new(body: Incoming, is_binary: bool) -> Self {
+    pub(crate) fn new(response: Response<Incoming>, is_binary: bool) -> Self {
         Self {
-            body,
+            opened_at_ms: response.headers().get("tidewire-time-ms").and_then(|it| it.to_str().ok()?.parse().ok()),
+            from_ms: 0,
+            body: response.into_body(),
             is_binary,
             unread: BytesMut::new(),
             run: Vec::new(),
@@ -185,6 +193,12 @@ impl Admissions {
             is_overdue: false,
             heard_at: Instant::now(),
         }
+    }
+
+    /// Leaves out what was admitted longer than this before the node answered.
+    pub(crate) fn going_back_at_most(self, time: Duration) -> Self {
+        let time_ms = u64::try_from(time.as_micros().div_ceil(1000)).unwrap_or(u64::MAX);
+        Self { from_ms: self.opened_at_ms.unwrap_or(0).saturating_sub(time_ms), ..self }
     }
 
     /// When it was opened, or last brought any bytes. On a thin line, one admission can take long.
@@ -220,7 +234,11 @@ impl Admissions {
             let Ok(data) = frame.map_err(|error| Error::Connection(error.into()))?.into_data() else { continue };
             self.heard_at = Instant::now();
             self.unread.extend_from_slice(&data);
-            if let Some(admissions) = if self.is_binary { self.take_runs()? } else { self.take_lines()? } {
+            if let Some(mut admissions) = if self.is_binary { self.take_runs()? } else { self.take_lines()? } {
+                admissions.drain(..admissions.iter().take_while(|it| it.admitted_at_ms < self.from_ms).count());
+                if !admissions.is_empty() {
+                    self.from_ms = 0;
+                }
                 return Ok(Some(admissions));
             }
             if self.unread.len() > LINE_BYTES_MAX {

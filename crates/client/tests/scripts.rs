@@ -304,7 +304,22 @@ async fn and_so_ago_counts_from_then() {
 }
 
 #[tokio::test]
-async fn or_each_request_is_slow_to_reach_it() {
+async fn what_the_answer_shows_to_be_earlier_is_left_out_but_nothing_after_the_start() {
+    let began = std::time::Instant::now();
+    let early = node(|_, _| {
+        // The node's clock is set back before the last.
+        let lines = [(0, 1000), (1, 100_000), (2, 2000)].map(|(number, time_ms)| {
+            format!("{{\"cursor\":\"c\",\"id\":\"{}\",\"admitted_at_ms\":{time_ms}}}\n", payment(number).id())
+        });
+        format!("HTTP/1.1 200 Scripted\r\ntidewire-time-ms: 100000\r\n\r\n{}", lines.concat()).into()
+    });
+    let mut follower = Network::new([early.await]).follow(FollowOptions { from: Start::Now, ..Default::default() });
+    let given = Vec::from_iter(follower.next().await.unwrap().unwrap().iter().map(|it| it.id));
+    assert_eq!(given, [*payment(1).id(), *payment(2).id()], "after {:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn nothing_is_skipped_if_each_request_is_slow_to_reach_it() {
     nothing_is_skipped_if_each_request_takes(Duration::from_millis(1100)).await;
 }
 

@@ -1,9 +1,12 @@
 # W325: a follower from "now" gives a payment that was accepted just before it was made
 
-- **State:** open. The fix of [N91](../closed/N91-follower-from-now-skips-its-first-moments.md) caused it.
+- **State:** open only for the time that the first answer takes on its way back. The fix of [N91](../closed/N91-follower-from-now-skips-its-first-moments.md) caused it.
 - **Found by:** testing of the clients' fixes.
 - **How it showed:** After `tidewire submit`, `tidewire watch --from now` gave that payment in 12 of 20 runs. With 0.3 s between them it gave none.
 - **Cause:** All three clients start early by a margin, so that a request's time on its way skips nothing. That is 20 ms, or about as long as the follower has waited for its first answer.
-- **Fix:** None. N91's fix stays, since a skipped payment is worse than an extra one. Left to try: have the node say from when it has listed, and drop what the round trip shows to be certainly too early.
-- **Test:** The case `watch_from_now_gives_an_earlier_payment`, which is expected to fail.
-- **Failed attempts:** None was built. A client cannot tell when within a round trip the node read its clock, so a doubt of one round trip would remain.
+- **Fix:** Pages and streams say what time it is at the node. The client knows how long before that answer's arrival it was made, and leaves out the admissions that are certainly earlier. The packages' margin no longer grows with the time that the follower lay unused.
+  - *On the way:* the driver read its clock once for a whole turn of submissions, so one could be dated before it had come. The margin had hidden that. It now reads the clock for each.
+  - *Rejected:* a second request with `from=MS`, since behind a load balancer another clock would answer it. And only a tighter margin, which takes more requests and leaves three times the doubt.
+- **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page, and the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
+- **Test:** The case `watch_from_now_gives_an_earlier_payment`; `what_the_answer_shows_to_be_earlier_is_left_out_but_nothing_after_the_start`; `nor_is_it_earlier_though_the_first_request_is_slow` in `clients/tests/reading.py`. The case `distant_watch_from_now_gives_an_earlier_payment` is expected to fail.
+- **Cost:** 24 bytes for each page, and a reading of the clock for each group of submissions.

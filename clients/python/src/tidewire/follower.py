@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import itertools
 import json
 import logging
 import math
@@ -14,7 +15,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .errors import NodeError, Rejected, Unavailable
-from .node import TIMEOUT, Json, Node, as_nodes
+from .node import Json, Node, as_nodes
 from .transaction import Transaction
 
 log = logging.getLogger("tidewire")
@@ -23,6 +24,8 @@ log = logging.getLogger("tidewire")
 REMEMBERED_MAX = 500_000
 GLANCE_TIMEOUT = 1.5
 MARGIN_MIN = 0.02
+# How much faster than this machine's a node's clock may run.
+CLOCK_RATE_MAX = 1.001
 BACKLOG_MIN = 500
 LISTING_REST = 60.0
 
@@ -128,14 +131,20 @@ class Follower:
             return self._page({"after": self._cursor, "wait": "5s" if wait else None})
         if self._start != "now":
             return self._page({"from": self._start})
+        return self._first_page_from_now()
+
+    def _first_page_from_now(self) -> Json:
+        """Starts when the follower was made. It asks for more, since the request takes time, and leaves out what is too early."""
         took = 0.0
         while True:
-            # "Now" is when the follower was made, however long a request is on its way. To start too early only repeats.
             ago = (asked_at := time.monotonic()) - self._made_at
-            margin = MARGIN_MIN + max(min(ago, TIMEOUT), 1.5 * took)
-            page = self._page({"from": f"now-{math.ceil(1000 * (ago + margin))}"})
+            margin = MARGIN_MIN + 1.5 * took
+            page = self._page({"from": f"now-{on_a_nodes_clock(ago + margin)}"})
             if (took := time.monotonic() - asked_at) <= margin:
-                return page
+                break
+        start_ms = page.get("time_ms", 0) - on_a_nodes_clock(ago + took)
+        wanted = itertools.dropwhile(lambda it: it["admitted_at_ms"] < start_ms, page["admissions"])
+        return {**page, "admissions": list(wanted)}
 
     def _page(self, place: Json) -> Json:
         return self._nodes[0].request(
@@ -201,6 +210,11 @@ class Follower:
         if time.monotonic() >= self._warn_at:
             self._warn_at = time.monotonic() + 5
             log.warning(words)
+
+
+def on_a_nodes_clock(seconds: float) -> int:
+    """The most milliseconds that a node can count in that time."""
+    return math.ceil(1000 * seconds * CLOCK_RATE_MAX)
 
 
 def lack(page: Json) -> int:

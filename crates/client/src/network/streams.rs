@@ -9,6 +9,8 @@ use crate::{Admission, Admissions, AdmissionsQuery, Client, Error, Start};
 
 /// How long the first request is taken to be on its way, at most.
 const MARGIN_MIN: Duration = Duration::from_millis(20);
+/// How much faster than this machine's a node's clock may run.
+const CLOCK_RATE_MAX: f64 = 1.001;
 /// A node waits no longer for a request's body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -51,13 +53,16 @@ pub(super) async fn open_since(client: &Client, query: AdmissionsQuery, since: I
     let before_ms = if let Start::Ago(ago_ms) = query.from { ago_ms } else { 0 };
     let back_ms = |ago: Duration| before_ms.saturating_add(ago.as_micros().div_ceil(1000) as u64);
     loop {
-        // The request may be on its way for a while too. To start too early only repeats.
+        // The request may be on its way for a while too. The answer shows how much too early that starts.
         let (asked_at, ago) = (Instant::now(), since.elapsed());
         // With the rounding, it still starts no more than twice as long ago.
         let margin = (ago * 15 / 16).clamp(MARGIN_MIN, limit);
         match open(Start::Ago(back_ms(ago + margin))).await {
             Ok(_) if asked_at.elapsed() > margin => {}
-            opened => return opened,
+            opened => {
+                let back = Duration::from_millis(before_ms).saturating_add(since.elapsed().mul_f64(CLOCK_RATE_MAX));
+                return Ok(opened?.going_back_at_most(back));
+            }
         }
     }
 }

@@ -98,11 +98,12 @@ impl Driver {
     /// Judges one turn's worth. A turn of all links is long when the processor is short, so that is more than one request.
     /// They enter the pool together, and share one wait for the disk.
     pub(super) fn take_in(&mut self, intake: &Intake) {
-        let (now, mut room, mut opened) = (self.clocks.now(), TURN_WEIGHT, Vec::new());
+        let (mut now, mut room, mut opened) = (self.clocks.now(), TURN_WEIGHT, Vec::new());
         self.relay.pool_mut().check_syncs();
         while room > 0 {
             let Some((_, weight, slots)) = intake.queue.lock().pop(room) else { break };
-            room = room.saturating_sub(weight);
+            // Followers start by the time of admission, so that must not be from before the submission came.
+            (now, room) = (self.clocks.now(), room.saturating_sub(weight));
             opened
                 .extend(slots.into_iter().filter_map(|slot| slot.lock().take()).filter_map(|it| self.submit(now, it)));
         }

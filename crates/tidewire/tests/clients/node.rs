@@ -14,7 +14,7 @@ use tidewire_node::{Directory, POOL_FOLDER, SystemClock, WallClock};
 
 /// Only ends a test that would otherwise hang.
 pub const DEADLINE: Duration = Duration::from_secs(60);
-/// A follower from "now" starts up to 5 s before that, if its requests take so long.
+/// A follower from "now" starts up to 5 s before that, if an answer is so long on its way.
 pub const EARLY_START_MAX: Duration = Duration::from_millis(5100);
 pub const HOUR_MS: i64 = 3_600_000;
 
