@@ -34,6 +34,24 @@ pub(super) struct Credit {
     pub is_urgent: bool,
 }
 
+/// What has become of some transactions from a peer, by the worst of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fate {
+    #[default]
+    Admitted,
+    Orphaned,
+    Dropped,
+}
+
+/// A receipt that a peer is due.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Earned {
+    pub receipt: Receipt,
+    /// Each member is known to be in the pool, so a sync keeps it. Any other receipt is given twice in a row to a peer
+    /// whose payers rely on them.
+    pub is_admitted: bool,
+}
+
 #[derive(Default)]
 struct Account {
     received: u64,
@@ -43,16 +61,14 @@ struct Account {
     waste: f64,
     suspensions: u32,
     suspended_until: Instant,
-    receipts: Vec<Receipt>,
-    /// Something that it pushed was not kept, since it last asked for a receipt. A push may be several messages.
-    has_dropped: bool,
+    receipts: Vec<Earned>,
+    /// The worst of all that it has pushed since it last asked for a receipt. A push may be several messages.
+    pushed_fate: Fate,
     acked_at: Instant,
     /// When it last asked for its receipts at once, if that still holds.
     hurried_at: Option<Instant>,
     /// It has ever done so, and may tell a payer to rely on them.
     awaits_custody: bool,
-    /// Some of the receipts may be for orphans, which no sync keeps. Each is then given twice in a row, to say so.
-    has_orphans: bool,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
     pushed_at: Instant,
@@ -88,7 +104,7 @@ impl Credit {
     }
 
     /// The node holds what a peer sent with these receipts.
-    pub fn confirm(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Receipt>) {
+    pub fn confirm(&mut self, link: LinkId, receipts: impl IntoIterator<Item = Earned>) {
         let mut receipts = receipts.into_iter().peekable();
         if receipts.peek().is_some() {
             let Account { receipts: pending, hurried_at, .. } = self.links.entry(link).or_default();
@@ -105,17 +121,13 @@ impl Credit {
     }
 
     /// A part of a push has been kept, or not. Its receipt is given only if all before it were kept too.
-    pub fn confirm_push(&mut self, link: LinkId, receipt: Option<Receipt>, is_kept: bool) {
+    pub fn confirm_push(&mut self, link: LinkId, receipt: Option<Receipt>, fate: Fate) {
         let account = self.links.entry(link).or_default();
-        account.has_dropped |= !is_kept;
-        let receipt = receipt.filter(|_| !std::mem::take(&mut account.has_dropped));
-        self.confirm(link, receipt);
-    }
-
-    /// Call it before each flush.
-    pub fn note_orphans(&mut self, has_orphans: impl Fn(LinkId) -> bool) {
-        for (&link, account) in &mut self.links {
-            account.has_orphans = account.awaits_custody && !account.receipts.is_empty() && has_orphans(link);
+        account.pushed_fate = account.pushed_fate.max(fate);
+        let Some(receipt) = receipt else { return };
+        match std::mem::take(&mut account.pushed_fate) {
+            Fate::Dropped => {}
+            fate => self.confirm(link, [Earned { receipt, is_admitted: fate == Fate::Admitted }]),
         }
     }
 
@@ -139,9 +151,7 @@ impl Credit {
                 }
                 (account.granted, account.acked_at) = (account.received + room, context.now);
                 account.most_granted = account.most_granted.max(account.granted);
-                let times = 1 + usize::from(account.has_orphans);
-                let due = account.receipts.drain(..account.receipts.len().min(crate::wire::SHORT_IDS_MAX / times));
-                let receipts = due.flat_map(|receipt| std::iter::repeat_n(receipt, times)).collect();
+                let receipts = account.take_receipts();
                 context.send(link, Message::Ack { credit: account.granted, receipts });
             }
         }
@@ -158,6 +168,15 @@ impl Credit {
 
     pub fn link_down(&mut self, link: LinkId) {
         self.links.remove(&link);
+    }
+}
+
+impl Account {
+    /// As many as fit in one ack.
+    fn take_receipts(&mut self) -> Vec<Receipt> {
+        let times_max = 1 + usize::from(self.awaits_custody);
+        let due = self.receipts.drain(..self.receipts.len().min(crate::wire::SHORT_IDS_MAX / times_max));
+        due.flat_map(|it| std::iter::repeat_n(it.receipt, if it.is_admitted { 1 } else { times_max })).collect()
     }
 }
 

@@ -38,9 +38,12 @@ const UNNAMED: u64 = 1 << 63;
 const FLOODED: u64 = 1 << 62;
 /// Set there if a client has submitted it.
 const SUBMITTED: u64 = 1 << 61;
+/// Set there once it is known to be in the pool. Until then it may be an orphan, or have been dropped.
+const ADMITTED: u64 = 1 << 60;
 
 impl Holder {
-    pub const CLIENT: Self = Self(SUBMITTED);
+    pub const CLIENT: Self = Self(SUBMITTED | ADMITTED);
+    pub const POOL: Self = Self(ADMITTED);
 
     pub fn and(self, other: Self) -> Self {
         Self(self.0 | other.0)
@@ -132,7 +135,12 @@ impl Seen {
     }
 
     pub fn contains(&self, short_id: ShortId, long_id: u64) -> bool {
-        self.collisions(short_id).any(|at| self.records[at].long_id == long_id)
+        self.find(short_id, long_id).is_some()
+    }
+
+    pub fn find(&self, short_id: ShortId, long_id: u64) -> Option<SeenIndex> {
+        let at = self.collisions(short_id).find(|&at| self.records[at].long_id == long_id)?;
+        Some(SeenIndex(self.first.wrapping_add(at as u32)))
     }
 
     /// Whether a transaction has just come, and not from a client.
@@ -173,7 +181,7 @@ impl Seen {
                 self.holders[bit] = Some(link);
                 self.records.iter_mut().for_each(|record| record.holders &= !(1 << bit));
             }
-            None if self.holders.len() < SUBMITTED.ilog2() as usize => self.holders.push(Some(link)),
+            None if self.holders.len() < ADMITTED.ilog2() as usize => self.holders.push(Some(link)),
             None => {}
         }
     }

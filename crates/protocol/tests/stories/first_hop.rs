@@ -292,3 +292,28 @@ fn a_child_is_relayed_only_once_a_peer_has_admitted_it() {
         );
     }
 }
+
+/// L98. Nor on that for an announcement, which the peer answers from what it has seen on any link.
+#[test]
+fn nor_is_one_that_the_peer_has_as_an_orphan_of_another_link() {
+    let mut network = Network::new(&[&[], &[ALICE], &[ALICE]], |node, config| {
+        (config.listens, config.features) = (node == ALICE, NO_PUSH);
+    });
+    network.intercept(ALICE, never_pull);
+    let parent = network.stamped(network.now_ms() - 600_000, &[]);
+    [BOB, CAROL].into_iter().for_each(|node| network.salvage(node, &parent));
+    network.run_for(seconds(5));
+    let child = network.child_of(&[&parent]);
+    network.accept(CAROL, &child);
+    network.run_for(seconds(1));
+    for (payment, is_relayed) in [(network.transaction(), true), (child, false)] {
+        let ticket = tidewire_protocol::Ticket(100 + u64::from(is_relayed));
+        network.tell(BOB, tidewire_protocol::Input::Submitted { ticket, transaction: payment });
+        network.relay(BOB).hurry();
+        network.run_for(seconds(1));
+        assert_eq!(
+            (network.status(BOB).unbroadcast, network.relay(BOB).take_receipted().count()),
+            (0, usize::from(is_relayed))
+        );
+    }
+}

@@ -53,7 +53,7 @@ fn a_rare_duplicate_is_forgiven() {
 fn receipts_share_an_ack_and_never_overfill_it() {
     let (mut bench, mut credit) = (Bench::new(1), Credit::default());
     acks(&mut bench, &mut credit);
-    (0..5000).for_each(|number| credit.confirm(ALICE, [Receipt(number)]));
+    (0..5000).for_each(|number| credit.confirm(ALICE, [Earned { receipt: Receipt(number), is_admitted: true }]));
     bench.pass(QUIET_INTERVAL);
     let receipts: Vec<_> = acks(&mut bench, &mut credit).into_iter().map(|(_, receipts)| receipts.len()).collect();
     assert_eq!(receipts, [crate::wire::SHORT_IDS_MAX]);
@@ -66,7 +66,7 @@ fn a_peer_whose_credit_was_taken_back_cannot_keep_others_from_being_asked_for_lo
     let mut is_draining = || {
         bench.pass(QUIET_INTERVAL);
         credit.pushed(bench.now(), ALICE, 1).unwrap();
-        credit.confirm(ALICE, [Receipt(0)]);
+        credit.confirm(ALICE, [Earned { receipt: Receipt(0), is_admitted: true }]);
         credit.flush(&mut bench.context, None, |_| 0);
         credit.is_draining(bench.now(), &bench.links, |link| link != BOB)
     };

@@ -130,7 +130,10 @@ fn a_receipt_is_given_only_for_a_batch_that_has_all_come() {
     node.answer(ALICE, &members[..1]).unwrap();
     assert_eq!((node.ask(ALICE), node.requests.take_receipts(ALICE)), (vec![], vec![]));
     node.seen.add(members[1].id(), Holder::default());
-    assert_eq!((node.ask(ALICE), node.requests.take_receipts(ALICE)), (vec![], vec![Receipt(7)]));
+    assert_eq!(
+        (node.ask(ALICE), node.requests.take_receipts(ALICE)),
+        (vec![], vec![Earned { receipt: Receipt(7), is_admitted: false }])
+    );
 }
 
 #[test]
@@ -170,7 +173,7 @@ fn one_false_match_earns_the_receipt_once_it_is_solved() {
     node.hear(ALICE, &collisions[1..], Some(Receipt(7)));
     node.ask(ALICE);
     node.answer(ALICE, &collisions[1..]).unwrap();
-    assert_eq!(node.requests.take_receipts(ALICE), [Receipt(7)]);
+    assert_eq!(node.requests.take_receipts(ALICE), [Earned { receipt: Receipt(7), is_admitted: false }]);
 }
 
 #[test]
