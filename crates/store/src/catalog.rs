@@ -269,9 +269,15 @@ impl Catalog {
         self.note_gap(number);
     }
 
-    fn note_gap(&mut self, number: u64) {
-        self.stats.damaged_before = self.stats.damaged_before.max(crate::record::Position::new(number + 1, 0).0);
+    pub fn note_gap(&mut self, number: u64) {
+        self.note_closed_gap(number);
         self.ancestry.note_gap(number);
+    }
+
+    /// The same for one that no longer bears on the order of parents.
+    pub fn note_closed_gap(&mut self, number: u64) {
+        self.stats.damaged_before = self.stats.damaged_before.max(crate::record::Position::new(number + 1, 0).0);
+        self.ancestry.has_had_gap = true;
     }
 
     /// Returns whether the disk was thought to be readable until now.

@@ -244,7 +244,7 @@ impl Compactor {
         let kept_from = catalog.kept_from();
         let closed = catalog.ancestry.expire_before(kept_from);
         drop(catalog);
-        closed.into_iter().for_each(|segment| folder.forget_gap(segment));
+        closed.into_iter().for_each(|segment| folder.close_gap(segment));
         false
     }
 

@@ -2,6 +2,7 @@
 
 mod cleared;
 mod draft;
+mod gaps;
 mod identity;
 pub(crate) mod label;
 mod marks;
@@ -15,7 +16,7 @@ pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, found_pool, read_format, write_whole};
 use self::marks::{KeptRoll, KeptWatermark};
 pub(crate) use self::names::{SegmentName, is_own_name, is_quarantined_in_place, tell_of_loss};
-use self::names::{gap_name, gap_number, quarantine_name, quarantined_number};
+use self::names::{quarantine_name, quarantined_number};
 use crate::disk::naming;
 use crate::limits::FORMAT_VERSION;
 use crate::manifest::{self, Entry, Manifest, Watermark};
@@ -115,27 +116,6 @@ impl Folder {
         let mut bytes = [0; Times::SIZE];
         self.disk.open(&entry.to_string()).and_then(|file| file.read(0, &mut bytes)).ok()?;
         Times::decode(self.checksum(entry.file.number), &bytes)
-    }
-
-    /// The segments that earlier runs found [gaps](crate::ancestry) in.
-    pub fn gaps(&self) -> io::Result<Vec<u64>> {
-        Ok(self.disk.list()?.iter().filter_map(|name| gap_number(name)).collect())
-    }
-
-    /// Call it before the evidence of a loss is cleared away.
-    pub fn record_gap(&self, segment: u64) -> Result<(), DiskError> {
-        self.disk.create(&gap_name(segment)).map_err(DiskError::stalled)?;
-        self.sync().map_err(DiskError::failed)
-    }
-
-    /// One that stays only costs the next run a check.
-    pub fn forget_gap(&self, segment: u64) {
-        let _ = self.disk.rename(&gap_name(segment), CLOSED_GAP);
-    }
-
-    /// Whether an earlier run has forgotten a gap.
-    pub fn has_closed_gap(&self) -> io::Result<bool> {
-        Ok(self.disk.list()?.iter().any(|name| name == CLOSED_GAP))
     }
 
     /// Begins a new run, and returns the number of its first segment with the list of runs.

@@ -19,7 +19,7 @@ pub struct Stats {
     pub syncs: u64,
     /// Times that a segment was found damaged.
     pub damage_found: u64,
-    /// All of that lay before this [position](crate::Cursor::position).
+    /// All of that, and all that earlier runs have found, lay before this [position](crate::Cursor::position).
     pub damaged_before: u64,
     /// Times that `format` or a part of the manifest was, which costs no record.
     pub formats_lost: u64,

@@ -48,9 +48,11 @@ struct Found {
 impl Damage {
     fn of(&self, pool: &Reader) -> Found {
         let (stats, mut found) = (pool.stats(), self.0.lock().expect("panics abort"));
-        if stats.damage_found > found.count {
+        // What earlier runs have found counts as one more finding, since no record says which followers they have told.
+        let count = stats.damage_found + u64::from(stats.damaged_before > 0);
+        if count > found.count {
             let reach = stats.damaged_before.saturating_sub(1).min(pool.end().position());
-            *found = Found { count: stats.damage_found, reach, alive_from_ms: pool.expired_before_ms() };
+            *found = Found { count, reach, alive_from_ms: pool.expired_before_ms() };
         }
         *found
     }

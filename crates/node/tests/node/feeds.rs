@@ -341,6 +341,21 @@ fn so_is_one_that_had_yet_to_read_what_damage_has_taken() {
     );
 }
 
+/// W326.
+#[test]
+fn even_if_the_node_has_restarted_since_it_mended_that() {
+    let (node, victim) = (TestNode::start(|config| config.listen = None), payment(100));
+    node.accept(&payment(100));
+    let before = cursor_with_a_checkpoint(&node);
+    [&victim, &payment(100)].into_iter().for_each(|it| node.accept(it));
+    crate::disk::damage(&node, &victim);
+    let node = node.restart(|_| {});
+    eventually("it is mended", || crate::disk::status_of(&node, &victim) == 404);
+    let node = node.restart(|_| {}).restart(|_| {});
+    assert_eq!(node.json("GET", "/v1/status", b"")["damage_found"], 0);
+    eventually("it is told", || page_after(&node, &before, "&partial=true")["overdue"] == true);
+}
+
 /// W168. Its last node never had that payment.
 #[test]
 fn so_is_one_that_moves_within_seconds_if_something_has_expired_meanwhile() {

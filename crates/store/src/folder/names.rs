@@ -56,11 +56,11 @@ impl fmt::Display for SegmentName {
 
 /// Whether the store uses this name. Of those that a segment can have, the caller says.
 pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bool) -> bool {
-    [FORMAT, WATERMARK, ROLL, LAPSED_ROLL, CLOSED_GAP, LOST_AND_FOUND].contains(&name)
+    [FORMAT, WATERMARK, ROLL, LAPSED_ROLL, LOST_AND_FOUND].contains(&name)
         || draft::NAMES.contains(&name)
         || name.strip_suffix(REACH_SUFFIX).and_then(SegmentName::parse).is_some()
         || SegmentName::parse(name).is_some_and(is_own_segment)
-        || gap_number(name).is_some()
+        || gap_number(name).or(closed_gap_number(name)).is_some()
         || quarantined_number(name.strip_suffix(REACH_SUFFIX).unwrap_or(name)).is_some()
         || manifest::is_entry(name)
         || runs::is_run(name)
@@ -75,7 +75,7 @@ pub(crate) fn is_quarantined_in_place(name: &str, names: &[String]) -> bool {
 
 /// Whether a folder with these files has ever recorded a loss.
 pub(crate) fn tell_of_loss(names: &[String]) -> bool {
-    names.iter().any(|name| name == CLOSED_GAP || gap_number(name).is_some())
+    names.iter().any(|name| gap_number(name).or(closed_gap_number(name)).is_some())
 }
 
 pub(super) fn gap_name(number: u64) -> String {
@@ -83,7 +83,23 @@ pub(super) fn gap_name(number: u64) -> String {
 }
 
 pub(super) fn gap_number(name: &str) -> Option<u64> {
-    SegmentName::from_stem(name.strip_suffix(GAP_SUFFIX)?).filter(|it| it.tag.is_none()).map(|it| it.number)
+    untagged_number(name.strip_suffix(GAP_SUFFIX)?)
+}
+
+pub(super) fn closed_gap_name(number: u64) -> String {
+    format!("{number:012}.{CLOSED_GAP}")
+}
+
+/// Earlier releases left the number out.
+pub(super) fn closed_gap_number(name: &str) -> Option<u64> {
+    match name.strip_suffix(CLOSED_GAP)? {
+        "" => Some(0),
+        stem => untagged_number(stem.strip_suffix('.')?),
+    }
+}
+
+fn untagged_number(stem: &str) -> Option<u64> {
+    SegmentName::from_stem(stem).filter(|it| it.tag.is_none()).map(|it| it.number)
 }
 
 pub(super) fn quarantine_name(number: u64) -> String {
