@@ -5,6 +5,7 @@
 
 mod asking;
 mod duties;
+mod linked;
 mod watching;
 
 use fixedbitset::FixedBitSet as Set;
@@ -33,6 +34,10 @@ const SETTLING: u64 = 40_000;
 pub enum Rule {
     /// It is ready, though it has read nothing from any peer for 3 s.
     Unheard,
+    /// It denies what a linked peer held when the client asked. That is an outbound one, or has delivered something.
+    Linked,
+    /// The same of any other, which nothing has kept from replying in time.
+    Stranger,
     /// It denies what a peer that it goes by held when its proof had ended. After a short lapse it takes most of them.
     Lapse,
     /// The same of a peer that it knows and would go by, which was in reach all along, but is not linked again yet.
@@ -123,6 +128,10 @@ struct Node {
     next_position: u64,
     goes_by: BTreeMap<usize, LinkId>,
     has_met: BTreeSet<usize>,
+    linked_at: BTreeMap<LinkId, u64>,
+    /// The payments that it has been sent, and the links that were surely the first to bring one.
+    read: Set,
+    suppliers: BTreeSet<LinkId>,
     /// Since when each link has not fallen silent, and when it was last heard.
     heard: BTreeMap<LinkId, (u64, u64)>,
     heard_at: u64,

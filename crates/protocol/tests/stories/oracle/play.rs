@@ -5,7 +5,8 @@ use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
-use tidewire_protocol::{Config, Instant, MemoryPool, Message, Room, Verdict};
+use tidewire_protocol::wire::Features;
+use tidewire_protocol::{Config, Input, Instant, MemoryPool, Message, Room, Subject, Ticket, Verdict};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use super::judge::{Failures, Judge, LOOK, Life, Rule};
@@ -49,6 +50,7 @@ fn play_once(world: &World, form: Form, until: Option<Rule>, is_traced: bool) ->
     while !judge.has_seen_enough() && until.is_none_or(|rule| !judge.failures.contains_key(&rule)) {
         (0..world.size).for_each(|node| afflict(world, &mut network, &mut judge, &mut copies, node));
         clients.iter_mut().for_each(|client| client.offer(&mut network, &mut judge, lifetime));
+        poll(world, &mut network, &judge);
         network.run_for(milliseconds(LOOK));
         judge.look(&mut network);
     }
@@ -68,6 +70,11 @@ fn set_up(world: &World) -> (Network, Lifetime) {
             match *ingredient {
                 Ingredient::DeadSeeds(count) => dead_seeds = count,
                 Ingredient::Dials(_, listener) => config.listens |= listener == node,
+                Ingredient::Older(it) if it == node => {
+                    let new =
+                        [Features::ASK, Features::CHECK, Features::CIRCUITS, Features::HIGH_RATES, Features::GAUGE];
+                    config.features = new.into_iter().fold(Features::ALL, Features::without)
+                }
                 Ingredient::AllListen => config.listens = true,
                 Ingredient::Discovery => config.discovers = true,
                 Ingredient::RoundTrip(longest) => round_trip = longest,
@@ -93,6 +100,22 @@ fn set_up(world: &World) -> (Network, Lifetime) {
         }
     }
     (network, lifetime)
+}
+
+/// Nobody waits for those answers.
+fn poll(world: &World, network: &mut Network, judge: &Judge) {
+    for ingredient in &world.ingredients {
+        if let Ingredient::Polls { ref time, node, per_s } = *ingredient
+            && time.contains(&judge.now)
+            && judge.life(node) == Life::Running
+        {
+            let mut dice = ChaCha8Rng::seed_from_u64(judge.now);
+            for _ in 0..per_s * LOOK / 1000 {
+                let id = TransactionId { created_ms: network.now_ms() - 1000, hash: dice.random() };
+                network.tell(node, Input::Asked { ticket: Ticket(u64::MAX), subject: Subject::Id(id) });
+            }
+        }
+    }
 }
 
 /// Puts a node and its paths into the state that the faults of this moment call for.

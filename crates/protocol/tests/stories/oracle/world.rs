@@ -1,8 +1,10 @@
 //! Draws a world from a seed. It is a list of ingredients, any of which can be left out. Times are in milliseconds.
 //!
-//! Any change here gives the seeds new meanings. Those from [`PLOTS_FROM`] on add a [plot](plots) to such a world.
+//! Any change here gives the seeds new meanings. Those from [`PLOTS_FROM`] on add a [plot](plots) to such a world,
+//! and those from [`STRAINS_FROM`] on add [strains], and a plot to one in four.
 
 mod plots;
+mod strains;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -11,6 +13,7 @@ use std::ops::Range;
 
 pub const FOR_GOOD: u64 = 1_000_000;
 pub const PLOTS_FROM: u64 = 1_000_000;
+pub const STRAINS_FROM: u64 = 20_000_000;
 /// Faults and loads begin within this time, unless they follow another.
 const BEGIN_WITHIN: u64 = 25_000;
 
@@ -42,6 +45,16 @@ pub enum Ingredient {
     Clone {
         node: usize,
         original: usize,
+    },
+    /// It has none of the features that `c1710f9c` lacks, so it can only be surveyed.
+    Older(usize),
+    /// Clients ask every node for each payment as soon as one of its peers holds that.
+    Payees(Range<u64>),
+    /// Clients ask a node for so many IDs that nobody has.
+    Polls {
+        time: Range<u64>,
+        node: usize,
+        per_s: u64,
     },
     Fault(Range<u64>, Fault),
     Load(Range<u64>, Load),
@@ -108,7 +121,7 @@ impl World {
         let mut world = Self { seed, size: pick(dice, &[2, 3, 3, 3, 3, 4, 4, 4, 5, 6]), ingredients: Vec::new() };
         world.draw_dials(dice);
         world.draw_settings(dice);
-        if seed >= PLOTS_FROM {
+        if seed >= PLOTS_FROM && (seed < STRAINS_FROM || seed.is_multiple_of(4)) {
             world.draw_plot(dice);
         }
         // Each world has only some kinds of faults, so that those meet each other often.
@@ -124,6 +137,9 @@ impl World {
         for _ in 0..pick(dice, &[0, 1, 1, 2]) {
             let node = world.draw_node(dice);
             world.draw_load(dice, node, 0..FOR_GOOD);
+        }
+        if seed >= STRAINS_FROM {
+            world.draw_strains(dice);
         }
         world
     }

@@ -11,13 +11,19 @@ const PROBE_INTERVAL: u64 = 4000;
 
 impl Judge<'_> {
     pub(super) fn judge_answers(&mut self, network: &mut Network, duties: &[Vec<(Rule, Set)>]) {
-        for (node, duties) in duties.iter().enumerate().filter(|(_, duties)| !duties.is_empty()) {
-            if self.life(node) == Life::Running {
-                let all = in_at_least(1, duties.iter().map(|it| it.1.clone()).collect());
+        for (node, duties) in duties.iter().enumerate() {
+            let all = duties.iter().map(|it| it.1.clone()).chain([self.sought_by_payees(network, node)]);
+            let all = in_at_least(1, all.collect());
+            if self.life(node) == Life::Running && !all.is_clear() {
                 self.has_asked |= network.look_for(node, all.ones().map(|it| *self.payments[it].0.id()));
             }
         }
         let denials = network.take_denials();
+        for denial in &denials {
+            if let Some(rule) = self.broken_by(network, denial) {
+                self.fail(rule, denial.node, deed(denial.form), &Set::from_iter([self.places[&denial.id]]));
+            }
+        }
         for (node, duties) in duties.iter().enumerate() {
             let denials = || denials.iter().filter(|it| it.node == node);
             let denied = Set::from_iter(denials().map(|it| self.places[&it.id]));
@@ -26,11 +32,7 @@ impl Judge<'_> {
             {
                 Some((_, set)) if set.is_disjoint(&denied) => self.fail(Rule::Ready, node, "is ready without", set),
                 Some((rule, set)) => {
-                    let what = match denials().map(|it| it.form).min() {
-                        Some(Form::Digest) => "gives a digest without",
-                        Some(Form::Status) => "says that it is not partial without",
-                        _ => "denies",
-                    };
+                    let what = deed(denials().map(|it| it.form).min().unwrap_or(Form::NotFound));
                     self.fail(*rule, node, what, &(set & &denied))
                 }
                 None => {}
@@ -66,5 +68,13 @@ impl Judge<'_> {
             it.gives_answers = !it.was_probe_refused;
         }
         it.gives_answers
+    }
+}
+
+fn deed(form: Form) -> &'static str {
+    match form {
+        Form::Digest => "gives a digest without",
+        Form::Status => "says that it is not partial without",
+        Form::NotFound => "denies",
     }
 }

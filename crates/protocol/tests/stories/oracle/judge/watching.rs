@@ -7,7 +7,7 @@ use tidewire_protocol::wire::{Method, Parts};
 use tidewire_protocol::{LinkId, Message, Pool, Room};
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::{HEAL, Judge, Lapse, Life, ON_ITS_WAY, Rule, SILENCE, Shown, Word, is_whole, without};
+use super::{HEAL, Judge, LOOK, Lapse, Life, ON_ITS_WAY, Rule, SILENCE, Shown, Word, is_whole, without};
 use crate::network::Network;
 use crate::oracle::world::{Fault, World};
 
@@ -36,6 +36,13 @@ impl Judge<'_> {
             // What comes at once was only on its way.
             Message::Bodies { transactions, .. } => {
                 let places = Vec::from_iter(transactions.iter().map(|it| self.places[it.id()]));
+                let it = &mut self.nodes[node];
+                for &place in &places {
+                    let is_first = !it.read.contains(place) && !it.held.contains(place);
+                    let is_admitted = network.holds(node, &self.payments[place].0) && it.room_at + LOOK >= now;
+                    it.suppliers.extend((is_first && is_admitted).then_some(link));
+                    it.read.grow_and_insert(place);
+                }
                 let is_from =
                     |it: &Shown| it.by == peer && now - it.at > SILENCE && places.iter().any(|&at| it.payments[at]);
                 if self.nodes[node].shown.iter().any(is_from) {
@@ -134,6 +141,7 @@ impl Judge<'_> {
         }
         it.status = network.status(node);
         it.is_ready = it.status.completeness().is_ready();
+        it.status.peers.iter().for_each(|peer| _ = it.linked_at.entry(peer.link).or_insert(now));
         let has_outbound = it.status.peers.iter().any(|it| it.dialled.is_some());
         let peers = it.status.peers.iter().map(|it| (it.dialled.is_some(), network.peer_on(it.link, node), it.link));
         it.has_met.extend(peers.clone().map(|it| it.1));
@@ -178,7 +186,7 @@ impl Judge<'_> {
 }
 
 /// Whether nothing has kept a node from a peer in some time, but for what happened to that node itself.
-fn is_in_reach(world: &World, (node, peer): (usize, usize), time: Range<u64>) -> bool {
+pub(super) fn is_in_reach(world: &World, (node, peer): (usize, usize), time: Range<u64>) -> bool {
     world.faults().filter(|(it, _)| it.start <= time.end && it.end >= time.start).all(|(_, fault)| match fault {
         Fault::Pause(it) | Fault::Kill(it) | Fault::Restore { node: it, .. } => *it != peer,
         Fault::Cut(near, far) | Fault::HoldUp(near, far) => {
