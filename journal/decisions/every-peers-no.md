@@ -12,7 +12,7 @@ No message has changed its form, so the rule holds beside both earlier releases.
 
 - **First hand against hearsay.** An Unsure *remark* is now given only for the sender's own doubt, and binds. What it has merely heard lowers its *word*, which a sure outbound peer still overrules.
   To let all doubt bind was dropped on paper: each listener that catches up would stop the 404s of its 150 peers, for payments that have reached none of them. `16d6c9c3` gives remarks for both, which errs towards 503.
-- **A stranger that answers is heard.** Its proof, its answer to a survey, or a difference in a check holds it to the rule. Its bare `Unable` or doubt does not ([W322](../bugs/open/W322-stranger-that-cannot-look.md)).
+- **A stranger that answers is heard.** Its proof, its answer to a survey, or a difference in a check holds it to the rule. Its bare `Unable` or doubt does not ([W322](../bugs/closed/W322-stranger-that-cannot-look.md)).
 - **No peer loses its link for being late, or for saying `Unable`.** That would bound what a liar gains. But a peer with a slow line, a failing disk or a spent budget does the same, and its payments would be denied once it was dropped.
 - **A link that ends in a wave's first half** is left out, and any other link to that peer is asked.
 - **Replies overtake queued bodies,** but not a doubt, which may change what they are worth. They take turns with bodies, so polling cannot starve a thin line.

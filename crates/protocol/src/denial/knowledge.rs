@@ -9,8 +9,8 @@ pub(crate) trait Knowledge {
     /// What the node can say of itself to this peer. What it lacks only of that very peer is left out.
     fn standing(&self, asker: LinkId) -> Standing;
 
-    /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
-    fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool;
+    /// Whether the node has a reason of its own to think that it may lack something with these stamps.
+    fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool;
 
     /// Whether that must stop this peer's denials too.
     fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange) -> bool;

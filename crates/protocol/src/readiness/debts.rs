@@ -1,7 +1,8 @@
 //! What peers had shown when they left: ranges that are [unproven](super::unproven), in which the node denies nothing.
 //!
 //! A range leaves a debt once it is proven or has expired. A whole debt ends when [the very same peer](super::identity) is back and
-//! has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that.
+//! has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that. In between, that peer's
+//! own "no" will do for a 404, as if it had never left.
 
 use std::fmt;
 use std::str::FromStr;
@@ -46,6 +47,10 @@ pub struct Debt {
     /// These are not part of the text.
     pub(super) snapshot: Option<KeptSnapshot>,
     pub(super) busy_slices: Vec<BusySlice>,
+    /// Its debtor is linked again, and can be asked.
+    pub(super) is_back: bool,
+    /// The hull of its stamps when they were last indexed.
+    pub(super) span: Option<SliceRange>,
     /// It counts only once the node's clock has been set forward.
     pub(super) lead: Option<Lead>,
     /// Its debtor has shown nothing of it, so it is no evidence but a *wait*. That counts only until the present has reached this slice.
@@ -59,6 +64,8 @@ pub(super) struct Debts {
     /// The stamps of all of them in order, and how many ranges that was made from.
     stamps: Vec<SliceRange>,
     indexed: usize,
+    /// The same of those whose debtors are not back.
+    out_of_reach: Vec<SliceRange>,
 }
 
 impl Debt {
@@ -180,6 +187,7 @@ impl Debts {
                 )
             };
             let twins = Vec::from_iter(self.list.extract_if(.., |it| it.is_brief() && kind(it) == kind(&debt)));
+            debt.debtor.run_name.take_if(|&mut run| twins.iter().any(|it| it.debtor.run_name != Some(run)));
             let all = merged(NOBODY, twins.iter().chain([&debt]));
             let unproven = if debt.is_blind() { debt.unproven } else { all.unproven };
             debt = Debt { debtor: debt.debtor, lead: debt.lead, unproven, ..all };
@@ -231,8 +239,22 @@ impl Debts {
 
     /// Makes what has been added count for denials.
     pub fn index(&mut self) {
+        self.list.iter_mut().for_each(|it| it.span = hull(it.ranges()));
         (self.stamps, self.indexed) = (self.iter().flat_map(Debt::ranges).collect(), self.size());
-        join(&mut self.stamps);
+        self.out_of_reach = self.iter().filter(|it| !it.is_back).flat_map(Debt::ranges).collect();
+        [&mut self.stamps, &mut self.out_of_reach].into_iter().for_each(join);
+    }
+
+    /// Notes whose debtors are back.
+    pub fn find_debtors(&mut self, mut is_back: impl FnMut(&Debt) -> bool) {
+        let mut has_changed = false;
+        for debt in &mut self.list {
+            let is_back = is_back(debt);
+            has_changed |= std::mem::replace(&mut debt.is_back, is_back) != is_back;
+        }
+        if has_changed {
+            self.index();
+        }
     }
 
     fn size(&self) -> usize {
@@ -296,6 +318,11 @@ impl Debts {
 
     pub fn touch(&self, stamps: SliceRange) -> bool {
         touches(&self.stamps, stamps)
+    }
+
+    /// Whether one does whose debtor cannot be asked.
+    pub fn are_out_of_reach(&self, stamps: SliceRange) -> bool {
+        touches(&self.out_of_reach, stamps)
     }
 
     /// Their stamps, and those between.

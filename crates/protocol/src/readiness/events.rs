@@ -155,6 +155,11 @@ impl Readiness {
         self.note_delivery(now, link, slice);
     }
 
+    /// The same of one that a client had asked for. That makes the peer no stranger, and says nothing of a backlog.
+    pub fn fetched(&mut self, link: LinkId) {
+        self.with(link, |it| it.is_known = true);
+    }
+
     /// A peer has brought something by the flood, as one without room does with its own clients' backlog.
     /// It `is_late` if its slice is not the flood's.
     pub fn flooded(&mut self, now: Instant, link: LinkId, slice: Slice, is_late: bool) {
@@ -252,6 +257,7 @@ impl Readiness {
             it.close(now, now, vec![SliceRange::ALL]);
             (it.has_handed_over, it.unnamed) = (true, None);
         });
+        self.inherit(link);
     }
 }
 

@@ -16,7 +16,7 @@ use std::net::IpAddr;
 use tidewire_transaction::Slice;
 
 use super::Readiness;
-use crate::wire::{Folder, Place, Pseudonym};
+use crate::wire::{Folder, Place, Pseudonym, Source};
 use crate::{Address, Instant, LinkId, NodeKey};
 
 /// How a number of a place begins in a debt.
@@ -37,6 +37,8 @@ pub(super) struct Identity {
     pub place_dialling: Option<Place>,
     /// Only a listener tells that.
     pub run: Option<Run>,
+    /// Its key under the salt of its short IDs. That is the same at all its peers, and of no other run, even with that key.
+    pub run_name: Option<Source>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -111,6 +113,7 @@ impl Identity {
         numbers
             .chain(run)
             .flatten()
+            .chain(self.run_name.map(|it| (it.0, 9)))
             .map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}"))
             .collect()
     }
@@ -123,6 +126,7 @@ impl Identity {
         };
         let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
         (self.place_dialled, self.place_dialling) = (place(0), place(3));
+        self.run_name = number(9).map(Source);
         let times = number(7).map(Slice).zip(number(8).map(Slice));
         self.run = number(6).zip(times).map(|(folder, (began_by, lasted_to))| Run { folder, began_by, lasted_to });
     }

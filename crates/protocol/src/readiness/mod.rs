@@ -22,6 +22,7 @@ mod differences;
 mod events;
 mod hearsay;
 mod identity;
+mod inherited;
 mod kept_snapshot;
 mod missed;
 mod namers;
@@ -45,7 +46,7 @@ use tidewire_transaction::{Lifetime, Slice};
 use crate::links::Peer;
 use crate::types::link_map::LinkMap;
 use crate::types::range::FLOOD_TIME;
-use crate::wire::Folder;
+use crate::wire::{Folder, Source};
 use crate::{Instant, LinkId, Message, SliceRange};
 use ahead::Behind;
 use callbacks::Callbacks;
@@ -126,6 +127,8 @@ pub(crate) struct Readiness {
 
     debts: Debts,
     ledger: Ledger,
+    /// The runs that have handed over to the node, oldest first.
+    inherited: Vec<Source>,
     namers: Namers,
     callbacks: Callbacks,
     prover: Prover,
@@ -173,6 +176,7 @@ impl Readiness {
             behind: Behind::new(now),
             debts: Debts::new(debts.clone()),
             ledger: Ledger::new(debts),
+            inherited: Vec::new(),
             namers: Namers::default(),
             callbacks: Callbacks::default(),
             prover: Prover::default(),
@@ -206,6 +210,7 @@ impl Readiness {
 
     /// Decides whom to cover, and what peers are told. It follows every change of the node's state or of its links.
     fn plan(&mut self, now: Instant) {
+        self.find_debtors();
         let wanted = Vec::from_iter(self.witnesses.values().map(|it| self.cover_wanted(it)));
         let end = self.latest_stamp();
         self.witnesses.values_mut().zip(wanted).for_each(|(it, as_of)| it.cover.aim(as_of, end));
@@ -264,6 +269,7 @@ impl Readiness {
             Message::Owed(is_owed) => {
                 self.with(link, |it| it.is_owed = if it.is_outbound { is_owed > 0 } else { it.is_owed })
             }
+            Message::Inherited(runs) => self.with(link, |it| it.inherited.heard = runs),
             Message::Sources(sources) => self.with(link, |it| it.bypass.name(sources)),
             other => self.with(link, |it| it.word.receive(now, other)),
         }

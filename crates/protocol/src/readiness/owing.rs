@@ -130,6 +130,21 @@ impl Readiness {
         }
     }
 
+    /// Finds the debtors that are back. A key alone does not show that, until the peer has had its turn to prove a namesake.
+    /// Nor is a peer asked in the right part of history while either clock is wrong.
+    pub(super) fn find_debtors(&mut self) {
+        self.witnesses.values_mut().for_each(|it| it.is_back = false);
+        self.debts.find_debtors(|debt| {
+            let is_surely_it = |it: &Witness| {
+                it.record.has_answered
+                    || it.identity.key != debt.debtor.key
+                    || it.identity.run_name == debt.debtor.run_name
+            };
+            let mut linked = self.witnesses.values_mut().filter(|it| self.refuted_lag.is_none() && !it.is_outvoted);
+            linked.find(|it| debt.is_of(it) && is_surely_it(it)).map(|it| it.is_back = true).is_some()
+        });
+    }
+
     /// The time as of which a debtor has to be covered. It may be back before its last link has ended.
     pub(super) fn settles_from(&self, witness: &Witness) -> Instant {
         self.ledger.added_at.max(self.returned.0).max(witness.word.readable_from)
@@ -154,7 +169,13 @@ impl Readiness {
         let mut debts = self.debts.clone();
         debts.restore(&self.ledger.recalled);
         self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
-        let debts = debts.into_iter().map(|debt| Debt { snapshot: None, busy_slices: Vec::new(), ..debt });
+        let debts = debts.into_iter().map(|debt| Debt {
+            snapshot: None,
+            busy_slices: Vec::new(),
+            is_back: false,
+            span: None,
+            ..debt
+        });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
     }

@@ -2,10 +2,10 @@
 
 use tidewire_transaction::Slice;
 
-use super::Readiness;
 use super::record::Record;
 use super::unproven::hull;
 use super::word::DOUBT_MAX;
+use super::{Debt, Readiness};
 use crate::denial::{Role, Standing};
 use crate::wire::Word;
 use crate::{Instant, LinkId, SliceRange};
@@ -56,22 +56,29 @@ impl Readiness {
         // A linked peer's reply has its own caveat, and those of others too if it forwards the question.
         let is_caveated = self.hearsay.unfed == 0 && has_it(&self.hearsay.caveat.0[1..])
             || self.hearsay.last_words(now).any(|it| has_it(&it.caveat.0));
-        self.is_out_of_reach(now, SliceRange::of_slice(slice))
+        self.is_unaskable(now, SliceRange::of_slice(slice))
             || is_caveated && slice < self.latest_stamp() && !is_overruled()
             || self.hearsay.unfed > 0 && self.trusted().any(|it| it.is_bypassed())
             || self.is_behind() && self.trusted().any(|it| it.record.is_lacking_in(now, slice))
     }
 
-    /// Whether the node knows at first hand that there may be more with these stamps where no question gets.
-    pub fn is_out_of_reach(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps) || self.awaits_dials || self.doubts_for(now, None, stamps)
+    /// Whether the node has a reason of its own to think that it may lack something with these stamps.
+    pub fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool {
+        self.debts.touch(stamps) || self.is_unaskable(now, stamps)
     }
 
-    /// The same, but for the dials of a catch-up, and the debts that are [not told](Self::debts_to_tell).
+    /// Whether its own question could miss that.
+    fn is_unaskable(&self, now: Instant, stamps: SliceRange) -> bool {
+        self.awaits_dials || meets(self.out_of_reach(), stamps) || self.doubts_for(now, None, stamps)
+    }
+
+    /// Whether it knows at first hand that a node which nobody can ask may hold more there than the asker does.
+    /// What a node leaves out since it is stopping is not that: its sender is still passing it on, and the node proves it if asked.
     pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange) -> bool {
         let asker = asker.and_then(|link| self.witnesses.get(&link));
-        self.debts.touch(stamps) && self.debts_to_tell(asker).is_some_and(|it| it.within(stamps).width() > 0)
-            || self.out_of_reach().is_some_and(|it| it.within(stamps).width() > 0)
+        let binds = |debt: &Debt| !debt.is_back && meets(debt.span, stamps) && !self.is_spared(asker, debt);
+        self.debts.are_out_of_reach(stamps) && self.debts.iter().any(binds)
+            || meets(self.uncrossed(), stamps)
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
             || self.unfed_by_departed(now) > 0
     }
@@ -94,7 +101,7 @@ impl Readiness {
             word: if self.grounds.is_whole { Word::Sure } else { Word::Neutral },
             may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
             is_behind: told.is_behind(),
-            caveat: told.own_caveat(),
+            caveat: self.grounds.unproven_but_by(key).filter(|_| !told.is_behind()),
             unheard: hull(unheard.filter_map(|(&link, _)| self.owed_by(link))),
         }
     }
@@ -137,7 +144,7 @@ impl Readiness {
         if it.is_ahead() || self.is_open(it) && self.is_believed(it) {
             Some(SliceRange::ALL)
         } else {
-            it.unproven.map(|(stamps, _)| stamps)
+            hull(it.unproven.map(|(stamps, _)| stamps).into_iter().chain(self.debts.hull().filter(|_| it.is_back)))
         }
     }
 
@@ -160,4 +167,8 @@ impl Readiness {
     pub fn is_catching_up(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| it.word.heard.doubt == DOUBT_MAX)
     }
+}
+
+fn meets(range: Option<SliceRange>, stamps: SliceRange) -> bool {
+    range.is_some_and(|it| it.within(stamps).width() > 0)
 }

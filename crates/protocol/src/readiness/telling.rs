@@ -64,6 +64,13 @@ impl<T: Ord + Copy + Default> Worst<T> {
     }
 }
 
+impl Grounds {
+    /// What the other linked peers have long left unproven.
+    pub fn unproven_but_by(&self, key: NodeKey) -> Option<SliceRange> {
+        hull(self.unproven.iter().filter(|(of, _)| *of != key).map(|&(_, range)| range))
+    }
+}
+
 impl Readiness {
     /// Tells a new peer what it can know the node again by. The place goes first, since it can refute the rest.
     pub fn introduce(&self, context: &mut Context, link: LinkId, peer: &Peer) {
@@ -102,8 +109,8 @@ impl Readiness {
         let (key, grounds) = (witness.identity.key, &self.grounds);
         let doubt = if grounds.is_whole { 0 } else { grounds.doubt.except(key).max(1) };
         let unfed = if doubt > 1 || grounds.is_behind.except(key) { BEHIND } else { grounds.unfed };
-        let linked = grounds.unproven.iter().filter(|(of, _)| *of != key && unfed != BEHIND).map(|&(_, range)| range);
-        let changing = hull(linked.chain(self.out_of_reach())).map(|it| SliceRange {
+        let linked = grounds.unproven_but_by(key).filter(|_| unfed != BEHIND);
+        let changing = hull(linked.into_iter().chain(self.out_of_reach())).map(|it| SliceRange {
             start: Slice(it.start.0 / ROUNDED_TO * ROUNDED_TO),
             end: Slice(it.end.0.next_multiple_of(ROUNDED_TO)).min(SliceRange::END_MAX),
         });
@@ -114,15 +121,14 @@ impl Readiness {
     }
 
     /// A full node cannot settle a debt. A debtor that is back is one of its [sources](super::bypass), and speaks for itself.
-    /// Nor can a node whose clock is refuted, so that tells no peer of what that very peer owes.
-    pub(super) fn debts_to_tell(&self, peer: Option<&Witness>) -> Option<SliceRange> {
-        let spared = peer.filter(|_| self.refuted_lag.is_some());
-        if !self.was_full() && spared.is_none() {
-            return self.debts.hull();
-        }
-        let is_back = |debt: &Debt| self.witnesses.values().any(|it| debt.is_of(it));
-        let is_untold = |debt: &Debt| self.was_full() && is_back(debt) || spared.is_some_and(|it| debt.is_of(it));
-        hull(self.debts.iter().filter(|it| !is_untold(it)).flat_map(Debt::ranges))
+    fn debts_to_tell(&self, peer: Option<&Witness>) -> Option<SliceRange> {
+        let is_untold = |debt: &Debt| self.was_full() && debt.is_back || self.is_spared(peer, debt);
+        hull(self.debts.iter().filter(|it| !is_untold(it)).filter_map(|it| it.span))
+    }
+
+    /// Whether a debt is not held against a peer. A node whose clock is refuted can settle none, so it spares the debtor itself.
+    pub(super) fn is_spared(&self, peer: Option<&Witness>, debt: &Debt) -> bool {
+        peer.is_some_and(|it| it.has_inherited(debt) || self.refuted_lag.is_some() && debt.is_of(it))
     }
 
     pub(super) fn grounds(&self, now: Instant) -> Grounds {

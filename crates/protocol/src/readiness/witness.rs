@@ -8,11 +8,13 @@ use super::cover::Cover;
 use super::deliveries::Deliveries;
 use super::differences::Differences;
 use super::identity::Identity;
+use super::inherited::Inherited;
 use super::record::Record;
 use super::unproven::join;
 use super::word::Exchange;
 use crate::holdings::Holdings;
 use crate::links::Peer;
+use crate::wire::Source;
 use crate::{Instant, Pool, Salt, SliceRange};
 
 #[derive(Default)]
@@ -48,6 +50,9 @@ pub(super) struct Witness {
     /// Its link is ending, and not by the node's choice.
     pub is_lost: bool,
 
+    /// It has a debt from an earlier link, so no ID with those stamps is denied without its own "no".
+    pub is_back: bool,
+
     pub cover: Cover,
     /// The end of a pause as of which it has yet to be covered.
     pub paused_at: Option<Instant>,
@@ -70,12 +75,16 @@ pub(super) struct Witness {
     /// If its caveat dates from a catch-up of the node, where the stamps of that catch-up end.
     pub caveat_counts_to: Option<Slice>,
     pub bypass: Bypass,
+    pub inherited: Inherited,
 }
 
 impl Witness {
     pub fn new(peer: &Peer, is_pinned: bool) -> Self {
         Self {
-            identity: Identity::new(peer.link.key, peer.link.dialled.clone(), None),
+            identity: Identity {
+                run_name: Some(Source::of(peer.link.key, &peer.naming.salt)),
+                ..Identity::new(peer.link.key, peer.link.dialled.clone(), None)
+            },
             salt: peer.salt,
             linked_at: peer.link.seniority,
             is_outbound: peer.is_outbound(),

@@ -66,6 +66,7 @@ layout! { Message, "type":
     [47] => [Self::Bodies { reason: Reason::Fetched { is_last: true }, transactions }] transactions;
     [48] => [Self::Unread(range)] range;
     [49] => [Self::Owed(is_owed)] is_owed;
+    [50] => [Self::Inherited(runs)] runs: Rest(SOURCES_MAX, Usual);
     [] if is_check => [Self::Check(check)] check;
     [70] => [Self::Full(fullness)] fullness;
     [CIRCUIT] => [Self::Circuit(cell)] cell;

@@ -1,7 +1,7 @@
 //! An absence takes a "no" from every peer that is no stranger. In each story Bob also has Mallory, an outbound peer that is sure.
 
 use tidewire_protocol::wire::{Features, Inquiry, Proof, Remark, Word};
-use tidewire_protocol::{Config, Input, MemoryPool, Message, Room, Subject, Ticket};
+use tidewire_protocol::{Config, Event, Input, MemoryPool, Message, Room, Subject, Ticket};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::interceptors::{behave, never_announce, withhold_bodies};
@@ -240,25 +240,36 @@ fn nor_if_a_peer_that_had_only_heard_of_it_replied_first() {
     assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
 }
 
-/// A known issue: `journal/bugs/open/W322-stranger-that-cannot-look.md`.
-#[test]
-#[should_panic(expected = "it is denied")]
-fn what_a_stranger_has_no_budget_to_look_for_should_not_be_denied() {
+fn with_a_stranger() -> (Network, usize) {
     let mut network = around_bob(|_, _| {});
     let stranger = network.join(Config { discovers: false, ..Config::default() }, &[BOB]);
     network.run_for(seconds(5));
-    network.intercept(stranger, |to, message| match message {
-        Message::Inquiry(mut inquiry) => {
-            if let Inquiry::Reply { word, remarks, .. } = &mut *inquiry {
-                (*word, *remarks) = (Word::Unable, Vec::new());
-            }
-            Some(Message::Inquiry(inquiry))
-        }
-        other => withhold(to, other),
-    });
+    (network, stranger)
+}
+
+/// W322. Other clients' lookups have used up its budget.
+#[test]
+fn what_a_stranger_has_no_budget_to_look_for_is_not_denied() {
+    let (mut network, stranger) = with_a_stranger();
+    let unknown = Vec::from_iter((0..Inquiry::IDS_MAX).map(|_| network.transaction()));
+    network.intercept(stranger, withhold);
     let hers = network.transaction();
     network.accept(stranger, &hers);
-    assert_ne!(get(&mut network, BOB, &hers).0, Answer::Denied, "it is denied");
+    (0..300).for_each(|wave| network.forge(BOB, stranger, question(wave, &unknown)));
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+    assert!(network.events(stranger, Event::WorkRefused) > 0);
+}
+
+/// W329.
+#[test]
+fn a_dialler_from_which_a_payment_has_been_fetched_is_no_stranger() {
+    let (mut network, dialler) = with_a_stranger();
+    let first = hide(&mut network, dialler, 1);
+    assert_eq!(get(&mut network, BOB, &first).0, Answer::Found);
+    let second = hide(&mut network, dialler, 1);
+    network.pause(dialler);
+    assert_eq!(get(&mut network, BOB, &second).0, Answer::NotReady);
+    assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
 }
 
 /// A row of full listeners that carry nothing, each with three full diallers, joins Alice to a node that also has a sure peer.
@@ -400,4 +411,41 @@ fn a_full_peers_restart_stops_no_digest_once_its_peers_are_back() {
     network.load(&[BOB], 40, seconds(45));
     network.run_for(seconds(2));
     assert_eq!(network.await_answer(ALICE, ALL), Answer::Denied);
+}
+
+/// T248. Node 4 has only Alice.
+#[test]
+fn a_peer_that_is_stopping_stops_no_404_but_for_what_it_has_been_sent() {
+    let seeds: [&[usize]; 5] = [&[], &[ALICE, MALLORY], &[BOB], &[], &[ALICE]];
+    let mut network = Network::new(&seeds, |_, config| config.discovers = false);
+    network.hand_over(ALICE);
+    let late = network.stamped(network.now_ms() - 30_000, &[]);
+    network.accept(4, &late);
+    network.run_for(milliseconds(500));
+    assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
+    assert_eq!(get(&mut network, BOB, &late).0, Answer::NotReady);
+}
+
+/// T248. Alice never delivers, so Bob never covers her. Mallory asks through him.
+#[test]
+fn a_debtor_that_is_back_speaks_for_itself() {
+    let seeds: [&[usize]; 4] = [&[], &[ALICE, CAROL, MALLORY], &[MALLORY], &[CAROL]];
+    let mut network = Network::new(&seeds, |_, config| config.discovers = false);
+    network.intercept(ALICE, withhold);
+    let stamp = network.now_ms() - 60_000;
+    let [hers, unknown] = [(); 2].map(|()| network.stamped(stamp, &[]));
+    network.accept(ALICE, &hers);
+    network.run_for(seconds(10));
+    let answers = |network: &mut Network, payment| [BOB, MALLORY].map(|node| get(network, node, payment).0);
+    for _ in 0..2 {
+        network.cut_off([ALICE]);
+        network.run_for(seconds(45));
+        assert_eq!(answers(&mut network, &unknown), [Answer::NotReady; 2]);
+        network.heal();
+        network.run_for(seconds(45));
+        assert_eq!(answers(&mut network, &unknown), [Answer::Denied; 2]);
+    }
+    assert_eq!(get(&mut network, MALLORY, &hers).0, Answer::NotReady);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+    assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
 }

@@ -129,9 +129,9 @@ struct Node {
     goes_by: BTreeMap<usize, LinkId>,
     has_met: BTreeSet<usize>,
     linked_at: BTreeMap<LinkId, u64>,
-    /// The payments that it has been sent, and the links that were surely the first to bring one.
+    /// The payments that it has been sent, and when each link was surely the first to bring one.
     read: Set,
-    suppliers: BTreeSet<LinkId>,
+    suppliers: BTreeMap<LinkId, u64>,
     /// Since when each link has not fallen silent, and when it was last heard.
     heard: BTreeMap<LinkId, (u64, u64)>,
     heard_at: u64,

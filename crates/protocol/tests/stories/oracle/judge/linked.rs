@@ -30,7 +30,7 @@ impl Judge<'_> {
             let was_held = then.held[peer].contains(place) && self.nodes[peer].held.contains(place);
             if !was_held || it.linked_at[&status.link] > asked_at {
                 None
-            } else if status.dialled.is_some() || it.suppliers.contains(&status.link) {
+            } else if status.dialled.is_some() || it.suppliers.get(&status.link).is_some_and(|&at| at <= asked_at) {
                 Some(Rule::Linked)
             } else {
                 self.can_reply_in_time((denial.node, peer), asked_at).then_some(Rule::Stranger)

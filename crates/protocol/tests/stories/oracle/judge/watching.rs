@@ -40,7 +40,9 @@ impl Judge<'_> {
                 for &place in &places {
                     let is_first = !it.read.contains(place) && !it.held.contains(place);
                     let is_admitted = network.holds(node, &self.payments[place].0) && it.room_at + LOOK >= now;
-                    it.suppliers.extend((is_first && is_admitted).then_some(link));
+                    if is_first && is_admitted {
+                        it.suppliers.entry(link).or_insert(now);
+                    }
                     it.read.grow_and_insert(place);
                 }
                 let is_from =

@@ -1,0 +1,37 @@
+# Which doubts bind a peer
+
+**Status:** current. It narrows what [every peer's no](every-peers-no.md) calls a doubt at first hand, and leaves that rule as it is.
+
+## The problem
+
+With that rule, healthy nodes refused a fifth of all digests in ordinary life. Nearly every refusal was for a peer's Unsure remark. `stories/ordinary_life.rs` shows the same in virtual time:
+15 nodes at 300 tx/s, one stamp in twenty wrong, and a stop or a crash every 6 s. Counting the reasons for those remarks on ten seeds gave:
+
+| The remark's sender | Share |
+|---|---|
+| Was stopping, and had left out what its peers sent since | 59% |
+| Had a debt, and its debtor was linked again | 27% |
+| Had a debt of a peer that was away | 14% |
+
+The guess had been that debts of dead peers came first, since those last longest.
+
+## The choice
+
+A doubt binds only if **a node that nobody can ask** may hold more than the asker does.
+
+- **A stopping node** knows just which IDs it has left out, and proves them. Their senders are still passing them on. So it only lowers its word, like any node that is behind.
+- **A debtor that is back** is asked, as if its link had never ended: questions for IDs are forwarded to it, and it is not excused as a stranger. The debt stays until it is covered, binds again at once if it leaves, and still stops the node's own digests.
+  A key alone does not show that it is back until it has answered a probe, since a reply can overtake the messages that would prove it a namesake.
+- **A debtor that has handed over to the asker** held nothing that the asker lacks ([T238](../bugs/closed/T238-stop-beside-a-full-peer.md)).
+- A question about a range is judged by the debts' own stamps, and not by the caveat, which is their hull and is rounded.
+
+To let the heir's word *settle* the debt was rejected unbuilt. One lying peer could then have a payment denied.
+
+## Measured
+
+| Refused in the story, mean of ten seeds | 404s | Digests |
+|---|---|---|
+| Before | 9.0% | 18.6% |
+| After | 3.3% | 9.8% |
+
+The changes were not measured one by one. One seed of the ten then had a lasting debt ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). The other nine refused 1.0% and 5.6%.
