@@ -22,6 +22,8 @@ const STOP_SECONDS: u32 = 5;
 /// A disk that is merely slow still gets 10 s more, in such steps, to save what peers have sent and shown.
 const OVERTIME_STEP: Duration = Duration::from_millis(250);
 const OVERTIME_STEPS_MAX: u32 = 40;
+/// One call gets no more than all of that together, counted from its own beginning, which may be long before the signal.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
 /// The log gets a second beyond that.
 const WARNING_STEPS: u32 = 4;
 
@@ -213,7 +215,7 @@ fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Recei
         let mut overtime = 0..OVERTIME_STEPS_MAX;
         for _ in overtime.by_ref() {
             std::thread::sleep(OVERTIME_STEP);
-            if unsaved.get().is_some_and(Unsaved::is_empty) {
+            if unsaved.get().is_some_and(|it| !it.is_worth_waiting_for(HUNG_AFTER)) {
                 break;
             }
         }

@@ -7,7 +7,6 @@ use tokio::sync::Semaphore;
 
 use super::answer::{Code, Problem};
 use super::expiry::is_cut_short;
-use super::stall::unless_stalled;
 use super::{Api, NOT_CAUGHT_UP, stopping};
 use crate::driver::Asker;
 use crate::milestones::CaughtUp;
@@ -81,7 +80,9 @@ impl<T: Send + 'static> Finder<'_, T> {
     async fn try_to_read(&self, ids: &[TransactionId], caught_up: CaughtUp) -> Result<Vec<Result<T, Miss>>, Problem> {
         let (api, mut disputes) = (self.api, Vec::with_capacity(ids.len()));
         let _permit = match self.permits {
-            Some(permits) => Some(unless_stalled(async { permits.acquire().await.map_err(|_| stopping()) }).await?),
+            Some(permits) => {
+                Some(api.unless_reads_hang(async { permits.acquire().await.map_err(|_| stopping()) }).await?)
+            }
             None => None,
         };
         for id in ids {

@@ -2,13 +2,40 @@
 //!
 //! That holds up whichever thread has asked it, and the relay's is one of them.
 
+use futures_util::FutureExt;
 use std::time::Duration;
 use tokio::time::sleep;
 
+use super::Api;
 use super::answer::Problem;
 
 /// Longer than the driver may wait for a parent or for receipts.
 const STALL_SECONDS: u32 = 15;
+/// A single read that has lasted so long hangs. With one more poll, `busy` still comes within a second.
+const READ_TIMEOUT: Duration = Duration::from_millis(800);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Api {
+    /// [`unless_stalled`] for work that reads the pool. It is also given up once it is late while a read hangs.
+    pub(super) async fn unless_reads_hang<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        tokio::select! {
+            biased;
+            outcome = unless_stalled(work) => outcome,
+            problem = sleep(READ_TIMEOUT).then(|()| self.hung_read()) => Err(problem),
+        }
+    }
+
+    /// Waits until a read of the pool hangs, on any thread.
+    pub(super) async fn hung_read(&self) -> Problem {
+        while let Some(left) = READ_TIMEOUT.checked_sub(self.disk_reads.longest()) {
+            sleep(left.max(POLL_INTERVAL)).await;
+        }
+        Problem::busy("the node's disk does not answer")
+    }
+}
 
 /// Gives up on something that another thread should long have done.
 pub(super) async fn unless_stalled<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
@@ -20,7 +47,7 @@ pub(super) async fn unless_stalled<T>(work: impl Future<Output = Result<T, Probl
 }
 
 /// It counts single seconds, so that a pause of the whole process, in which the other thread had no chance, is only one.
-pub(super) async fn stall() -> Problem {
+async fn stall() -> Problem {
     for _ in 0..STALL_SECONDS {
         sleep(Duration::from_secs(1)).await;
     }

@@ -14,6 +14,7 @@ use super::record::{Lines, Record};
 use super::superseded::{self, SyncPool};
 use super::unsaved::Pending;
 use super::{migrate, time};
+use crate::timed_disk::Calls;
 
 /// How often news about the time is saved, at most.
 const TIME_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +38,8 @@ pub(crate) struct Saver {
     /// The save that OKs wait for has yet to begin.
     is_urgent: bool,
     pub first_record: FirstRecord,
-    pub pending: Pending,
+    pub(super) pending: Pending,
+    pub(super) saves: Calls,
 }
 
 struct Writer {
@@ -71,7 +73,7 @@ impl Saver {
             is_failing: false,
             size: 0,
         };
-        let (saving, is_urgent, first_record, pending) = Default::default();
+        let (saving, is_urgent, first_record, pending, saves) = Default::default();
         Self {
             lifetime,
             given: latest.clone(),
@@ -81,6 +83,7 @@ impl Saver {
             is_urgent,
             first_record,
             pending,
+            saves,
         }
     }
 
@@ -159,10 +162,11 @@ impl Saver {
         (self.given, self.is_urgent) = (self.latest.clone(), false);
         let ((record, at), writer, pending) = (self.latest.clone(), self.writer.clone(), self.pending.take());
         let mut waiting = Some(self.first_record.clone()).filter(FirstRecord::is_awaited);
+        let saves = self.saves.clone();
         move || {
             let uptime = Uptime::now().map(|uptime| uptime.before(at.elapsed().as_millis() as u64));
             let release = || waiting.take().iter().for_each(FirstRecord::release);
-            writer.lock().expect("panics abort").save(record, uptime, release);
+            saves.time(|| writer.lock().expect("panics abort").save(record, uptime, release));
             drop(pending);
         }
     }

@@ -1,7 +1,11 @@
 //! Whether the end of the process would cost an answer, asked from a thread that no disk or log holds up.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use tidewire_store::Reader;
+
+use super::Saver;
+use crate::timed_disk::Calls;
 
 /// What a stopping node still has to do that its clients, or the answers of its next run, depend on.
 ///
@@ -9,14 +13,23 @@ use tidewire_store::Reader;
 /// and the time are left out, since older ones cost only time.
 #[derive(Clone)]
 pub struct Unsaved {
-    pub(crate) pending: Vec<Weak<()>>,
-    pub(crate) pool: Reader,
+    answers: Weak<()>,
+    /// Each with the calls that save it.
+    state: (Weak<()>, Calls),
+    pool: (Reader, Calls),
 }
 
 impl Unsaved {
-    /// Whether there is none of that. It never waits for the disk.
-    pub fn is_empty(&self) -> bool {
-        self.pending.iter().all(|pending| pending.strong_count() <= 1) && self.pool.is_written()
+    pub(crate) fn of(answers: &Pending, saver: &Saver, pool: (Reader, Calls)) -> Self {
+        Self { answers: answers.watch(), state: (saver.pending.watch(), saver.saves.clone()), pool }
+    }
+
+    /// Whether any of that is left, but for what lies behind a call to the disk that has lasted for `patience`. It never waits.
+    pub fn is_worth_waiting_for(&self, patience: Duration) -> bool {
+        let Self { answers, state: (changes, saves), pool: (pool, writes) } = self;
+        answers.strong_count() > 1
+            || changes.strong_count() > 1 && saves.longest() < patience
+            || !pool.is_written() && writes.longest() < patience
     }
 }
 

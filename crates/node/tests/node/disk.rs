@@ -126,9 +126,8 @@ fn a_node_whose_reads_hang_answers_all_the_same() {
     node.accept(&held[0]);
 }
 
-/// A known issue: `journal/bugs/open/T102-busy-is-late-while-reads-hang.md`.
+/// T102.
 #[test]
-#[should_panic(expected = "the refusal is late")]
 fn and_should_do_so_within_a_second() {
     let held = history();
     let node = holding(&held);

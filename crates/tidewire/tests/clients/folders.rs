@@ -129,10 +129,20 @@ fn and_should_do_so_in_time() {
     assert!(start_on_a_disk_that_hangs().stops_within(std::time::Duration::from_secs(6)), "the stop is late");
 }
 
+/// T38.
+#[tokio::test]
+async fn whatever_is_unsaved_if_the_disk_has_hung_for_ten_seconds_before() {
+    assert_stops_in_time_once_a_save_has_hung_for(std::time::Duration::from_secs(12)).await;
+}
+
 /// A known issue: `journal/bugs/open/T38-stop-on-a-hung-disk-is-late.md`.
 #[tokio::test]
 #[should_panic(expected = "the stop is late")]
 async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {
+    assert_stops_in_time_once_a_save_has_hung_for(std::time::Duration::ZERO).await;
+}
+
+async fn assert_stops_in_time_once_a_save_has_hung_for(time: std::time::Duration) {
     let mut listener = Node::start("--listen {ip}:17400");
     until("its first save is over", || listener.folder().join("state.tidewire-copy").exists());
     // With no record to overwrite, it has to make a draft.
@@ -141,6 +151,7 @@ async fn even_if_it_has_yet_to_record_that_it_has_had_a_peer() {
     assert_eq!(shell(&listener.api(), &format!("mkfifo {}", draft.display())).0, 0);
     let _peer = Node::start(&format!("--seed {}", listener.address()));
     until_status(&listener, "peers", |peers| peers["inbound"] == 1).await;
+    tokio::time::sleep(time).await;
     assert!(listener.stops_within(std::time::Duration::from_secs(6)), "the stop is late");
 }
 

@@ -1,0 +1,120 @@
+//! Timing the calls to the disk themselves, which tells a disk that hangs from a queue for a thread.
+
+use parking_lot::Mutex;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tidewire_store::{Disk, File};
+
+/// When each of the calls began that are under way. There is one for each thread at most. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Calls(Arc<Mutex<Vec<Instant>>>);
+
+impl Calls {
+    pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        self.0.lock().push(began);
+        let (outcome, mut calls) = (call(), self.0.lock());
+        calls.iter().position(|&it| it == began).map(|at| calls.swap_remove(at));
+        outcome
+    }
+
+    /// For how long the oldest has been under way.
+    pub fn longest(&self) -> Duration {
+        self.0.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
+
+/// Those to the pool's disk.
+#[derive(Clone, Default)]
+pub(crate) struct DiskCalls {
+    pub reads: Calls,
+    /// All that changes or syncs anything.
+    pub writes: Calls,
+}
+
+impl DiskCalls {
+    pub fn watch(&self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+        Box::new(Timed(disk, self.clone()))
+    }
+
+    fn watch_file(&self, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Timed(file, self.clone()))
+    }
+}
+
+struct Timed<T>(T, DiskCalls);
+
+#[deny(clippy::missing_trait_methods)]
+impl Disk for Timed<Box<dyn Disk>> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name).map(|file| self.1.watch_file(file))
+    }
+
+    fn inode_of(&self, name: &str) -> Option<u64> {
+        self.0.inode_of(name)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.1.writes.time(|| self.0.create(name)).map(|file| self.1.watch_file(file))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.1.writes.time(|| self.0.rename(from, to))
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.1.writes.time(|| self.0.link(from, to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.1.writes.time(|| self.0.remove(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.1.writes.time(|| self.0.sync())
+    }
+
+    fn has_moved(&self) -> bool {
+        self.0.has_moved()
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl File for Timed<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.1.reads.time(|| self.0.read(offset, buffer))
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.0.read_cached(offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.writes.time(|| self.0.write(offset, bytes))
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.1.writes.time(|| self.0.truncate(size))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.1.writes.time(|| self.0.sync())
+    }
+
+    fn uncache(&self) {
+        self.0.uncache();
+    }
+
+    fn inode(&self) -> Option<u64> {
+        self.0.inode()
+    }
+}
