@@ -33,6 +33,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::customer::Customer;
+use super::parting::Exchange;
 use super::patience::HalfClosed;
 use super::submit::{BATCHES, Options, Submitter};
 use super::threads::{self, Place};
@@ -64,6 +65,7 @@ struct Connection<'a> {
     client: Client,
     routes: TowerToHyperService<Router>,
     is_half_closed: watch::Sender<bool>,
+    exchange: Mutex<Exchange>,
     has_asked: AtomicBool,
     /// Whether it has had to wait for its client since the last request, which gave others their turn.
     has_waited: AtomicBool,
@@ -89,6 +91,7 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
         client,
         routes: TowerToHyperService::new(routes),
         is_half_closed,
+        exchange: Mutex::new(Exchange::begin()),
         has_asked,
         has_waited,
         is_known,
@@ -154,13 +157,31 @@ impl Connection<'_> {
         let socket = TokioIo::new(Borrowed { connection: self, blank_reads: 0, was_full: false });
         let mut serving = pin!(http.serve_connection(socket, service_fn(|request| self.answer(request))));
         // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
-        let mut last_call = FuturesUnordered::from_iter([after_last_call(self.api)]);
+        let mut last_call = FuturesUnordered::from_iter([self.quiet_after_last_call()]);
         tokio::select! {
             biased;
             outcome = &mut serving => return outcome,
             _ = last_call.next() => serving.as_mut().graceful_shutdown(),
         }
         serving.await
+    }
+
+    async fn quiet_after_last_call(&self) {
+        after_last_call(self.api).await;
+        while !self.exchange.lock().is_quiet() || self.has_unread_bytes() {
+            sleep(LAST_CALL_GRACE).await;
+        }
+    }
+
+    /// It asks the kernel, since a runtime that is overloaded hears of them late.
+    fn has_unread_bytes(&self) -> bool {
+        SockRef::from(&*self.stream()).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|unread| unread > 0)
+    }
+
+    /// Whether a stop ends the connection with the answer to this exchange.
+    fn is_last(&self, exchange: &Exchange, submits: bool) -> bool {
+        let is_due = self.api.milestones.stops_by().is_some() && (submits || *self.api.is_closing.borrow());
+        is_due && !(self.api.has_time_for_newcomers() && (exchange.may_be_pipelined() || self.has_unread_bytes()))
     }
 
     /// If the system has no thread or file to spare, it stays where it is.
@@ -185,6 +206,7 @@ impl Connection<'_> {
             (customer.cloned(), is_stranger, tokens.are_required)
         };
         self.client.note_request(is_stranger);
+        self.exchange.lock().note_request(&request);
         self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.
         let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
@@ -209,7 +231,8 @@ impl Connection<'_> {
             }
             (customer, _) => Box::pin(self.route(request, customer)).await?,
         };
-        if *self.api.is_closing.borrow() {
+        let exchange = std::mem::replace(&mut *self.exchange.lock(), Exchange::begin());
+        if self.is_last(&exchange, submits) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)
@@ -265,6 +288,7 @@ struct Borrowed<'a> {
 
 impl Borrowed<'_> {
     fn note_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.connection.exchange.lock().note_read(bytes.len());
         let is_blank = !self.connection.is_known.load(Relaxed)
             && !bytes.is_empty()
             && bytes.iter().all(|byte| b"\r\n".contains(byte));

@@ -1,6 +1,6 @@
 //! A clean stop. The node may never come back, so what it has accepted must not stay on its disk alone.
 //!
-//! 1. Submissions are refused, children stop waiting for their parents, and `/readyz` fails. Reading goes on, but nothing more is admitted from peers.
+//! 1. Submissions are refused and their connections [ended](super::parting), children stop waiting for their parents, and `/readyz` fails. Reading goes on, but nothing more is admitted from peers.
 //! 2. The API waits until those under way have their answers, and every outbound peer has been seen to hold the whole pool.
 //! 3. The *last call*: whoever still waits is told `busy`, and each connection is closed once its answer is written.
 //!    Meanwhile the driver closes its links, and waits until the peers have read them to the end.
@@ -16,6 +16,8 @@ use crate::driver::Request;
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second step leaves at least a second for the third.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// The end of that is for those who are in already.
+const LAST_ANSWERS_TIME: Duration = Duration::from_millis(700);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// If nothing has happened in so many polls after the last call, the connections that are left have stalled.
 const IDLE_POLLS_MAX: usize = 10;
@@ -34,6 +36,11 @@ impl Api {
         let _ = timeout(HAND_OVER_TIMEOUT, handed_over).await;
         self.is_closing.send_replace(true);
         let _ = timeout_at(stops_by, async { tokio::join!(self.tell(Request::Leave), self.drain()) }).await;
+    }
+
+    /// Whether a connection that is accepted now can still be answered. The others had better stay in the kernel's queue.
+    pub(super) fn has_time_for_newcomers(&self) -> bool {
+        self.milestones.stops_by().is_none_or(|stops_by| Instant::now() + LAST_ANSWERS_TIME < stops_by)
     }
 
     /// Waits for the third step.

@@ -1,7 +1,7 @@
 //! A node that is told to stop may never come back, so it first hands on what only it holds.
 
-use std::io::Write;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
@@ -126,6 +126,40 @@ fn a_stop_answers_everyone_who_has_asked() {
     // On a busy machine the sync may be overdue, and the child's own wait over.
     assert!(status == 200 && results[0]["code"].is_string() && results[1]["code"] != "accepted", "{results}");
     assert_eq!([uploader, waiter].map(|client| answer(client).map(|(status, _)| status)), [Some(503); 2]);
+}
+
+fn submission_of(payment: &Transaction) -> Vec<u8> {
+    let head =
+        format!("POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", payment.size());
+    [head.as_bytes(), payment.bytes()].concat()
+}
+
+/// T185.
+#[test]
+fn so_it_does_those_who_are_pipelined_behind_a_wait() {
+    let node = TestNode::start(|config| config.listen = None);
+    let wait = format!("GET /v1/transactions/{}?wait=5m HTTP/1.1\r\nHost: localhost\r\n\r\n", payment(100).id());
+    let mut client = TcpStream::connect(node.node.api_address()).unwrap();
+    client.write_all(&[wait.into_bytes(), submission_of(&payment(100)).repeat(3)].concat()).unwrap();
+    eventually("it waits", || node.metric("tidewire_api_waiters") == 1);
+    node.node.stop().unwrap();
+    assert_eq!(std::io::read_to_string(client).unwrap().matches("HTTP/1.1 503").count(), 4);
+}
+
+/// T185. Otherwise thousands would be left for the last second, and a close could cross their next requests.
+#[test]
+fn a_submitter_is_told_to_close_as_soon_as_a_stop_begins() {
+    let leaver = TestNode::start(|config| config.seeds = vec!["127.0.0.1:1".parse().unwrap()]).once_told();
+    let (mut client, taken) = (TcpStream::connect(leaver.node.api_address()).unwrap(), payment(100));
+    let child = Transaction::new(SystemClock.unix_ms(), &[*old_payment().id()], b"early").unwrap();
+    let batch = [framed(&taken), framed(&child)].concat();
+    write!(client, "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", batch.len()).unwrap();
+    client.write_all(&batch).unwrap();
+    leaver.wait_for(&taken);
+    leaver.node.stop().unwrap();
+    let mut reply = String::new();
+    client.read_to_string(&mut reply).unwrap();
+    assert!(reply.contains("connection: close"), "{reply}");
 }
 
 #[test]
