@@ -84,7 +84,7 @@ impl Destination {
             lacking.iter().filter(|it| self.is_old(it)).max_by_key(|it| it.transaction.id().created_ms)
             && self.send(vec![newest.clone()], false).await?.expired > 0
         {
-            lacking.extract_if(.., |it| self.is_old(it)).for_each(|it| tally.expire(&it, self.life_ms));
+            lacking.extract_if(.., |it| self.is_old(it)).for_each(|it| tally.expire(&it));
         }
         tally += self.send(lacking, waits).await?;
         ensure!(tally.total() == count, "the node has answered for {} of a batch of {count}", tally.total());
@@ -111,7 +111,7 @@ impl Destination {
                     Answer::MissingParents { .. } if found.is_torn_off => tally.torn_off += 1,
                     Answer::MissingParents { .. } => tally.orphans += 1,
                     Answer::Clock { time_ms } if self.has_expired(&found.transaction, time_ms) => {
-                        tally.expire(&found, self.life_ms);
+                        tally.expire(&found);
                     }
                     Answer::Clock { time_ms } => tally.refuse(&found, self.why_untimely(&found.transaction, time_ms)),
                     Answer::Invalid { detail } => tally.refuse(&found, &detail),

@@ -10,7 +10,7 @@ pub struct Tally {
     /// Synced before, and so not sent.
     pub held: u64,
     pub expired: u64,
-    /// The latest stamp among those, unless the clock that admitted them shows by itself that they have expired.
+    /// The latest stamp among those.
     pub newest_expired_ms: Option<u64>,
     /// Those whose parents the node lacks.
     pub orphans: u64,
@@ -26,12 +26,9 @@ impl Tally {
         self.imported + self.held + self.expired + self.orphans + self.torn_off + self.refused
     }
 
-    pub fn expire(&mut self, found: &Exported, life_ms: u64) {
-        let created_ms = found.transaction.id().created_ms;
+    pub fn expire(&mut self, found: &Exported) {
         self.expired += 1;
-        if created_ms.saturating_add(life_ms) > found.admitted_at_ms {
-            self.newest_expired_ms = self.newest_expired_ms.max(Some(created_ms));
-        }
+        self.newest_expired_ms = self.newest_expired_ms.max(Some(found.transaction.id().created_ms));
     }
 
     pub fn refuse(&mut self, found: &Exported, reason: &str) {
