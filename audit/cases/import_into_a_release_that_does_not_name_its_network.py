@@ -8,7 +8,7 @@ import sys
 import time
 from typing import Any
 
-from harness import Gateway, Node, framed, make, need, now, say
+from harness import BINARY, Gateway, Node, framed, make, need, now, run, say
 from importing import holds_just, run_import, stopped_node_with
 
 
@@ -34,6 +34,18 @@ def goes_back() -> list[bool]:
     return [*verdicts, status == 1 and "until its peers have fetched them" in output]
 
 
+def is_refused_after_a_renaming(is_source_renamed: bool) -> bool:
+    """L100: both still hold what they had in common before."""
+    other, shared = Node("other").start(), [make()]
+    source = stopped_node_with([*other.accept(shared), make()])
+    if not is_source_renamed:
+        other.stop()
+    run(f"{BINARY} adopt --network renamed --data-dir {(source if is_source_renamed else other).folder}")
+    if not is_source_renamed:
+        other.start("--network", "renamed")
+    return run_import(source.folder, as_earlier_release(other))[0] == 1 and holds_just(other, shared)
+
+
 def starts_afresh() -> bool:
     node = Node("lone", "--ttl", "60s", "--max-clock-error", "5s").start()
     node.json("/v1/imports", framed([make(created=now() - 61_000)]))
@@ -44,6 +56,6 @@ def starts_afresh() -> bool:
     return status == 0 and "Expired: 1" in output and holds_just(node, living)
 
 
-verdicts = [*goes_back(), starts_afresh()]
+verdicts = [*goes_back(), *map(is_refused_after_a_renaming, [True, False]), starts_afresh()]
 say(verdicts)
 sys.exit(0 if all(verdicts) else 1)

@@ -84,7 +84,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     let outcome = runtime.block_on(async {
         let node = Destination::open(client, &terms).await?;
         if terms.is_network_in_doubt(&node.status) {
-            prove_same_network(&export, &node).await?;
+            prove_same_network(&export, &terms.source, &node).await?;
         }
         let (tally, flaws) = import(&Arc::new(export), &node).await?;
         anyhow::Ok((objections(terms, is_state_in_use.then_some(read_source), &tally, &node).await?, tally, flaws))
@@ -125,12 +125,15 @@ fn other_pool(folder: &Path, pool: &Path) -> Result<Option<PathBuf>> {
     Ok(None)
 }
 
-/// A transaction that both hold shows it. What has expired needs no proof, since no node takes it.
-async fn prove_same_network(export: &Export, node: &Destination) -> Result<()> {
-    let (mut samples, mut next_at) = (Vec::<Transaction>::new(), 0);
+/// A transaction that both hold shows it, unless either may have changed its network since. What has expired needs no proof,
+/// since no node takes it.
+async fn prove_same_network(export: &Export, source: &Provenance, node: &Destination) -> Result<()> {
+    let (mut samples, mut next_at, mut is_any_alive) = (Vec::<Transaction>::new(), 0, false);
     export.read_in_detail(|found| {
-        if found.bytes_read >= next_at && !node.is_old(&found) {
-            next_at = found.bytes_read + export.size() / SAMPLES_MAX;
+        is_any_alive |= !node.is_old(&found);
+        if found.bytes_read >= next_at && !node.is_old(&found) && !source.is_adopted && node.is_of_present_run(&found) {
+            next_at = found.bytes_read
+                + export.size().saturating_sub(found.bytes_read) / (SAMPLES_MAX - samples.len() as u64);
             samples.push(found.transaction);
         }
         if (samples.len() as u64) < SAMPLES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -141,8 +144,8 @@ async fn prove_same_network(export: &Export, node: &Destination) -> Result<()> {
         }
     }
     ensure!(
-        samples.is_empty(),
-        "the node's release does not name its network, and it seems to hold nothing of these files, so nothing has been \
+        !is_any_alive,
+        "the node's release does not name its network, and no payment shows that it is that of these files, so nothing has been \
          sent; if it has their network and validity rule, say --same-network"
     );
     Ok(())

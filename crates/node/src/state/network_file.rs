@@ -172,6 +172,12 @@ fn adopted_path(config: &Config, store: &Store) -> PathBuf {
     config.data_dir.join(tag_of(store) + ADOPTED_SUFFIX)
 }
 
+/// Whether a pool in this data folder has had other settings.
+pub(super) fn has_adopted(data_dir: &Path) -> bool {
+    let mut files = std::fs::read_dir(data_dir).into_iter().flatten().flatten();
+    files.any(|file| file.file_name().to_string_lossy().ends_with(ADOPTED_SUFFIX))
+}
+
 fn settings(config: &Config) -> [(&'static str, String); 4] {
     let time = |time_ms| humantime::format_duration(Duration::from_millis(time_ms)).to_string();
     [

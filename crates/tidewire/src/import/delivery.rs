@@ -63,6 +63,11 @@ impl Destination {
         matches!(timeout(PATIENCE, self.client.transaction(transaction.id())).await, Ok(Ok(Some(_))))
     }
 
+    /// Whether the source has admitted it during the node's present run, in which that has had only one network.
+    pub fn is_of_present_run(&self, found: &Exported) -> bool {
+        found.admitted_at_ms >= self.status.time_ms.saturating_sub(self.status.uptime_ms)
+    }
+
     pub fn is_old(&self, found: &Exported) -> bool {
         found.transaction.id().created_ms < self.oldest_alive_ms
     }
