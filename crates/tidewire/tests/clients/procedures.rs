@@ -145,3 +145,10 @@ fn a_network_of_one_restores_a_backup_in_which_something_has_expired() {
     let script = [be_alone, be_brief, PAY, "sleep 2", &back_up, "sleep 7", &restore, "echo $?"].join("\n");
     assert_eq!(beside_node(&Node::absent(""), &script), "0");
 }
+
+/// W330.
+#[test]
+fn a_pool_is_not_set_aside_on_a_disk_that_has_no_room_for_a_second() {
+    let script = [PAY, "df() { echo Avail; echo 1; }", &procedure(RUNBOOK, "$aside"), OUTCOME].join("\n");
+    assert_eq!(beside_node(&Node::absent(""), &script), "kept");
+}
