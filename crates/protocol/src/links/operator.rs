@@ -17,7 +17,7 @@ impl Links {
         policy.seeds.iter().for_each(|seed| book.add_seed(seed.address.clone()));
         // A name that is given a key stands for one node from now on.
         let mut keys_at = BTreeMap::new();
-        for (name, key) in policy.seeds.iter().filter_map(|seed| Some((&seed.address, seed.key?))) {
+        for (name, key) in keyed(&policy) {
             keys_at.extend(book.remove_from_seed(name, false).into_iter().map(|address| (address, key)));
         }
         // The book does not know which addresses led to a banned key, so all get another chance.
@@ -91,6 +91,11 @@ impl Links {
     }
 
     pub(super) fn required_key(&self, address: &Address) -> Option<NodeKey> {
-        self.policy.pinned.iter().chain(&self.policy.seeds).filter(|it| it.address == *address).find_map(|it| it.key)
+        keyed(&self.policy).find(|(it, _)| *it == address).map(|(_, key)| key)
     }
+}
+
+/// The addresses at which the operator will have only one key, pins first.
+fn keyed(policy: &Policy) -> impl Iterator<Item = (&Address, NodeKey)> {
+    policy.pinned.iter().chain(&policy.seeds).filter_map(|it| Some((&it.address, it.key?)))
 }

@@ -203,13 +203,23 @@ fn seed(seed: impl Into<PeerAddress>) -> Policy {
 
 #[test]
 fn a_seeds_name_that_is_given_a_key_stands_for_no_other_any_more() {
+    assert_name_stands_for_one_under(seed);
+}
+
+/// H119.
+#[test]
+fn nor_does_one_that_is_pinned_with_a_key() {
+    assert_name_stands_for_one_under(|keyed| Policy { pinned: vec![keyed.clone()], ..seed(keyed.address) });
+}
+
+fn assert_name_stands_for_one_under(policy: fn(PeerAddress) -> Policy) {
     let name: Address = "seed.example.org:7400".parse().unwrap();
     let mut network = Network::new(&[&[][..]; 3], |_, _| {});
     decree(&mut network, ALICE, seed(name.clone()));
     network.tell(ALICE, Input::Resolved { name: name.clone(), addresses: [BOB, CAROL].map(address_of).into() });
     network.run_for(seconds(8));
     assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
-    decree(&mut network, ALICE, seed(PeerAddress { address: name, key: Some(key_of(BOB)) }));
+    decree(&mut network, ALICE, policy(PeerAddress { address: name, key: Some(key_of(BOB)) }));
     for _ in 0..30 {
         assert_eq!(network.peers(ALICE, is_outbound), [BOB].into());
         network.run_for(seconds(10));
@@ -261,6 +271,22 @@ fn a_banned_listener_behind_a_seed_does_not_keep_a_lone_node_from_the_others() {
     network.balance(3, &[CAROL]);
     network.run_for(seconds(8));
     assert_eq!(network.peers(ALICE, is_outbound), [CAROL].into());
+}
+
+/// N119.
+#[test]
+fn banned_seeds_do_not_stop_the_dials_through_a_balancer() {
+    let (mut network, balancer) = (Network::new(&[&[][..]; 16], |_, _| {}), 3);
+    network.balance(balancer, &[BOB]);
+    let banned = (4..16).flat_map(|node| ban(key_of(node)).banned).collect();
+    decree(
+        &mut network,
+        ALICE,
+        Policy { seeds: (3..16).map(|it| address_of(it).into()).collect(), banned, ..Policy::default() },
+    );
+    network.balance(balancer, &[CAROL]);
+    network.run_for(seconds(700));
+    assert_eq!(network.peers(ALICE, is_outbound), [BOB, CAROL].into());
 }
 
 #[test]
