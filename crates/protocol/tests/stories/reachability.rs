@@ -58,6 +58,18 @@ fn peers_that_dial_their_seeds_alone_are_no_evidence() {
     assert_eq!((network.status(BOB).is_reachable, network.dials(ALICE)), (None, 0));
 }
 
+/// T213.
+#[test]
+fn among_those_a_listener_finds_a_wrong_address_by_itself() {
+    for address in
+        ["192.0.2.1:7400".parse().unwrap(), "no-such-name.example.org:7400".parse().unwrap(), address_of(ALICE)]
+    {
+        let mut network = bob_advertises(Some(address.clone()), false);
+        network.run_for(seconds(20));
+        assert_eq!((network.status(BOB).is_reachable, network.dials(ALICE)), (Some(false), 0), "{address}");
+    }
+}
+
 #[test]
 fn a_peer_gets_one_dial_a_minute_and_none_into_a_private_network_or_to_a_name() {
     for (victim, dials) in [("192.0.2.1:80", 1), ("10.0.0.1:80", 0), ("slow.example.org:80", 0)] {
