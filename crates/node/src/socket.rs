@@ -15,6 +15,8 @@ const BACKLOG: i32 = i32::MAX;
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// A fast link may leave more, or its socket would run dry while the relay's thread naps or works.
 const UNSENT_SECONDS: f64 = 0.025;
+/// So many retransmissions take over a second on the shortest path.
+const UNANSWERED_MAX: u8 = 3;
 
 /// Opens a port, even if connections of the node's last run still linger on it.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -69,4 +71,27 @@ pub(crate) fn ask_for_bbr(stream: &TcpStream) -> bool {
     return socket2::SockRef::from(stream).set_tcp_congestion(b"bbr").is_ok();
     #[cfg(not(target_os = "linux"))]
     return (stream, false).1;
+}
+
+/// Whether the other machine has left several packets in a row unacknowledged. One whose program only does not read still answers.
+pub(crate) fn is_unresponsive(stream: &TcpStream) -> bool {
+    #[cfg(target_os = "linux")]
+    return tcp_info(stream).is_some_and(|info| info.tcpi_retransmits.max(info.tcpi_probes) >= UNANSWERED_MAX);
+    #[cfg(not(target_os = "linux"))]
+    return (stream, UNANSWERED_MAX, false).2;
+}
+
+/// `None` before Linux 5.4, which lacks some of the fields.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor rustix has this option")]
+pub(crate) fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
+    use std::os::fd::AsRawFd;
+    let (mut info, mut size) = (std::mem::MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as _);
+    // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
+    let status = unsafe {
+        libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
+    };
+    let is_whole = status == 0 && size as usize > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
+    // SAFETY: it is all integers, and began as zeros.
+    is_whole.then(|| unsafe { info.assume_init() })
 }

@@ -1,4 +1,4 @@
-//! Reads whose clients have closed their side. They may be gone, so they give way to a read that would otherwise get 429.
+//! Reads whose clients have closed their side, or acknowledge nothing. They may be gone, so they give way to a read that would otherwise get 429.
 
 use parking_lot::Mutex;
 use std::collections::BTreeMap;

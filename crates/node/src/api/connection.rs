@@ -9,7 +9,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, Method, Request, Version, header, request::Parts};
 use axum::response::Response;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -40,6 +40,7 @@ use super::threads::{self, Place};
 use super::token::{is_open, scope_of};
 use super::{Api, Scope};
 use crate::limiter::{Client, Purpose};
+use crate::socket;
 
 /// How long a connection may sit between requests. Longer than clients' pools keep one, so that they hang up first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -51,6 +52,8 @@ const LINGER: Duration = Duration::from_secs(2);
 const LAST_CALL_GRACE: Duration = Duration::from_millis(50);
 /// How often to look for a close that comes behind unread bytes.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// And whether a reader's machine still acknowledges what it is sent.
+const RESPONSE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A waiter that sends so much behind its request may fill the kernel's buffer, and then no close could arrive.
 const UNREAD_MAX: usize = 4 << 10;
 /// Hyper parses all the blank lines before a request again whenever another comes, so a stranger may send only a few.
@@ -66,6 +69,8 @@ struct Connection<'a> {
     routes: TowerToHyperService<Router>,
     is_half_closed: watch::Sender<bool>,
     exchange: Mutex<Exchange>,
+    /// The customer among whose open reads its last request counts.
+    reader: Mutex<Option<Arc<Customer>>>,
     has_asked: AtomicBool,
     /// Whether it has had to wait for its client since the last request, which gave others their turn.
     has_waited: AtomicBool,
@@ -92,6 +97,7 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
         routes: TowerToHyperService::new(routes),
         is_half_closed,
         exchange: Mutex::new(Exchange::begin()),
+        reader: Mutex::default(),
         has_asked,
         has_waited,
         is_known,
@@ -139,6 +145,7 @@ impl Connection<'_> {
     /// Returns whether all went well. Whatever went wrong is the client's business, and hyper has told it if it could.
     async fn serve_until_reset(&self) -> Option<bool> {
         let mut serving = pin!(self.serve());
+        let mut displacement = pin!(self.displacement_once_unresponsive());
         loop {
             let stream = self.stream();
             let has_moved = || !Arc::ptr_eq(&stream, &self.stream.lock().0);
@@ -147,6 +154,19 @@ impl Connection<'_> {
                 outcome = &mut serving => return Some(outcome.is_ok()),
                 () = poll_fn(|_| if has_moved() { Poll::Ready(()) } else { Poll::Pending }) => {}
                 () = self.watch_until_reset(&stream) => return None,
+                () = &mut displacement => return None,
+            }
+        }
+    }
+
+    /// A machine that has lost its power closes nothing, and the kernel tries it for a quarter of an hour. Its reads give way sooner.
+    async fn displacement_once_unresponsive(&self) {
+        loop {
+            let reader = self.reader.lock().clone().filter(|_| socket::is_unresponsive(&self.stream()));
+            let displacement = reader.as_ref().map(|it| Box::pin(self.api.turns.abandoned.displacement(it)));
+            tokio::select! {
+                Some(()) = OptionFuture::from(displacement) => return,
+                () = sleep(RESPONSE_CHECK_INTERVAL) => {}
             }
         }
     }
@@ -210,7 +230,9 @@ impl Connection<'_> {
         self.is_known.fetch_or(!is_stranger, Relaxed);
         // A submission makes its own reservation, once its body has come.
         let _reservation = (request.method() == Method::GET).then(|| self.client.reserve_seat(Purpose::Reading));
-        let submits = !is_stranger && scope_of(request.uri().path()) == Some(Scope::Submit);
+        let scope = scope_of(request.uri().path());
+        *self.reader.lock() = customer.as_ref().filter(|_| has_token && scope == Some(Scope::Read)).cloned();
+        let submits = !is_stranger && scope == Some(Scope::Submit);
         let place = submits.then(|| self.api.threads.place_for(self.number)).flatten();
         if place != self.stream.lock().1 {
             self.move_to(place).await;

@@ -59,7 +59,7 @@ impl Gauge {
 
     #[cfg(target_os = "linux")]
     pub fn of(stream: &TcpStream) -> Self {
-        let Some(info) = tcp_info(stream) else { return Self::UNKNOWN };
+        let Some(info) = crate::socket::tcp_info(stream) else { return Self::UNKNOWN };
         let [round_trip, least] = [info.tcpi_rtt, info.tcpi_min_rtt].map(|it| Duration::from_micros(it.max(1).into()));
         let bytes = |segments: u32| segments as usize * info.tcpi_snd_mss as usize;
         let (congestion_window, receive_window) = (bytes(info.tcpi_snd_cwnd), info.tcpi_snd_wnd as usize);
@@ -74,21 +74,6 @@ impl Gauge {
             is_queueing: round_trip > least + least / 8 + ACK_DELAY,
         }
     }
-}
-
-/// `None` before Linux 5.4, which lacks some of the fields.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither socket2 nor rustix has this option")]
-fn tcp_info(stream: &TcpStream) -> Option<libc::tcp_info> {
-    use std::os::fd::AsRawFd;
-    let (mut info, mut size) = (std::mem::MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as _);
-    // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
-    let status = unsafe {
-        libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
-    };
-    let is_whole = status == 0 && size as usize > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
-    // SAFETY: it is all integers, and began as zeros.
-    is_whole.then(|| unsafe { info.assume_init() })
 }
 
 #[cfg(test)]
