@@ -1,10 +1,9 @@
 """N119: four listeners are paired off by their balancer. Each has banned the keys of four listeners that are still in its list of seeds.
 They never dial the balancer again, and no payment crosses from one pair to the other.
 
-In the control those are banned, and are no seeds. BANNED sets their number.
+In the control those are banned, and are no seeds.
 """
 
-import os
 import sys
 import time
 from functools import partial
@@ -24,7 +23,7 @@ def choose(at: int) -> str:
     return dials[-1]
 
 
-banned = [Node("banned", "--no-discovery", listens=True).start() for _ in range(int(os.environ.get("BANNED", 4)))]
+banned = [Node("banned", "--no-discovery", listens=True).start() for _ in range(4)]
 for at, address in enumerate(addresses):
     node = Node("node", "--no-discovery", "--listen", address, Proxy(partial(choose, at)), *([] if CONTROL else banned)).start()
     for it in banned:

@@ -4,11 +4,10 @@ The old pool is set aside on the same disk, so the new one cannot take it. The n
 In the control the disk is twice as large. With --peer the node has a seed.
 """
 
-import os
-import sys
 import atexit
 import pathlib
 import subprocess
+import sys
 import time
 
 from harness import BINARY, CONTROL, ROOT, Node, isolate, make, need, run, say, until

@@ -5,8 +5,8 @@ In the control that node runs the same release.
 """
 
 import os
-import sys
 import subprocess
+import sys
 
 from harness import BINARY, CONTROL, Node, make, need, say, until
 

@@ -5,10 +5,9 @@ The relay is retired into a new node on its machine, as the runbook says. In the
 With --step it goes wrong while the relay runs. With --seeded the successor has seeds. With --afresh the relay is rebooted and started afresh instead.
 """
 
-import os
-import sys
 import shutil
 import subprocess
+import sys
 import time
 
 from harness import BINARY, CONTROL, Node, isolate, make, need, reboot_machine, say, until

@@ -3,7 +3,6 @@
 In the control the name has one address.
 """
 
-import os
 import sys
 import time
 

@@ -245,7 +245,7 @@ impl Connection<'_> {
         let mut response = match (customer, Options::if_plain(&request, has_token)) {
             (Some(customer), Some(options)) if customer.require(Scope::Submit).is_ok() => {
                 let (Parts { headers, uri, .. }, body) = request.map(Body::new).into_parts();
-                let from = Submitter::new(self.client.clone(), customer, headers, options);
+                let from = Submitter::new(self.client.clone(), customer, &headers, options);
                 match uri.path() {
                     BATCHES => self.api.answer_batch(&from, body).await,
                     _ => self.api.submit_one(&from, body).await,

@@ -67,7 +67,7 @@ pub(super) async fn lacking(
 ) -> Result<Response, Problem> {
     let size_max = BATCH_MEMBERS_MAX * TransactionId::SIZE;
     let (bytes, _loan) = api.before_last_call(receive(&client, body, "list of IDs", size_max)).await?;
-    operator.confirm(&api.tokens)?;
+    operator.confirm(&api.tokens.get())?;
     let (ids, []) = bytes.as_chunks() else {
         return Err(Problem::invalid(format_args!("the body must be IDs of {} bytes each", TransactionId::SIZE)));
     };

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::answer::{Code, Problem};
-use super::token::{self, SharedTokens};
+use super::token::{self, Tokens};
 use super::{Api, ApiToken};
 
 /// What proxies add to a request.
@@ -34,8 +34,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
 
 impl Operator {
     /// Checks again once the body has come, which may have taken a minute.
-    pub fn confirm(self, tokens: &SharedTokens) -> Result<(), Problem> {
-        let tokens = tokens.get();
+    pub fn confirm(self, tokens: &Tokens) -> Result<(), Problem> {
         self.judge(tokens.admin, tokens.are_required).map_err(|_| token::replaced())
     }
 

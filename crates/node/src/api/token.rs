@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use super::Shared;
 use super::answer::{Code, Problem};
 use super::customer::{Customer, DEFAULT_CUSTOMER, Scope};
+use super::operator::Operator;
 use crate::Config;
 
 /// Nothing slows down a guesser, so the token must be beyond guessing.
@@ -76,7 +77,11 @@ impl Tokens {
 
     /// Whose request this is, unless it lacks a token that it needs.
     pub(super) fn customer(&self, headers: &HeaderMap) -> Option<&Arc<Customer>> {
-        if self.are_required { self.owners.get(&bearer(headers)?.ok()?) } else { self.customers.first() }
+        self.owner(|| bearer(headers)?.ok())
+    }
+
+    fn owner(&self, token: impl FnOnce() -> Option<ApiToken>) -> Option<&Arc<Customer>> {
+        if self.are_required { self.owners.get(&token()?) } else { self.customers.first() }
     }
 
     /// Whether there is more than one customer.
@@ -113,9 +118,36 @@ impl SharedTokens {
         refuse(refusal.expect("the sender is still there"))
     }
 
-    /// Checks again a submission that was let in, since its body may have been long in coming.
-    pub(super) fn confirm(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        allow(self.get().customer(headers), Some(Scope::Submit))
+    pub fn subscribe(&self) -> watch::Receiver<Tokens> {
+        self.0.subscribe()
+    }
+}
+
+/// What a submission was let in by.
+#[derive(Clone, Copy)]
+pub(crate) struct Credentials {
+    token: Option<ApiToken>,
+    /// If it imports.
+    operator: Option<Operator>,
+}
+
+impl Credentials {
+    pub(super) fn shown_in(headers: &HeaderMap) -> Self {
+        Self { token: bearer(headers).and_then(Result::ok), operator: None }
+    }
+
+    pub(super) fn of_operator(self, operator: Operator) -> Self {
+        Self { operator: Some(operator), ..self }
+    }
+
+    /// Checks them again, since a body or a parent may be long in coming.
+    pub(super) fn confirm(&self, tokens: &Tokens) -> Result<(), Problem> {
+        allow(tokens.owner(|| self.token), Some(Scope::Submit))?;
+        self.operator.map_or(Ok(()), |operator| operator.confirm(tokens))
+    }
+
+    pub fn are_good_under(&self, tokens: &Tokens) -> bool {
+        self.confirm(tokens).is_ok()
     }
 }
 

@@ -12,6 +12,7 @@ use tidewire_transaction::Transaction;
 use tokio::sync::{Notify, oneshot};
 
 use super::{Driver, Judgement};
+use crate::api::Credentials;
 use crate::fair_queue::{FairQueue, Share, USUAL_WEIGHT, weight_of};
 use crate::limiter::Loan;
 use crate::pace::Pace;
@@ -30,6 +31,7 @@ pub(crate) struct Submission {
     /// Comes back with the judgement.
     pub for_answers: Loan,
     pub reply: oneshot::Sender<Judgement>,
+    pub sender: Credentials,
 }
 
 /// How a batch is judged.
@@ -117,12 +119,24 @@ impl Driver {
         self.batches.make_room().into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
     }
 
+    /// Children stop waiting if a reload has taken their sender's right to submit.
+    pub(super) fn heed_reload(&mut self) {
+        let now = self.clocks.now();
+        let withdrawals = self.batches.cut_short_if(|sender| !sender.are_good_under(&self.tokens.borrow()));
+        withdrawals.into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
+    }
+
     /// Returns the ticket of its first member, if it has any.
     fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms)> {
-        let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply } = submission;
+        let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply, sender } = submission;
         self.relay.pool().store.prefetch(&transactions);
+        // A reload may have come while it was queued.
+        let terms = Terms {
+            waits_for_parents: terms.waits_for_parents && sender.are_good_under(&self.tokens.borrow()),
+            ..terms
+        };
         let log_end = self.relay.pool().store.next_position();
-        let mut tickets = self.batches.open(&transactions, log_end, for_answers, reply).peekable();
+        let mut tickets = self.batches.open(&transactions, log_end, for_answers, (sender, reply)).peekable();
         let (first, admitted_if_all_new) =
             (*tickets.peek()?, self.relay.pool_mut().admitted + transactions.len() as u64);
         for (ticket, transaction) in tickets.zip(transactions) {

@@ -202,3 +202,23 @@ fn a_customer_that_floods_the_validator_has_only_its_own_refused() {
     });
     assert_eq!(refusals, 0);
 }
+
+/// H118.
+#[test]
+fn a_child_stops_waiting_when_its_sender_loses_the_right_to_submit_and_no_other_does() {
+    let customers = ["kept", "removed"].map(|name| customer(name, &[Scope::Submit], &[]));
+    let (node, parent) = (start(&customers, |_| {}), payment(100));
+    let [kept, removed] = ["kept", "removed"].map(|name| {
+        let child = Transaction::new(parent.id().created_ms, &[*parent.id()], name.as_bytes()).unwrap();
+        let witness = payment(100);
+        let client = send(&node, name, "POST /v1/batches", &[framed(&child), framed(&witness)].concat());
+        ask(&node, "default", &format!("GET /v1/transactions/{}?wait=30s", witness.id()), b"");
+        client
+    });
+    reload(&node, &customers[..1]);
+    let text = |client| String::from_utf8(answer(client).unwrap().1).unwrap();
+    assert!(text(removed).contains("the token has been replaced"));
+    ask(&node, "kept", "POST /v1/transactions", parent.bytes());
+    let kept = text(kept);
+    assert!(!kept.contains("token") && !kept.contains("too many"), "{kept}");
+}
