@@ -131,7 +131,15 @@ fn nor_do_they_use_up_the_time_that_a_peer_has_for_questions() {
 /// How many of 40 GETs are answered 404 beside lookups of absent IDs with this stamp, and whether any of those was unknown.
 fn denials_beside_greed(node: &TestNode, created_ms: u64) -> (usize, bool) {
     let absent = || TransactionId { created_ms, hash: rand::random() };
-    let is_denied = || node.request("GET", &format!("/v1/transactions/{}", absent()), b"").0 == 404;
+    let is_denied = || {
+        let mut answer = serde_json::Value::Null;
+        eventually("it has caught up", || {
+            answer = node.json("GET", &format!("/v1/transactions/{}", absent()), b"");
+            !answer["detail"].to_string().contains("has not caught up")
+        });
+        // A crowded machine may have paused the peer, and all that is asked until that has caught up would be refused.
+        (answer["status"] != 404).then(|| std::thread::sleep(std::time::Duration::from_secs(1))).is_none()
+    };
     eventually("it denies", is_denied);
     let (api, many) = (node.node.api_address(), body(&Vec::from_iter((0..1000).map(|_| absent()))));
     let [is_over_budget, is_done] = [false; 2].map(AtomicBool::new);
