@@ -233,8 +233,9 @@ impl Compactor {
 
     /// Goes on with the check that follows damage, for about so long. Returns whether it could go on at once.
     pub fn check_ancestry(&self, time: Duration) -> bool {
+        let folder = self.folder.lock().expect(POISONED).clone();
         let (mut check, began) = (self.ancestry_check.lock().expect(POISONED), Instant::now());
-        while check.step(&self.shared, self.patience.get().copied().unwrap_or(Duration::MAX)) {
+        while check.step(&self.shared, folder.disk(), self.patience.get().copied().unwrap_or(Duration::MAX)) {
             if began.elapsed() >= time || self.shared.is_closing() {
                 return true;
             }

@@ -20,8 +20,20 @@ impl Marks {
         self.blocks.get(&(position >> 16)).is_some_and(|block| block.binary_search(&(position as u16)).is_ok())
     }
 
+    pub fn first_from(&self, Position(position): Position) -> Option<Position> {
+        self.blocks.range(position >> 16..).find_map(|(high, block)| {
+            let whole = |low: &u16| high << 16 | u64::from(*low);
+            block.get(block.partition_point(|low| whole(low) < position)).map(whole).map(Position)
+        })
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        let (high, block) = self.blocks.last_key_value()?;
+        Some(Position(high << 16 | u64::from(*block.last()?)))
+    }
+
     pub fn insert(&mut self, Position(position): Position) {
-        // They come in ascending order, so a block is complete once the next begins.
+        // They mostly come in ascending order, so a block is complete once the next begins.
         if let Some(mut last) = self.blocks.last_entry().filter(|last| *last.key() < position >> 16) {
             last.get_mut().shrink_to_fit();
         }

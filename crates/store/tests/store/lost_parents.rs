@@ -1,5 +1,6 @@
 //! What a store doubts while a parent is lost, and what its streams do while a full disk puts off the repair.
 
+use std::collections::HashSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -90,23 +91,37 @@ fn meanwhile_peers_are_not_offered_what_is_known_to_be_damaged() {
     assert_eq!(offered, [*held[4].id()]);
 }
 
-/// A known issue: `journal/bugs/open/T202-over-a-million-returned-parents-stall-streams.md`.
+/// T202.
 #[test]
-#[should_panic(expected = "the check has stalled")]
 fn streams_get_past_over_a_million_parents_that_have_come_back() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Store::open(folder.path(), Config { max_size: 4 << 30, ..CONFIG }, START_MS).unwrap();
     let parent = |serial: usize| transaction(START_MS + serial as u64 / 256, serial, 0);
-    let (count, mut store) = ((1 << 20) + 64, open());
+    let (count, mut store) = ((1 << 20) + 640, open());
     for first in (0..count).step_by(64) {
         let parents = Vec::from_iter((first..first + 64).map(|serial| *parent(serial).id()));
         store.insert(&Transaction::new(START_MS + 5_000, &parents, b"").unwrap(), START_MS);
     }
+    let mut chain = vec![transaction(START_MS, count, 0)];
+    (0..1000).for_each(|at| chain.push(Transaction::new(START_MS, &[*chain[at].id()], b"").unwrap()));
+    store.insert(&chain.pop().unwrap(), START_MS);
     drop(store);
     // That is all that is left of the segments that the parents lay in.
     tidewire_store::Directory::lock(folder.path()).unwrap().create("000000000001.gap").unwrap();
     let mut store = open();
     (0..count).for_each(|serial| _ = store.insert(&parent(serial), START_MS));
+    chain.iter().for_each(|link| _ = store.insert(link, START_MS));
     store.tidy().unwrap();
     assert!(store.reader().has_all_ancestors(), "the check has stalled");
+
+    // Each step resumes from the cursor of the last.
+    let (mut listed, mut cursor, mut progress) = (HashSet::new(), None, Progress::More);
+    while progress != Progress::CaughtUp {
+        let (mut stream, mut step) = (store.reader().admissions(cursor, NonZeroU64::MIN), Vec::new());
+        (progress, cursor) = (stream.read(&mut step), Some(stream.cursor()));
+        for line in step.into_iter().map(|it| it.transaction) {
+            assert!(line.parents().all(|parent| listed.contains(&parent)) && listed.insert(*line.id()));
+        }
+    }
+    assert_eq!(listed.len() as u64, store.reader().stats().transactions);
 }
