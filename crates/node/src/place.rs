@@ -10,11 +10,11 @@ use tidewire_protocol::wire::Place;
 /// `None` on a system that does not name its boots.
 ///
 /// A node that hides behind a `proxy` tells nothing that it has in common with another node, or with itself in another boot or by
-/// another route.
-pub(crate) fn of(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<Place> {
+/// another route. Nor does one with another `disguise`.
+pub(crate) fn of(data_dir: &Path, proxy: Option<SocketAddr>, disguise: &str) -> Option<Place> {
     let read = |path| fs::read_to_string(path).ok();
     let hash = |text: String| {
-        let digest = Sha256::digest(format!("tidewire place {text}"));
+        let digest = Sha256::digest(format!("tidewire place {text}{disguise}"));
         u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
     };
     let (boot, path) = (read("/proc/sys/kernel/random/boot_id")?, data_dir.canonicalize().ok()?);
@@ -54,7 +54,7 @@ mod tests {
         let place = |name| {
             let folder = root.path().join(name);
             fs::create_dir(&folder).unwrap();
-            (of(&folder, None).unwrap(), fs::remove_dir(&folder).unwrap()).0
+            (of(&folder, None, "").unwrap(), fs::remove_dir(&folder).unwrap()).0
         };
         let [first, other, anew] = ["a", "b", "a"].map(place);
         assert!(first == anew && first.boot == other.boot && first.path != other.path);
@@ -64,7 +64,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn behind_a_proxy_it_has_nothing_of_the_machine() {
         let (folder, proxy) = (std::env::temp_dir(), "127.0.0.1:9050".parse().ok());
-        let [open, hidden, again] = [None, proxy, proxy].map(|proxy| of(&folder, proxy).unwrap());
+        let [open, hidden, again] = [None, proxy, proxy].map(|proxy| of(&folder, proxy, "").unwrap());
         assert!(hidden == again && hidden.host != open.host && hidden.boot != open.boot && hidden.path != open.path);
     }
 }

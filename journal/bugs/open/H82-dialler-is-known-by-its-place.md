@@ -1,9 +1,12 @@
-# H82: a listener knows a dialler again though its `secret` has been removed
+# H82: a listener knows a wiped dialler again, though its `secret` has gone too
 
-- **State:** open. It is the cost of the fix of [H66](../closed/H66-wiped-dialler.md), and no release had it.
+- **State:** fixed for a node that removes its `secret` and keeps its folder, and open for a wipe. It is the cost of the fix of [H66](../closed/H66-wiped-dialler.md).
 - **Found by:** reading the documents against the promises.
-- **How it shows:** In a story. A dialler that uses no proxy starts with an empty folder and a new key, and gives the same hashes of [where it runs](../../decisions/where-a-node-runs.md).
-  A peer can also test a guess of its host name, if it has no `/etc/machine-id`.
-- **Cause:** The hashes are meant to outlast a wipe, and a wipe removes `secret` too.
-- **Tried:** Nothing. To mix `secret` into them would bring back H66, in which a listener refuses digests until expiry. With `--proxy` they have nothing of the machine, and change with each boot.
+- **How it shows:** In a story. A dialler starts with an empty folder and a new key, and gives the same hashes of [where it runs](../../decisions/where-a-node-runs.md).
+  A peer can also test a guess of its host name, if it has no `/etc/machine-id`. With `--proxy` the hashes have nothing of the machine, and change with each boot.
+- **Cause:** The hashes are meant to outlast a wipe.
+- **Fix:** A folder that has had peers and lacks its `secret` marks the new one as renewed. That is mixed into all three hashes from then on (`a_node_that_removes_its_secret_has_another_place_from_then_on`).
+- **Cost:** Such a node settles no debt by coming back, and nor does it after a later wipe. Its peers wait until they hold what it showed, or that has expired.
+- **Why the rest stays:** Two promises contradict each other there. A listener can stop waiting for what a wiped dialler showed only if it knows that dialler again, which is just what this one forbids.
+  A wiped node keeps nothing, so it cannot tell a listener that is owed from one that only says so. To mix in every `secret` would have each wipe stop digests until expiry.
 - **Test:** `protocol: a_dialler_without_its_secret_should_be_new_to_a_listener` is expected to fail.

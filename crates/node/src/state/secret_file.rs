@@ -10,6 +10,9 @@ use tracing::warn;
 
 use super::small_file;
 
+/// The last line of a secret that has taken the place of another.
+const RENEWED: &str = "renewed\n";
+
 /// Makes the file if there is none. Without it the node is only not known again, so no trouble with it stops the node.
 ///
 /// It differs for each `proxy` and for none. Or a listener would learn the address of a node that hides behind one, if
@@ -39,13 +42,25 @@ pub(crate) fn folder(data_dir: &Path) -> Option<Folder> {
     Some(Folder { name: u64::from_le_bytes(std::array::from_fn(|at| digest[at])), age_s: age.as_secs() })
 }
 
+/// What to mix into the node's [place](crate::place), if it has removed a secret that peers knew it by. Call it before the others.
+///
+/// A folder that is wiped whole shows no such wish, and its peers must know it again, or they would wait for what it held.
+pub(crate) fn disguise(data_dir: &Path, has_had_peers: bool) -> String {
+    let made = read_or_make_with(&data_dir.join("secret"), if has_had_peers { RENEWED } else { "" });
+    made.ok().map(|(text, _)| text).filter(|text| text.ends_with(RENEWED)).unwrap_or_default()
+}
+
 /// The file's text, and whether that is new.
 fn read_or_make(path: &Path) -> io::Result<(String, bool)> {
+    read_or_make_with(path, "")
+}
+
+fn read_or_make_with(path: &Path, ending: &str) -> io::Result<(String, bool)> {
     match small_file::read(path)? {
         Some(text) if !text.is_empty() => Ok((text, false)),
         empty => {
             empty.map(|_| std::fs::remove_file(path)).transpose()?;
-            let text = format!("{:032x}\n", rand::random::<u128>());
+            let text = format!("{:032x}\n{ending}", rand::random::<u128>());
             small_file::create_secret(path, &text).map(|()| (text, true))
         }
     }
@@ -75,6 +90,20 @@ mod tests {
         let [copy, one] = [copy, one].map(|it| folder(it.path()).unwrap());
         assert_eq!([one.name, copy.name], [name; 2]);
         assert!(copy.age_s < one.age_s, "{copy:?} is as old as {one:?}");
+    }
+
+    /// H82.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_node_that_removes_its_secret_has_another_place_from_then_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let place =
+            |has_had_peers| crate::place::of(folder.path(), None, &disguise(folder.path(), has_had_peers)).unwrap();
+        let old = place(false);
+        assert!(place(true) == old);
+        std::fs::remove_file(folder.path().join("secret")).unwrap();
+        let new = place(true);
+        assert!(place(true) == new && new.host != old.host && new.boot != old.boot && new.path != old.path);
     }
 
     #[test]
