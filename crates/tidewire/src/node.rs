@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
+use sd_notify::NotifyState;
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -185,6 +186,8 @@ pub(crate) fn run_with_rule(
     let mut stop = await_stop(unsaved.clone()).context("cannot listen for signals")?;
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
+        // systemd holds a reload back until then. A recovery may take longer than it would wait.
+        _ = sd_notify::notify(&[NotifyState::Ready]).inspect_err(|error| warn!("cannot notify systemd: {error}"));
         let mut reader = reload::Reader::start(rule, &config)?;
         let node = start(config)?;
         unsaved.get_or_init(|| node.unsaved());

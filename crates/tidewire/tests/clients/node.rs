@@ -80,6 +80,13 @@ impl Node {
         self.restart_as(arguments.collect(), log.into());
     }
 
+    /// It does not wait for the node, which is to report to this socket as to systemd.
+    pub fn launch_notifying(&mut self, socket: &std::path::Path) {
+        self.kill();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));
+        self.process = Some(command.args(self.arguments()).env_clear().env("NOTIFY_SOCKET", socket).spawn().unwrap());
+    }
+
     fn restart_as(&mut self, arguments: Vec<String>, log: Stdio) {
         self.kill();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewire"));

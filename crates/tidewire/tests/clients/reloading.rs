@@ -84,3 +84,16 @@ fn a_reload_refuses_a_rule_file_that_a_start_would() {
     let line = format!("timeout 20 sh -c 'until grep reload {}; do sleep 0.05; done'", log.display());
     assert!(succeed(&node, &line).contains("the old ones stay in force"));
 }
+
+/// H111.
+#[test]
+fn systemd_holds_a_reload_back_until_the_node_can_take_it() {
+    assert!(include_str!("../../../../deploy/tidewire.service").contains("\nType=notify\n"));
+    let (mut node, folder, mut notice) = (Node::absent(""), tempfile::tempdir().unwrap(), [0; 7]);
+    let manager = std::os::unix::net::UnixDatagram::bind(folder.path().join("notify")).unwrap();
+    manager.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    node.launch_notifying(&folder.path().join("notify"));
+    manager.recv(&mut notice).unwrap();
+    node.reload();
+    assert_eq!((&notice, node.exit_status_when_told_to_stop()), (b"READY=1", Some(0)));
+}
