@@ -23,14 +23,20 @@ struct Busy {
 }
 
 impl Busy {
+    /// On a crowded machine that can take many syncs, and the tests need all records in one segment.
     fn new() -> Self {
+        std::iter::repeat_with(Self::within_a_few_syncs).flatten().next().unwrap()
+    }
+
+    fn within_a_few_syncs() -> Option<Self> {
         let disk = SimulatedDisk::default().recording();
         let mut busy = Self { store: open(&disk, START_MS), disk, inserted: Vec::new(), acknowledged: Vec::new() };
         while !busy.has_filler() {
+            (busy.inserted.len() < 64).then_some(())?;
             // Each fills a sector, so later records have the same places in theirs however many this takes.
             busy.confirm(&[SECTOR - HEADER_SIZE]).unwrap();
         }
-        busy
+        Some(busy)
     }
 
     fn confirm(&mut self, sizes: &[usize]) -> Result<(), DiskError> {
