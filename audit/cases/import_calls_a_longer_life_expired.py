@@ -12,7 +12,9 @@ need(results[0]["code"] == "accepted", "the source did not take it")
 source.kill()
 bare = Path(shutil.copytree(source.pool, ROOT / "bare", ignore=shutil.ignore_patterns("*.label")))
 node = Node("node").start()
-outcomes = [run_import(bare, node, *flags) for flags in ([], ["--source-ttl", "6h"], ["--source-ttl", "2h"])]
+# Nothing here confirms the clock, and only the `ttl` is to decide.
+ttls: list[list[str]] = [[], ["--source-ttl", "6h"], ["--source-ttl", "2h"]]
+outcomes = [run_import(bare, node, "--clock-is-right", *flags) for flags in ttls]
 # What a pool records is not overruled by a shorter `ttl`.
-outcomes.append(run_import(source.folder, node, "--source-ttl", "2h"))
+outcomes.append(run_import(source.folder, node, "--clock-is-right", "--source-ttl", "2h"))
 raise SystemExit(0 if [status for status, _ in outcomes] == [1, 1, 0, 1] and "--source-ttl" in outcomes[0][1] else 1)

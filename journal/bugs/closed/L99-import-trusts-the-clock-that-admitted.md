@@ -6,4 +6,4 @@
 - **Cause:** A payment needed no confirmed clock if it had expired by its own time of admission. But that time is the source's wall clock, which was the very one that was wrong.
 - **Fix:** That exception is gone. Whatever is called expired needs a confirmed clock.
 - **Test:** The case `import_trusts_the_clock_that_admitted`.
-- **Cost:** None that is known, since a node admits nothing that it believes to have expired.
+- **Cost:** A pool that is given a shorter `ttl` than it was filled under needs a confirmed clock too. W260's case had relied on the exception, with files just like this case's, and now vouches for the clock.

@@ -1,6 +1,6 @@
 # T38: a stop took 16 s if the disk hung
 
-- **State:** fixed if nothing that bears on an answer is unwritten, and otherwise open. It is what is left of [H29](../closed/H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
+- **State:** fixed if nothing that bears on an answer is unwritten, or if the disk has hung for 10 s before the signal, and otherwise open. It is what is left of [H29](../closed/H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
 - **What you may still see:** With a disk or a log that is only slow, a stop can take up to as long as with one that hangs.
 - **How it showed:** A node whose last save cannot end is still running 6 s after SIGTERM, and exits with status 0 after 16. A stop is to take 5 s.
 - **Cause:** Handing on may take all of those 5 s, and the last saves come after it. Nothing tells a disk that hangs from one that is slow, so the node waited 10 s more, and 1 s for its log, whatever was left to do.
@@ -15,8 +15,10 @@
 
 ## Still open
 
-If one of those is unwritten, as under load on a disk that hangs altogether, the stop takes 15 s. So it does if the signal comes during a start that hangs. With a log that hangs it takes 16 s.
+If one of those is unwritten, as under load on a disk that hangs altogether, the stop lasts until 15 s after the hang began. It takes 15 s if the signal comes during a start that hangs. With a log that hangs it takes 16 s.
 At 5 s that disk looks just like one that will finish at 6. Ending then could have the next run deny what a peer had sent or shown, and a wrong answer is worse than a late stop.
 
+- **Second fix:** The 15 s used to run from the signal. The node now times each write, so they run from the start of the one that hangs. An operator who stops a node because its disk hangs so gets the stop in 5.25 s
+  (`whatever_is_unsaved_if_the_disk_has_hung_for_ten_seconds_before`). A disk that returns after over 15 s may now miss a save that it would have got.
 - **Considered, and not tried:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](T33-unproven-for-a-lifetime.md).
 - **Test:** `even_if_it_has_yet_to_record_that_it_has_had_a_peer` is expected to fail.
