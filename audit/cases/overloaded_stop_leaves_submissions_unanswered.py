@@ -33,10 +33,11 @@ def submit(connection: socket.socket) -> None:
 
 
 for _ in range(CONNECTIONS):
-    submit(selector.register(node.connect(), selectors.EVENT_READ).fileobj)
-answers, unanswered, stopped_at = 0, [], None
+    submit(connection := node.connect())
+    selector.register(connection, selectors.EVENT_READ, connection)
+answers, unanswered, stopped_at = 0, [], 0.0
 while sent_at:
-    if stopped_at is None and answers > 3 * CONNECTIONS:
+    if not stopped_at and answers > 3 * CONNECTIONS:
         for _ in range(RIVALS):
             spawn("sh", "-c", "while :; do :; done", preexec_fn=lambda: os.sched_setaffinity(0, core))
         peer.process.send_signal(signal.SIGSTOP)
@@ -46,17 +47,17 @@ while sent_at:
     need(events, "the node neither answers nor ends")
     for key, _ in events:
         try:
-            answer = key.fileobj.recv(4096)
+            answer = key.data.recv(4096)
         except OSError:
             answer = b""
-        waited, answers = seen_at - sent_at.pop(key.fileobj), answers + bool(answer)
+        waited, answers = seen_at - sent_at.pop(key.data), answers + bool(answer)
         if not answer:
             unanswered.append(waited)
         if answer and b"connection: close" not in answer:
-            submit(key.fileobj)
+            submit(key.data)
         else:
-            selector.unregister(key.fileobj)
-            key.fileobj.close()
+            selector.unregister(key.data)
+            key.data.close()
 status = node.process.wait()
 late = [it for it in unanswered if it > 0.2]
 say(f"it ended with {status} after {time.time() - stopped_at:.1f} s; {answers} answers, {len(late)} requests without one")
