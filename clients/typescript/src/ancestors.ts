@@ -39,21 +39,22 @@ export class Resending {
     if (stamps.length > 0) this.tooOld.set(id, Math.min(...stamps));
   }
 
-  async restore(missing: string[]): Promise<void> {
-    const held = new Set<Kept>();
+  /** Returns whether the node has gained any of these. */
+  async restore(missing: string[]): Promise<boolean> {
+    const held = new Set<string>();
     furtherBack: for (let bytesMax = FIRST_TRY_BYTES; ; bytesMax *= 2) {
-      const { chain, leftOut } = this.outbox.nearest(missing, bytesMax, (it) => !held.has(it));
+      const { chain, leftOut } = this.outbox.nearest(missing, bytesMax, (it) => !held.has(it.transaction.id));
       for await (const [kept, verdict] of this.#send(chain, false)) {
-        if (verdict.code === "accepted") held.add(kept);
+        if (verdict.code === "accepted") held.add(kept.transaction.id);
         else if (verdict.missing?.some((id) => leftOut.has(id))) continue furtherBack;
       }
-      return;
+      return missing.some((id) => held.has(id));
     }
   }
 
   /** Asks for the receipts that these and their ancestors were given up without. */
-  async confirm(ids: string[]): Promise<void> {
-    const { chain } = this.outbox.nearest(ids, Number.POSITIVE_INFINITY, (it) => it.isUnconfirmed);
+  async confirm(ids: string[], needsReceipt: (id: string) => boolean): Promise<void> {
+    const { chain } = this.outbox.nearest(ids, Number.POSITIVE_INFINITY, (it) => needsReceipt(it.transaction.id));
     for await (const [kept, verdict] of this.#send(chain, true)) {
       if (!verdict.relayed) return;
       kept.isUnconfirmed = false;

@@ -8,6 +8,8 @@ const REFRESH_AFTER_MS = 30_000;
 /** A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that. */
 const PEERS_WORD_LIFE_MS = 4000;
 const DRIFT_MAX_MS = 1000;
+/** The share of `max-clock-error` beyond which a stamp would be too old by the time that a node judged it. */
+const AGE_MAX = 0.95;
 
 /** A node's time, and this machine's two clocks when it came. */
 class Reading {
@@ -17,6 +19,7 @@ class Reading {
   constructor(
     readonly timeMs: number,
     readonly errorMaxMs: number,
+    readonly ttlMs: number,
   ) {}
 
   /** The monotonic clock halts while the machine sleeps, and the system's does not. */
@@ -44,9 +47,17 @@ export class Clock {
       return (await this.#asking).nowMs;
     } catch (error) {
       if (!(error instanceof Unavailable && reading?.stillCounts)) throw error;
-      this.#reading = new Reading(reading.nowMs, reading.errorMaxMs);
+      this.#reading = new Reading(reading.nowMs, reading.errorMaxMs, reading.ttlMs);
       return reading.nowMs;
     }
+  }
+
+  isNearlyTooOld(stampMs: number): boolean {
+    return !!this.#reading && this.#reading.nowMs - stampMs > AGE_MAX * this.#reading.errorMaxMs;
+  }
+
+  hasExpired(stampMs: number): boolean {
+    return !!this.#reading && this.#reading.nowMs - stampMs > this.#reading.ttlMs + this.#reading.errorMaxMs;
   }
 
   /** The IDs whose refused stamps are too old by a confirmed clock as well. The node's own may be the wrong one. */
@@ -84,13 +95,14 @@ async function confirmedReading(node: Node): Promise<Reading> {
     if (isRefuted || (aheadMs && !peersAgree && (busy || aheadMs < 0))) {
       throw new NodeError(`${node.url}: its clock is disputed`);
     }
+    const reading = new Reading(status.time_ms, errorMs, status.ttl_ms);
     const leadMs = status.time_ms - Date.now();
     firstLeadMs ??= leadMs;
-    if (Math.abs(leadMs) <= errorMs) return new Reading(status.time_ms, errorMs);
+    if (Math.abs(leadMs) <= errorMs) return reading;
     if (!peersAgree || Math.abs(leadMs - firstLeadMs) > errorMs) {
       throw new NodeError(`${node.url}: neither this machine nor its peers confirm its clock`);
     }
-    if (waits >= (status.caught_up ? 1 : 3)) return new Reading(status.time_ms, errorMs);
+    if (waits >= (status.caught_up ? 1 : 3)) return reading;
     await sleep(PEERS_WORD_LIFE_MS);
   }
 }

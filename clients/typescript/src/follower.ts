@@ -224,8 +224,7 @@ export class Follower {
     if (began - this.#wholeAt >= 30_000) this.#warn(`${followed} has not caught up. What it lacks may expire unread`);
     if (!page.partial || began < this.#glanceAt) return;
     for (const node of this.#nodes.others) {
-      const request = { query: { from: "now" }, timeoutMs: GLANCE_TIMEOUT_MS };
-      if (lack(await node.request<Answer>(PATH, "next", request).catch(() => page)) < lack(page)) {
+      if ((await glance(node).catch(() => lack(page))) < lack(page)) {
         this.#warn(`${followed} has not caught up, so ${node.url} is followed`);
         this.#nodes.advance(node);
         break;
@@ -243,9 +242,22 @@ export class Follower {
   }
 }
 
+/** What a node says that it lacks. An empty page waits for its slowest peer, and an empty listing does not. */
+async function glance(node: Node): Promise<number> {
+  try {
+    const query = { from: "now", follow: false, partial: true, heartbeats: true };
+    const text = await node.download("/v1/admissions", { query, timeoutMs: GLANCE_TIMEOUT_MS });
+    return lack(JSON.parse(text.slice(0, text.indexOf("\n"))));
+  } catch (error) {
+    // A proxy may pass only pages.
+    if (!NodeError.of(error).status) throw error;
+    return lack(await node.request<Answer>(PATH, "next", { query: { from: "now" }, timeoutMs: GLANCE_TIMEOUT_MS }));
+  }
+}
+
 /** 0 if the node has caught up, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up. */
-function lack(page: Answer): number {
-  return Number(page.partial) + Number(page.behind);
+function lack({ partial = false, behind = false }: Partial<Answer>): number {
+  return Number(partial) + Number(behind);
 }
 
 function fromBase64(text: string): Bytes {

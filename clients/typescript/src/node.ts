@@ -17,6 +17,7 @@ export interface Status {
   time_ms: number;
   clock_ahead_ms: number | null;
   max_clock_error_ms: number;
+  ttl_ms: number;
   transactions: number;
   caught_up: boolean;
   busy: string | null;

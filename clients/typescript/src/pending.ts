@@ -4,7 +4,7 @@ import { REST_AT_A_LIMIT_MS } from "./ancestors.js";
 import { Outdated, Rejected, Unconfirmed } from "./errors.js";
 import type { Node } from "./node.js";
 import type { Transaction } from "./transaction.js";
-import { nameAtExit, spareAtExit } from "./unheeded.js";
+import { nameAtExit, noteFinished, noteUnderWay, spareAtExit } from "./unheeded.js";
 
 const REST_MAX_MS = 8000;
 
@@ -26,6 +26,8 @@ export class Pending {
   readonly submission: Submission;
   readonly parents: string[];
   finish: (error?: Error) => void = () => {};
+  /** Whether a node may have got it, and not only turned it away at a limit. */
+  wasJudged = false;
   wasAccepted = false;
   dueAt = 0;
   #tries = 0;
@@ -41,10 +43,15 @@ export class Pending {
     const { id } = transaction;
     let isHeeded = false;
     const result = new Promise<string>((resolve, reject) => {
-      this.finish = (error) => (error ? reject(error) : resolve(id));
+      this.finish = (error) => {
+        noteFinished(this);
+        if (error && !isHeeded) nameAtExit(id, error);
+        return error ? reject(error) : resolve(id);
+      };
     });
+    noteUnderWay(this);
     // A caller may submit many before it looks at any result, and a failure must not end its process meanwhile.
-    result.catch((error) => isHeeded || nameAtExit(id, error));
+    result.catch(() => {});
     this.parents = transaction.parents;
     this.submission = {
       id,

@@ -7,21 +7,24 @@
 import { Resending } from "./ancestors.js";
 import { Uplink } from "./batches.js";
 import { Clock, STATUS_TIMEOUT_MS, sleep } from "./clock.js";
-import { NodeError, Rejected } from "./errors.js";
+import { NodeError, Outdated, Rejected } from "./errors.js";
 import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { Pending, type Setback, type Submission } from "./pending.js";
 import { Recent } from "./recent.js";
+import { Room } from "./room.js";
 import { Rotation } from "./rotation.js";
 import { Stamps } from "./stamps.js";
-import { envelope, Transaction } from "./transaction.js";
+import { type Bytes, envelope, Transaction } from "./transaction.js";
 
-const PENDING_MAX = 20_000;
-const PENDING_BYTES_MAX = 32 << 20;
-const REJECTED_MAX = 100_000;
+const DEAD_ENDS_MAX = 100_000;
 /** While one node takes payments, another has only so long to show that it is there. */
 const GLANCE_TIMEOUT_MS = 700;
+/** A node that has taken payments so lately, up to a limit, is better than one that has not caught up. */
+const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
+
+type DeadEnd = typeof Rejected | typeof Outdated;
 
 export interface SubmitterOptions {
   /** By default a payment is sent until a second node has it. A network of one has to be content with `"accepted"`. */
@@ -39,11 +42,13 @@ export class Submitter {
   readonly #clock = new Clock();
   readonly #stamps = new Stamps();
   readonly #uplink = new Uplink();
-  readonly #rejected = new Recent<string, boolean>(REJECTED_MAX);
+  /** What will never spread, and what its children end with. */
+  readonly #deadEnds = new Recent<string, DeadEnd | false>(DEAD_ENDS_MAX);
   readonly #pending = new Map<string, Pending>();
-  #pendingBytes = 0;
+  readonly #room = new Room();
   #isSending = false;
   #answering: Node | undefined;
+  #limiting: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
 
   constructor(nodes: readonly (Node | string)[], { until = "relayed", patienceMs = 60_000 }: SubmitterOptions = {}) {
@@ -56,32 +61,44 @@ export class Submitter {
 
   /** Each call is a payment. It waits to learn the time, and while 20,000 payments or 32 MiB are on their way. */
   async submit(payload: Uint8Array, parents: readonly string[] = []): Promise<Submission> {
-    return this.#enqueue(await this.wrap(payload, parents), { isNew: true });
+    const draft = envelope(payload, parents, 0);
+    // Its stamp must not age while it waits.
+    await this.#room.take(draft.length);
+    try {
+      return this.#enqueue(await this.#stamp(draft), { isNew: true });
+    } catch (error) {
+      this.#room.giveBack(draft.length);
+      throw error;
+    }
   }
 
   /** For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it. */
   async wrap(payload: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    // That is a copy, made before anything is awaited, since the caller may fill its buffer again.
-    const draft = envelope(payload, parents, 0);
+    return this.#stamp(envelope(payload, parents, 0));
+  }
+
+  /** The draft is a copy, made before anything is awaited, since the caller may fill its buffer again. */
+  async #stamp(draft: Bytes): Promise<Transaction> {
     return this.#stamps.stamp(draft, await this.#clock.nowMs(this.#nodes.all));
   }
 
   /** It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected. */
   async submitTransaction(transaction: Transaction): Promise<Submission> {
-    return this.#enqueue(await Transaction.parse(transaction.raw), { isNew: false });
+    const copy = await Transaction.parse(transaction.raw);
+    await this.#room.take(copy.raw.length);
+    return this.#enqueue(copy, { isNew: false });
   }
 
-  async #enqueue(transaction: Transaction, { isNew }: { isNew: boolean }): Promise<Submission> {
-    while (this.#pending.size >= PENDING_MAX || this.#pendingBytes >= PENDING_BYTES_MAX) await sleep(POLL_MS);
+  #enqueue(transaction: Transaction, { isNew }: { isNew: boolean }): Submission {
     const repeated = this.#pending.get(transaction.id);
     if (repeated) {
+      this.#room.giveBack(transaction.raw.length);
       repeated.isNew = false;
       return repeated.submission;
     }
-    if (this.#rejected.get(transaction.id)) this.#rejected.set(transaction.id, false);
+    if (this.#deadEnds.get(transaction.id)) this.#deadEnds.set(transaction.id, false);
     const pending = new Pending(transaction, this.#newDeadline(), isNew);
     this.#pending.set(transaction.id, pending);
-    this.#pendingBytes += transaction.raw.length;
     if (!this.#isSending) void this.#run();
     return pending.submission;
   }
@@ -108,45 +125,87 @@ export class Submitter {
   }
 
   #nextBatch(): Pending[] {
-    return this.#uplink.firstBatch(this.#due()).filter((pending) => {
-      const parent = pending.parents.find((id) => this.#rejected.get(id));
-      if (parent) this.#finish(pending, new Rejected(`its parent ${parent} was rejected`));
-      return !parent;
-    });
+    return this.#uplink.firstBatch(this.#worthSending());
   }
 
-  /** A child rests while its parent does, or each link of a chain would add a rest. At a limit, none overtakes another. */
+  /** Ends the others. They would use up a customer's allowance, while those behind them grew too old in turn. */
+  *#worthSending(): Generator<Pending> {
+    for (const pending of this.#due()) {
+      const parent = pending.parents.find((id) => this.#deadEnds.get(id));
+      const ParentsEnd = parent && this.#deadEnds.get(parent);
+      if (ParentsEnd) {
+        this.#endUnspread(pending, ParentsEnd, `its parent ${parent} was ${ParentsEnd.name.toLowerCase()}`);
+      } else if (pending.isNew && !pending.wasJudged && this.#clock.isNearlyTooOld(pending.transaction.createdMs)) {
+        this.#endUnspread(
+          pending,
+          Outdated,
+          "it has grown too old while it waited to be sent. Submit the payload anew",
+        );
+      } else {
+        yield pending;
+      }
+    }
+  }
+
+  /** Parents first. A child rests while its parent does, or each link would add a rest. At a limit, none overtakes another. */
   *#due(): Generator<Pending> {
-    const [now, resting] = [performance.now(), new Set<string>()];
-    for (const [id, pending] of this.#pending) {
-      if (pending.dueAt <= now && !pending.parents.some((it) => resting.has(it))) yield pending;
-      else if (pending.dueAt > now && pending.isLimited) return;
-      else resting.add(id);
+    const [now, given, children] = [performance.now(), new Set<string>(), new Map<string, Pending[]>()];
+    for (const next of this.#pending.values()) {
+      if (next.dueAt > now && next.isLimited) return;
+      const ready = next.dueAt > now ? [] : [next];
+      for (const pending of ready) {
+        const parent = pending.parents.find((id) => this.#pending.has(id) && !given.has(id));
+        if (parent) {
+          if (!children.get(parent)?.push(pending)) children.set(parent, [pending]);
+          continue;
+        }
+        yield pending;
+        given.add(pending.transaction.id);
+        for (const child of children.get(pending.transaction.id) ?? []) ready.push(child);
+      }
     }
   }
 
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
   async #isThere(node: Node): Promise<boolean> {
     if (node === this.#answering) return true;
-    const timeoutMs = performance.now() - this.#servedAt < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS;
-    const answer = await node.status(timeoutMs).catch(NodeError.of);
-    if (!(answer instanceof NodeError) || answer.status) return true;
-    this.#tryLater(
-      node,
-      Array.from(this.#due(), (it) => [it, setbackOf(answer)]),
-    );
-    return false;
+    const idleMs = performance.now() - this.#servedAt;
+    const hasBetter = this.#untilRelayed && idleMs < SERVING_LIFE_MS && (this.#limiting ?? node) !== node;
+    try {
+      const status = await node.status(idleMs < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS);
+      if (hasBetter && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);
+      return true;
+    } catch (error) {
+      const trouble = NodeError.of(error);
+      if (trouble.status) return true;
+      this.#tryLater(
+        node,
+        Array.from(this.#due(), (it) => [it, setbackOf(trouble)]),
+      );
+      return false;
+    }
   }
 
   /** Returns whether to stay with this node. */
   async #send(node: Node, batch: Pending[]): Promise<boolean> {
-    const answered = this.#settle(await this.#uplink.send(node, batch, this.#untilRelayed));
+    const unjudged = new Set(batch.filter((it) => !it.wasJudged));
+    for (const pending of batch) pending.wasJudged = true;
+    this.#limiting = undefined;
+    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed);
+    for (const [pending, { limit }] of verdicts) {
+      if (limit) [pending.wasJudged, this.#limiting] = [!unjudged.has(pending), node];
+    }
+    const answered = this.#settle(verdicts);
     const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
     const judged = new Set(answered.flatMap(([it, { limit }]) => (limit ? [] : it.transaction.id)));
     const isUnjudged = (id: string) => !judged.has(id);
+    let hasGained = false;
     try {
-      await resending.restore(answered.flatMap(([, { missing = [] }]) => missing).filter(isUnjudged));
-      await resending.confirm(answered.flatMap(([it, { relayed }]) => (relayed ? it.parents : [])).filter(isUnjudged));
+      hasGained = await resending.restore(answered.flatMap(([, { missing = [] }]) => missing).filter(isUnjudged));
+      await resending.confirm(
+        answered.flatMap(([it, { relayed }]) => (relayed ? it.parents : [])).filter(isUnjudged),
+        (id) => this.#needsReceipt(id),
+      );
       this.#answering = node;
     } catch {
       // That is no refusal of the batch, some of which the node may have accepted.
@@ -156,13 +215,16 @@ export class Submitter {
       pending.deadline = Math.min(pending.deadline + resending.timeWellSpentMs, this.#newDeadline());
     }
     const unsettled = this.#settle(answered);
+    // A try counts only if the next is at another node, or a round could end with one untried.
+    const goesOn = this.#answering === node && unsettled.every(([, it]) => hasGained && it.code === "missing_parents");
+    if (goesOn) return true;
     for (const [{ transaction }, verdict] of unsettled) resending.noteStamp(transaction, verdict);
     const tooOld = await this.#clock.tooOld(resending.tooOld, this.#nodes.all);
     this.#tryLater(
       node,
       unsettled.map(([it, verdict]) => [it, setbackIn(node, verdict, tooOld.has(it.transaction.id))]),
     );
-    return this.#answering === node && tooOld.size === 0 && unsettled.every(([, it]) => it.code === "missing_parents");
+    return false;
   }
 
   #newDeadline(): number {
@@ -178,7 +240,7 @@ export class Submitter {
         isFirst = false;
         this.#finish(pending);
       } else if (code === "invalid" && !pending.wasAccepted) {
-        this.#finish(pending, new Rejected(detail));
+        this.#endUnspread(pending, Rejected, detail);
       }
       return this.#pending.has(pending.transaction.id);
     });
@@ -186,7 +248,12 @@ export class Submitter {
 
   /** An OK speaks for the ancestors too, but a peer's receipt does not. */
   #areConfirmed(parents: string[]): boolean {
-    return !this.#untilRelayed || !parents.some((id) => this.#pending.has(id) || this.#outbox.isUnconfirmed(id));
+    return !this.#untilRelayed || !parents.some((id) => this.#pending.has(id) || this.#needsReceipt(id));
+  }
+
+  /** No peer waits for a parent that has expired. */
+  #needsReceipt(id: string): boolean {
+    return this.#outbox.isUnconfirmed(id) && !this.#clock.hasExpired(Number.parseInt(id.slice(0, 16), 16));
   }
 
   /** Only so many are ahead of each, so each still ends in time. */
@@ -208,13 +275,18 @@ export class Submitter {
     }
   }
 
+  #endUnspread(pending: Pending, End: DeadEnd, words: string | undefined): void {
+    this.#deadEnds.set(pending.transaction.id, End);
+    this.#finish(pending, new End(words));
+  }
+
   /** Nothing enters the outbox while it can still be rejected. */
   #finish(pending: Pending, error?: Error): void {
     const { transaction } = pending;
-    if (error instanceof Rejected) this.#rejected.set(transaction.id, true);
-    else this.#outbox.keep(transaction, { isUnconfirmed: error !== undefined });
+    if (error instanceof Rejected) this.#deadEnds.set(transaction.id, Rejected);
+    if (!this.#deadEnds.get(transaction.id)) this.#outbox.keep(transaction, { isUnconfirmed: error !== undefined });
     this.#pending.delete(transaction.id);
-    this.#pendingBytes -= transaction.raw.length;
+    this.#room.giveBack(transaction.raw.length);
     pending.finish(error);
   }
 }

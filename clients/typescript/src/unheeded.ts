@@ -1,17 +1,29 @@
-/** Failures whose `result` nobody has looked at. They are named on standard error when the program ends. */
+/** What is named on standard error when the program ends: payments under way, and failures that nobody has looked at. */
+
+import type { Transaction } from "./transaction.js";
+
+type Payment = { readonly transaction: Transaction };
 
 const NAMED_MAX = 20_000;
 const failures = new Map<string, string>();
+const underWay = new Set<Payment>();
 const { process } = globalThis as { process?: { once?(event: "exit", listener: () => void): void } };
-let isListening = false;
+
+process?.once?.("exit", () => {
+  for (const { transaction } of underWay) failures.set(transaction.id, "Unconfirmed: it may still spread");
+  for (const [id, words] of failures) console.error(`tidewire: the program ends, and ${id} is ${words}`);
+});
+
+export function noteUnderWay(payment: Payment): void {
+  underWay.add(payment);
+}
+
+export function noteFinished(payment: Payment): void {
+  underWay.delete(payment);
+}
 
 export function nameAtExit(id: string, error: Error): void {
   if (failures.size < NAMED_MAX) failures.set(id, String(error));
-  if (isListening) return;
-  isListening = true;
-  process?.once?.("exit", () => {
-    for (const [id, words] of failures) console.error(`tidewire: the program ends, and ${id} is ${words}`);
-  });
 }
 
 export function spareAtExit(id: string): void {

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import time
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from .batches import Uplink
 from .node import Json, Node
@@ -40,7 +40,8 @@ class Resending:
         elif stamps := [self.too_old[id] for id in result.get("missing", ()) if id in self.too_old]:
             self.too_old[transaction.id] = min(stamps)
 
-    def restore(self, missing: Collection[str]) -> None:
+    def restore(self, missing: Collection[str]) -> bool:
+        """Returns whether the node has gained any of these."""
         held: set[str] = set()
         bytes_max = FIRST_TRY_BYTES
         while True:
@@ -52,11 +53,11 @@ class Resending:
                     bytes_max *= 2
                     break
             else:
-                return
+                return not held.isdisjoint(missing)
 
-    def confirm(self, ids: Collection[str]) -> None:
+    def confirm(self, ids: Collection[str], needs_receipt: Callable[[str], bool]) -> None:
         """Asks for the receipts that these and their ancestors were given up without."""
-        chain, _ = self._outbox.nearest(ids, None, self._outbox.is_unconfirmed)
+        chain, _ = self._outbox.nearest(ids, None, needs_receipt)
         for transaction, result in self._send(chain, until_relayed=True):
             if not result.get("relayed"):
                 return

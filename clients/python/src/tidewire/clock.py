@@ -12,6 +12,8 @@ REFRESH_AFTER = 30.0
 # A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that.
 PEERS_WORD_LIFE = 4.0
 DRIFT_MAX = 1.0
+# The share of `max-clock-error` beyond which a stamp would be too old by the time that a node judged it.
+AGE_MAX = 0.95
 
 
 @dataclass(frozen=True)
@@ -20,6 +22,7 @@ class Reading:
 
     time_ms: float
     error_max_ms: int
+    ttl_ms: float
     steady: float = field(default_factory=time.monotonic)
     wall: float = field(default_factory=time.time)
 
@@ -45,8 +48,14 @@ class Clock:
             except Unavailable:
                 if not reading or not reading.still_counts():
                     raise
-                self._reading = Reading(reading.now_ms(), reading.error_max_ms)
+                self._reading = Reading(reading.now_ms(), reading.error_max_ms, reading.ttl_ms)
         return int(reading.now_ms())
+
+    def is_nearly_too_old(self, stamp_ms: int) -> bool:
+        return (it := self._reading) is not None and it.now_ms() - stamp_ms > AGE_MAX * it.error_max_ms
+
+    def has_expired(self, stamp_ms: int) -> bool:
+        return (it := self._reading) is not None and it.now_ms() - stamp_ms > it.ttl_ms + it.error_max_ms
 
     def too_old(self, refused: Mapping[str, int], nodes: Sequence[Node]) -> set[str]:
         """The IDs whose refused stamps are too old by a confirmed clock as well. The node's own may be the wrong one."""
@@ -84,9 +93,10 @@ def confirmed_reading(node: Node) -> Reading:
             raise NodeError(f"{node.url}: its clock is disputed")
         leads_ms.append(status["time_ms"] - 1000 * time.time())
         if abs(leads_ms[-1]) <= error_ms:
-            return Reading(status["time_ms"], error_ms)
+            break
         if not peers_agree or abs(leads_ms[-1] - leads_ms[0]) > error_ms:
             raise NodeError(f"{node.url}: neither this machine nor its peers confirm its clock")
         if len(leads_ms) > (1 if status["caught_up"] else 3):
-            return Reading(status["time_ms"], error_ms)
+            break
         time.sleep(PEERS_WORD_LIFE)
+    return Reading(status["time_ms"], error_ms, status.get("ttl_ms", float("inf")))

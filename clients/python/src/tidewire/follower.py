@@ -143,7 +143,7 @@ class Follower:
             if (took := time.monotonic() - asked_at) <= margin:
                 break
         start_ms = page.get("time_ms", 0) - on_a_nodes_clock(ago + took)
-        wanted = itertools.dropwhile(lambda it: it["admitted_at_ms"] < start_ms, page["admissions"])
+        wanted = itertools.dropwhile(lambda it: it.get("admitted_at_ms", start_ms) < start_ms, page["admissions"])
         return {**page, "admissions": list(wanted)}
 
     def _page(self, place: Json) -> Json:
@@ -157,10 +157,7 @@ class Follower:
         text = self._nodes[0].download(
             "/v1/admissions", {**manner, **self._filter, "after": self._cursor}, self._keys, in_part=in_part
         )
-        try:
-            lines = [dict(json.loads(line)) for line in text.splitlines()]
-        except (ValueError, TypeError):
-            raise NodeError(f"{self._nodes[0].url}: the answer is not a Tidewire node's") from None
+        lines = lines_of(self._nodes[0], text)
         return {
             "admissions": [it for it in lines if "id" in it],
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
@@ -197,9 +194,7 @@ class Follower:
             return
         for place, node in enumerate(self._nodes[1:], 1):
             with contextlib.suppress(NodeError):
-                if lack(node.request("/v1/admissions/page", "next", {"from": "now"}, timeout=GLANCE_TIMEOUT)) < lack(
-                    page
-                ):
+                if glance(node) < lack(page):
                     self._warn(f"{self._nodes[0].url} has not caught up, so {node.url} is followed")
                     self._nodes.insert(0, self._nodes.pop(place))
                     break
@@ -212,6 +207,25 @@ class Follower:
             log.warning(words)
 
 
+def lines_of(node: Node, text: bytes) -> list[Json]:
+    try:
+        return [dict(json.loads(line)) for line in text.splitlines()]
+    except (ValueError, TypeError):
+        raise NodeError(f"{node.url}: the answer is not a Tidewire node's") from None
+
+
+def glance(node: Node) -> int:
+    """What a node says that it lacks. An empty page waits for its slowest peer, and an empty listing does not."""
+    try:
+        query = {"from": "now", "follow": False, "partial": True, "heartbeats": True}
+        return max(map(lack, lines_of(node, node.download("/v1/admissions", query, None, GLANCE_TIMEOUT))), default=2)
+    except NodeError as error:
+        # A proxy may pass only pages.
+        if not error.status:
+            raise
+        return lack(node.request("/v1/admissions/page", "next", {"from": "now"}, timeout=GLANCE_TIMEOUT))
+
+
 def on_a_nodes_clock(seconds: float) -> int:
     """The most milliseconds that a node can count in that time."""
     return math.ceil(1000 * seconds * CLOCK_RATE_MAX)
@@ -219,4 +233,4 @@ def on_a_nodes_clock(seconds: float) -> int:
 
 def lack(page: Json) -> int:
     """0 if the node has caught up, 1 if it may lack some stamps, and 2 if it is cut off, full or catching up."""
-    return int(page["partial"]) + int(page["behind"])
+    return int(page.get("partial", False)) + int(page.get("behind", False))

@@ -45,7 +45,7 @@ class Outbox:
 
     def draft(self, transaction: Transaction) -> None:
         """Leaves it for a later run, in case this one is killed before it has a result."""
-        if path := self._save(transaction, transaction.id + DRAFT):
+        if path := self._save_draft(transaction):
             self._drafts[transaction.id] = path
 
     def withdraw(self, id: str) -> bool:
@@ -67,7 +67,10 @@ class Outbox:
                 id, oldest = self._kept.popitem(last=False)
                 self._bytes -= len(oldest.raw) + ENTRY_BYTES
                 self._unconfirmed.discard(id)
-        self._save(transaction, transaction.id)
+        # A kill must not leave a part under the final name. If the draft is gone, another process has renamed it.
+        if path := self._drafts.pop(transaction.id, None) or self._save_draft(transaction):
+            with contextlib.suppress(OSError):
+                path.replace(path.with_name(transaction.id))
 
     def is_unconfirmed(self, id: str) -> bool:
         """Whether it is kept, and no second node is known to have it."""
@@ -102,10 +105,10 @@ class Outbox:
                 stack += [transaction, *transaction.parents]
         return chain, left_out
 
-    def _save(self, transaction: Transaction, name: str) -> Path | None:
+    def _save_draft(self, transaction: Transaction) -> Path | None:
         if self._folder:
             try:
-                self._write(self._folder, name, transaction)
+                self._write(self._folder, name := transaction.id + DRAFT, transaction)
                 return self._folder / name
             except OSError as error:
                 log.warning("%s cannot be kept, so a later run cannot send it again: %s", transaction.id, error)

@@ -62,6 +62,8 @@ class Pending:
     deadline: float
     # Any other may have been sent before, so a refused request does not show that it will not spread.
     is_new: bool
+    # Whether a node may have got it, and not only turned it away at a limit.
+    was_judged: bool = False
     was_accepted: bool = False
     due_at: float = 0
     tries: int = 0

@@ -12,7 +12,7 @@ import random
 import threading
 import time
 import weakref
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
 from typing import Literal
@@ -21,7 +21,7 @@ from . import forks
 from .ancestors import Resending
 from .batches import Uplink
 from .clock import STATUS_TIMEOUT, Clock
-from .errors import NodeError, Rejected, TidewireError, Unconfirmed
+from .errors import NodeError, Outdated, Rejected, TidewireError, Unconfirmed
 from .node import Json, Node, as_nodes
 from .outbox import Outbox
 from .pending import Obstacle, Pending, Setback, Submission
@@ -33,27 +33,28 @@ log = logging.getLogger("tidewire")
 
 PENDING_MAX = 20_000
 PENDING_BYTES_MAX = 32 << 20
-REJECTED_MAX = 100_000
+DEAD_ENDS_MAX = 100_000
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
+# A node that has taken payments so lately, up to a limit, is better than one that has not caught up.
+SERVING_LIFE = 5.0
+# A callback that takes longer may be waiting for the very thread that submits.
+CALLBACK_TIME_MAX = 1.0
 # How often the thread that holds up a program's end looks whether there is still work.
 KEEPER_REST = 0.02
 KEEPER, CALLER = "tidewire-keeper", "tidewire-callbacks"
 
 _submitters: weakref.WeakSet[Submitter] = weakref.WeakSet()
+_ending = threading.Event()
 
 
 @atexit.register
 def _finish_all() -> None:
     """For what was submitted too late for the interpreter to wait for a thread."""
-    for submitter in list(_submitters):
-        with submitter._changed:
-            submitter._is_ending = True
+    _ending.set()
     # One's callback may submit to another.
-    while busy := next((it for it in list(_submitters) if it._is_ending and it._unfinished()), None):
-        with busy._changed:
-            while busy._unfinished():
-                busy._changed.wait()
+    while any(it._wait_for_all() for it in list(_submitters)):
+        pass
 
 
 class Submitter:
@@ -79,14 +80,16 @@ class Submitter:
         self._patience = patience
         self._outbox = outbox or Outbox()
         self._clock, self._uplink = Clock(), Uplink()
-        self._rejected: Recent[str, bool] = Recent(REJECTED_MAX)
+        # What will never spread, and what its children end with.
+        self._dead_ends: Recent[str, type[TidewireError]] = Recent(DEAD_ENDS_MAX)
         self._answering: Node | None = self._nodes[0]
+        self._limiting: Node | None = None
         self._served_at = float("-inf")
-        self._is_closed = self._is_ending = self._is_fed_by_a_daemon = False
+        self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
         _submitters.add(self)
-        with self._changed:
+        with self._lock:
             self._start_threads()
 
     def _start_afresh(self) -> None:
@@ -94,7 +97,10 @@ class Submitter:
         self._pending_bytes = 0
         self._callbacks: deque[Callable[[], object]] = deque()
         self._stamps = Stamps()
-        self._changed = threading.Condition()
+        self._calling_since = float("inf")
+        # A signal's exception can come between a condition's taking its lock and the `with`, but not with the lock itself.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._sender: threading.Thread | None = None
         self._caller: threading.Thread | None = None
         self._keeper: threading.Thread | None = None
@@ -106,6 +112,8 @@ class Submitter:
 
     def submit(self, payload: bytes, parents: Sequence[str] = ()) -> Submission:
         """Each call is a payment. It blocks to learn the time, and while 20,000 payments or 32 MiB are on their way."""
+        # Its stamp must not age meanwhile.
+        self._wait_for_room()
         return self._enqueue(self.wrap(payload, parents), is_new=True)
 
     def wrap(self, payload: bytes, parents: Sequence[str] = ()) -> Transaction:
@@ -114,13 +122,15 @@ class Submitter:
 
     def submit_transaction(self, transaction: Transaction) -> Submission:
         """It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected."""
+        self._wait_for_room()
         return self._enqueue(transaction, is_new=False)
 
     def close(self) -> None:
         """Waits until every submission has its result, and its callbacks have run."""
-        with self._changed:
+        with self._lock:
             self._is_closed = True
-            self._changed.wait_for(lambda: not self._unfinished())
+            self._changed.notify_all()
+        self._wait_for_all()
 
     def __enter__(self) -> Submitter:  # noqa: PYI034 (Python 3.10 has no `Self`)
         return self
@@ -132,13 +142,33 @@ class Submitter:
         """A callback cannot wait for those behind it."""
         return len(self._pending) + (0 if threading.current_thread() is self._caller else len(self._callbacks))
 
+    def _wait_for_all(self) -> bool:
+        """Returns whether there was anything to wait for."""
+        with self._lock:
+            return bool(self._unfinished()) and self._changed.wait_for(lambda: not self._unfinished())
+
+    def _wait_for_room(self) -> None:
+        with self._lock:
+            while True:
+                is_held_up = time.monotonic() - self._calling_since > CALLBACK_TIME_MAX
+                count = len(self._pending) if is_held_up else self._unfinished()
+                if count < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX:
+                    return
+                self._changed.wait(CALLBACK_TIME_MAX / 10)
+
     def _enqueue(self, transaction: Transaction, is_new: bool) -> Submission:
-        with self._changed:
-            self._changed.wait_for(lambda: self._unfinished() < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX)
+        submission = self._add(transaction, is_new)
+        # Nothing else is left to wait for a late exit handler's payment.
+        if _ending.is_set() and threading.current_thread().name != CALLER:
+            _finish_all()
+        return submission
+
+    def _add(self, transaction: Transaction, is_new: bool) -> Submission:
+        with self._lock:
             if self._is_closed and threading.current_thread() is not self._caller:
                 raise RuntimeError("the submitter is closed")
-            if threading.current_thread().daemon and threading.current_thread().name != CALLER:
-                if self._is_ending:
+            if is_daemon(threading.current_thread()) and threading.current_thread().name != CALLER:
+                if _ending.is_set():
                     raise RuntimeError("the program is ending")
                 self._is_fed_by_a_daemon = True
             self._start_threads()
@@ -148,12 +178,13 @@ class Submitter:
             if pending := self._pending.get(transaction.id):
                 pending.is_new = False
                 return pending.submission
-            self._rejected.forget(transaction.id)
+            # In this order, a signal's exception at any point leaves nothing unsent.
+            self._changed.notify_all()
+            self._dead_ends.forget(transaction.id)
             self._outbox.draft(transaction)
             submission, deadline = Submission(transaction, self._dispatch), time.monotonic() + self._patience
             self._pending[transaction.id] = Pending(submission, transaction.parents, deadline, is_new)
             self._pending_bytes += len(transaction.raw)
-            self._changed.notify_all()
             return submission
 
     def _start_threads(self) -> None:
@@ -165,8 +196,8 @@ class Submitter:
         """Until there is no work, or only daemon threads still bring more."""
         while True:
             time.sleep(KEEPER_REST)
-            is_last = all(it.daemon or it.name == KEEPER or not it.is_alive() for it in threading.enumerate())
-            with self._changed:
+            is_last = all(is_daemon(it) or it.name == KEEPER or not it.is_alive() for it in threading.enumerate())
+            with self._lock:
                 if not self._unfinished():
                     self._keeper = None
                     return
@@ -189,18 +220,20 @@ class Submitter:
 
     def _run_callbacks(self) -> None:
         while True:
-            with self._changed:
+            with self._lock:
                 if not self._expects_work():
                     self._caller = None
                     return
                 self._changed.wait_for(lambda: self._callbacks or not self._pending)
                 callbacks = list(self._callbacks)
             for callback in callbacks:
+                self._calling_since = time.monotonic()
                 try:
                     callback()
                 except BaseException:
                     log.exception("a submission's callback has failed")
-            with self._changed:
+            self._calling_since = float("inf")
+            with self._lock:
                 for _ in callbacks:
                     self._callbacks.popleft()
                 self._changed.notify_all()
@@ -219,42 +252,62 @@ class Submitter:
                 self._nodes = [*self._nodes[1:], node]
 
     def _next_batch(self) -> list[Pending]:
-        with self._changed:
+        with self._lock:
             while self._expects_work():
                 now = time.monotonic()
-                transactions = self._uplink.first_batch(it.submission.transaction for it in self._due(now))
-                batch = [self._pending[transaction.id] for transaction in transactions]
-                for pending in batch:
-                    if parent := next(filter(self._rejected.get, pending.parents), None):
-                        self._finish(pending, Rejected(f"its parent {parent} was rejected"))
-                if unfinished := [it for it in batch if it.submission.id in self._pending]:
-                    return unfinished
-                if not batch:
+                if batch := self._uplink.first_batch(self._worth_sending(now)):
+                    return [self._pending[it.id] for it in batch]
+                if self._pending or self._callbacks:
                     rests = [it.due_at - now for it in self._pending.values() if it.due_at > now]
                     self._changed.wait(min(rests, default=None))
             self._sender = None
             return []
 
-    def _due(self, now: float) -> Iterator[Pending]:
-        """A child rests while its parent does, or each link of a chain would add a rest. At a limit, none overtakes another."""
-        resting: set[str] = set()
-        for id, pending in self._pending.items():
-            if pending.due_at <= now and resting.isdisjoint(pending.parents):
-                yield pending
-            elif pending.due_at > now and pending.is_limited:
-                return
+    def _worth_sending(self, now: float) -> Iterator[Transaction]:
+        """Ends the others. They would use up a customer's allowance, while those behind them grew too old in turn."""
+        for pending in self._due(now):
+            transaction = pending.submission.transaction
+            parent = next(filter(self._dead_ends.get, pending.parents), "")
+            if end := self._dead_ends.get(parent):
+                words = f"its parent {parent} was {end.__name__.lower()}"
+            elif pending.is_new and not pending.was_judged and self._clock.is_nearly_too_old(transaction.created_ms):
+                end, words = Outdated, "it has grown too old while it waited to be sent. Submit the payload anew"
             else:
-                resting.add(id)
+                yield transaction
+                continue
+            self._dead_ends.set(transaction.id, end)
+            self._finish(pending, end(words))
+
+    def _due(self, now: float) -> Iterator[Pending]:
+        """Parents first. A child rests while its parent does, or each link would add a rest. At a limit, none overtakes another."""
+        given: set[str] = set()
+        children: defaultdict[str, list[Pending]] = defaultdict(list)
+        for first in list(self._pending.values()):
+            if first.due_at > now and first.is_limited:
+                return
+            ready = deque([] if first.due_at > now else [first])
+            while ready:
+                pending = ready.popleft()
+                if parent := next((id for id in pending.parents if id in self._pending and id not in given), None):
+                    children[parent].append(pending)
+                    continue
+                yield pending
+                given.add(pending.submission.id)
+                ready += children.pop(pending.submission.id, ())
 
     def _is_there(self, node: Node) -> bool:
         """A batch has long to be answered, so a node that has not answered the last one is first asked something short."""
         if node is self._answering:
             return True
+        idle = time.monotonic() - self._served_at
+        has_better = self._until_relayed and idle < SERVING_LIFE and self._limiting not in (None, node)
         try:
-            node.status(GLANCE_TIMEOUT if time.monotonic() - self._served_at < GLANCE_TIMEOUT else STATUS_TIMEOUT)
+            status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
+            if has_better and not status["caught_up"]:
+                raise NodeError(f"{node.url} has not caught up")
         except NodeError as error:
             if not error.status:
-                with self._changed:
+                with self._lock:
                     due = list(self._due(time.monotonic()))
                 self._try_later(node, [(it, setback_of(error)) for it in due])
                 return False
@@ -262,7 +315,13 @@ class Submitter:
 
     def _send(self, node: Node, batch: list[Pending]) -> bool:
         """Returns whether to stay with this node."""
+        were_judged, self._limiting, has_gained = [it.was_judged for it in batch], None, False
+        for pending in batch:
+            pending.was_judged = True
         results = self._uplink.send(node, [it.submission.transaction for it in batch], self._until_relayed)
+        for pending, was_judged, result in zip(batch, were_judged, results, strict=True):
+            if "limit" in result:
+                pending.was_judged, self._limiting = was_judged, node
         resending = Resending(node, self._uplink, self._outbox, self._patience)
         unsettled = self._settle(list(zip(batch, results, strict=True)))
         missing = {id for _, result in unsettled for id in result.get("missing", ())}
@@ -270,20 +329,23 @@ class Submitter:
         # That is no refusal of the batch, some of which the node may have accepted.
         with contextlib.suppress(NodeError):
             self._answering = None
-            resending.restore(missing - judged)
-            resending.confirm({id for it, result in unsettled if result.get("relayed") for id in it.parents} - judged)
+            has_gained = resending.restore(missing - judged)
+            parents = {id for it, result in unsettled if result.get("relayed") for id in it.parents}
+            resending.confirm(parents - judged, self._needs_receipt)
             self._answering = node
         if resending.time_well_spent:
-            with self._changed:
+            with self._lock:
                 for pending in self._pending.values():
                     pending.deadline = min(pending.deadline + resending.time_well_spent, self._new_deadline())
         unsettled = self._settle(unsettled)
+        # A try counts only if the next is at another node, or a round could end with one untried.
+        if self._answering is node and all(has_gained and it["code"] == "missing_parents" for _, it in unsettled):
+            return True
         for pending, result in unsettled:
             resending.note_stamp(pending.submission.transaction, result)
         too_old = self._clock.too_old(resending.too_old, self._nodes)
         self._try_later(node, [(it, setback_in(node, result, it.submission.id in too_old)) for it, result in unsettled])
-        has_other_trouble = too_old or any(result["code"] != "missing_parents" for _, result in unsettled)
-        return self._answering is node and not has_other_trouble
+        return False
 
     def _new_deadline(self) -> float:
         return time.monotonic() + self._patience
@@ -305,14 +367,16 @@ class Submitter:
 
     def _are_confirmed(self, parents: list[str]) -> bool:
         """An OK speaks for the ancestors too, but a peer's receipt does not."""
-        return not self._until_relayed or not any(
-            id in self._pending or self._outbox.is_unconfirmed(id) for id in parents
-        )
+        return not self._until_relayed or not any(id in self._pending or self._needs_receipt(id) for id in parents)
+
+    def _needs_receipt(self, id: str) -> bool:
+        """No peer waits for a parent that has expired."""
+        return self._outbox.is_unconfirmed(id) and not self._clock.has_expired(int(id[:16], 16))
 
     def _renew_patience_behind(self, served: Pending) -> None:
         """Only so many are ahead of each, so each still ends in time."""
         self._served_at, deadline = time.monotonic(), self._new_deadline()
-        with self._changed:
+        with self._lock:
             for pending in reversed(self._pending.values()):
                 if pending is served:
                     return
@@ -322,23 +386,22 @@ class Submitter:
         jitter = random.uniform(1, 1.5)
         for pending, setback in failures:
             if error := pending.note(node, setback, len(self._nodes), jitter):
-                id = pending.submission.id
-                if isinstance(error, Rejected) and not self._outbox.withdraw(id):
-                    error = Unconfirmed(f"{id} may still spread, since another process may send it: {error}")
                 self._finish(pending, error)
             elif pending.was_accepted:
                 self._outbox.keep(pending.submission.transaction, is_unconfirmed=True)
 
     def _finish(self, pending: Pending, error: TidewireError | None) -> None:
         submission = pending.submission
-        if not isinstance(error, Rejected):
+        if isinstance(error, Rejected):
+            self._dead_ends.set(submission.id, Rejected)
+        if self._dead_ends.get(submission.id) and not self._outbox.withdraw(submission.id):
+            self._dead_ends.forget(submission.id)
+            error = Unconfirmed(f"{submission.id} may still spread, since another process may send it: {error}")
+        if not self._dead_ends.get(submission.id):
             self._outbox.keep(submission.transaction, is_unconfirmed=error is not None)
-        self._outbox.withdraw(submission.id)
         if error and not threading.main_thread().is_alive():
             log.error("the program ends, and %s is %s: %s", submission.id, type(error).__name__, error)
-        with self._changed:
-            if isinstance(error, Rejected):
-                self._rejected.set(submission.id, True)
+        with self._lock:
             if error:
                 submission.set_exception(error)
             else:
@@ -346,6 +409,11 @@ class Submitter:
             del self._pending[submission.id]
             self._pending_bytes -= len(submission.transaction.raw)
             self._changed.notify_all()
+
+
+def is_daemon(thread: threading.Thread) -> bool:
+    """A process that a daemon thread has forked has that for its main thread."""
+    return thread.daemon and thread is not threading.main_thread()
 
 
 def started(name: str, work: Callable[[], None], *, daemon: bool) -> threading.Thread:

@@ -1,5 +1,7 @@
 //! Looking transactions up, at one node after another until each is settled.
 
+use hyper::{Response, StatusCode, header};
+use std::time::Duration;
 use tidewire_transaction::TransactionId;
 
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
@@ -9,6 +11,8 @@ use crate::lookups::read_lookups;
 use crate::{LOOKUP_LENGTH_MAX, Lookup, LookupState};
 
 const ID_AS_JSON: usize = 83;
+/// One part takes so long to pay off at the lowest limit.
+const LIMIT_WAIT_MAX: Duration = Duration::from_secs(LOOKUP_LENGTH_MAX as u64);
 
 impl Network {
     /// What became of any number of transactions, in their order. With `peers`, also how many of a node's peers hold each.
@@ -25,7 +29,7 @@ impl Network {
     }
 
     async fn settle_lookups(&self, mut open: Vec<&mut Lookup>, peers: bool) -> Result<(), Unavailable> {
-        let (mut tries, mut has_answer) = (Tries::new(self.patience), false);
+        let (mut tries, mut has_answer, mut was_limited) = (Tries::new(self.patience), false, false);
         loop {
             for (number, node) in self.round() {
                 let ids = Vec::from_iter(open.iter().map(|lookup| lookup.id));
@@ -33,6 +37,11 @@ impl Network {
                 let limit = 3 * ANSWER_TIMEOUT + upload_time(ID_AS_JSON * ids.len());
                 let download = async {
                     let response = within(limit, node.client.ask_about(&ids, peers)).await?;
+                    // The last part may have used up the allowance, so to begin again would never get further.
+                    if let Some(wait) = wait_at_a_limit(&response).filter(|_| !was_limited) {
+                        was_limited = true;
+                        tries.extend_patience(wait);
+                    }
                     within(DOWNLOAD_TIMEOUT, read_lookups(response, &ids)).await
                 };
                 match download.await {
@@ -55,4 +64,9 @@ impl Network {
             }
         }
     }
+}
+
+fn wait_at_a_limit<Body>(response: &Response<Body>) -> Option<Duration> {
+    let seconds = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    (response.status() == StatusCode::TOO_MANY_REQUESTS).then(|| Duration::from_secs(seconds).min(LIMIT_WAIT_MAX))
 }

@@ -44,13 +44,16 @@ pub(super) struct Interruption {
 }
 
 impl Interruption {
-    /// With it comes a future that is ready once SIGINT or SIGTERM has come. `last_words` is called if the grace runs out.
+    /// With it comes a future that is ready once SIGINT, SIGTERM or SIGHUP has come. `last_words` is called if the grace runs out.
     pub fn watch<F>(runtime: &Runtime, last_words: F) -> Result<(Self, impl Future<Output = ()> + use<F>)>
     where
         F: FnOnce() + Clone + Send + 'static,
     {
         let (_context, (catch, caught)) = (runtime.enter(), watch::channel(None));
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().filter(|&kind| !is_ignored(kind)) {
+        for kind in [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()]
+            .into_iter()
+            .filter(|&kind| !is_ignored(kind))
+        {
             let (mut signals, catch, last_words) = (signal(kind)?, catch.clone(), last_words.clone());
             runtime.spawn(async move {
                 if signals.recv().await.is_some() {

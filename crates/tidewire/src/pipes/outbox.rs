@@ -1,15 +1,15 @@
 //! What earlier runs of `submit` have sent, and that may spread, so that a later one can send a whole chain again.
 //!
 //! The folder has a file for each transaction, named by its ID. `examples/wallet.py` keeps its own in the same way.
-//! That may also leave a draft, which must be renamed before it is sent, so that its writer no longer rejects it.
+//! What is on its way is only a draft. Another run renames that before it sends it, so that its writer no longer rejects it.
 
 use anyhow::{Context, Result};
 use std::collections::HashSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_client::{Network, Transaction, TransactionId};
+use tidewire_client::{Network, Submission, Transaction, TransactionId};
 
 /// A node refuses a stamp that is over `max-clock-error` old, and this is five times its default.
 const KEPT_FOR: Duration = Duration::from_secs(600);
@@ -18,6 +18,11 @@ const DRAFT: &str = ".draft";
 pub(super) struct Outbox {
     folder: Arc<Path>,
     unread: HashSet<TransactionId>,
+}
+
+pub(super) struct Slot {
+    folder: Arc<Path>,
+    draft: Option<PathBuf>,
 }
 
 impl Outbox {
@@ -37,14 +42,15 @@ impl Outbox {
         Ok(Self { folder: folder.into(), unread })
     }
 
-    /// A function that keeps a transaction.
-    pub fn keeper(&self) -> impl FnOnce(&Transaction) + Send + use<> {
-        let folder = self.folder.clone();
-        move |transaction| {
-            if let Err(error) = fs::write(folder.join(transaction.id().to_string()), transaction.bytes()) {
-                crate::tell(format_args!("warning: cannot keep {} in the outbox: {error}", transaction.id()));
-            }
+    /// A place for one submission. A whole transaction is drafted, since a later run may name it though this one is killed.
+    pub fn reserve(&self, submission: &Submission) -> Slot {
+        let mut slot = Slot { folder: self.folder.clone(), draft: None };
+        if let Submission::Whole(transaction) = submission
+            && !self.take(transaction.id()).is_ok_and(|bytes| bytes == transaction.bytes()[..])
+        {
+            slot.draft = slot.write_draft(transaction).inspect_err(|error| warn(transaction, error)).ok();
         }
+        slot
     }
 
     /// Has the network remember those of these that were here at the start, and their ancestors.
@@ -71,4 +77,45 @@ impl Outbox {
             fs::read(&path)
         })
     }
+}
+
+impl Slot {
+    /// A kill leaves no part of it under its final name.
+    pub fn keep(mut self, transaction: &Transaction) {
+        match self.draft.take().map_or_else(|| self.write_draft(transaction), Ok) {
+            // Another process may have been first.
+            Ok(draft) => _ = fs::rename(&draft, draft.with_extension("")),
+            Err(error) => warn(transaction, &error),
+        }
+    }
+
+    /// Returns whether it is sure that no other process has taken its draft.
+    pub fn withdraw(&mut self) -> bool {
+        self.draft.take().is_none_or(|draft| fs::remove_file(draft).is_ok())
+    }
+
+    fn write_draft(&self, transaction: &Transaction) -> std::io::Result<PathBuf> {
+        let path = self.folder.join(format!("{}{DRAFT}", transaction.id()));
+        fs::write(&path, transaction.bytes()).map(|()| path)
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.withdraw();
+    }
+}
+
+/// Another process has taken the draft of a transaction that this one has failed to send.
+#[derive(Debug)]
+pub(super) struct Taken;
+
+impl std::fmt::Display for Taken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("it may still spread, since another process has taken it from the outbox")
+    }
+}
+
+fn warn(transaction: &Transaction, error: &std::io::Error) {
+    crate::tell(format_args!("warning: cannot keep {} in the outbox: {error}", transaction.id()));
 }
