@@ -3,11 +3,12 @@
 1,500 payments at 50 a second need 30 s. In the control the spare is down instead.
 """
 
+import subprocess
 import sys
 
 import packages
 from customers import customers_file, token
-from harness import CONTROL, Node, Proxy, need, say, until
+from harness import BINARY, CONTROL, ROOT, Node, Proxy, need, say, spawn, until
 
 COUNT = 1500
 SOURCES = {
@@ -31,7 +32,7 @@ languages, is_cut = packages.languages(), False
 flags = [
     "--no-discovery",
     "--customers-file",
-    customers_file(**{it: "transactions-per-second = 50" for it in languages}),
+    customers_file(**{it: "transactions-per-second = 50" for it in [*languages, "command"]}),
 ]
 hub = Node("hub", "--no-discovery", listens=True).start()
 line = Proxy(lambda: None if is_cut else hub.address)
@@ -43,7 +44,13 @@ need(until(lambda: not spare.is_ready()))
 if CONTROL:
     spare.kill()
 payers = {it: packages.start(it, SOURCES, COUNT, token(it), sound.api, spare.api) for it in languages}
+(ROOT / "payroll").write_text("".join(f"salary {number}\n" for number in range(COUNT)))
+(ROOT / "token").write_text(token("command"))
+words = ["--api", f"{sound.api},{spare.api}", "--api-token-file", ROOT / "token", "--until-relayed", "-f", "lines"]
+command = spawn(BINARY, "submit", *words, ROOT / "payroll", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 until(lambda: all(process.poll() is not None for process, _ in payers.values()), 300)
 for name, (_, lines) in payers.items():
     say(name, {word: lines().count([word]) for word in ("paid", "Unconfirmed", "Outdated")})
-sys.exit(0 if all(lines().count(["paid"]) == COUNT for _, lines in payers.values()) else 1)
+until(lambda: command.poll() is not None, 60)
+say("the command's status:", command.poll())
+sys.exit(0 if command.poll() == 0 and all(lines().count(["paid"]) == COUNT for _, lines in payers.values()) else 1)

@@ -4,10 +4,11 @@ The node is healthy, and the submitter has every link. The control submits paren
 """
 
 import random
+import subprocess
 import sys
 
 import packages
-from harness import CONTROL, ROOT, Node, make, say, until
+from harness import BINARY, CONTROL, ROOT, Node, make, say, spawn, until
 
 COUNT = 3000
 SOURCES = {
@@ -30,15 +31,20 @@ for (const result of results) console.log(await result);
 """,
 }
 
-languages, node, wallets = packages.languages(), Node("node").start(), {}
-for language in languages:
+languages, node = packages.languages(), Node("node").start()
+wallets: dict[str, packages.Program] = {}
+for language in [*languages, "command"]:
     chain = [make()]
     while len(chain) < COUNT:
         chain.append(make([chain[-1]]))
     if not CONTROL:
         random.Random(1).shuffle(chain)
     (ROOT / f"{language}.saved").write_text("".join(f"{it.hex()}\n" for it in chain))
-    wallets[language] = packages.start(language, SOURCES, node.api, ROOT / f"{language}.saved")
+    if language == "command":
+        words = ["submit", "--api", node.api, "--whole", "-f", "hex", ROOT / "command.saved"]
+        wallets[language] = spawn(BINARY, *words, stdout=subprocess.DEVNULL), list
+    else:
+        wallets[language] = packages.start(language, SOURCES, node.api, ROOT / f"{language}.saved")
 until(lambda: all(process.poll() is not None for process, _ in wallets.values()), 300)
 for name, (_, lines) in wallets.items():
     say(name, {word: lines().count([word]) for word in ("paid", "Unconfirmed", "Outdated")})

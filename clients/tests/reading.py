@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import packages
-from harness import BINARY, ROOT, Gateway, Node, Proxy, make, need, say, until
+from harness import BINARY, ROOT, Gateway, Node, Proxy, id_of, make, need, say, until
 
 TOKEN = "a-token-that-must-stay-secret"
 # Each makes its follower, waits for the end of its input, and then reads to the end.
@@ -108,6 +108,23 @@ def a_backlog_takes_few_round_trips(client: str) -> bool:
     return given == payloads and len(requests) < 30
 
 
+def so_does_that_of_one_shard(client: str) -> bool:
+    node, requests = Node(client).start(), list[str]()
+    share = sum(
+        int(id_of(it)[-8:], 16) % 8 == 0 for it in node.accept([make(payload=b"%390d" % it) for it in range(60_000)])
+    )
+    sources = {
+        "python": SOURCES["python"].replace("follow=False", "follow=False, shard=(0, 8)"),
+        "typescript": SOURCES["typescript"].replace("follow: false", "follow: false, shard: [0, 8]"),
+    }
+    process, lines = packages.start(
+        client, sources, Gateway(node, requests.append).api, TOKEN, "", stdin=subprocess.DEVNULL
+    )
+    process.wait(90)
+    say(f"{client} has made {len(requests)} requests")
+    return sum(map(len, lines()[1:])) == share and len(requests) < 30
+
+
 def a_token_is_taken_as_a_file_has_it_and_is_never_printed(client: str) -> bool:
     (ROOT / client).write_text(TOKEN)
     node = Node(client).start()
@@ -126,6 +143,7 @@ for check, clients in {
     now_is_when_the_follower_was_made: packages.languages(),
     nor_is_it_earlier_though_the_first_request_is_slow: packages.languages(),
     a_backlog_takes_few_round_trips: [*packages.languages(), "watch"],
+    so_does_that_of_one_shard: packages.languages(),
     a_token_is_taken_as_a_file_has_it_and_is_never_printed: [*packages.languages(), "watch"],
 }.items():
     with ThreadPoolExecutor() as pool:

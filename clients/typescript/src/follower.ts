@@ -77,6 +77,7 @@ export class Follower {
   #warnAt = 0;
   #mayListAt = 0;
   #hasBacklog = false;
+  #hadMore = false;
 
   constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
     if (new Set(options.keys?.map((key) => key.length)).size > 1)
@@ -93,17 +94,18 @@ export class Follower {
     const { follow = true, patienceMs = 30_000, signal } = this.#options;
     const tried = new Set<Node>();
     let failingSince: number | undefined;
-    let [isAtEnd, misses, refusals] = [false, 0, 0];
+    let [isAtEnd, hasListed, misses, refusals] = [false, false, 0, 0];
     while (true) {
       tried.add(this.#nodes.current);
       // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
-      const isListing: boolean = isAtEnd && !follow;
+      const isListing: boolean = isAtEnd && !follow && !hasListed;
       const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd);
       const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
       failingSince ??= performance.now();
       if (page instanceof NodeError) {
         [isAtEnd, misses, refusals] = [false, misses + 1, page.isFinal ? refusals + 1 : 0];
+        hasListed = false;
         if (refusals === this.#nodes.all.length) throw new Rejected(page.message);
         this.#warn(page.message);
         this.#nodes.advance();
@@ -111,9 +113,11 @@ export class Follower {
         yield this.#take(page);
         const isFruitless = page.partial && page.admissions.length === 0;
         [isAtEnd, misses, refusals] = [!page.more && !page.partial, isFruitless ? misses + 1 : 0, 0];
+        // `fetch` can take an answer that was broken off for a whole one, so pages have to show the listing's end.
+        hasListed = (hasListed || isListing) && !page.partial;
         if (isAtEnd && !follow) {
           // A node checks an empty page with its peers, but not always one that has admissions.
-          if (isListing || page.admissions.length === 0) return;
+          if (!isListing && (hasListed || page.admissions.length === 0)) return;
           continue;
         }
         // A node that lacks something is still better than none, unless the end is wanted.
@@ -146,7 +150,10 @@ export class Follower {
       }
     }
     const page = await this.#nextPage(waits);
-    this.#hasBacklog = page.more && !page.partial && page.admissions.length >= BACKLOG_MIN;
+    // A filter leaves few in each page, however long the backlog is.
+    const hasMore = page.more && !page.partial;
+    this.#hasBacklog = hasMore && (this.#hadMore || page.admissions.length >= BACKLOG_MIN);
+    this.#hadMore = hasMore;
     return page;
   }
 

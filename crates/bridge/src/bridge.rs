@@ -135,6 +135,7 @@ async fn connect_and_carry(
         short_lived: Index::default(),
         expired: Remembered::new(),
         barred: Remembered::new(),
+        early: Remembered::new(),
         horizon: None,
         spreading: Spreading::default(),
         passed_over: 0,
@@ -213,6 +214,8 @@ struct Bridge<'a> {
     expired: Remembered<TransactionId>,
     /// Payments that cannot cross to Tidewire, and their descendants, which a ledger must not be given without them.
     barred: Remembered<()>,
+    /// The times of payments that were dated too far ahead when they came.
+    early: Remembered<u64>,
     /// Set when the first payment is wrapped, and so by a clock that is confirmed.
     horizon: Option<Horizon>,
     spreading: Spreading,
@@ -290,6 +293,7 @@ impl Bridge<'_> {
         self.misdated.forget_before(oldest_ms);
         self.short_lived.forget_before(oldest_ms);
         self.barred.forget_before(oldest_ms);
+        self.early.forget_before(oldest_ms);
         self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }
 

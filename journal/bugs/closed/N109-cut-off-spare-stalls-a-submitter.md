@@ -7,3 +7,4 @@
 - **Fix.** While the node that it has left for a limit has served within 5 s, it sends to another only if that has caught up.
 - **Test.** The case `cut_off_spare_stalls_a_submitter_at_its_limit`.
 - **Cost.** A spare that is catching up adds nothing to the allowance.
+- **Elsewhere.** The Rust client asked a spare only whether it was alive. For receipts, it now asks whether that is ready.

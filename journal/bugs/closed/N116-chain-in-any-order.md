@@ -7,4 +7,4 @@
 - **Fix.** A payment is due only after those of its parents that are on their way.
 - **Test.** The case `saved_chain_in_any_order_is_never_accepted`.
 - **Cost.** None.
-- **Left.** The tester also saw `submit --whole` get only 759 of such a chain through, as in `16d6c9c3`.
+- **Elsewhere.** `submit --whole` got only 759 through, in `16d6c9c3` too. It now sorts what it has set aside in the same way.

@@ -72,7 +72,7 @@ class Follower:
         self._keys = None if keys is None else b"".join(keys)
         self._given: OrderedDict[str, None] = OrderedDict()
         self._made_at = self._whole_at = self._glance_at = self._warn_at = self._may_list_at = time.monotonic()
-        self._has_backlog = False
+        self._has_backlog = self._had_more = False
 
     def __iter__(self) -> Iterator[Page]:
         failing_since: float | None = None
@@ -123,7 +123,10 @@ class Follower:
                 # A proxy may pass only pages.
                 self._may_list_at = time.monotonic() + LISTING_REST
         page = self._next_page(wait)
-        self._has_backlog = page["more"] and not page["partial"] and len(page["admissions"]) >= BACKLOG_MIN
+        # A filter leaves few in each page, however long the backlog is.
+        has_more = page["more"] and not page["partial"]
+        self._has_backlog = has_more and (self._had_more or len(page["admissions"]) >= BACKLOG_MIN)
+        self._had_more = has_more
         return page
 
     def _next_page(self, wait: bool) -> Json:

@@ -72,17 +72,25 @@ impl Accepted {
                 left_out.insert(id);
             }
         }
-        // Each is put on the stack a second time, beneath its parents, and listed when that comes up.
-        let (mut chain, mut stack) = (Vec::new(), Vec::from_iter(ids.iter().map(|id| (*id, None))));
-        while let Some((id, opened)) = stack.pop() {
-            chain.extend(opened);
-            if let Some(transaction) = chosen.remove(&id) {
-                stack.push((id, Some(transaction.clone())));
-                stack.extend(transaction.parents().map(|parent| (parent, None)));
-            }
-        }
-        (chain, left_out)
+        (Vec::from_iter(parents_first(ids, chosen).into_iter().cloned()), left_out)
     }
+}
+
+/// Those of `among` that have these IDs or are their ancestors, each after its parents.
+pub(super) fn parents_first<'a>(
+    ids: &[TransactionId],
+    mut among: HashMap<TransactionId, &'a Transaction>,
+) -> Vec<&'a Transaction> {
+    // Each is put on the stack a second time, beneath its parents, and listed when that comes up.
+    let (mut chain, mut stack) = (Vec::new(), Vec::from_iter(ids.iter().map(|id| (*id, None))));
+    while let Some((id, opened)) = stack.pop() {
+        chain.extend(opened);
+        if let Some(transaction) = among.remove(&id) {
+            stack.push((id, Some(transaction)));
+            stack.extend(transaction.parents().map(|parent| (parent, None)));
+        }
+    }
+    chain
 }
 
 impl Network {

@@ -4,12 +4,13 @@
 //! now stays at the head of the queue, and holds back the input. What they turn down for its own stamp or parents is *set
 //! aside*, and goes round again in turns with what is new. It costs the others only the time that its bytes take.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::Network;
+use super::chains::parents_first;
 use super::pending::Pending;
 use super::submit::{Receipt, Submission, SubmitError};
 use super::tries::Unavailable;
@@ -142,7 +143,7 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
     /// Sends batches for as long as they gain something, since what is new may descend from them.
     async fn send_what_is_due(&mut self) -> Result<(), Unavailable> {
         if self.due.is_empty() && Instant::now() >= self.round_at {
-            self.aside.sort_unstable_by_key(|line| line.number);
+            self.sort_aside();
             self.due.extend(self.aside.drain(..));
             self.round_rest = ROUND_REST[1].min(2 * self.round_rest);
         }
@@ -158,6 +159,16 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
             }
         }
         Ok(())
+    }
+
+    /// In the order of the input, but each after its parents, or a round would gain only a few links of a chain.
+    fn sort_aside(&mut self) {
+        self.aside.sort_unstable_by_key(|line| line.number);
+        let transactions = self.aside.iter().filter_map(|line| line.pending.to_send());
+        let ids = Vec::from_iter(transactions.clone().rev().map(|it| *it.id()));
+        let order = parents_first(&ids, transactions.map(|it| (*it.id(), it)).collect());
+        let places: HashMap<_, usize> = order.into_iter().map(|it| *it.id()).zip(0..).collect();
+        self.aside.sort_by_cached_key(|line| line.pending.to_send().map(|it| places[it.id()]));
     }
 
     /// Fails if no node serves.
