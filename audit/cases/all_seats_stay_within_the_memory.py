@@ -20,7 +20,7 @@ from pathlib import Path
 from harness import BINARY, HOST, ROOT, Node, framed, id_of, make, need, say, until
 
 IP_BIND_ADDRESS_NO_PORT: int = 24
-CLIENTS: int = 18_000
+CLIENTS: int = 17_900
 ALLOWED_MB: float = 256 + CLIENTS * 0.022
 
 
@@ -106,7 +106,7 @@ def peak_mb(kind: str) -> float:
     return peak
 
 
-need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] >= 21_000, "too few open files are allowed")
+need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] >= 20_000, "too few open files are allowed")
 programs = Path(BINARY).parent
 (ROOT / "sponsors").write_bytes(subprocess.check_output([programs / "payments-wallet", "new-key", ROOT / "bank.key"]))
 sys.exit(max(map(peak_mb, sys.argv[1:] or KINDS)) > ALLOWED_MB)

@@ -31,6 +31,7 @@ pub struct Export {
     files: Vec<(String, u64)>,
     /// The one in `format`, or else those that the files agree on.
     secrets: BTreeSet<u32>,
+    tag: Option<u32>,
     is_whole_folder: bool,
 }
 
@@ -73,7 +74,8 @@ impl Export {
         };
         let with_size = |name: &String| (name.clone(), disk.open(name).and_then(|file| file.size()).unwrap_or(0));
         let files = names.iter().filter(|name| only.is_none_or(|only| only == *name)).map(with_size).collect();
-        let export = Self { disk, files, secrets, is_whole_folder: only.is_none() };
+        let export =
+            Self { disk, files, secrets, tag: identity.map(|(_, it)| it.tag), is_whole_folder: only.is_none() };
         let is_pool = identity.is_some() && export.is_whole_folder;
         if !is_pool && !export.files.iter().any(|(name, _)| export.must_have_records(name)) {
             return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());
@@ -94,6 +96,24 @@ impl Export {
     /// The [labels](crate::Store::labels) of the pool, or of the one that the single file lies in.
     pub fn labels(&self) -> io::Result<Vec<String>> {
         Ok(self.disk.list()?.iter().filter_map(|name| folder::label::label_in(name)).map(Into::into).collect())
+    }
+
+    /// That pool's [tag](crate::Store::tag), unless its `format` is lost.
+    pub fn tag(&self) -> Option<u32> {
+        self.tag
+    }
+
+    /// Whether a file has records that are not known to be that pool's, so that nothing around it speaks for them.
+    pub fn has_foreign_records(&self) -> bool {
+        let is_foreign = |name: &str| {
+            let (file, size) = folder::open_with_size(&*self.disk, name).ok()?;
+            let (unreadable, size) = (&mut Unreadable::default(), u32::try_from(size).ok()?);
+            self.checksum_by_name(name, &*file, size, unreadable)
+                .is_none()
+                .then(|| secrets::fitted_to(&*file, size, unreadable))?
+        };
+        let may_have_records = |name: &str| self.must_have_records(name) || !folder::is_own_name(name, |_| false);
+        self.files.iter().any(|(name, _)| may_have_records(name) && is_foreign(name).is_some())
     }
 
     /// [`Self::read_in_detail`], for a visitor that wants only each transaction and the bytes read so far.
@@ -174,12 +194,21 @@ impl Export {
 
     /// The one that its name and the pool's secret give, or else the one that its records agree on.
     fn checksum_of(&self, name: &str, file: &dyn File, size: u32, unreadable: &mut Unreadable) -> Option<Checksum> {
+        self.checksum_by_name(name, file, size, unreadable).or_else(|| secrets::fitted_to(file, size, unreadable))
+    }
+
+    fn checksum_by_name(
+        &self,
+        name: &str,
+        file: &dyn File,
+        size: u32,
+        unreadable: &mut Unreadable,
+    ) -> Option<Checksum> {
         let number = secrets::number_in(name);
         let mut by_name = self.secrets.iter().filter_map(|&secret| Some(Checksum::new(secret, number?)));
-        let found = by_name.find(|&checksum| {
+        by_name.find(|&checksum| {
             secrets::is_sealed_by(checksum, file, size)
                 || Scanner::new(file, checksum, 0..size).reading_around(unreadable).next().is_some()
-        });
-        found.or_else(|| secrets::fitted_to(file, size, unreadable))
+        })
     }
 }

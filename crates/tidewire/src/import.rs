@@ -73,11 +73,22 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     node.api_token_file = admin_token_file.or(node.api_token_file);
     let (export, data_dir) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
     let labels = export.labels()?;
-    let read_source = || Provenance::read(&labels, &data_dir, SystemClock.unix_ms());
+    let has_foreign_records = export.has_foreign_records();
+    let read_source = || match has_foreign_records && !path.is_dir() {
+        true => Provenance::default(),
+        false => Provenance::read(&labels, data_dir.as_deref(), SystemClock.unix_ms()),
+    };
     // So it is when the node starts afresh.
-    let is_state_in_use = matches!(Export::open(&data_dir.join(POOL_FOLDER)), Err(OpenError::Locked));
+    let is_state_in_use =
+        data_dir.iter().any(|it| matches!(Export::open(&it.join(POOL_FOLDER)), Err(OpenError::Locked)));
     let source = read_source();
-    let terms = Terms { source, given_ttl: source_ttl, is_same_network: same_network, is_clock_right: clock_is_right };
+    let terms = Terms {
+        source,
+        has_foreign_records,
+        given_ttl: source_ttl,
+        is_same_network: same_network,
+        is_clock_right: clock_is_right,
+    };
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
@@ -94,7 +105,7 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
 }
 
 /// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read. Gives its data folder too.
-fn open(path: &Path) -> Result<(Export, PathBuf)> {
+fn open(path: &Path) -> Result<(Export, Option<PathBuf>)> {
     let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir()).unwrap_or_else(|| path.to_owned());
     let export = Export::open(&pool)?;
     if let Some(other) = path.is_dir().then(|| other_pool(path, &pool)).transpose()?.flatten() {
@@ -103,7 +114,8 @@ fn open(path: &Path) -> Result<(Export, PathBuf)> {
     }
     let whole_path = std::path::absolute(&pool)?;
     let folder = whole_path.ancestors().find(|it| it.is_dir()).unwrap_or(&whole_path);
-    Ok((export, Provenance::data_dir_of(folder).to_owned()))
+    let data_dir = Provenance::data_dir_of(folder, export.tag()).map(Path::to_owned);
+    Ok((export, data_dir))
 }
 
 /// A folder other than `pool`, at or below `folder`, that has a segment in it.

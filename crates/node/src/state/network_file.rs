@@ -26,6 +26,8 @@ pub(crate) const NAME: &str = "network";
 const NO_RULE: &str = "(none)";
 const UNKNOWN: &str = "not recorded";
 const POOL: &str = "pool";
+/// The one that the folder had before, which may have been set aside.
+const FORMER_POOL: &str = "former-pool";
 /// Follows the tag of a pool that has had other settings, in the name of an empty file.
 const ADOPTED_SUFFIX: &str = ".adopted";
 const RULE: &str = "rule";
@@ -212,15 +214,16 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
 }
 
 /// The network, as nodes greet with it, and the lifetime that each of a pool's labels gives. The file stands in for none.
-pub(super) fn recorded(labels: &[String], data_dir: &Path) -> Vec<(String, Lifetime)> {
+pub(super) fn recorded(labels: &[String], data_dir: Option<&Path>) -> Vec<(String, Lifetime)> {
     let parse = |text: String| {
         let time_ms = |setting| Some(crate::parse_duration(value_of(setting, &text)?).ok()?.as_millis() as u64);
         let network = with_rule(value_of(NAME, &text)?, value_of(RULE, &text).filter(|&rule| rule != NO_RULE));
         Some((network, Lifetime { ttl_ms: time_ms(TTL)?, max_clock_error_ms: time_ms(MAX_CLOCK_ERROR)? }))
     };
-    let read =
-        || migrate::network(data_dir).ok().flatten().or_else(|| second_copy::read_sealed(&data_dir.join(NAME)).ok()?);
-    let in_file = labels.is_empty().then(read).flatten();
+    let read = |data_dir: &Path| {
+        migrate::network(data_dir).ok().flatten().or_else(|| second_copy::read_sealed(&data_dir.join(NAME)).ok()?)
+    };
+    let in_file = data_dir.filter(|_| labels.is_empty()).and_then(read);
     labels.iter().map(|label| text_of(label)).chain(in_file).filter_map(parse).collect()
 }
 
@@ -237,7 +240,22 @@ fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {
 }
 
 fn tag_of(store: &Store) -> String {
-    format!("{:08x}", store.tag())
+    text_of_tag(store.tag())
+}
+
+fn text_of_tag(tag: u32) -> String {
+    format!("{tag:08x}")
+}
+
+/// The tags of the present pool and of the former, as far as they are recorded.
+fn pools_of(data_dir: &Path) -> Vec<String> {
+    let text = second_copy::read_sealed(&data_dir.join(NAME)).ok().flatten().unwrap_or_default();
+    [POOL, FORMER_POOL].into_iter().filter_map(|key| value_of(key, &text).map(Into::into)).collect()
+}
+
+/// Whether this folder's node has filled the pool with this tag. `None` if it does not record that.
+pub(super) fn has_filled(data_dir: &Path, tag: u32) -> Option<bool> {
+    Some(pools_of(data_dir)).filter(|tags| !tags.is_empty()).map(|tags| tags.contains(&text_of_tag(tag)))
 }
 
 /// A label can be changed on a disk that has no room for the file.
@@ -258,7 +276,8 @@ fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     }
     // Before the file, since one that names a pool leaves the word to its label.
     store.set_labels(&[label])?;
-    let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]);
+    let former = pools_of(&config.data_dir).into_iter().find(|tag| *tag != tag_of(store));
+    let lines = settings(config).into_iter().chain([(POOL, tag_of(store))]).chain(former.map(|tag| (FORMER_POOL, tag)));
     let text: String = lines.map(|(setting, value)| format!("{setting} {value}\n")).collect();
     let (path, sealed) = (path(config), second_copy::sealed(&text));
     if !small_file::read(&path).is_ok_and(|recorded| recorded.as_ref() == Some(&sealed)) {

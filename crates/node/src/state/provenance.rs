@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewire_protocol::TimeSource;
 
 use super::{Record, copies, network_file, time};
+use crate::POOL_FOLDER;
 
 /// All of it may be unknown, as for a single file.
 #[derive(Debug, Clone, Default)]
@@ -27,14 +28,24 @@ pub struct Provenance {
 
 impl Provenance {
     /// Where the `state` of a pool's node is: around the pool, or in the same folder if that is a backup.
-    pub fn data_dir_of(pool: &Path) -> &Path {
-        pool.parent().filter(|_| !pool.join(copies::NAMES[0]).exists()).unwrap_or(pool)
+    ///
+    /// A pool may have been moved into any node's folder, so that has to know it by its tag, or else have it in its usual place.
+    pub fn data_dir_of(pool: &Path, tag: Option<u32>) -> Option<&Path> {
+        let is_own = |around: &&Path| {
+            tag.and_then(|tag| network_file::has_filled(around, tag)).unwrap_or(pool.ends_with(POOL_FOLDER))
+        };
+        if pool.join(copies::NAMES[0]).exists() { Some(pool) } else { pool.parent().filter(is_own) }
     }
 
     /// It changes nothing. This machine's clock shows `wall_ms`.
-    pub fn read(labels: &[String], data_dir: &Path, wall_ms: u64) -> Self {
+    pub fn read(labels: &[String], data_dir: Option<&Path>, wall_ms: u64) -> Self {
         let settings = network_file::recorded(labels, data_dir);
         let lifetime = settings.iter().map(|(_, lifetime)| *lifetime).max_by_key(|it| it.expires_at_ms(0));
+        let (networks, life) = (
+            settings.into_iter().map(|(network, _)| network).collect(),
+            lifetime.map(|it| Duration::from_millis(it.expires_at_ms(0))),
+        );
+        let Some(data_dir) = data_dir else { return Self { networks, life, ..Self::default() } };
         let (Record { saved, .. }, _) = Record::load(data_dir, &lifetime.unwrap_or_default(), wall_ms);
         let words = saved.evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
         let since = |then_ms: u64| Some(then_ms.saturating_add(saved.evidence.age_ms?));
@@ -43,9 +54,9 @@ impl Provenance {
         let wall_ms = saved.time_ms.and(since(saved.evidence.wall_ms));
         let reckoned_ms = wall_ms.and(saved.time_ms).max(words.filter_map(|it| since(it.time_ms)).max());
         Self {
-            networks: settings.into_iter().map(|(network, _)| network).collect(),
+            networks,
             is_adopted: network_file::has_adopted(data_dir),
-            life: lifetime.map(|it| Duration::from_millis(it.expires_at_ms(0))),
+            life,
             earliest_ms: time::earliest_ms(&saved),
             reckoned_ms: promises.map(|it| it.time_ms.saturating_add(passed_ms)).chain(reckoned_ms).min(),
             wall_ms,
@@ -62,7 +73,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("network"), "network staging\nttl 1h\nmax-clock-error 2m\nrule (none)\n")
             .unwrap();
-        let Provenance { networks, life, .. } = Provenance::read(&[], folder.path(), 0);
+        let Provenance { networks, life, .. } = Provenance::read(&[], Some(folder.path()), 0);
         assert_eq!((networks, life), (vec!["staging".into()], Some(Duration::from_secs(3720))));
     }
 }

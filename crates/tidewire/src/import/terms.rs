@@ -15,6 +15,8 @@ const TOLERANCE_MIN_MS: u64 = 2000;
 #[derive(Default)]
 pub struct Terms {
     pub source: Provenance,
+    /// The source cannot vouch for those, though it can object.
+    pub has_foreign_records: bool,
     pub given_ttl: Option<Duration>,
     pub is_same_network: bool,
     pub is_clock_right: bool,
@@ -72,13 +74,13 @@ impl Terms {
         if self.source.reckoned_ms.is_some_and(|time_ms| !has_come_by(time_ms, 2 * tolerance_ms(node))) {
             return Some("alive by this folder's own time; to give them up, say --clock-is-right");
         }
-        let confirmed_ms = time_of_peers(node).max(self.source.earliest_ms);
+        let confirmed_ms = time_of_peers(node).max(self.source.earliest_ms.filter(|_| !self.has_foreign_records));
         (!confirmed_ms.is_some_and(|time_ms| has_come_by(time_ms, tolerance_ms(node))))
             .then_some("no peer has confirmed its clock; if that is right, say --clock-is-right")
     }
 
     fn is_ttl_known(&self) -> bool {
-        self.source.life.or(self.given_ttl).is_some()
+        self.source.life.filter(|_| !self.has_foreign_records).or(self.given_ttl).is_some()
     }
 }
 
