@@ -30,11 +30,14 @@ pub(crate) struct AddressFile {
     /// Whether this run has started without the book, since that could not be read.
     is_unread: bool,
     had_dialled_link: bool,
+    /// How many it had at the last save, and since when it has had more. A feeler does not last.
+    saved_links: usize,
+    grown_at: Option<Instant>,
 }
 
 impl AddressFile {
     pub fn new(data_dir: &Path) -> Self {
-        let (saving, unused, is_unread, had_dialled_link) = Default::default();
+        let (saving, unused, is_unread, had_dialled_link, saved_links, grown_at) = Default::default();
         Self {
             path: data_dir.join(NAME),
             pause: PAUSE_MIN,
@@ -43,6 +46,8 @@ impl AddressFile {
             unused,
             is_unread,
             had_dialled_link,
+            saved_links,
+            grown_at,
         }
     }
 
@@ -63,14 +68,19 @@ impl AddressFile {
     }
 
     /// Saves in the background, if it is time.
-    pub fn save_if_due(&mut self, has_dialled_link: bool, entries: impl FnOnce() -> Vec<Remembered>) {
-        if has_dialled_link && !self.had_dialled_link {
+    pub fn save_if_due(&mut self, dialled_links: usize, entries: impl FnOnce() -> Vec<Remembered>) {
+        self.grown_at = (dialled_links > self.saved_links).then(|| self.grown_at.unwrap_or_else(Instant::now));
+        if self.grown_at.is_some_and(|at| at.elapsed() >= PAUSE_MIN / 2) {
+            self.pause = PAUSE_MIN;
+        }
+        if dialled_links > 0 && !self.had_dialled_link {
             self.pause = PAUSE_MIN;
             self.saved_at = if self.saved_at.elapsed() > PAUSE_MIN { Instant::now() } else { self.saved_at };
         }
-        self.had_dialled_link = has_dialled_link;
+        self.had_dialled_link = dialled_links > 0;
         if self.saved_at.elapsed() >= self.pause && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
             (self.saved_at, self.pause) = (Instant::now(), (2 * self.pause).min(PAUSE_MAX));
+            (self.saved_links, self.grown_at) = (dialled_links, None);
             let (path, entries, is_unread) = (self.path.clone(), self.with_unused(entries()), self.is_unread);
             self.saving = Some(tokio::task::spawn_blocking(move || save(&path, entries, is_unread)));
         }
@@ -136,10 +146,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn peers_that_are_found_late_are_saved_as_soon_as_early_ones() {
+        assert_late_peer_is_saved_beside(0).await;
+    }
+
+    /// N124.
+    #[tokio::test(start_paused = true)]
+    async fn also_by_a_node_that_had_a_link_before() {
+        assert_late_peer_is_saved_beside(1).await;
+    }
+
+    async fn assert_late_peer_is_saved_beside(pins: usize) {
         let (folder, peer) = (tempfile::tempdir().unwrap(), "192.0.2.1:1 reached 0".parse::<Remembered>().unwrap());
         let mut file = AddressFile::new(folder.path());
         for is_linked in (0..=1006).map(|second| second >= 1000) {
-            file.save_if_due(is_linked, || Vec::from_iter(is_linked.then(|| peer.clone())));
+            file.save_if_due(pins + usize::from(is_linked), || Vec::from_iter(is_linked.then(|| peer.clone())));
             if let Some(saving) = file.saving.take() {
                 saving.await.unwrap();
             }
