@@ -2,11 +2,15 @@
 //!
 //! Those are the receipts of a peer whose clients wait for them, and the replies to [`Terms::SYNCED`]. No other message waits
 //! for the disk, and all who wait share one sync.
+//!
+//! Receipts are also the clock of that peer's uplink. So if the sync is slow, they go ahead in the form that no payer relies on.
 
 use std::collections::BTreeMap;
-use tidewire_protocol::wire::{Inquiry, Terms, Word};
+use std::time::Duration;
+use tidewire_protocol::wire::{Inquiry, Receipt, Terms, Word};
 use tidewire_protocol::{LinkId, Message, Now};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::Driver;
 
@@ -14,6 +18,8 @@ use super::Driver;
 const WAITING_MAX: usize = 256;
 /// The receipts and remarks in them, which take 200 kB at most.
 const CLAIMS_MAX: usize = 16 * Inquiry::IDS_MAX;
+/// A sync is slow once it has taken so long. Receipts that nobody has hurried wait longer.
+const SLOW_FROM: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Custody {
@@ -22,6 +28,8 @@ pub(super) struct Custody {
     has_waiting: bool,
     /// Tells whether the sync that is under way has succeeded.
     sync: Option<oneshot::Receiver<bool>>,
+    /// When the last sync was asked for.
+    asked_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -35,6 +43,8 @@ struct Account {
     /// What the sync that is under way covers, and what needs the next.
     covered: Vec<Message>,
     waiting: Vec<Message>,
+    /// So many of all those have been gone through for receipts to send ahead.
+    previewed: usize,
 }
 
 impl Custody {
@@ -80,6 +90,19 @@ impl Custody {
         is_synced
     }
 
+    /// The acks that go ahead of a slow sync.
+    fn previews(&mut self) -> Vec<(LinkId, Message)> {
+        let is_slow = self.sync.is_some() && self.asked_at.is_some_and(|at| at.elapsed() >= SLOW_FROM);
+        let mut previews = Vec::new();
+        for (&link, account) in self.accounts.iter_mut().filter(|_| is_slow) {
+            let new = account.covered.iter().chain(&account.waiting).skip(account.previewed);
+            let acks = new.filter(|message| matches!(message, Message::Ack { .. }));
+            previews.extend(acks.map(|ack| (link, account.release(ack.clone(), false))));
+            account.previewed = account.covered.len() + account.waiting.len();
+        }
+        previews
+    }
+
     pub fn retain(&mut self, is_open: impl Fn(&LinkId) -> bool) {
         self.accounts.retain(|link, _| is_open(link));
     }
@@ -90,7 +113,9 @@ impl Account {
         match &mut message {
             Message::Ack { credit, receipts } => {
                 *credit = self.credit;
-                receipts.retain(|_| is_synced);
+                if !is_synced {
+                    *receipts = receipts.chunk_by(Receipt::eq).flat_map(|run| [run[0]; 2]).collect();
+                }
             }
             Message::Inquiry(inquiry) if !is_synced => {
                 if let Inquiry::Reply { word, remarks, .. } = &mut **inquiry {
@@ -120,7 +145,7 @@ impl Driver {
         if self.custody.sync.is_none() && std::mem::take(&mut self.custody.has_waiting) {
             self.custody.accounts.values_mut().for_each(|it| it.covered.append(&mut it.waiting));
             let ((done, sync), pace) = (oneshot::channel(), self.network.pace.clone());
-            self.custody.sync = Some(sync);
+            (self.custody.sync, self.custody.asked_at) = (Some(sync), Some(Instant::now()));
             self.relay.pool_mut().store.flush().when_synced(move |outcome| {
                 _ = done.send(outcome.is_ok());
                 pace.interrupt();
@@ -128,11 +153,20 @@ impl Driver {
         }
     }
 
+    pub(super) fn send_previews(&mut self, now: Now) {
+        self.custody.previews().into_iter().for_each(|(link, message)| self.send(now, link, message.into()));
+    }
+
     /// Sends what has waited for that.
     pub(super) fn send_synced(&mut self, now: Now, is_synced: bool) {
         let mut released = Vec::new();
         for (&link, account) in &mut self.custody.accounts {
-            let covered = std::mem::take(&mut account.covered).into_iter();
+            account.previewed = account.previewed.saturating_sub(account.covered.len());
+            // A disk that fails earns no receipt, so the batch goes to another peer.
+            let is_due = |message: &Message| is_synced || !matches!(message, Message::Ack { .. });
+            let covered = std::mem::take(&mut account.covered)
+                .into_iter()
+                .map(|it| if is_due(&it) { it } else { Message::Ack { credit: 0, receipts: Vec::new() } });
             released.extend(covered.map(|message| (link, account.release(message, is_synced))));
         }
         released.into_iter().for_each(|(link, message)| self.send(now, link, message.into()));

@@ -4,6 +4,8 @@ use serde_json::Value;
 use std::collections::VecDeque;
 use std::io::Write;
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidewire_node::Interceptor;
 use tidewire_protocol::wire::Reason;
@@ -139,6 +141,41 @@ fn nothing_is_relayed_until_a_peer_has_synced_it() {
     peer.faults.set_disk(Health::Sound);
     assert!(!was_relayed);
     eventually("it is relayed", || is_relayed(&node, &transaction));
+}
+
+/// Counts the receipts that a node gets.
+struct ReceiptCounter(Arc<AtomicUsize>, VecDeque<Output>);
+
+impl Interceptor for ReceiptCounter {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        if let Input::Received { message: Message::Ack { receipts, .. }, .. } = &input {
+            self.0.fetch_add(receipts.len(), SeqCst);
+        }
+        self.1.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.1.pop_front()
+    }
+}
+
+/// T254. A late receipt would pass for a thin uplink.
+#[test]
+fn but_its_receipt_does_not_wait_for_a_slow_disk() {
+    let (peer, receipts) = (TestNode::start(|_| {}), Arc::<AtomicUsize>::default());
+    let node = TestNode::start_behind(Some(Box::new(ReceiptCounter(receipts.clone(), VecDeque::new()))), |config| {
+        (config.seeds, config.listen) = (vec![peer.node.listen_address().unwrap().into()], None);
+    });
+    eventually("they are linked", || is_relayed(&node, &payment(100)));
+    peer.faults.set_disk(Health::SyncsHang);
+    let before = receipts.load(SeqCst);
+    let has_receipt = (0..300).any(|_| {
+        node.submit(&payment(100));
+        std::thread::sleep(Duration::from_millis(100));
+        receipts.load(SeqCst) > before
+    });
+    peer.faults.set_disk(Health::Sound);
+    assert!(has_receipt);
 }
 
 #[test]
