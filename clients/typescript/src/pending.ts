@@ -76,7 +76,8 @@ export class Pending {
     this.wasAccepted ||= obstacle === "unrelayed";
     this.#lastObstacles.set(node, obstacle);
     const [rounds, isRefused] = [Math.floor(this.#tries / nodes), this.#refusals === this.#tries];
-    if (rounds === 0) return undefined;
+    // Each batch is cut anew, so as many tries as nodes may still have missed one.
+    if (this.#lastObstacles.size < nodes) return undefined;
     if (isRefused && this.isNew) return new Rejected(words);
     const obstacles = [...this.#lastObstacles.values()];
     if (now >= this.deadline || isRefused || obstacles.filter((it) => it === "too old").length === nodes) {

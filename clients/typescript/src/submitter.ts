@@ -267,7 +267,7 @@ export class Submitter {
   }
 
   #tryLater(node: Node, failures: [Pending, Setback][]): void {
-    const [jitter, nodes] = [1 + Math.random() / 2, this.#nodes.all.length];
+    const [jitter, nodes] = [1 + Math.random() / 2, new Set(this.#nodes.all).size];
     for (const [pending, setback] of failures) {
       const error = pending.note(node, setback, nodes, jitter);
       if (error) this.#finish(pending, error);

@@ -86,7 +86,8 @@ class Pending:
         self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
         self.last_obstacles[node] = setback.obstacle
         rounds, place = divmod(self.tries, node_count)
-        if not rounds:
+        # Each batch is cut anew, so as many tries as nodes may still have missed one.
+        if len(self.last_obstacles) < node_count:
             return None
         if not self.may_spread:
             return Rejected(setback.words)

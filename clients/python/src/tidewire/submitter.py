@@ -75,7 +75,7 @@ class Submitter:
     ) -> None:
         if until not in ("relayed", "accepted"):
             raise ValueError(f'`until` must be "relayed" or "accepted", and is {until!r}')
-        self._nodes = as_nodes(nodes)
+        self._nodes = list(dict.fromkeys(as_nodes(nodes)))
         self._until_relayed = until == "relayed"
         self._patience = patience
         self._outbox = outbox or Outbox()
