@@ -8,8 +8,6 @@ const REFRESH_AFTER_MS = 30_000;
 /** A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that. */
 const PEERS_WORD_LIFE_MS = 4000;
 const DRIFT_MAX_MS = 1000;
-/** The share of `max-clock-error` beyond which a stamp would be too old by the time that a node judged it. */
-const AGE_MAX = 0.95;
 
 /** A node's time, and this machine's two clocks when it came. */
 class Reading {
@@ -52,8 +50,9 @@ export class Clock {
     }
   }
 
-  isNearlyTooOld(stampMs: number): boolean {
-    return !!this.#reading && this.#reading.nowMs - stampMs > AGE_MAX * this.#reading.errorMaxMs;
+  /** As a share of `max-clock-error`. */
+  age(stampMs: number): number {
+    return this.#reading ? (this.#reading.nowMs - stampMs) / this.#reading.errorMaxMs : 0;
   }
 
   hasExpired(stampMs: number): boolean {

@@ -12,7 +12,7 @@ import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { Pending, type Setback, type Submission } from "./pending.js";
 import { Recent } from "./recent.js";
-import { Room } from "./room.js";
+import { AGE_MAX, Room } from "./room.js";
 import { Rotation } from "./rotation.js";
 import { Stamps } from "./stamps.js";
 import { type Bytes, envelope, Transaction } from "./transaction.js";
@@ -59,11 +59,15 @@ export class Submitter {
     this.#patienceMs = patienceMs;
   }
 
-  /** Each call is a payment. It waits to learn the time, and while 20,000 payments or 32 MiB are on their way. */
+  /**
+   * Each call is a payment. It waits to learn the time, and while 20,000 payments or 32 MiB are on their way.
+   *
+   * Once some have grown too old in its queue, it takes only as many as get through in time.
+   */
   async submit(payload: Uint8Array, parents: readonly string[] = []): Promise<Submission> {
     const draft = envelope(payload, parents, 0);
     // Its stamp must not age while it waits.
-    await this.#room.take(draft.length);
+    await this.#room.take(draft.length, { forANewStamp: true });
     try {
       return this.#enqueue(await this.#stamp(draft), { isNew: true });
     } catch (error) {
@@ -85,7 +89,7 @@ export class Submitter {
   /** It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected. */
   async submitTransaction(transaction: Transaction): Promise<Submission> {
     const copy = await Transaction.parse(transaction.raw);
-    await this.#room.take(copy.raw.length);
+    await this.#room.take(copy.raw.length, { forANewStamp: false });
     return this.#enqueue(copy, { isNew: false });
   }
 
@@ -135,7 +139,8 @@ export class Submitter {
       const ParentsEnd = parent && this.#deadEnds.get(parent);
       if (ParentsEnd) {
         this.#endUnspread(pending, ParentsEnd, `its parent ${parent} was ${ParentsEnd.name.toLowerCase()}`);
-      } else if (pending.isNew && !pending.wasJudged && this.#clock.isNearlyTooOld(pending.transaction.createdMs)) {
+      } else if (pending.isNew && !pending.wasJudged && this.#clock.age(pending.transaction.createdMs) > AGE_MAX) {
+        this.#room.noteOutdated();
         this.#endUnspread(
           pending,
           Outdated,
@@ -238,6 +243,7 @@ export class Submitter {
       if (code === "accepted" && relayed && this.#areConfirmed(pending.parents)) {
         if (isFirst) this.#renewPatienceBehind(pending);
         isFirst = false;
+        this.#room.noteServed(this.#clock.age(pending.transaction.createdMs));
         this.#finish(pending);
       } else if (code === "invalid" && !pending.wasAccepted) {
         this.#endUnspread(pending, Rejected, detail);

@@ -8,3 +8,4 @@
 - **Test.** The case `backlog_under_a_limit_is_outdated_for_ever`.
 - **Cost.** A payment in its last 6 s is given up, though it might just have got through.
 - **Considered.** The node's exact limit. Under steady arrivals the head of the queue would always have gone stale on its way. With a margin, a node might still take it as an ancestor, which is why it must not be kept.
+- **Missed at first.** A payer that never stops filled the queue again, so most of its payments still failed. Now the room shrinks to 100 when one grows too old, and grows with each that gets through promptly (the case `steady_payer_at_its_limit_fails_most_payments`). Of its first 20,000, those beyond the limit still end as `Outdated`.

@@ -12,8 +12,6 @@ REFRESH_AFTER = 30.0
 # A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that.
 PEERS_WORD_LIFE = 4.0
 DRIFT_MAX = 1.0
-# The share of `max-clock-error` beyond which a stamp would be too old by the time that a node judged it.
-AGE_MAX = 0.95
 
 
 @dataclass(frozen=True)
@@ -51,8 +49,9 @@ class Clock:
                 self._reading = Reading(reading.now_ms(), reading.error_max_ms, reading.ttl_ms)
         return int(reading.now_ms())
 
-    def is_nearly_too_old(self, stamp_ms: int) -> bool:
-        return (it := self._reading) is not None and it.now_ms() - stamp_ms > AGE_MAX * it.error_max_ms
+    def age(self, stamp_ms: int) -> float:
+        """As a share of `max-clock-error`."""
+        return (it.now_ms() - stamp_ms) / max(it.error_max_ms, 1) if (it := self._reading) else 0
 
     def has_expired(self, stamp_ms: int) -> bool:
         return (it := self._reading) is not None and it.now_ms() - stamp_ms > it.ttl_ms + it.error_max_ms

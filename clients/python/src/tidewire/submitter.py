@@ -26,13 +26,12 @@ from .node import Json, Node, as_nodes
 from .outbox import Outbox
 from .pending import Obstacle, Pending, Setback, Submission
 from .recent import Recent
+from .room import AGE_MAX, Room
 from .stamps import Stamps
 from .transaction import Transaction
 
 log = logging.getLogger("tidewire")
 
-PENDING_MAX = 20_000
-PENDING_BYTES_MAX = 32 << 20
 DEAD_ENDS_MAX = 100_000
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
@@ -79,7 +78,7 @@ class Submitter:
         self._until_relayed = until == "relayed"
         self._patience = patience
         self._outbox = outbox or Outbox()
-        self._clock, self._uplink = Clock(), Uplink()
+        self._clock, self._uplink, self._room = Clock(), Uplink(), Room()
         # What will never spread, and what its children end with.
         self._dead_ends: Recent[str, type[TidewireError]] = Recent(DEAD_ENDS_MAX)
         self._answering: Node | None = self._nodes[0]
@@ -111,9 +110,12 @@ class Submitter:
         self._start_afresh()
 
     def submit(self, payload: bytes, parents: Sequence[str] = ()) -> Submission:
-        """Each call is a payment. It blocks to learn the time, and while 20,000 payments or 32 MiB are on their way."""
+        """Each call is a payment. It blocks to learn the time, and while 20,000 payments or 32 MiB are on their way.
+
+        Once some have grown too old in its queue, it takes only as many as get through in time.
+        """
         # Its stamp must not age meanwhile.
-        self._wait_for_room()
+        self._wait_for_room(for_a_new_stamp=True)
         return self._enqueue(self.wrap(payload, parents), is_new=True)
 
     def wrap(self, payload: bytes, parents: Sequence[str] = ()) -> Transaction:
@@ -122,7 +124,7 @@ class Submitter:
 
     def submit_transaction(self, transaction: Transaction) -> Submission:
         """It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected."""
-        self._wait_for_room()
+        self._wait_for_room(for_a_new_stamp=False)
         return self._enqueue(transaction, is_new=False)
 
     def close(self) -> None:
@@ -147,12 +149,12 @@ class Submitter:
         with self._lock:
             return bool(self._unfinished()) and self._changed.wait_for(lambda: not self._unfinished())
 
-    def _wait_for_room(self) -> None:
+    def _wait_for_room(self, *, for_a_new_stamp: bool) -> None:
         with self._lock:
             while True:
                 is_held_up = time.monotonic() - self._calling_since > CALLBACK_TIME_MAX
                 count = len(self._pending) if is_held_up else self._unfinished()
-                if count < PENDING_MAX and self._pending_bytes < PENDING_BYTES_MAX:
+                if self._room.is_left(count, self._pending_bytes, for_a_new_stamp=for_a_new_stamp):
                     return
                 self._changed.wait(CALLBACK_TIME_MAX / 10)
 
@@ -270,7 +272,8 @@ class Submitter:
             parent = next(filter(self._dead_ends.get, pending.parents), "")
             if end := self._dead_ends.get(parent):
                 words = f"its parent {parent} was {end.__name__.lower()}"
-            elif pending.is_new and not pending.was_judged and self._clock.is_nearly_too_old(transaction.created_ms):
+            elif pending.is_new and not pending.was_judged and self._clock.age(transaction.created_ms) > AGE_MAX:
+                self._room.note_outdated()
                 end, words = Outdated, "it has grown too old while it waited to be sent. Submit the payload anew"
             else:
                 yield transaction
@@ -358,6 +361,7 @@ class Submitter:
                 if is_first:
                     self._renew_patience_behind(pending)
                 is_first = False
+                self._room.note_served(self._clock.age(pending.submission.transaction.created_ms))
                 self._finish(pending, None)
             elif result["code"] == "invalid" and not pending.was_accepted:
                 self._finish(pending, Rejected(result["detail"]))
