@@ -576,6 +576,9 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 | `.ci/run` on `26ae889e`, beside other work, 18 minutes | **Failed:** four tests and one case. Two heals were tipped over by visits; a follower's start was rounded a millisecond too far; a test of the bridge and H85's case no longer fitted the stricter answers |
 | `.ci/run` on `0269079c`, ended after its tests and cases | **Failed:** one test of 2,300. A test of the bridge read a segment, and opened it again just after the node had renamed it. It now tries until the node has found the damage |
 | `.ci/run` on `e01ade2e`, ended after its tests and cases | All 2,315 tests passed. **T61's case failed,** which is T243 |
+| `.ci/run` on `685ff5d1`, 12 minutes | Passed |
+| The same on a slower machine, 17 minutes | **Failed:** `pages_get_on_though_each_is_from_another_node_and_skip_nothing`, one test of 2,316 |
+| The testers' 88 cases of `16d6c9c3`, on `685ff5d1` | 81 passed. Those of L10, W265, N26, T33, T197, T222 and T224 failed |
 
 ### Leads
 
@@ -586,3 +589,32 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 - `submit` takes `a\rb\rc\n` for one payment, and a zero byte in the first line refuses all input. `watch --shard` once ended on an older node's 400 behind a balancer.
 - A waiting child is admitted after its token is revoked. Pins mask `TidewireFewPeers`. A batch that is refused whole counts once in the alert for `busy`.
 - The audit's `bridged` fails its own check that a parent was lost, on `16d6c9c3` too.
+
+## `685ff5d1`: new bugs, and the fixes for the promises of time
+
+### Testers of `685ff5d1`
+
+Three worked for an hour each, on a machine with a load of 100 to 235, and found 45 bugs.
+
+| Check | Result |
+|---|---|
+| Three records of 15 nodes, with up to 3% of packets lost: 207,175 OKs under 205 faults | No OK was lost, and no payment within reach was denied |
+| Reading the core for its limits | 10 bugs, most of them beside full nodes |
+| The 129 promises | 82 kept, many only in one plain case. **Broken:** BR1, BR2, BR3, BR9, BR11, KP2, KP3, KP5, KP8, DL1, DL2, DL3, DL5, DL6, DL8, SB4, SB10, RD11, RY1, RY3, RY5, RY6, RY9, PS5, PS9, CL7, EX4, OP10, OP14. **Not tested:** DL4, DL10, PS11, PS12, PS16, CL3, CL4, CL6, CL8, CL9, CL10, PK1, PK4, PK5, EX5, EX6, OP18, OP19 |
+| The clients, the API and the bridge | 24 bugs, 6 of them made by fixes. Random faults under keyed feeds and bridges, and mangled cursors, found none |
+| The operator's tools | 11 bugs, 3 of them made by fixes. Not tried: the deployment files, failing disks, slow name servers |
+| Folders of `4d7d72a`, `c1710f9c` and `16d6c9c3`, stopped or killed, lone or with peers | All 24 opened whole |
+| Seven nodes upgraded one by one under load, six runs from each release | Nothing lost, skipped or wrongly denied by a new node, of 568,920 payments from `16d6c9c3` and 794,830 from `c1710f9c`. One run of each was repeated after short digests, with 0.4 s allowed for payments on their way |
+| The audit's `upgrade` trial | **Failed** twice of twice, with lasting refusals of digests |
+
+### The clients' fixes
+
+| Check | Result |
+|---|---|
+| The test that had failed by chance, 24 copies on two cores | Failed 398 times of 400. With networks of one, 0 of 72 |
+| All tests of real nodes, 20 at a time on six, two and four crowded cores | All passed, three times |
+| The testers' cases of the clients and the bridge | All pass, but for N111's signals |
+| The 51 older cases of packages and outboxes | One failed, since its scripted node gives no `admitted_at_ms`. The follower no longer needs that |
+| `clients/tests/run`, seven times | Failed three times: a lint, a scripted status without `ttl_ms`, and a miscount in a new test |
+| The two new tests in `clients/tests/reading.py`, on `685ff5d1` | Both fail |
+| CI's 130 cases, five at a time on four crowded cores | 127 passed, and 3 failed as expected |
