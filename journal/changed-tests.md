@@ -1016,3 +1016,24 @@ Expected failures in Rust were checked only for their messages, and most ordinar
 | `stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past` | A fourth node gives receipts. Without it, some payments are now refused on an idle line | **Eased.** The old form is back beside it, and is expected to fail (T241) |
 | `procedures.rs`, `runbook_as_written` | They follow the runbook's new lines for a backup and a restore | Sound |
 | `lone_listener_sends_every_dialler_a_copy` | **It passed, and is now expected to fail (T243)** | None |
+
+## Six changes between `c1710f9c` and `16d6c9c3`, read again
+
+The Rust tests were judged from their commits and the promises. The cases were run on real nodes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two stories, in `places.rs` and `balanced_debts.rs`, that are now `and_should_settle_its_debt` (`9adc5412`) | They passed, and are expected to fail | **The old tests were right, and the system got worse:** after a fault, all nodes are promised to give digests. But they passed by a guess that also gave wrong 404s (W47, W98), so the change should stay. Their assertions and 15 s are intact. The bug is [T33](bugs/open/T33-unproven-for-a-lifetime.md) |
+| `new_volume_is_never_known_again` (`51cf6c59`) | Likewise | **The same.** It still fails: after 75 s both nodes are ready, and refuse a digest. Its control passes |
+| `one_wrong_dialler_makes_a_listener_deny_its_pool` (`e9e8c481`) | 503 for what it accepted, where it demanded 200 | **The old test is wrong by [the rules of time](decisions/clock-rules.md),** which changed the promise. This listener has no outbound peer, and to serve on its diallers' word lets strangers revive what has expired (W11). The new form allows no 404 either, and also demands that each repeat is `accepted`. It passes, and the old form stops at its first 503 |
+| `a_node_that_starts_hours_ahead_…` (`1d8af974`) | It serves once two peers refute its clock, where one did | **Wrong by the same rules:** one peer makes a dispute. With one, it still demands the relay, and now the 503. **But it no longer checked `busy` with one peer.** The case `one_peer_refutes_a_clock_that_is_ahead` restores that, and passed four runs of four |
+| `a_peer_that_shows_and_withholds_stops_denials_only_for_a_while` (`6e014b79`) | A digest of later stamps, in place of the withheld payments' | **The old test was wrong.** Both forms ask for an ID that nobody has. But the old one also demanded a digest of that ID's slice, without a payment that a linked peer had accepted there |
+| `a_rule_that_cannot_keep_up_means_busy_and_holds_nothing_else_up` (`3b8f11b1`) | Two batches of three are refused, where one was | **The old count was of the old design,** which had room for 2,000 and let a batch in it wait without a bound. A request with no turn in 0.4 s is promised `busy`, and here only one gets a turn. The count is still exact |
+
+### Twins at the promised limits
+
+| Test, and its limit | Twin, and the promise | Result |
+|---|---|---|
+| `pairs_behind_a_balancer`, 120 s | `balanced_pairs_meet_late`, 30 s | **Late in three runs of four:** [T255](bugs/open/T255-balanced-pairs-meet-late.md) |
+| `overload.toml`, 30 s | `overloaded_lines_deliver_late`, 10 s | **22.4 s:** [T256](bugs/open/T256-overloaded-lines-deliver-late.md) |
+| `thin-uplink-long.toml`, 30 s | `uplink_that_stays_thin_delivers_late`, 10 s | **33.8 s, beyond its own limit too:** [T259](bugs/open/T259-uplink-that-stays-thin.md) |

@@ -1,0 +1,9 @@
+# T256: a surge beyond what the lines carry is delivered in 22 s
+
+- **State:** open.
+- **Found by:** Running `overload.toml` at the promised 10 s. Its own limit is 30 s.
+- **How it showed:** 100 simulated nodes, whose lines receive 1,400 transactions a second, were offered 7,000 for 20 s. On seed 1 they refused three in four and lost nothing, but what they accepted took 22.4 s at p99. That also misses the 15 s of overloaded processors. Real nodes were not tried.
+- **Cause:** Not traced. The worst backlog was 13,400 transactions, which is nearly 10 s of a line, and most of it was there 2 s into the surge. It may share its cause with [T4](T4-overload-cycle.md).
+- **Fix:** None.
+- **Test:** The case `overloaded_lines_deliver_late` is expected to fail.
+- **Failed attempts:** None was built.
