@@ -10,6 +10,8 @@ data:
   TIDEWIRE_SEED: seed-1.example.org:7400,seed-2.example.org:7400
   TIDEWIRE_MAX_POOL_SIZE: 32GiB
   TIDEWIRE_LOG_FORMAT: json
+  # Lets peers recognise the node after a reboot. No clone of the volume may have the same file.
+  # TIDEWIRE_KEY_FILE: /var/lib/tidewire/key
   TIDEWIRE_API: 0.0.0.0:7401
   TIDEWIRE_API_TOKEN_FILE: /run/secrets/tidewire/token
   TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/tidewire/admin-token
@@ -23,7 +25,7 @@ spec:
   selector: {app.kubernetes.io/name: tidewire}
   ports: [{name: api, port: 7401, targetPort: api}]
 ---
-# For ledgers, whose cursors belong to one node, and for Prometheus: tidewire-0.tidewire-nodes and so on, ready or not.
+# For ledgers, which repeat least if they stay with one node, and for Prometheus: tidewire-0.tidewire-nodes and so on, ready or not.
 apiVersion: v1
 kind: Service
 metadata:

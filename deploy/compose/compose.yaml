@@ -12,6 +12,8 @@ services:
       TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/admin-token
       # Taken from your environment, like seed.example.org:7400. With none, the node is a network of one.
       TIDEWIRE_SEED:
+      # Lets peers recognise the node after a reboot. No clone of the volume may have the same file.
+      # TIDEWIRE_KEY_FILE: /var/lib/tidewire/key
       # To be a listener, set these too, and publish port 7400.
       # TIDEWIRE_LISTEN: 0.0.0.0:7400
       # TIDEWIRE_ADVERTISE: relay.example.org:7400
