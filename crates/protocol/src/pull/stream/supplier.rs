@@ -78,8 +78,8 @@ pub(super) struct Supplier {
     /// What it has told the node to look for elsewhere, and since when.
     refused: RangeSet<Slice>,
     refused_at: Instant,
-    /// Nobody else has delivered that, so the node insists on what is before this slice.
-    insists_before: Slice,
+    /// What nobody else has then delivered, so that the node insists on it.
+    insisted: RangeSet<Slice>,
     open: VecDeque<Chunk>,
     passes: [Yield; 2],
     /// It had nothing to add to what others have delivered, so it is not asked again behind them.
@@ -221,8 +221,7 @@ impl Supplier {
 
     /// The stream has ended.
     pub fn retire(&mut self) {
-        (self.wanted, self.refused, self.insists_before, self.survey.parts, self.window, self.is_alike) =
-            Default::default();
+        (self.wanted, self.refused, self.insisted, self.survey.parts, self.window, self.is_alike) = Default::default();
         (self.shelved, self.sought, self.has_answered) = Default::default();
     }
 
@@ -240,8 +239,8 @@ impl Supplier {
         link: LinkId,
         bounds: &Bounds,
     ) -> Option<Pull> {
-        if let Some(last) = self.refused.last().filter(|_| context.now - self.refused_at >= REFUSAL_PAUSE) {
-            self.insists_before = self.insists_before.max(last.end);
+        if context.now - self.refused_at >= REFUSAL_PAUSE {
+            self.insisted.extend(self.refused.iter().cloned());
             self.wanted.extend(std::mem::take(&mut self.refused));
         }
         self.wanted.remove(Slice(0)..bounds.range.start.max(Slice(1)));
@@ -264,7 +263,7 @@ impl Supplier {
             }
         }
         runs(too_large).into_iter().for_each(|run| self.wanted.remove(run));
-        let (insists, salt) = (*slices.first()? < self.insists_before || bounds.insists, context.new_salt());
+        let (insists, salt) = (self.insisted.contains(slices.first()?) || bounds.insists, context.new_salt());
         let filters =
             slices.iter().map(|&slice| filter(holdings, (link, slice), bounds.early, &salt)).collect::<Option<_>>();
         let Some(filters) = filters else {
@@ -483,7 +482,7 @@ impl Supplier {
     }
 
     pub fn was_insisted_with(&self) -> bool {
-        self.insists_before > Slice(0)
+        !self.insisted.is_empty()
     }
 
     pub fn wants(&self, slice: Slice) -> bool {
