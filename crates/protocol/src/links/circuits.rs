@@ -194,7 +194,11 @@ impl Links {
             (Step::Close { hops }, None) if cell.label == DISTANCE_LABEL => {
                 circuits.routing.heard_distance(context, link, hops)
             }
-            (Step::Close { hops }, _) => circuits.closed(context, hop, hops),
+            (Step::Close { hops }, _) => {
+                if self.detour(context, hop).is_none() {
+                    self.circuits.closed(context, hop, hops);
+                }
+            }
             (Step::Carry(message), _) if !message.fits_circuit() => {
                 return Err(Violation("a message that no circuit carries"));
             }

@@ -54,6 +54,50 @@ fn so_do_they_a_row_in_which_each_has_full_diallers() {
     }
 }
 
+fn join_listener(network: &mut Network, seeds: &[usize]) -> usize {
+    network.join(Config { discovers: false, listens: true, ..Config::default() }, seeds)
+}
+
+/// N122. Each site has four full listeners that are linked with each other, and one link to the next site.
+#[test]
+fn so_do_they_a_row_with_loops() {
+    for sites in [5, 8] {
+        let (mut network, mut last) = (Network::line_with(1, |_, config| config.discovers = false), 0);
+        for _ in 0..sites {
+            let mut site = vec![join_listener(&mut network, &[last])];
+            for _ in 0..3 {
+                last = join_listener(&mut network, &site);
+                site.push(last);
+            }
+        }
+        let far = join_listener(&mut network, &[last]);
+        network.run_for(seconds(15));
+        (1..far).for_each(|node| network.pool(node).room = Room::Full);
+        network.run_for(seconds(15));
+        let accepted = network.offer(0, 10, seconds(1));
+        network.run_for(seconds(10));
+        assert!(accepted.len() == 10 && network.holds_all(far, &accepted), "it has not crossed {sites}");
+    }
+}
+
+/// N123.
+#[test]
+fn a_full_holder_is_found_beyond_a_row_in_which_each_has_full_diallers() {
+    let mut network = row_of(7, |_, _| {});
+    for listener in (1..=7).flat_map(|listener| [listener; 3]) {
+        let dialler = network.join(Config { discovers: false, ..Config::default() }, &[listener]);
+        network.pool(dialler).room = Room::Full;
+    }
+    network.cut_off([8]);
+    network.run_for(seconds(15));
+    let accepted = network.offer(0, 10, seconds(1));
+    network.pool(0).room = Room::Full;
+    network.run_for(seconds(15));
+    network.heal();
+    network.run_for(seconds(30));
+    assert!(accepted.len() == 10 && network.holds_all(8, &accepted));
+}
+
 #[test]
 fn so_do_they_a_row_of_eighteen() {
     let mut network = row_of(18, |_, _| {});

@@ -6,6 +6,8 @@
 //! 3. **Every other circuit stops short,** one carrier further each time, since a full node may be the only holder of something.
 //! 4. **Every other one that does not is guided:** it is extended only towards nodes with room. Otherwise the dead ends of each
 //!    carrier in a row would multiply the wait. So carriers tell their full peers how far the nearest such node is, as in RIP.
+//!    Loops make those distances ambiguous, so a carrier tries its next way if a full peer refuses one. Where no way has room,
+//!    each gets a turn for each node that lies beyond it.
 //! 5. **A node refuses one** that comes from a peer of its own, by a path that it has a circuit on, or round a loop.
 
 use rand::Rng;
@@ -40,6 +42,10 @@ const LEGS_MAX: usize = 128;
 const ENDS_MAX: usize = 64;
 /// How many openings are known again if they come round.
 const SEEN_MAX: usize = 512;
+/// How many other ways a carrier tries for a guided circuit.
+const DETOURS_MAX: usize = 8;
+/// A round has so many turns at most, and one more for each peer.
+const WEIGHTS_MAX: usize = 128;
 /// No circuit has this label. A Close with it tells a distance.
 pub(super) const DISTANCE_LABEL: u64 = 0;
 
@@ -52,10 +58,19 @@ pub(super) struct Routing {
     /// When it last opened circuits, and through which inbound and outbound peer.
     opened_at: Instant,
     opened_through: [Option<LinkId>; 2],
-    /// The salts of the last openings that it has extended.
-    seen: VecDeque<Salt>,
+    /// The last openings that it has extended.
+    seen: VecDeque<Extension>,
     /// Numbers labels and circuits.
     serial: u64,
+}
+
+/// An opening that the node has passed on.
+struct Extension {
+    setup: Setup,
+    from: Hop,
+    to: Hop,
+    /// The links to try if it is refused, from the last to the first.
+    detours: Vec<LinkId>,
 }
 
 /// What is kept for one link.
@@ -63,10 +78,10 @@ struct Route {
     /// Keys the hash of a path, so that no other peer can have its circuits pass for this one's.
     secret: [u8; 16],
     opens: TokenBucket,
-    /// The links that its circuits have yet to be extended to in this round, and the same without the dead ends.
+    /// The links that its circuits have yet to be extended to in this round, and the same for those that are guided.
     turns: [Vec<LinkId>; 2],
     /// How many carriers lie between the peer and the nearest node with room beyond it, and what it has been told of the node.
-    /// At [`HOPS_MAX`] there is none.
+    /// From [`HOPS_MAX`] on there is none, and the excess is the number of full nodes beyond the peer.
     distance: u8,
     told_distance: u8,
     /// The node has yet to open any through it.
@@ -97,6 +112,11 @@ impl Routing {
     fn distance_by(&self, link: LinkId, peer: &Peer) -> u8 {
         let beyond = self.routes.get(&link).map_or(0, |route| route.distance);
         if peer.is_full() { beyond.saturating_add(1).min(HOPS_MAX) } else { 0 }
+    }
+
+    /// How many full nodes a dead end has.
+    fn size_of(&self, link: LinkId) -> u8 {
+        1 + self.routes.get(&link).map_or(0, |route| route.distance.saturating_sub(HOPS_MAX))
     }
 
     fn route(&mut self, context: &mut Context, link: LinkId) -> &mut Route {
@@ -239,6 +259,8 @@ impl Links {
         ways.sort_unstable();
         for (&link, peer) in able().filter(|(_, peer)| peer.is_full()) {
             let hops = ways.iter().find(|(_, key)| *key != peer.link.key).map_or(HOPS_MAX, |&(distance, _)| distance);
+            let others = able().filter(|(_, it)| hops == HOPS_MAX && it.link.key != peer.link.key);
+            let hops = others.map(|(&other, _)| routing.size_of(other)).fold(hops, u8::saturating_add);
             if std::mem::replace(&mut routing.route(context, link).told_distance, hops) != hops {
                 tell(context, (link, DISTANCE_LABEL), Step::Close { hops });
             }
@@ -280,7 +302,7 @@ impl Links {
         route.opens.spend(is_within_rate.into());
         let is_opener = |key| Source::of(key, &setup.salt) == setup.name;
         let is_neighbour = is_opener(self.key) || self.iter().any(|(_, it)| is_opener(it.link.key));
-        let is_welcome = is_within_rate && !self.circuits.routing.seen.contains(&setup.salt);
+        let is_welcome = is_within_rate && self.circuits.routing.seen.iter().all(|it| it.setup.salt != setup.salt);
         let may_extend =
             is_welcome && self.is_carrier() && setup.hops > 0 && (!is_neighbour || is_opener(peer.link.key));
         if may_extend && self.extend(context, hop, Setup { hops: setup.hops - 1, ..setup }).is_some() {
@@ -300,22 +322,46 @@ impl Links {
     fn extend(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<()> {
         let (key, routing) = (self.peers.get(&hop.0)?.link.key, &mut self.circuits.routing);
         let others = || self.peers.iter().filter(|(_, it)| it.link.key != key && it.features.has(Features::CIRCUITS));
-        let ways = Vec::from_iter(others().map(|(&link, peer)| (link, routing.distance_by(link, peer) < HOPS_MAX)));
-        let has_choice = ways.iter().any(|way| way.1) && ways.iter().any(|way| !way.1);
-        let avoids_dead_ends = is_guided(&setup) && has_choice;
-        let turns = &mut routing.route(context, hop.0).turns[usize::from(avoids_dead_ends)];
-        turns.retain(|link| self.peers.contains_key(link));
+        let all = Vec::from_iter(others().map(|(&link, _)| link));
+        let to_room = others().filter(|&(&link, peer)| is_guided(&setup) && routing.distance_by(link, peer) < HOPS_MAX);
+        let mut detours = Vec::from_iter(to_room.map(|(&link, _)| link));
+        let weight = |link| if is_guided(&setup) && detours.is_empty() { routing.size_of(link).into() } else { 1 };
+        let ways = Vec::from_iter(if detours.is_empty() { &all } else { &detours }.iter().map(|&it| (it, weight(it))));
+        let is_biased = ways.len() < all.len() || ways.iter().any(|&(_, weight)| weight > 1);
+        let turns = &mut routing.route(context, hop.0).turns[usize::from(is_biased)];
+        turns.retain(|link| ways.binary_search_by_key(link, |way| way.0).is_ok());
         if turns.is_empty() {
-            turns.extend(ways.iter().filter(|(_, leads_on)| *leads_on || !avoids_dead_ends).map(|&(link, _)| link));
+            let unit = ways.iter().map(|way| way.1).sum::<usize>().div_ceil(WEIGHTS_MAX);
+            turns.extend(ways.iter().flat_map(|&(link, weight)| std::iter::repeat_n(link, weight.div_ceil(unit))));
             // In a fixed order, those that stop short could always get the same turns.
             turns.shuffle(&mut context.random);
         }
-        let (next, role) = (turns.pop()?, Role::Carrier { onward: hop, is_opening: true });
-        let onward = self.circuits.open(context, (next, self.peers.get(&next)?), role, setup);
-        self.circuits.add_leg(context, hop, Role::Carrier { onward, is_opening: false });
+        let next = turns.pop()?;
+        detours.retain(|&link| link != next);
+        detours.shuffle(&mut context.random);
+        let detours = detours[..detours.len().min(DETOURS_MAX)].to_vec();
+        let to = self.pass_on(context, hop, next, setup)?;
         self.circuits.routing.seen.truncate(SEEN_MAX - 1);
-        self.circuits.routing.seen.push_front(setup.salt);
+        self.circuits.routing.seen.push_front(Extension { setup, from: hop, to, detours });
         Some(())
+    }
+
+    fn pass_on(&mut self, context: &mut Context, from: Hop, next: LinkId, setup: Setup) -> Option<Hop> {
+        let role = Role::Carrier { onward: from, is_opening: true };
+        let onward = self.circuits.open(context, (next, self.peers.get(&next)?), role, setup);
+        self.circuits.add_leg(context, from, Role::Carrier { onward, is_opening: false });
+        Some(onward)
+    }
+
+    /// Tries another way, if this is an opening that a full peer has refused.
+    pub(super) fn detour(&mut self, context: &mut Context, hop: Hop) -> Option<()> {
+        let is_opening = matches!(self.circuits.leg(hop)?.role, Role::Carrier { is_opening: true, .. });
+        self.peers.get(&hop.0).filter(|peer| is_opening && peer.is_full())?;
+        let at = self.circuits.routing.seen.iter().position(|it| it.to == hop)?;
+        let Extension { setup, from, ref mut detours, .. } = self.circuits.routing.seen[at];
+        let next = detours.pop()?;
+        self.circuits.routing.seen[at].to = self.pass_on(context, from, next, setup)?;
+        self.circuits.trunks.get_mut(&hop.0)?.legs.remove(&hop.1).map(drop)
     }
 
     pub(super) fn opened(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<Arrival> {
