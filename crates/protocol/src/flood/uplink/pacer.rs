@@ -6,13 +6,14 @@
 //! wait, so the peer catches up, and a load that is light beside its pace is never refused.
 //!
 //! A peer may be slow by its own fault, or on purpose. So it sets the pace only while it is the node's best way out, or while the
-//! node's line is full and its pulls take a fair part of that.
+//! node's line is full and its pulls take a fair part of that, or while the node's own cap holds its circuit back.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Entry;
 
-use super::MANY_BYTES;
+use super::{LATE_FROM, MANY_BYTES};
 use crate::measure::Rate;
 use crate::uploads::Served;
 use crate::{Instant, LinkId};
@@ -42,9 +43,14 @@ const SHARE_MIN: f64 = 0.1;
 const STRETCHED_FROM: f64 = 0.75;
 /// A part of a full line is fair if it is so much of the largest.
 const FAIR_PART: f64 = 0.25;
-/// A limit that no late pull renews grows by so much each second, and then ends.
+/// A limit that no late pull renews grows by so much each second. It ends once clients have kept below it for so long.
 const GAIN: f64 = 0.1;
 const LIMIT_LIFE: Duration = Duration::from_secs(30);
+const LIMIT_LIFE_MAX: Duration = Duration::from_secs(90);
+/// After a cut all peers pull, whether or not they have another way. One that goes on for longer than a heal, with no pause
+/// as long as the second, depends on the node.
+const DEPENDS_AFTER: Duration = Duration::from_secs(30);
+const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A peer that lacks more pulls again within this time.
 const PULLS_WITHIN: Duration = Duration::from_secs(5);
 
@@ -62,10 +68,15 @@ pub(in crate::flood) struct Pacer {
 /// A peer or a circuit that is sent transactions.
 struct Taker {
     sent: Rate,
-    /// The bytes that it has pulled, and the same weighted by the bytes that had been accepted after them.
+    /// The bytes that it has pulled. The same weighted by the bytes that had been accepted after them, and by their age in ms.
     pulled: Rate,
     owed: Rate,
+    aged: Rate,
     pulled_at: Option<Instant>,
+    /// The latest spell in which it has pulled late submissions.
+    late: Range<Instant>,
+    /// The operator's cap gives a circuit only what the flood leaves, which may be no fair part.
+    capped_until: Instant,
     /// Whether its last pull found it losing ground, when that was, and for how much longer it has lately done so than not.
     is_losing: bool,
     judged_at: Option<Instant>,
@@ -87,6 +98,8 @@ struct Limit {
     best_pace: f64,
     share: f64,
     set_at: Instant,
+    /// When it was set, or clients last reached it.
+    used_at: Instant,
 }
 
 impl Default for Pacer {
@@ -112,22 +125,39 @@ impl Pacer {
         taker.sent.add(now, served.bytes);
         let Some(oldest) = served.pulled_from else { return };
         let next_own = self.marks.get(self.marks.partition_point(|&(position, ..)| position < oldest));
-        let owed = next_own.map_or(0, |&(_, before, _)| self.total - before);
+        let (owed, age) = next_own.map(|&(_, before, at)| (self.total - before, now - at)).unwrap_or_default();
         taker.pulled.add(now, served.bytes);
         taker.owed.add(now, served.bytes.saturating_mul(owed as usize));
+        taker.aged.add(now, served.bytes.saturating_mul(age.as_millis() as usize));
         taker.pulled_at = Some(now);
+        if age > LATE_FROM {
+            taker.late = if taker.late == Range::default() { now } else { taker.late.start }..now;
+        }
     }
 
-    /// `has_receipts` says whether first hops take most submissions. A peer with no `bottleneck` is left to the ration.
-    pub fn tick(&mut self, now: Instant, has_receipts: bool, bottleneck: impl Fn(LinkId) -> Option<Bottleneck>) {
+    /// `has_receipts` says whether first hops take most submissions. A peer that `may_be_healing` is at first left to the ration.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        has_receipts: bool,
+        may_be_healing: impl Fn(LinkId) -> bool,
+        bottleneck: impl Fn(LinkId) -> Bottleneck,
+    ) {
         let last = std::mem::replace(&mut self.paid_at, now);
         let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
         for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
+            if may_be_healing(link) && taker.late.end - taker.late.start < DEPENDS_AFTER {
+                continue;
+            }
             let is_best_way = !has_receipts && taker.sent.per_second(now) >= best;
-            let Some(bottleneck) = bottleneck(link) else { continue };
-            let is_starved = bottleneck != Bottleneck::Unknown && taker.pulled.per_second(now) >= FAIR_PART * best;
+            let bottleneck = bottleneck(link);
+            if bottleneck == Bottleneck::Cap && link.is_circuit() {
+                taker.capped_until = now + PULLS_WITHIN;
+            }
+            let has_fair_part = taker.pulled.per_second(now) >= FAIR_PART * best;
+            let is_starved = now < taker.capped_until || bottleneck != Bottleneck::Unknown && has_fair_part;
             let (patience, wait_max) = match bottleneck {
-                Bottleneck::Cap if is_best_way => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
+                Bottleneck::Cap if is_best_way && taker.limit.is_none() => (PATIENCE_IF_CAPPED, PROMPT_WAIT),
                 _ => (PATIENCE, LATE_WAIT),
             };
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
@@ -136,6 +166,8 @@ impl Pacer {
                 taker.review_limit(now, is_falling_behind);
             }
         }
+        let is_used_up = self.is_used_up();
+        self.takers.values_mut().for_each(|taker| taker.tick(now, is_used_up));
         let rate = self.takers.values().filter_map(|taker| taker.limit(now)).reduce(f64::min);
         self.balance = rate.map(|rate| rate.min(self.balance.unwrap_or(0.0) + rate * (now - last).as_secs_f64()));
     }
@@ -156,17 +188,33 @@ impl Pacer {
 
 impl Taker {
     fn new() -> Self {
-        let [sent, pulled, owed] = [Rate::new(MEMORY); 3];
+        let [sent, pulled, owed, aged] = [Rate::new(MEMORY); 4];
         Self {
             sent,
             pulled,
             owed,
+            aged,
             pulled_at: None,
+            late: Range::default(),
+            capped_until: Instant::default(),
             is_losing: false,
             judged_at: None,
             lost_for: Duration::ZERO,
             limit: None,
         }
+    }
+
+    fn tick(&mut self, now: Instant, is_limit_reached: bool) {
+        self.limit.take_if(|limit| now - limit.used_at >= LIMIT_LIFE || now - limit.set_at >= LIMIT_LIFE_MAX);
+        self.limit.iter_mut().filter(|_| is_limit_reached).for_each(|limit| limit.used_at = now);
+        if now - self.late.end >= PAUSE_MAX {
+            self.late = Range::default();
+        }
+    }
+
+    /// How many seconds ago the node accepted what it is pulling.
+    fn age(&self, now: Instant) -> f64 {
+        self.aged.count(now) / self.pulled.count(now).max(1.0) / 1000.0
     }
 
     /// The bytes that have been accepted after what it is pulling.
@@ -187,6 +235,8 @@ impl Taker {
             _ if wait > HEAL_WAIT => OVERLOAD_BEYOND_HEAL,
             _ => OVERLOAD,
         };
+        // A load that comes in bursts shows only over the whole backlog.
+        let load = if wait > LATE_WAIT { load.max(self.backlog(now) / self.age(now).max(1.0)) } else { load };
         let is_outrun = load > overload * self.sent.per_second(now);
         let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
         let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
@@ -203,21 +253,23 @@ impl Taker {
         // Over a long way the wait is long under any load. The pace then follows the load, and they would drag each other down.
         let best_pace = match &self.limit {
             _ if is_falling_behind => pace,
-            Some(limit) if now - limit.set_at < LIMIT_LIFE => limit.best_pace.max(pace),
-            _ => return,
+            Some(limit) => limit.best_pace.max(pace),
+            None => return,
         };
-        let lateness = (self.wait(now) - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT);
+        // Pulls come in lumps, and after a pause the present pace says nothing of what it can take.
+        let wait = self.backlog(now) / pace.max(STRETCHED_FROM * best_pace).max(1.0);
+        let lateness = (wait - PROMPT_WAIT) / (LATE_WAIT - PROMPT_WAIT);
         let is_stretched = self.is_losing || pace > STRETCHED_FROM * best_pace;
         if lateness > 0.0 && is_stretched {
             let share = 1.0 - lateness.min(1.0) * (1.0 - SHARE_IF_LATE);
-            let share = if self.wait(now) > HEAL_WAIT { SHARE_MIN } else { share };
-            self.limit = Some(Limit { best_pace, share, set_at: now });
+            let share = if wait > HEAL_WAIT { SHARE_MIN } else { share };
+            self.limit = Some(Limit { best_pace, share, set_at: now, used_at: now });
         }
     }
 
     /// The bytes a second to which it holds clients.
     fn limit(&self, now: Instant) -> Option<f64> {
-        let limit = self.limit.as_ref().filter(|limit| now - limit.set_at < LIMIT_LIFE)?;
+        let limit = self.limit.as_ref()?;
         Some(limit.share * limit.best_pace * (GAIN * (now - limit.set_at).as_secs_f64()).exp())
     }
 }

@@ -21,10 +21,19 @@ fn cap(capped: usize) -> impl Fn(usize, &mut Config) {
 /// Offers Bob so many a second for three minutes, and calls `each_tenth` meanwhile. Of the last minute, returns how many a second he
 /// accepted, and the longest that Carol lacked one.
 fn offer(network: &mut Network, rate: usize, each_tenth: impl Fn(&mut Network, usize)) -> (usize, Duration) {
+    offer_unevenly(network, |_| rate / 10, each_tenth)
+}
+
+/// The same, with a `count` for each tenth of a second.
+fn offer_unevenly(
+    network: &mut Network,
+    count: impl Fn(usize) -> usize,
+    each_tenth: impl Fn(&mut Network, usize),
+) -> (usize, Duration) {
     let (mut lacked, mut accepted, mut longest) = (std::collections::VecDeque::new(), 0, Duration::ZERO);
     for tenth in 0..1800 {
         each_tenth(network, tenth);
-        for _ in 0..rate / 10 {
+        for _ in 0..count(tenth) {
             let payment = payment(network);
             let ticket = network.submit(BOB, &payment);
             if network.verdict(ticket) == Some(Verdict::Held) {
@@ -38,7 +47,7 @@ fn offer(network: &mut Network, rate: usize, each_tenth: impl Fn(&mut Network, u
             longest = longest.max(network.now() - *at);
         }
     }
-    println!("{} of {rate} a second were accepted, and took up to {longest:?}", accepted / 60);
+    println!("{} a second were accepted, and took up to {longest:?}", accepted / 60);
     (accepted / 60, longest)
 }
 
@@ -88,9 +97,26 @@ fn so_does_one_that_gets_receipts_from_a_dead_end() {
     assert_paced(|| behind_a_thin_line(seeds), 120);
 }
 
-/// A payment takes several seconds to cross, whatever the load. A known issue: `journal/bugs/open/T236-pacing-outlasts-an-overload.md`.
+/// N121. The flood goes first, and leaves the circuit a tenth of the cap.
 #[test]
-#[should_panic(expected = "clients are still refused")]
+fn and_though_the_dead_end_alone_takes_nearly_all_of_the_cap() {
+    for rate in [410, 440, 470] {
+        let mut network = around_a_full_node(&[&[], &[ALICE, 3], &[ALICE], &[]], cap(BOB));
+        let (accepted, longest) = offer(&mut network, rate, |_, _| {});
+        assert!(longest < seconds(15) && accepted > 120, "{accepted} of {rate} took up to {longest:?}");
+    }
+}
+
+/// N120. Each comes in half a second, and takes the line 14.
+#[test]
+fn so_does_one_that_is_offered_bursts() {
+    let mut network = around_a_full_node(ENDS, cap(ALICE));
+    let (accepted, longest) = offer_unevenly(&mut network, |tenth| if tenth % 100 < 5 { 1400 } else { 0 }, |_, _| {});
+    assert!(longest < seconds(20) && accepted > 120, "{accepted} took up to {longest:?}");
+}
+
+/// T236. A payment takes several seconds to cross, whatever the load.
+#[test]
 fn a_long_way_does_not_keep_clients_out_once_they_have_been_paced() {
     let mut network = around_a_full_node(ENDS, cap(BOB));
     network.starve(ALICE, milliseconds(500));

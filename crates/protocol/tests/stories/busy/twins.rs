@@ -96,14 +96,13 @@ fn strangers_take_more_than_the_line_has_left() -> impl Iterator<Item = Outcome>
     })
 }
 
-/// A known issue. No node can pass both this and the next, which judge the very same runs.
+/// No node can pass both this and the next, which judge the very same runs. Delivery comes first.
 #[test]
-#[should_panic(expected = "Carol is behind")]
-fn strangers_that_have_no_other_way_should_not_fall_behind() {
+fn strangers_that_have_no_other_way_do_not_fall_behind() {
     strangers_take_more_than_the_line_has_left().for_each(assert_keeps_up);
 }
 
-/// A known issue too. They run the same program, for someone who has no use for the payments.
+/// A known issue. They run the same program, for someone who has no use for the payments.
 #[test]
 #[should_panic(expected = "they have cost")]
 fn but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate() {
