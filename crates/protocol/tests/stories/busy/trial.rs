@@ -30,6 +30,8 @@ pub enum Rule {
     Backlog,
     /// A time comes at which nothing has waited for over 20 s, though clients never stop.
     Behind,
+    /// If it does not, no peer lacks more at the end than after the first 90 s.
+    Diverges,
     /// Up to half of what the line carries is not refused.
     Needless,
     /// A node that refuses puts a third of its line to use.
@@ -73,6 +75,9 @@ impl Trial {
         while is_behind(&trial) && trial.now_ms < trial.cleared_ms().max(healed_ms + LOAD_MS) + OVERTIME_MS {
             trial.step(is_traced);
         }
+        if is_behind(&trial) && trial.lacked() > lacked {
+            broken.push((Rule::Diverges, format!("peers lack {} where they lacked {lacked}", trial.lacked())));
+        }
         if is_behind(&trial) {
             broken.push((
                 Rule::Behind,
@@ -107,7 +112,7 @@ impl Trial {
         if self.now_ms.is_multiple_of(500) {
             self.pending.retain(|&at| {
                 let payment = &mut self.accepted[at];
-                let has_arrived = (1..=self.world.peers).all(|peer| self.network.holds(peer, &payment.transaction));
+                let has_arrived = self.world.payees().all(|peer| self.network.holds(peer, &payment.transaction));
                 payment.arrived_ms = has_arrived.then_some(self.now_ms);
                 !has_arrived
             });
@@ -121,7 +126,7 @@ impl Trial {
     fn lacked(&self) -> usize {
         let lacks =
             |peer| self.pending.iter().filter(|&&at| !self.network.holds(peer, &self.accepted[at].transaction)).count();
-        (1..=self.world.peers).map(lacks).max().unwrap_or(0)
+        self.world.payees().map(lacks).max().unwrap_or(0)
     }
 
     fn longest_wait_ms(&self) -> u64 {

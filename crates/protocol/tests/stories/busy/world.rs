@@ -11,6 +11,8 @@ use crate::*;
 
 /// From this seed on, worlds may also have bursts, light loads, and strangers.
 const VARIED_FROM: u64 = 10_000;
+/// From this one on, they may also have a full peer, or no first hops.
+const FULL_FROM: u64 = 100_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct World {
@@ -32,6 +34,9 @@ pub struct World {
     pub has_chains: bool,
     /// How the load begins, and for how many seconds that lasts.
     pub outage: Option<(Outage, u64)>,
+    /// Its last peer is full for good, and alone leads to one more node.
+    pub has_full_peer: bool,
+    pub has_first_hops: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -71,8 +76,12 @@ impl World {
             size,
             has_chains: random.random_bool(0.4),
             outage: random.random_bool(0.3).then_some(outage),
+            has_full_peer: false,
+            has_first_hops: true,
         };
-        if seed < VARIED_FROM { world } else { world.vary(random) }
+        let world = if seed < VARIED_FROM { world } else { world.vary(random) };
+        let (has_full_peer, has_first_hops) = (random.random_bool(0.4), random.random_bool(0.9));
+        if seed < FULL_FROM { world } else { Self { has_full_peer, has_first_hops, ..world } }
     }
 
     fn vary(self, random: &mut ChaCha8Rng) -> Self {
@@ -94,7 +103,13 @@ impl World {
 
     /// The bytes a second that can reach all peers.
     pub fn capacity(&self) -> f64 {
-        f64::from(self.line) / if self.is_only_way { self.peers as f64 } else { 1.0 }
+        let copies = if self.is_only_way { self.peers } else { self.peers.min(1 + usize::from(self.has_full_peer)) };
+        f64::from(self.line) / copies as f64
+    }
+
+    /// The nodes that are to get all that is accepted.
+    pub fn payees(&self) -> impl Iterator<Item = usize> + use<> {
+        (1..self.peers).chain([self.peers + usize::from(self.has_full_peer)])
     }
 
     /// The node is Alice.
@@ -107,10 +122,20 @@ impl World {
         }
         let max_upload = u64::from(self.line).try_into().ok().filter(|_| self.is_capped);
         let dialled = Vec::from_iter(peers.clone().filter(|&peer| self.dials(peer).0));
-        network.join(Config { listens: self.links != Links::Outbound, max_upload, ..config.clone() }, &dialled);
+        let first_hops = if self.has_first_hops { config.first_hops } else { 0 };
+        network.join(
+            Config { listens: self.links != Links::Outbound, max_upload, first_hops, ..config.clone() },
+            &dialled,
+        );
         for peer in peers {
             let is_seed = |&other: &usize| if other == ALICE { self.dials(peer).1 } else { !self.is_only_way };
             network.join(config.clone(), &Vec::from_iter((0..peer).filter(is_seed)));
+        }
+        if self.has_full_peer {
+            network.path(self.peers, self.peers + 1).one_way = milliseconds(self.one_way_ms);
+            network.join(config, &[self.peers]);
+            network.run_for(seconds(5));
+            network.pool(self.peers).room = Room::Full;
         }
         network.run_for(milliseconds(5000 + self.seed % 1000));
         if !self.is_capped {
@@ -123,8 +148,9 @@ impl World {
         match self.outage {
             Some((Outage::Cut, _)) if is_on => network.cut_off([ALICE]),
             Some((Outage::Cut, _)) => network.heal(),
-            Some((Outage::FullPeers, _)) => (1..=self.peers)
-                .for_each(|peer| network.pool(peer).room = if is_on { Room::Full } else { Room::Plenty }),
+            Some((Outage::FullPeers, _)) => {
+                self.payees().for_each(|peer| network.pool(peer).room = if is_on { Room::Full } else { Room::Plenty })
+            }
             None => {}
         }
     }
