@@ -76,6 +76,7 @@ fn a_surge_from_many_small_origins_should_be_delivered_in_time() {
 
 /// An overload is slow to simulate. So unless `ALL_SEEDS` is set, only those are run that have failed before.
 fn seeds<const N: usize>(all: RangeInclusive<u64>, hard: [u64; N]) -> Vec<u64> {
+    const { assert!(N > 0, "a test has to run some seed") };
     if std::env::var_os("ALL_SEEDS").is_some() { all.collect() } else { hard.into() }
 }
 
@@ -98,7 +99,7 @@ fn a_surge_beyond_the_processors_keeps_its_limits() {
     });
 }
 
-/// What a scenario with 32 links breaks, but for the aim for its throughput. A run takes minutes, so CI makes none.
+/// What a scenario with 32 links breaks, but for the aim for its throughput. A run takes minutes.
 fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
     let scenario = Scenario::parse(text, &[format!("network.nodes={nodes}").parse().unwrap()]).unwrap();
     let report = tidewire_sim::run(Plan::new(scenario, seed), Machines::default(), None, |_| ());
@@ -110,7 +111,7 @@ fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
 /// T12.
 #[test]
 fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge() {
-    seeds(1..=4, []).into_par_iter().for_each(|seed| {
+    seeds(1..=4, [1]).into_par_iter().for_each(|seed| {
         let broken = broken_with_32_links(include_str!("../../../scenarios/overload-cpu.toml"), 100, seed);
         assert!(broken.is_empty(), "seed {seed} broke {broken:?}");
     });
@@ -118,8 +119,6 @@ fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge()
 
 #[test]
 fn listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind() {
-    for seed in seeds(1001..=1001, []) {
-        let broken = broken_with_32_links(include_str!("../../../scenarios/overload-fivefold-surge.toml"), 90, seed);
-        assert!(broken.is_empty(), "it broke {broken:?}");
-    }
+    let broken = broken_with_32_links(include_str!("../../../scenarios/overload-fivefold-surge.toml"), 90, 1001);
+    assert!(broken.is_empty(), "it broke {broken:?}");
 }
