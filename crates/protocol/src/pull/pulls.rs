@@ -85,8 +85,6 @@ pub(crate) struct Pulls {
     pub claims_from: Slice,
     /// Claims to these slices wait, since a late flood is still filling them.
     pub left_to_flood: Option<SliceRange>,
-    /// What had only just left the flood when the node first compared.
-    began: Option<Slice>,
     downlink: Downlink,
     ticked_at: Instant,
     aged_at: Instant,
@@ -124,7 +122,6 @@ impl Pulls {
         newest: Slice,
     ) {
         let span = self.claimable(holdings);
-        self.began.get_or_insert(newest);
         let Source { claims, failed_at, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
         let claims_max = (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX);
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
@@ -227,9 +224,8 @@ impl Pulls {
         let left = self.left_to_others(now, link);
         candidates.retain(|slice| left.binary_search(slice).is_err());
         candidates.retain(|&slice| self.left_to_flood.is_none_or(|it| !it.contains(slice)));
-        // From a single peer the history may take minutes, and nobody else would bring what has been missed since.
-        if terms.is_only_peer && holdings.orphans.size() == 0 {
-            candidates.sort_by_key(|&slice| Some(slice) < self.began);
+        if let Some(start) = self.stream.ahead_of_history(holdings).filter(|_| terms.is_only_peer) {
+            candidates.sort_by_key(|&slice| slice < start);
         }
         let Some(source) = self.sources.get_mut(&link) else { return };
         if takes_newest && !(link.is_circuit() && source.is_history_starved(now, &candidates)) {

@@ -79,6 +79,8 @@ pub(crate) struct Stream {
     pub may_be_withheld: bool,
     early: Early,
     recent: Option<Recent>,
+    /// Where the flood was when the node started.
+    started_at: Option<Slice>,
     sighted_until: Instant,
     flows_until: Instant,
     heavy_until: Instant,
@@ -182,6 +184,7 @@ impl Stream {
         pulls_of: &dyn Fn(LinkId) -> usize,
     ) {
         let now = context.now;
+        self.started_at.get_or_insert(around.live.start);
         if around.is_short_of_time || self.ends_at.is_none() {
             self.heeds_queues_until = now + QUEUES_HEEDED_FOR;
         }
@@ -300,9 +303,10 @@ impl Stream {
         let holders = self.suppliers.values().filter(|it| 2 * it.slices_left() > supplier.slices_left()).count();
         let outstanding = self.early.size() + self.suppliers.values().map(Supplier::owed).sum::<usize>();
         let (start, last) = (edge(context, holdings, peer), last_to_pull(context, holdings, (link, peer)));
+        let missed = self.ahead_of_history(holdings).filter(|&start| around.has_one_peer && supplier.wants_from(start));
         let bounds = Bounds {
             range: SliceRange { start, end: last.next() },
-            first_from: self.recent.as_ref().map_or(Slice(0), |recent| recent.start),
+            first_from: missed.or(self.recent.as_ref().map(|recent| recent.start)).unwrap_or_default(),
             fetched: &self.fetched,
             busy: &self.busy,
             early: &self.early,
@@ -466,6 +470,12 @@ impl Stream {
     }
 
     // What others may know.
+
+    /// From a single peer the history may take minutes. So what the node has missed since its start comes first, unless something
+    /// waits for a parent.
+    pub fn ahead_of_history(&self, holdings: &Holdings<impl Pool>) -> Option<Slice> {
+        self.started_at.filter(|_| holdings.orphans.size() == 0 && self.early.size() == 0)
+    }
 
     pub fn is_flowing(&self, now: Instant) -> bool {
         now < self.flows_until

@@ -489,6 +489,10 @@ impl Supplier {
         self.wanted.contains(&slice)
     }
 
+    pub fn wants_from(&self, start: Slice) -> bool {
+        self.wanted.last().is_some_and(|last| last.end > start)
+    }
+
     pub fn slices_left(&self) -> u64 {
         self.wanted.iter().map(|range| range.end.0 - range.start.0).sum()
     }
