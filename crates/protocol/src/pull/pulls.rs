@@ -135,7 +135,12 @@ impl Pulls {
                 None => _ = claims.insert(slice, new_claim(now, peer, (slice, theirs), held, newest)),
             }
         }
-        let claims_max = if peer.is_outbound() && failed_at.is_none() { CLAIMS_MAX } else { claims_max };
+        let claims_max = if (peer.is_outbound() || link.is_circuit() && crate::is_tried("T222")) && failed_at.is_none()
+        {
+            CLAIMS_MAX
+        } else {
+            claims_max
+        };
         if claims.len() > claims_max {
             let mut kept = 0..claims_max;
             claims.retain(|_, claim| claim.is_owed || kept.next().is_some());

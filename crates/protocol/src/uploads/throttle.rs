@@ -39,6 +39,7 @@ pub(crate) struct Throttle {
     waiting: VecDeque<(Instant, LinkId, Question)>,
     /// When each peer's share will have paid for the answers that it has had.
     paid_at: BTreeMap<LinkId, Instant>,
+    first_at: BTreeMap<LinkId, Instant>,
 }
 
 impl Throttle {
@@ -65,14 +66,17 @@ impl Throttle {
 
     /// Whether all of a question is to be refused. It is hasty if it had to make way for a later one of its link.
     pub fn refuses(&self, context: &mut Context, link: LinkId, is_hasty: bool) -> bool {
+        let age = self.first_at.get(&link).map_or(Duration::ZERO, |&at| context.now - at);
+        let debt_max = if crate::is_tried("T21") { age.min(DEEP_DEBT) } else { DEEP_DEBT };
         is_hasty && !context.may_answer() && !self.is_within_share(context.now, link)
-            || context.is_overdrawn() && !self.is_within_share(context.now + DEEP_DEBT, link)
+            || context.is_overdrawn() && !self.is_within_share(context.now + debt_max, link)
     }
 
     /// Counts an answer against the share of one of so many peers.
     pub fn answered(&mut self, context: &Context, link: LinkId, peers: usize, answer: &Message) {
         let (Some(cap), now) = (context.config.max_upload, context.now) else { return };
         let seconds = (answer.encoded_size() * peers) as f64 / (OWN_SHARES * cap.get() as f64);
+        self.first_at.entry(link).or_insert(now);
         let paid_at = self.paid_at.entry(link).or_insert(now);
         *paid_at = (*paid_at).max(now - SAVED_MAX) + Duration::from_secs_f64(seconds);
         *paid_at = (*paid_at).min(now + OWED_MAX);
@@ -81,6 +85,7 @@ impl Throttle {
     pub fn link_down(&mut self, link: LinkId) {
         self.waiting.retain(|&(_, other, _)| other != link);
         self.paid_at.remove(&link);
+        self.first_at.remove(&link);
     }
 
     fn is_within_share(&self, now: Instant, link: LinkId) -> bool {

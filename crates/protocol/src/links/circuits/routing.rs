@@ -233,7 +233,14 @@ impl Links {
         if is_carrier && context.random.random() {
             self.send_cells(context);
         }
-        if !is_full && now - self.circuits.routing.opened_at >= OPEN_INTERVAL {
+        if !is_full
+            && now - self.circuits.routing.opened_at
+                >= if crate::is_tried("T43") && self.circuits.ends.len() > 2 * KEPT {
+                    OPEN_INTERVAL * 2 / 5
+                } else {
+                    OPEN_INTERVAL
+                }
+        {
             [false, true].into_iter().for_each(|is_outbound| self.open_next(context, is_outbound));
         }
     }
