@@ -69,6 +69,8 @@ const AGEING_INTERVAL: Duration = Duration::from_millis(200);
 /// An outbound peer is allowed the most until it fails to deliver.
 const CLAIMS_MIN: usize = 256;
 const CLAIMS_MAX: usize = 4096;
+/// Circuits share so many on those terms. They carry no flood, so wrong clocks keep every slice of four minutes gaining.
+const CIRCUITS_CLAIMS_MAX: usize = 4 * CLAIMS_MAX;
 /// How long others are given to get a slice that its holder would not send.
 pub(super) const REFUSAL_PAUSE: Duration = Duration::from_secs(3);
 /// No longer than a rotation of the probes, so it adds nothing to the bound.
@@ -122,6 +124,11 @@ impl Pulls {
         newest: Slice,
     ) {
         let span = self.claimable(holdings);
+        let circuits = self.sources.iter().filter(|(it, source)| it.is_circuit() && !source.claims.is_empty());
+        let trusted_max = match link.is_circuit() {
+            true => CLAIMS_MAX.min(CIRCUITS_CLAIMS_MAX / circuits.count().max(1)),
+            false => CLAIMS_MAX * usize::from(peer.is_outbound()),
+        };
         let Source { claims, failed_at, .. } = self.sources.entry(link).or_insert_with(|| Source::new(now));
         let claims_max = (CLAIMS_MIN + peer.repair.earned(now)).min(CLAIMS_MAX);
         for &(slice, theirs) in slices.iter().filter(|(slice, theirs)| span.contains(*slice) && theirs.whole.count > 0)
@@ -135,12 +142,7 @@ impl Pulls {
                 None => _ = claims.insert(slice, new_claim(now, peer, (slice, theirs), held, newest)),
             }
         }
-        let claims_max = if (peer.is_outbound() || link.is_circuit() && crate::is_tried("T222")) && failed_at.is_none()
-        {
-            CLAIMS_MAX
-        } else {
-            claims_max
-        };
+        let claims_max = if failed_at.is_none() { claims_max.max(trusted_max) } else { claims_max };
         if claims.len() > claims_max {
             let mut kept = 0..claims_max;
             claims.retain(|_, claim| claim.is_owed || kept.next().is_some());
@@ -398,12 +400,15 @@ impl Pulls {
     fn age_claims(&mut self, now: Instant, is_owed_in: impl Fn(Slice) -> bool) {
         let elapsed = now - std::mem::replace(&mut self.aged_at, now);
         let coming: Vec<_> = self.busy.keys().copied().filter(|&slice| self.is_bringing(slice)).collect();
+        // Behind a long history on a thin line, comparisons would not make them again for minutes.
+        let is_sole_busy = self.sources.values().map(|source| !source.open.is_empty()).eq([true]);
+        let kept_from = self.stream.started_at.filter(|_| is_sole_busy).unwrap_or(SliceRange::END_MAX);
         let age = |&slice: &Slice, claim: &mut Claim| {
             if self.busy.contains_key(&slice) || self.stream.is_bringing(slice) || is_owed_in(slice) {
                 claim.waited += elapsed;
                 claim.held_up += if coming.binary_search(&slice).is_ok() { Duration::ZERO } else { elapsed };
             }
-            claim.is_owed || now - claim.renewed_at < CLAIM_LIFE
+            claim.is_owed || slice >= kept_from || now - claim.renewed_at < CLAIM_LIFE
         };
         self.sources.values_mut().for_each(|source| source.claims.retain(age));
     }

@@ -80,7 +80,7 @@ pub(crate) struct Stream {
     early: Early,
     recent: Option<Recent>,
     /// Where the flood was when the node started.
-    started_at: Option<Slice>,
+    pub started_at: Option<Slice>,
     sighted_until: Instant,
     flows_until: Instant,
     heavy_until: Instant,

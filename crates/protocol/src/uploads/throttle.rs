@@ -67,7 +67,7 @@ impl Throttle {
     /// Whether all of a question is to be refused. It is hasty if it had to make way for a later one of its link.
     pub fn refuses(&self, context: &mut Context, link: LinkId, is_hasty: bool) -> bool {
         let age = self.first_at.get(&link).map_or(Duration::ZERO, |&at| context.now - at);
-        let debt_max = if crate::is_tried("T21") { age.min(DEEP_DEBT) } else { DEEP_DEBT };
+        let debt_max = if crate::is_tried("T21") { (age / 4).min(DEEP_DEBT) } else { DEEP_DEBT };
         is_hasty && !context.may_answer() && !self.is_within_share(context.now, link)
             || context.is_overdrawn() && !self.is_within_share(context.now + debt_max, link)
     }

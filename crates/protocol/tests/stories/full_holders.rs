@@ -102,10 +102,9 @@ fn stamps_that_are_ahead_do_not_keep_its_circuits_from_the_past() {
     cross_amid_stamps_that_are_ahead(around_a_full_node(&[&[], &[ALICE], &[ALICE], &[BOB]], |_, _| {}));
 }
 
-/// A known issue: `journal/bugs/open/T241-paced-on-an-idle-line.md`.
+/// T222 and T241.
 #[test]
-#[should_panic(expected = "Busy")]
-fn and_all_should_be_accepted_though_its_only_peer_is_full() {
+fn and_all_are_accepted_though_its_only_peer_is_full() {
     cross_amid_stamps_that_are_ahead(around_a_full_node(&[&[], &[ALICE], &[ALICE]], |_, _| {}));
 }
 

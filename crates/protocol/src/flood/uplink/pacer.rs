@@ -181,6 +181,10 @@ impl Pacer {
         self.takers.iter().any(|(link, taker)| link.is_circuit() && is_pulling(taker))
     }
 
+    pub fn pulls_late(&self, link: LinkId) -> bool {
+        self.takers.get(&link).is_some_and(|taker| !taker.late.is_empty())
+    }
+
     pub fn is_used_up(&self) -> bool {
         self.balance.is_some_and(|balance| balance < 0.0)
     }
