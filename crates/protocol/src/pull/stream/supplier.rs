@@ -78,7 +78,7 @@ pub(super) struct Supplier {
     /// What it has told the node to look for elsewhere, and since when.
     refused: RangeSet<Slice>,
     refused_at: Instant,
-    /// What nobody else has then delivered, so that the node insists on it.
+    /// Nobody else has delivered that, so the node insists on it, and on what is older in the same part of the backlog.
     insisted: RangeSet<Slice>,
     open: VecDeque<Chunk>,
     passes: [Yield; 2],
@@ -240,7 +240,8 @@ impl Supplier {
         bounds: &Bounds,
     ) -> Option<Pull> {
         if context.now - self.refused_at >= REFUSAL_PAUSE {
-            self.insisted.extend(self.refused.iter().cloned());
+            let start = |run: &Range<Slice>| if run.start >= bounds.first_from { bounds.first_from } else { Slice(0) };
+            self.insisted.extend(self.refused.iter().map(|run| start(run)..run.end));
             self.wanted.extend(std::mem::take(&mut self.refused));
         }
         self.wanted.remove(Slice(0)..bounds.range.start.max(Slice(1)));
