@@ -23,6 +23,8 @@ const MARK_INTERVAL: Duration = Duration::from_millis(250);
 const MARKS_MAX: usize = 32_768;
 /// Over how long rates and waits are averaged.
 const MEMORY: Duration = Duration::from_secs(2);
+/// A lull between pulls is shorter than this, and does not show that a peer can take less.
+const PEAK_MEMORY: Duration = Duration::from_secs(30);
 /// In seconds. At a peer that keeps up, the wait is below the first. From the second on, the promise is broken.
 const PROMPT_WAIT: f64 = 4.0;
 const LATE_WAIT: f64 = 10.0;
@@ -68,6 +70,8 @@ pub(in crate::flood) struct Pacer {
 /// A peer or a circuit that is sent transactions.
 struct Taker {
     sent: Rate,
+    /// The most bytes a second that it has lately been sent.
+    peak: f64,
     /// The bytes that it has pulled. The same weighted by the bytes that had been accepted after them, and by their age in ms.
     pulled: Rate,
     owed: Rate,
@@ -195,6 +199,7 @@ impl Taker {
         let [sent, pulled, owed, aged] = [Rate::new(MEMORY); 4];
         Self {
             sent,
+            peak: 0.0,
             pulled,
             owed,
             aged,
@@ -241,10 +246,12 @@ impl Taker {
         };
         // A load that comes in bursts shows only over the whole backlog.
         let load = if wait > LATE_WAIT { load.max(self.backlog(now) / self.age(now).max(1.0)) } else { load };
-        let is_outrun = load > overload * self.sent.per_second(now);
+        let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
+        let pace = self.sent.per_second(now);
+        self.peak = pace.max(self.peak * (-elapsed.div_duration_f64(PEAK_MEMORY)).exp());
+        let is_outrun = load > overload * pace.max(STRETCHED_FROM * self.peak);
         let is_behind = wait > PROMPT_WAIT && self.backlog(now) > MANY_BYTES as f64;
         let was_losing = std::mem::replace(&mut self.is_losing, is_behind && is_outrun);
-        let elapsed = now - self.judged_at.replace(now).unwrap_or(now);
         self.lost_for = match was_losing && self.is_losing && elapsed < 2 * PULLS_WITHIN {
             true => (self.lost_for + elapsed).min(PATIENCE),
             false => self.lost_for.saturating_sub(elapsed),
