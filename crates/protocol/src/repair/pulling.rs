@@ -41,7 +41,6 @@ impl Repair {
         let sharers = links.sharers(link);
         let floor = ((conditions.rate as usize / 6).max(FLOORS_MIN) / sharers).clamp(8, 64);
         let floor = if conditions.are_requests_delayed && peer.is_outbound() { DELAYED_FLOOR } else { floor };
-        let floor = if link.is_circuit() && crate::is_tried("T222-floor") { floor.max(2048) } else { floor };
         let (pace, live) = (conditions.pace, self.zones.live());
         let is_history = self.is_live_zone_history(&holdings.orphans, (link, peer));
         let live = if is_history { SliceRange { end: live.start, ..live } } else { live };

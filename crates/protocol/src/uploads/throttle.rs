@@ -26,6 +26,8 @@ const SAVED_MAX: Duration = Duration::from_secs(8);
 const OWED_MAX: Duration = Duration::from_secs(30);
 /// A peer that owes its share of so long is deep in debt. Its last answer can still be charged in full.
 const DEEP_DEBT: Duration = Duration::from_secs(15);
+/// It takes less at first, or a crowd of new links would overdraw the cap together.
+const AGE_PER_DEBT: u32 = 4;
 
 pub(crate) enum Question {
     Probe(Probe),
@@ -39,6 +41,7 @@ pub(crate) struct Throttle {
     waiting: VecDeque<(Instant, LinkId, Question)>,
     /// When each peer's share will have paid for the answers that it has had.
     paid_at: BTreeMap<LinkId, Instant>,
+    /// When each had its first.
     first_at: BTreeMap<LinkId, Instant>,
 }
 
@@ -67,7 +70,7 @@ impl Throttle {
     /// Whether all of a question is to be refused. It is hasty if it had to make way for a later one of its link.
     pub fn refuses(&self, context: &mut Context, link: LinkId, is_hasty: bool) -> bool {
         let age = self.first_at.get(&link).map_or(Duration::ZERO, |&at| context.now - at);
-        let debt_max = if crate::is_tried("T21") { (age / 4).min(DEEP_DEBT) } else { DEEP_DEBT };
+        let debt_max = (age / AGE_PER_DEBT).min(DEEP_DEBT);
         is_hasty && !context.may_answer() && !self.is_within_share(context.now, link)
             || context.is_overdrawn() && !self.is_within_share(context.now + debt_max, link)
     }

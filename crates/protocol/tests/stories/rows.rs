@@ -210,10 +210,8 @@ fn nor_do_many_that_have_room_and_pass_nothing_on() {
     cross_among(40);
 }
 
-/// A known issue: `journal/bugs/open/T43-strangers-dilute-the-crossings.md`.
 #[test]
-#[should_panic(expected = "they have not crossed")]
-fn nor_should_they_if_they_take_all_other_inbound_slots() {
+fn nor_do_they_if_they_take_all_other_inbound_slots() {
     cross_among(118);
 }
 

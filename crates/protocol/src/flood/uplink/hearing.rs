@@ -101,8 +101,6 @@ impl Hearing {
             true => (PATIENCE_WITH_NEW_LOAD, 0),
             false => (PATIENCE_WITH_NO_RECEIPT, self.witnesses.min(SEARCHED_MAX)),
         };
-        let base = if crate::is_tried("T2") { base / 2 } else { base };
-        let round_trips = if crate::is_tried("T3") { round_trips.max(10) + 4 } else { round_trips };
         (base + round_trips * self.path() + SEARCH_STEP * searched as u32).max(ROUND_TRIPS_MIN * self.path())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. **Only a node with room opens them,** at one pace however many of its peers are full. So they cost nothing where all are.
 //! 2. **A carrier extends each link's circuits to all its other peers in turn.** Nothing tells it which of those are honest or
-//!    have no other way, so every two of them meet: within half a second for each peer that it has, if it is their only full one.
+//!    have no other way, so every two of them meet: within half a second for each peer that it has, or a fifth among many, if it is their only full one.
 //! 3. **Every other circuit stops short,** one carrier further each time, since a full node may be the only holder of something.
 //! 4. **Every other one that does not is guided:** it is extended only towards nodes with room. Otherwise the dead ends of each
 //!    carrier in a row would multiply the wait. So carriers tell their full peers how far the nearest such node is, as in RIP.
@@ -31,7 +31,10 @@ const FULL_AFTER: Duration = Duration::from_secs(1);
 const FULL_FOR: Duration = Duration::from_secs(10);
 /// Between two openings through outbound peers, and again through inbound ones, so that strangers cannot make the former rare.
 const OPEN_INTERVAL: Duration = Duration::from_millis(500);
-/// What a link may ask for in a second, and save up for four. That is twice what its honest peers together would.
+/// The same while more than so many circuits are open, which shows that there are many ends to meet.
+const OPEN_INTERVAL_IN_CROWD: Duration = Duration::from_millis(200);
+const CROWD_FROM: usize = 2 * KEPT;
+/// What a link may ask for in a second, and save up for four.
 const OPENS_PER_SECOND: f64 = 8.0;
 /// The most carriers on one circuit.
 const HOPS_MAX: u8 = 32;
@@ -233,14 +236,8 @@ impl Links {
         if is_carrier && context.random.random() {
             self.send_cells(context);
         }
-        if !is_full
-            && now - self.circuits.routing.opened_at
-                >= if crate::is_tried("T43") && self.circuits.ends.len() > 2 * KEPT {
-                    OPEN_INTERVAL * 2 / 5
-                } else {
-                    OPEN_INTERVAL
-                }
-        {
+        let interval = if self.circuits.ends.len() > CROWD_FROM { OPEN_INTERVAL_IN_CROWD } else { OPEN_INTERVAL };
+        if !is_full && now - self.circuits.routing.opened_at >= interval {
             [false, true].into_iter().for_each(|is_outbound| self.open_next(context, is_outbound));
         }
     }
