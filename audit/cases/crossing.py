@@ -19,7 +19,7 @@ def fill(full: list[Node]) -> None:
             node.ask("/v1/imports", framed(filler[at : at + 10]))
     for node in NODES:
         for at in range(0, len(filler), 50):
-            is_done = lambda: b"busy" not in node.ask("/v1/imports", framed(filler[at : at + 50]))[1] or node in full
+            is_done = lambda node=node, at=at: b"busy" not in node.ask("/v1/imports", framed(filler[at : at + 50]))[1] or node in full
             need(until(is_done, 60, 0.5), "an import was refused")
     need(until(lambda: all("largest size" in str(it.status()["busy"]) for it in full)), "the small pools did not fill")
     time.sleep(15)

@@ -11,7 +11,7 @@ from crossing import PLAIN, SMALL, fill, offer, p99
 from harness import CONTROL, NODES, Node
 
 origin = last = Node("origin", *PLAIN, listens=True).start()
-for _ in range(int(os.environ.get("SITES", 5))):
+for _ in range(int(os.environ.get("SITES", "5"))):
     site = [Node("entry", *SMALL, last, listens=True).start()]
     for _ in range(3):
         site.append(last := Node("full", *SMALL, *(site[:1] if CONTROL else site), listens=True).start())
