@@ -210,13 +210,14 @@ async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally,
         // wait would be in vain, so batches go one at a time.
         let has_room = in_flight.len() < if waits { BATCHES_IN_FLIGHT } else { 1 };
         if has_room && let Some((batch, bytes_read)) = batches.recv().await {
-            in_flight.push_back((tokio::spawn(node.clone().deliver(batch, waits)), bytes_read));
+            in_flight.push_back((node.begin(batch, waits).await, bytes_read));
         } else if let Some((delivery, bytes_read)) = in_flight.pop_front() {
             let delivered = delivery.await??;
             waits &= delivered.orphans + delivered.torn_off == 0;
             tally += delivered;
             bar.set_position(bytes_read);
         } else {
+            node.end().await?;
             return Ok((tally, reader.join().expect("reading does not panic")));
         }
     }

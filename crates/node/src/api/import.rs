@@ -8,11 +8,12 @@ use serde::Serialize;
 use tidewire_transaction::TransactionId;
 use utoipa::ToSchema;
 
-use super::Shared;
 use super::answer::{Binary, JSON, Problem, respond, to_json};
 use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
+use super::{Shared, unless_stalled};
+use crate::driver::Request;
 use crate::limiter::Client;
 
 /// Import a batch
@@ -72,6 +73,7 @@ pub(super) async fn lacking(
         return Err(Problem::invalid(format_args!("the body must be IDs of {} bytes each", TransactionId::SIZE)));
     };
     let (ids, pool) = (Vec::from_iter(ids.iter().map(TransactionId::from_bytes)), api.pool.clone());
+    unless_stalled(api.tell(Request::List(ids.clone()))).await?;
     let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
     let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
     Ok(respond(JSON, to_json(&Lacking { lacking })))

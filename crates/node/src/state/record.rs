@@ -64,8 +64,9 @@ impl Record {
             time_ms,
             went_down_ms: items(text, "went-down").next().or(time_ms),
             evidence: parse_evidence(text).unwrap_or_default(),
-            debts: values(text, "debt").map(|line| line.parse().unwrap_or_else(|_| Debt::forgotten())).collect(),
+            debts: parse_debts(text).into(),
             names: items(text, "missing").collect(),
+            unpaid_before_ms: items(text, "unpaid-before").next().unwrap_or(0),
             strays: items(text, "unbroadcast").collect(),
             diallers: items(text, "diallers").next(),
             callbacks: items(text, "call-back").collect(),
@@ -73,6 +74,14 @@ impl Record {
         };
         Self { saved, has_had_peers: items(text, "has-had-peers").any(|it: bool| it) }
     }
+}
+
+fn parse_debts(text: &str) -> Vec<Debt> {
+    let mut debts = Vec::from_iter(values(text, "debt").map(|line| line.parse().unwrap_or_else(|_| Debt::forgotten())));
+    for (place, snapshot) in values(text, "snapshot").filter_map(|line| line.split_once(' ')) {
+        place.parse().ok().and_then(|place: usize| debts.get_mut(place)?.recall_snapshot(snapshot));
+    }
+    debts
 }
 
 /// The lines of the debts that were last written out. In a heal they take megabytes, and few change between two saves.
@@ -95,11 +104,12 @@ impl Lines {
         let head = head_of(record, uptime);
         let lists =
             [lines("missing", names.iter()), lines("unbroadcast", strays.iter()) + &lines("call-back", callbacks)];
-        let names = names.clone();
+        let snapshots = debts.iter().enumerate().filter_map(|(at, it)| Some(format!("{at} {}", it.snapshot_text()?)));
+        let (names, snapshots) = (names.clone(), lines("snapshot", snapshots));
         move |room| {
             let whole = [&head].into_iter().chain(&self.lines).chain(&lists);
-            if whole.clone().map(String::len).sum::<usize>() <= room {
-                return whole.map(String::as_str).collect();
+            if let Some(left) = room.checked_sub(whole.clone().map(String::len).sum()) {
+                return whole.map(String::as_str).chain([first_lines(&snapshots, left)]).collect();
             }
             let left = |text: &str| room.saturating_sub(text.len());
             let mut text = head.clone() + &self.debts_within(left(&head).min(LIST_ROOM));
@@ -112,15 +122,11 @@ impl Lines {
     /// Abridges debts, the last first, until all fit. One that is left out has no debtor, who could settle it.
     fn debts_within(&self, room: usize) -> String {
         let (mut size, mut whole) = (self.lines.iter().map(String::len).sum::<usize>(), self.lines.len());
-        let mut abridged = Vec::new();
         while size > room && whole > 0 {
             whole -= 1;
-            let short = line("debt", self.debts[whole].abridged());
-            size = size + short.len() - self.lines[whole].len();
-            abridged.push(short);
+            size = size + line("debt", self.debts[whole].abridged()).len() - self.lines[whole].len();
         }
-        abridged.dedup();
-        let text = String::from_iter(self.lines[..whole].iter().chain(abridged.iter().rev()).map(String::as_str));
+        let text = self.lines[..whole].concat() + &lines("debt", Debt::all_abridged(&self.debts[whole..]));
         let stand_in = line("debt", Debt::forgotten());
         if text.len() <= room {
             text
@@ -148,6 +154,7 @@ fn head_of(Record { saved, has_had_peers }: &Record, uptime: Option<Uptime>) -> 
     );
     text += &lines("reckoned", saved.time_ms);
     text += &lines("went-down", saved.went_down_ms.filter(|_| saved.went_down_ms != saved.time_ms));
+    text += &lines("unpaid-before", Some(saved.unpaid_before_ms).filter(|&it| it > 0));
     text += &lines("uptime", uptime);
     for Testimony { source, time_ms, lasts_ms } in testimonies {
         let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", source_text(*source));

@@ -1,7 +1,7 @@
 //! When the [record](super::record) is saved. That is done in the background, and no trouble with it stops the node.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use tidewire_protocol::{Evidence, Saved};
 use tidewire_transaction::Lifetime;
@@ -51,6 +51,8 @@ struct Writer {
     kept: Record,
     /// That has evidence which only waits for a sync of the pool.
     has_superseded: bool,
+    /// A sync that has outlasted its save, with all the evidence from then on.
+    slow_sync: Option<(mpsc::Receiver<()>, Saved)>,
     /// Whether this run has saved anything.
     has_saved: bool,
     is_failing: bool,
@@ -69,6 +71,7 @@ impl Saver {
             sync_pool,
             kept,
             has_superseded: false,
+            slow_sync: None,
             has_saved: false,
             is_failing: false,
             size: 0,
@@ -116,6 +119,7 @@ impl Saver {
         let age = *at - *given_at;
         let is_due = self.is_urgent
             || is_weighty
+            || now.saved.unpaid_before_ms != then.saved.unpaid_before_ms && age >= INTERVAL
             || now.saved.evidence.told != then.saved.evidence.told
             || are_lists_new && age >= INTERVAL.min(PAUSE_PER_BYTE * size as u32)
             || age >= INTERVAL
@@ -175,18 +179,35 @@ impl Saver {
 impl Writer {
     /// Calls `when_saved` as soon as the disk has all that is in the record.
     fn save(&mut self, record: Record, uptime: Option<Uptime>, mut when_saved: impl FnMut()) {
-        let sync = superseded::lacks_any(&record.saved, &self.kept.saved).then(|| (self.sync_pool)());
+        let last = self.unsynced_evidence(&record);
+        let sync = superseded::lacks_any(&record.saved, &last).then(|| (self.sync_pool)());
         let is_synced_within = |time| sync.as_ref().is_none_or(|sync| sync.recv_timeout(time).is_ok());
         self.has_superseded = !is_synced_within(SYNC_WAIT);
         if self.has_superseded {
-            if self.write(superseded::with_all_of(record.clone(), &self.kept.saved), uptime.clone()) {
+            if self.write(superseded::with_all_of(record.clone(), &last), uptime.clone()) {
                 when_saved();
             }
             self.has_superseded = !is_synced_within(LONG_SYNC_WAIT);
         }
+        let sync = sync.map(|sync| (sync, record.saved.clone()));
+        self.slow_sync = self.slow_sync.take().or(sync).filter(|_| self.has_superseded);
         if !self.has_superseded && self.write(record, uptime) {
             when_saved();
         }
+    }
+
+    /// What the next record may leave out only after another sync.
+    fn unsynced_evidence(&mut self, next: &Record) -> Saved {
+        if let Some((sync, since)) = self.slow_sync.take() {
+            match sync.try_recv() {
+                Ok(()) => return since,
+                Err(mpsc::TryRecvError::Empty) => {
+                    self.slow_sync = Some((sync, superseded::with_all_of(next.clone(), &since).saved))
+                }
+                Err(mpsc::TryRecvError::Disconnected) => {}
+            }
+        }
+        self.kept.saved.clone()
     }
 
     /// Returns whether it has succeeded.

@@ -45,7 +45,8 @@ pub(super) fn with_all_of(mut record: Record, last: &Saved) -> Record {
     let all_names: Arc<[_]> = names.iter().chain(last.names.iter().filter(|it| !known.contains(it))).copied().collect();
     let old = Vec::from_iter(last.debts.iter().filter(|it| !debts.contains(it)).cloned());
     let merged = (old.len() > UNMERGED_MAX).then(|| debt_versions::merged(&old)).flatten();
-    let all_debts = union(debts, merged.unwrap_or(old));
+    let old = merged.unwrap_or(old);
+    let all_debts = union(debts, if debts.len() + old.len() > DEBTS_MAX { Debt::all_abridged(&old) } else { old });
     if all_debts.len() <= DEBTS_MAX && all_names.len() <= NAMES_MAX {
         (*debts, *names) = (all_debts, all_names);
     } else {

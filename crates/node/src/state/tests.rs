@@ -144,6 +144,59 @@ fn debts_and_missing_ids_leave_the_record_only_once_the_pool_is_synced() {
     assert_eq!(folder.kept(), later);
 }
 
+/// T250.
+#[test]
+fn and_they_do_though_each_sync_outlasts_its_save() {
+    let (folder, (begun, syncs)) = (Folder::with(sample()), std::sync::mpsc::channel());
+    let sync_pool = Box::new(move || {
+        let (done, synced) = std::sync::mpsc::channel();
+        begun.send(done).unwrap();
+        synced
+    });
+    let loaded = Record::load(folder.path(), &Lifetime::default(), NOW_MS);
+    let mut saver = Saver::new(folder.path(), Lifetime::default(), loaded, sync_pool);
+    let mut save = |peer| saver.begin(Saved { debts: [debt(peer, 1)].into(), ..at(NOW_MS + 1) }, Instant::now());
+    save(2);
+    save(3);
+    let _ = syncs.recv().unwrap().send(());
+    save(4);
+    assert_eq!(*folder.kept().debts, [4, 3, 2].map(|peer| debt(peer, 1)));
+}
+
+/// T33.
+#[test]
+fn a_snapshot_is_kept_with_its_own_debt() {
+    use tidewire_protocol::wire::{Check, Fingerprint, Section, Snapshot};
+    let (section, settled) = (Section { count: 1, sum: 2, words: vec![3] }, Fingerprint { count: 4, hash: 5 });
+    let borders = [1, 2, 3].map(tidewire_transaction::Slice);
+    let sketched = Section { words: vec![6; 64], ..section.clone() };
+    let snapshot = Check::Snapshot(Some(Snapshot { borders, settled, sketched, listed: section }));
+    let (mut second, mut bytes) = (debt(2, 2), Vec::new());
+    tidewire_protocol::Message::Check(Box::new(snapshot)).encode(&mut bytes);
+    second.recall_snapshot(&format!("7 8 01 {}", const_hex::encode(bytes))).unwrap();
+    let saved = Saved { debts: [debt(1, 2), second].into(), ..sample() };
+    assert_eq!(Folder::with(saved.clone()).kept(), saved);
+}
+
+/// W335.
+#[test]
+fn what_has_expired_unpaid_is_kept() {
+    let saved = Saved { unpaid_before_ms: NOW_MS - HOUR_MS, ..sample() };
+    assert_eq!(Folder::with(saved.clone()).kept(), saved);
+}
+
+/// T251.
+#[test]
+fn many_debts_of_each_of_many_peers_keep_their_debtors_on_a_full_disk() {
+    let places: String = (0..10).map(|index| format!(" 0/0/{}/{index}", u32::MAX)).collect();
+    let debt = |at: u64| format!("{:064x} 192.0.2.1:7400 claimed {at} 1?{at}{places}", at % 32).parse().unwrap();
+    let folder = Folder::with(Saved::default());
+    folder.fill();
+    folder.run(Saved { debts: (2..1000).map(debt).collect(), ..at(NOW_MS) });
+    let kept = folder.kept().debts;
+    assert!(kept.len() == 32 && !kept.contains(&Debt::forgotten()));
+}
+
 #[test]
 fn the_clocks_by_which_it_has_accepted_are_kept() {
     let mut saved = sample();

@@ -60,6 +60,8 @@ pub(crate) enum Order {
     Admitted,
     /// For one that had fallen behind while the node was away.
     Stamped,
+    /// For one whose folder has been imported. That is its very order, so only one choice is tried.
+    Imported,
 }
 
 /// The positions of what pulls have brought, in order. The oldest are forgotten first.
@@ -69,6 +71,26 @@ pub(crate) struct Pulled {
     is_in_run: bool,
     /// Where this is known, it goes first in their place.
     pub known: Option<Arc<Known>>,
+    pub imported: Listing,
+}
+
+/// The place of each transaction in a list, by the start of its hash.
+#[derive(Default)]
+pub(crate) struct Listing(BTreeMap<u64, u32>);
+
+impl Listing {
+    pub fn add(&mut self, id: &TransactionId) {
+        let place = self.0.len() as u32;
+        self.0.entry(Key::of(&id.hash).0[0]).or_insert(place);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    fn place_of(&self, id: &TransactionId) -> Option<u64> {
+        self.0.get(&Key::of(&id.hash).0[0]).map(|&place| place.into())
+    }
 }
 
 /// Just which of the node's transactions a peer held a little before it gave a fingerprint.
@@ -162,6 +184,7 @@ impl Order {
                     first_by(Summary::ORDERED_MAX.saturating_sub(later_pulls))
                 }
                 Self::PulledFirst | Self::Admitted => position,
+                Self::Imported => pulled.imported.place_of(&id).unwrap_or(1 << 63 | position),
                 Self::Stamped => first_by(id.created_ms - range.start.start_ms()),
             };
             (rank, id.hash)
@@ -187,12 +210,13 @@ impl Pulled {
 
 impl Search {
     pub fn new(query: Query, salt: Salt, theirs: Fingerprint, order: Order) -> Self {
-        Self { query, salt, theirs, order, choices: &CHOICES, rest: query.range, stage: Stage::Ranking(Vec::new()) }
+        let choices = if order == Order::Imported { &[PLAIN] } else { &CHOICES[..] };
+        Self { query, salt, theirs, order, choices, rest: query.range, stage: Stage::Ranking(Vec::new()) }
     }
 
     /// The same with far fewer tries.
     pub fn brief(self) -> Self {
-        Self { choices: &CHOICES[..BRIEF], ..self }
+        Self { choices: &self.choices[..BRIEF.min(self.choices.len())], ..self }
     }
 
     pub fn is_for(&self, query: Query, salt: Salt, theirs: Fingerprint, order: Order) -> bool {

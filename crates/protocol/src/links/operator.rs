@@ -36,6 +36,13 @@ impl Links {
         self.all().filter_map(|(id, link)| Some((id, self.objection(link).or_else(|| other_key(link))?))).collect()
     }
 
+    /// The seeds and pins that a new policy no longer has.
+    pub fn withdrawn_by(&self, policy: &Policy) -> Vec<Address> {
+        let addresses =
+            |it: &Policy| BTreeSet::from_iter(it.seeds.iter().chain(&it.pinned).map(|it| it.address.clone()));
+        addresses(&self.policy).difference(&addresses(policy)).cloned().collect()
+    }
+
     /// A name that was dialled has these addresses. If it is a seed, they are as good as named by one.
     pub fn resolved(&mut self, context: &mut Context, name: &Address, addresses: Vec<Address>) {
         if context.config.advertised.as_ref() == Some(name) {

@@ -24,11 +24,16 @@ pub(super) struct Visits {
     pub dial: LastDial,
     due_at: Instant,
     held_until: Instant,
+    debtors_held_until: Instant,
 }
 
 impl Visits {
-    pub fn hold_off(&mut self, now: Instant) {
-        self.held_until = now + PAUSE_AFTER_TROUBLE;
+    /// A listener that has only been dropped is still called back, or it and its peers could refuse digests meanwhile.
+    pub fn hold_off(&mut self, now: Instant, has_misbehaved: bool) {
+        self.debtors_held_until = now + PAUSE_AFTER_TROUBLE;
+        if has_misbehaved {
+            self.held_until = self.debtors_held_until;
+        }
     }
 }
 
@@ -42,6 +47,10 @@ impl Links {
     /// The address that is being dialled for a visit.
     pub fn visiting(&self) -> Option<&Address> {
         self.visits.dial.address.as_ref().filter(|_| self.visits.dial.is_under_way)
+    }
+
+    pub fn may_visit_debtors(&self, now: Instant) -> bool {
+        now >= self.visits.debtors_held_until
     }
 
     /// Whether that is a lost peer, which gets its slot back once it answers.

@@ -49,8 +49,8 @@ impl Readiness {
 
     /// What a bypassed peer counts as. The node is then fed by all its other peers, so the worst of those decides.
     pub(super) fn unfed_by_sources(&self) -> u8 {
-        // What a full one holds itself is known only if the node asks it, as it does its outbound peers.
-        let is_asked = |key| self.witnesses.values().any(|it| it.is_outbound && it.identity.key == key);
+        // What a full one holds itself is known only if the node asks it, as it does all but strangers before any denial.
+        let is_asked = |key| self.witnesses.values().any(|it| it.is_familiar() && it.identity.key == key);
         let others = self.witnesses.values().filter(|it| !(it.is_bypassed() && is_asked(it.identity.key)));
         let linked =
             others.map(|it| if it.word.heard.doubt > 0 { UNFED_MAX } else { it.word.heeded.unfed.saturating_sub(1) });

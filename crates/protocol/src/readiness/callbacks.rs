@@ -100,6 +100,11 @@ impl Readiness {
         }
     }
 
+    /// The operator has withdrawn these addresses, and with them any key that was required there.
+    pub fn cancel_callbacks(&mut self, addresses: &[Address]) {
+        addresses.iter().for_each(|address| self.callbacks.remove(address));
+    }
+
     /// None is due in a heal. Lines are full then, and the listener could not yet say that it is owed nothing.
     pub fn callbacks_due(&self, now: Instant) -> impl Iterator<Item = &Address> {
         let (whole, all) = self.count_trusted(|it| it.word.heard.doubt == 0);

@@ -4,6 +4,7 @@
 //! has been covered: what it no longer has, it had not synced or has lost, and nobody can deliver that. In between, that peer's
 //! own "no" will do for a 404, as if it had never left.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use tidewire_transaction::Slice;
@@ -93,6 +94,13 @@ impl Debt {
     pub fn abridged(&self) -> Self {
         let stamps = SliceRange { start: Slice(0), end: self.end };
         Self { debtor: self.debtor.clone(), lead: self.lead, ..Self::of_unknown(NOBODY, stamps) }
+    }
+
+    /// The same of all these, with one debt for each debtor.
+    pub fn all_abridged(debts: &[Self]) -> Vec<Self> {
+        let mut by_key = BTreeMap::<_, Debts>::new();
+        debts.iter().for_each(|debt| by_key.entry(debt.debtor.key).or_default().add(debt.abridged()));
+        by_key.into_values().flat_map(Debts::into_iter).collect()
     }
 
     /// One with nothing in it yet, of a peer that may hold stamps up to `end`.
@@ -296,6 +304,11 @@ impl Debts {
         }
         turn.go_by(None);
         self.retain(|debt| debt.ranges().any(|it| it.end > holdings.span().start));
+    }
+
+    /// Each fingerprint gets one more search, in the order of the last [import](super::imported).
+    pub fn try_import(&mut self) {
+        self.list.iter_mut().flat_map(|it| &mut it.unproven).for_each(|it| it.attempts.has_import = true);
     }
 
     /// Stops waiting for peers that had shown nothing. A dialler that could not be asked cannot be visited either, so the wait for

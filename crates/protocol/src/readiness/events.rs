@@ -92,6 +92,7 @@ impl Readiness {
     /// The node has admitted all that a peer held in these ranges when it answered. The question, or the comparison that it is
     /// part of, was `asked_at` a time, and the answer had come by the other.
     pub fn covered(&mut self, link: LinkId, asked_at: Instant, answered_at: Instant, ranges: Vec<SliceRange>) {
+        self.uncrossed.covered(link, answered_at, &ranges);
         self.with(link, |it| it.close(asked_at, answered_at, ranges));
     }
 
@@ -104,6 +105,7 @@ impl Readiness {
         live: SliceRange,
         shown: &Shown,
     ) {
+        self.uncrossed.shown(now, link, live, shown);
         let (span, is_owed_all) = (holdings.span(), self.witnesses.get(&link).is_some_and(|it| self.is_awaited(it)));
         let Some(it) = self.witnesses.get_mut(&link) else { return };
         for &(query, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {

@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::Readiness;
 use super::differences::Weight;
 use super::snapshot::covered;
 use super::witness::Witness;
+use super::{Debt, Readiness};
 use crate::holdings::{Holdings, Known};
-use crate::wire::Snapshot;
-use crate::{Instant, LinkId, Pool, Salt, SliceRange};
+use crate::wire::{Check, Snapshot};
+use crate::{Instant, LinkId, Message, Pool, Salt, SliceRange};
 
 /// Between the readings. What the node lacks may be in flight, or may come from a peer that links later.
 const PAUSES: [Duration; 4] =
     [Duration::from_secs(2), Duration::from_secs(4), Duration::from_secs(15), Duration::from_secs(120)];
 
-/// A peer's last snapshot. It is kept only in memory, so a later run has to [guess](super::prover).
+/// A peer's last snapshot. It is saved with a debt once that peer has gone, or the node is stopping.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct KeptSnapshot {
     snapshot: Snapshot,
@@ -30,8 +30,12 @@ pub(super) struct KeptSnapshot {
 }
 
 impl KeptSnapshot {
+    fn new(snapshot: Snapshot, salt: Salt, is_final: bool) -> Self {
+        Self { snapshot, salt, is_final, readings: 0, due_at: Instant::default(), known: None }
+    }
+
     pub fn unread(&self) -> Self {
-        Self { readings: 0, due_at: Instant::default(), known: None, ..self.clone() }
+        Self::new(self.snapshot.clone(), self.salt, self.is_final)
     }
 
     /// The stamps in which the node has admitted all of it.
@@ -47,14 +51,37 @@ impl KeptSnapshot {
     }
 }
 
+impl Debt {
+    /// Its snapshot as one line: the salt, a 0 or 1 for whether it stands for each range, and its message in hex.
+    pub fn snapshot_text(&self) -> Option<String> {
+        let (KeptSnapshot { snapshot, salt: Salt([one, other]), .. }, mut bytes) =
+            (self.snapshot.as_ref()?, Vec::new());
+        Message::Check(Box::new(Check::Snapshot(Some(snapshot.clone())))).encode(&mut bytes);
+        let marks = String::from_iter(self.unproven.iter().map(|it| if it.is_in_snapshot { '1' } else { '0' }));
+        Some(format!("{one} {other} {marks} {}", const_hex::encode(bytes)))
+    }
+
+    /// The reverse. `None` if that is malformed.
+    pub fn recall_snapshot(&mut self, text: &str) -> Option<()> {
+        let [one, other, marks, hex] = Vec::from_iter(text.split(' '))[..] else { return None };
+        let salt = Salt([one.parse().ok()?, other.parse().ok()?]);
+        let message = Message::decode(&mut const_hex::decode(hex).ok()?[..].into()).ok()??;
+        let Message::Check(check) = message else { return None };
+        let (Check::Snapshot(Some(snapshot)), true) = (*check, marks.len() == self.unproven.len()) else { return None };
+        self.unproven.iter_mut().zip(marks.bytes()).for_each(|(it, mark)| it.is_in_snapshot = mark == b'1');
+        self.snapshot = Some(KeptSnapshot::new(snapshot, salt, false));
+        Some(())
+    }
+}
+
 impl Readiness {
     /// Where a snapshot is to start, if one is to be asked for now. Clients can give the stamps from `oldest_late` on.
     ///
     /// A peer that is catching up has a pool that changes everywhere. That of one that is stopping changes nowhere, whatever it
-    /// doubts, and it is sure to leave. So it gives one snapshot, even if the node has used up its ration.
+    /// doubts, and it is sure to leave. So it is asked with every probe, and once even if the node has used up its ration.
     pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice, has_ration: bool) -> Option<Slice> {
         let is_worth_it = |it: &Witness| match it.is_leaving {
-            true => it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
+            true => has_ration || it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
             false => has_ration && !it.word.heard.is_doubting(),
         };
         let witness = self
@@ -62,11 +89,11 @@ impl Readiness {
             .get_mut(&link)
             .filter(|it| (it.is_trusted || it.identity.dialled.is_some()) && is_worth_it(it) && !it.owes_snapshot)?;
         let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
-        witness.owes_snapshot = may_differ
-            && (witness.is_ahead()
-                || witness.cover.is_wanted() && (witness.paused_at.is_none() || witness.is_leaving)
-                || witness.is_leaving && witness.differences.stamps(Weight::Pointed).is_some()
-                || self.absence.is_some() && !self.is_fit);
+        witness.owes_snapshot = witness.is_leaving
+            || may_differ
+                && (witness.is_ahead()
+                    || witness.cover.is_wanted() && witness.paused_at.is_none()
+                    || self.absence.is_some() && !self.is_fit);
         witness.owes_snapshot.then(|| witness.differences.start_of(oldest_late))
     }
 
@@ -75,9 +102,7 @@ impl Readiness {
         let Some(witness) = self.witnesses.get_mut(&link) else { return false };
         let was_asked = std::mem::take(&mut witness.owes_snapshot);
         if let Some(snapshot) = snapshot.filter(|_| was_asked) {
-            let (salt, is_final) = (witness.salt, witness.is_leaving);
-            let kept = KeptSnapshot { snapshot, salt, is_final, readings: 0, due_at: Instant::default(), known: None };
-            witness.differences.keep_snapshot(kept);
+            witness.differences.keep_snapshot(KeptSnapshot::new(snapshot, witness.salt, witness.is_leaving));
         }
         was_asked
     }

@@ -22,6 +22,7 @@ mod differences;
 mod events;
 mod hearsay;
 mod identity;
+mod imported;
 mod inherited;
 mod kept_snapshot;
 mod missed;
@@ -196,7 +197,7 @@ impl Readiness {
         self.unadmitted_from = holdings.latecomers.as_ref().and_then(Latecomers::first_slice);
         self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings));
         self.callbacks.has_held |= holdings.pool.first_slice_from(Slice(0)).is_some();
-        self.uncrossed.tick(now);
+        self.uncrossed.tick(now, holdings.span().start);
         self.find_bypasses(now);
         self.review_hearsay(now, holdings.span().start);
         self.review_peers(now, holdings, signs);
@@ -245,6 +246,7 @@ impl Readiness {
     }
 
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
+        self.uncrossed.link_down(now, link);
         self.rank_peers(now);
         let Some(mut witness) = self.witnesses.remove(&link) else { return };
         witness.record.is_silent = true;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::differences::Weight;
+use super::kept_snapshot::KeptSnapshot;
 use super::prover::Prover;
 use super::record::OVERDUE;
 use super::unproven::Unproven;
@@ -53,6 +54,8 @@ impl Readiness {
         let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due) };
         let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
         debts.extend(it.unnamed.map(|(stamps, _)| Debt::of_stamps(it, stamps)));
+        let beyond = Some(self.uncrossed.beyond(it.identity.key)).filter(|it| !it.is_empty());
+        debts.extend(beyond.map(|unproven| Debt { unproven, ..Debt::of(it, self.latest_stamp()) }));
         let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
 
         let stamps = SliceRange { start: Slice(0), end: differences.end(self.latest_stamp()) };
@@ -168,13 +171,16 @@ impl Readiness {
         }
         let mut debts = self.debts.clone();
         debts.restore(&self.ledger.recalled);
-        self.witnesses.values().flat_map(|witness| self.debts_of(now, witness)).for_each(|debt| debts.add(debt));
-        let debts = debts.into_iter().map(|debt| Debt {
-            snapshot: None,
-            busy_slices: Vec::new(),
-            is_back: false,
-            span: None,
-            ..debt
+        for witness in self.witnesses.values() {
+            // Those of linked peers keep changing, and are mostly never read.
+            let snapshot = witness.differences.snapshot.as_ref().filter(|_| self.unadmitted_from.is_some());
+            for debt in self.debts_of(now, witness) {
+                debts.add(Debt { snapshot: snapshot.filter(|_| debt.lapses.is_none()).cloned(), ..debt });
+            }
+        }
+        let debts = debts.into_iter().map(|debt| {
+            let snapshot = debt.snapshot.as_ref().map(KeptSnapshot::unread);
+            Debt { snapshot, busy_slices: Vec::new(), is_back: false, span: None, ..debt }
         });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
@@ -207,7 +213,16 @@ impl Readiness {
 
     /// Where the living stamps began when a debt last expired [unpaid](super::unpaid).
     pub fn unpaid_before(&self) -> Slice {
-        self.unpaid.expired_before
+        self.unpaid.before()
+    }
+
+    /// The same of earlier runs.
+    pub fn recall_unpaid(&mut self, before: Slice) {
+        self.unpaid.recalled = before;
+    }
+
+    pub fn recalled_unpaid(&self) -> Slice {
+        self.unpaid.recalled
     }
 
     // Visits.

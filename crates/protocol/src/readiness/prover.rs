@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::holdings::{Holdings, Known, Order, Pulled, Search};
+use crate::holdings::{Holdings, Known, Listing, Order, Pulled, Search};
 use crate::wire::{Fingerprint, Query};
 use crate::{Instant, Pool, Salt};
 
@@ -19,6 +19,8 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(120)
 pub(super) struct Prover {
     /// Since the node last had nothing to prove.
     pub pulled: Pulled,
+    /// What the import that is under way has listed of the debts' stamps.
+    pub listing: Listing,
     /// One at a time, for the sake of memory.
     search: Option<Search>,
 }
@@ -28,6 +30,8 @@ pub(super) struct Prover {
 pub(super) struct Attempts {
     count: usize,
     due_at: Instant,
+    /// An import has ended, and its order has yet to be tried.
+    pub has_import: bool,
 }
 
 /// What one tick may spend on proofs.
@@ -39,6 +43,10 @@ pub(super) struct Turn<'a> {
 }
 
 impl Prover {
+    pub fn abandon_search(&mut self) {
+        self.search = None;
+    }
+
     pub fn turn(&mut self, now: Instant, is_filled: bool) -> Turn<'_> {
         Turn { prover: self, now, may_search: is_filled, budget: WORK_MAX }
     }
@@ -59,7 +67,8 @@ impl Turn<'_> {
     ) -> bool {
         let Self { prover, now, may_search, budget } = self;
         while *may_search && *budget > 0 && attempts.is_due(*now) && holdings.count(query.range) > theirs.count {
-            let order = Order::ALL[attempts.count % Order::ALL.len()];
+            let order =
+                if attempts.has_import { Order::Imported } else { Order::ALL[attempts.count % Order::ALL.len()] };
             let search = prover.search.take().filter(|search| search.is_for(query, salt, theirs, order));
             let mut search = search.unwrap_or_else(|| {
                 let search = Search::new(query, salt, theirs, order);
@@ -77,10 +86,13 @@ impl Turn<'_> {
 
 impl Attempts {
     fn is_due(&self, now: Instant) -> bool {
-        self.count / Order::ALL.len() <= PAUSES.len() && now >= self.due_at
+        self.has_import || self.count / Order::ALL.len() <= PAUSES.len() && now >= self.due_at
     }
 
     fn fail(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_import) {
+            return;
+        }
         let round = self.count / Order::ALL.len();
         self.count += 1;
         if self.count.is_multiple_of(Order::ALL.len()) {

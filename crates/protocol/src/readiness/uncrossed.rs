@@ -3,14 +3,20 @@
 //! A circuit goes at its carrier's pace, and its far end is no witness. So that holds for a while once one has begun on a backlog.
 //! It also holds beside a full peer that is of the last release or leads to one, since neither circuits nor questions get through.
 //!
-//! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large one.
+//! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large backlog.
+//!
+//! While the carrier is linked, it forwards questions to the far end, or doubts what that has shown it. So what such a circuit has
+//! shown is kept, and is the carrier's [debt](super::debts) if that leaves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::Readiness;
+use super::differences::Differences;
+use super::unproven::Unproven;
+use super::{Readiness, Shown};
 use crate::measure::Rate;
-use crate::{Instant, LinkId, SliceRange};
+use crate::{Instant, LinkId, NodeKey, Salt, SliceRange};
 
 /// Longer than the pause between two deliveries along the longest row.
 const AWAITED_FOR: Duration = Duration::from_secs(20);
@@ -23,29 +29,76 @@ const SURPLUS_FROM: f64 = 32.0;
 pub(super) struct Uncrossed {
     until: Option<Instant>,
     crossed: Rate,
+    circuits: BTreeMap<LinkId, Circuit>,
+}
+
+struct Circuit {
+    carrier: NodeKey,
+    salt: Salt,
+    differences: Differences,
+    /// It has begun to bring a backlog, so those are no mere claim.
+    is_borne_out: bool,
+    /// It is kept for a while after that, since its carrier's link may be about to end too.
+    ended_at: Option<Instant>,
 }
 
 impl Default for Uncrossed {
     fn default() -> Self {
-        Self { until: None, crossed: Rate::new(BACKLOG_MEMORY) }
+        Self { until: None, crossed: Rate::new(BACKLOG_MEMORY), circuits: BTreeMap::new() }
     }
 }
 
 impl Uncrossed {
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant, alive_from: Slice) {
         self.until.take_if(|until| now >= *until);
+        self.circuits.retain(|_, it| it.ended_at.is_none_or(|at| it.is_borne_out && now - at < AWAITED_FOR));
+        self.circuits.values_mut().for_each(|it| it.differences.tick(now, alive_from));
+    }
+
+    /// Like the next two, it does nothing for a link that is no circuit.
+    pub fn link_down(&mut self, now: Instant, link: LinkId) {
+        self.circuits.entry(link).and_modify(|it| it.ended_at = Some(now));
+    }
+
+    pub fn shown(&mut self, now: Instant, link: LinkId, live: SliceRange, shown: &Shown) {
+        let Some(Circuit { salt, differences, .. }) = self.circuits.get_mut(&link) else { return };
+        let ranges = shown.ranges.iter().filter(|it| it.1.count > 0).map(|it| Unproven::of(*salt, it.0, it.1));
+        let slices = shown.slices.iter().filter(|it| it.1.whole.count > 0 && !live.contains(it.0));
+        for theirs in ranges.chain(slices.map(|it| Unproven::of_slice(*salt, it.0, it.1.whole))) {
+            differences.note(now, theirs, shown.is_echo, false);
+        }
+    }
+
+    pub fn covered(&mut self, link: LinkId, as_of: Instant, ranges: &[SliceRange]) {
+        self.circuits.entry(link).and_modify(|it| ranges.iter().for_each(|&range| it.differences.close(as_of, range)));
+    }
+
+    /// What has yet to cross this peer.
+    pub fn beyond(&self, carrier: NodeKey) -> Vec<Unproven> {
+        let circuits = self.circuits.values().filter(|it| it.is_borne_out && it.carrier == carrier);
+        circuits.flat_map(|it| it.differences.unproven()).map(|(_, it)| it).collect()
     }
 }
 
 impl Readiness {
-    /// Something has been admitted that came through this full peer. Its far end has so many more, or it `is_tardy` if it has
-    /// been long in coming.
-    pub fn crossed(&mut self, now: Instant, link: LinkId, surplus: f64, is_tardy: bool) {
+    pub fn circuit_up(&mut self, circuit: LinkId, salt: Salt, first_link: LinkId) {
+        if let Some(carrier) = self.witnesses.get(&first_link).map(|it| it.identity.key) {
+            let (differences, is_borne_out, ended_at) = Default::default();
+            self.uncrossed.circuits.insert(circuit, Circuit { carrier, salt, differences, is_borne_out, ended_at });
+        }
+    }
+
+    /// Something has been admitted that came along a circuit through this full peer. Its far end has so many more, or it
+    /// `is_tardy` if it has been long in coming.
+    pub fn crossed(&mut self, now: Instant, (circuit, link): (LinkId, LinkId), surplus: f64, is_tardy: bool) {
         self.uncrossed.crossed.add(now, 1);
-        if self.uncrossed.crossed.count(now) > BACKLOG_FROM {
-            self.uncrossed.until = Some(now + AWAITED_FOR);
-        } else if surplus >= SURPLUS_FROM || is_tardy {
-            self.may_be_beyond(now, link);
+        let (Some(circuit), Some(carrier)) = (self.uncrossed.circuits.get_mut(&circuit), self.witnesses.get(&link))
+        else {
+            return;
+        };
+        let is_backlog = surplus >= SURPLUS_FROM || is_tardy && (carrier.is_trusted || circuit.is_borne_out);
+        if self.uncrossed.crossed.count(now) > BACKLOG_FROM || is_backlog && !carrier.is_bypassed() {
+            (self.uncrossed.until, circuit.is_borne_out) = (Some(now + AWAITED_FOR), true);
         }
     }
 

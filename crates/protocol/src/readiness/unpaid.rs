@@ -14,10 +14,16 @@ pub(super) struct Unpaid {
     /// Where the living stamps began at the last look.
     alive_from: Slice,
     /// Where they began when it last happened.
-    pub expired_before: Slice,
+    expired_before: Slice,
+    /// The same in an earlier run. It counts only once this run's expiry has got as far, since either clock may be wrong.
+    pub recalled: Slice,
 }
 
 impl Unpaid {
+    pub fn before(&self) -> Slice {
+        self.expired_before.max(if self.recalled <= self.alive_from { self.recalled } else { Slice(0) })
+    }
+
     /// Call it before the debts are settled, which drops what has expired. `alive` ends at the present.
     pub fn look<'a>(&mut self, now: Instant, debts: impl Iterator<Item = &'a Debt>, alive: SliceRange) {
         let (mut debts, newly) =

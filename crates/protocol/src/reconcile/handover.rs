@@ -7,9 +7,11 @@
 //! Under load no comparison finds two pools equal, since something is always in flight. It does not have to. The node
 //! admits nothing more, from clients or [peers](crate::holdings::Latecomers), so it is enough that each slice has been seen at the peer once.
 //!
+//! Then it does the same with its other peers, but only [briefly](COURTESY). Its Done spares them a debt that they may never prove.
+//!
 //! That decides only when the node may stop waiting. No peer promises anything, and what it holds may not be synced yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -20,6 +22,8 @@ use crate::{HandoverProgress, Instant, LinkId, Pool, SliceRange};
 
 /// Between two comparisons with one peer.
 const INTERVAL: Duration = Duration::from_millis(200);
+/// For so long after a stop has begun, it waits for the peers that it does not rely on.
+const COURTESY: Duration = Duration::from_secs(2);
 /// Longer than a handover lasts. A peer that is done sooner after damage may have compared what has been lost since.
 const DOUBT_AFTER_DAMAGE: Duration = Duration::from_secs(5);
 
@@ -27,6 +31,7 @@ const DOUBT_AFTER_DAMAGE: Duration = Duration::from_secs(5);
 pub(crate) struct Handover {
     /// If the node is stopping. No comparison counts that began by then.
     began_at: Option<Instant>,
+    courtesy_until: Instant,
     /// When the pool last lost something.
     damaged_at: Option<Instant>,
     /// A peer that is confirmed stays here even if its link ends.
@@ -46,7 +51,9 @@ enum Successor {
 impl Handover {
     /// Unless it has begun.
     pub fn begin(&mut self, now: Instant) {
-        self.began_at.get_or_insert(now);
+        if !self.has_begun() {
+            (self.began_at, self.courtesy_until) = (Some(now), now + COURTESY);
+        }
     }
 
     pub fn has_begun(&self) -> bool {
@@ -74,7 +81,7 @@ impl Handover {
     /// The peers that are to be probed.
     pub fn due(&self, now: Instant, links: &Links) -> impl Iterator<Item = LinkId> {
         let is_due = move |it: &Successor| matches!(it, Successor::Lacking { due_at, .. } if *due_at <= now);
-        let unconfirmed = self.has_begun().then(|| self.unconfirmed(links));
+        let unconfirmed = self.has_begun().then(|| self.awaited(now, links));
         unconfirmed.into_iter().flatten().filter(move |link| self.peers.get(link).is_none_or(is_due))
     }
 
@@ -110,9 +117,20 @@ impl Handover {
         self.peers.retain(|other, successor| *other != link || *successor == Successor::Confirmed);
     }
 
-    pub fn progress(&self, links: &Links) -> HandoverProgress {
+    pub fn progress(&self, now: Instant, links: &Links) -> HandoverProgress {
         let confirmed = self.peers.values().filter(|&successor| *successor == Successor::Confirmed).count();
-        HandoverProgress { confirmed, unconfirmed: self.unconfirmed(links).count() }
+        HandoverProgress { confirmed, unconfirmed: self.awaited(now, links).len() }
+    }
+
+    fn awaited(&self, now: Instant, links: &Links) -> Vec<LinkId> {
+        let needed = Vec::from_iter(self.unconfirmed(links));
+        if !needed.is_empty() || now >= self.courtesy_until {
+            return needed;
+        }
+        let is_settled = |link| matches!(self.peers.get(&link), Some(Successor::Confirmed | Successor::Leaving));
+        let settled = BTreeSet::from_iter(links.iter().filter(|it| is_settled(it.0)).map(|(_, peer)| peer.link.key));
+        let others = links.iter().filter(|(_, peer)| !settled.contains(&peer.link.key) && !peer.is_full());
+        others.map(|(link, _)| link).collect()
     }
 
     /// Of its outbound peers that are staying, or of the others if it has none.

@@ -18,6 +18,8 @@ pub struct Saved {
     pub debts: Arc<[Debt]>,
     /// The IDs that peers had named and not sent.
     pub names: Arc<[NamedId]>,
+    /// See [`Status::unpaid_before_ms`](crate::Status::unpaid_before_ms).
+    pub unpaid_before_ms: u64,
     /// The submissions that no peer had confirmed.
     pub strays: Arc<[Stray]>,
     /// Who had dialled it, if it listened.
@@ -40,6 +42,7 @@ impl<P: Pool> Relay<P> {
             evidence: self.clock.evidence(),
             debts: readiness.saved_debts(),
             names: self.holdings.named.saved(),
+            unpaid_before_ms: self.repair.unpaid_before().max(readiness.recalled_unpaid()).start_ms(),
             strays: self.recalled.saved(),
             diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),
             callbacks: readiness.saved_callbacks(),

@@ -2,7 +2,7 @@
 
 use super::Relay;
 use crate::wire::HandoverStep;
-use crate::{HandoverProgress, LinkId, Pool};
+use crate::{HandoverProgress, LinkId, Message, Pool};
 
 impl<P: Pool> Relay<P> {
     /// Has the node see to it that its peers hold all that it does, and says how far that has come. Call it once the node
@@ -13,8 +13,11 @@ impl<P: Pool> Relay<P> {
         if self.holdings.hides_in_doubt(self.context.config.lifetime, &self.clock) {
             self.repair.handover.begin_again(self.context.now);
         }
+        if !self.repair.handover.has_begun() {
+            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Handover(HandoverStep::Leaving)));
+        }
         self.repair.handover.begin(self.context.now);
-        self.repair.handover.progress(&self.links)
+        self.repair.handover.progress(self.context.now, &self.links)
     }
 
     pub(super) fn receive_handover(&mut self, link: LinkId, step: HandoverStep) {

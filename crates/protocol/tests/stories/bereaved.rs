@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 use tidewire_protocol::wire::{Check, Features};
-use tidewire_protocol::{Config, Message};
+use tidewire_protocol::{Config, Debt, Message};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{is_delivery, never_announce};
@@ -226,5 +226,30 @@ fn but_her_parities_do_not_hide_a_payment_of_her_own_there() {
         assert!(!network.holds(node, &hers[0]), "it has come");
         assert!(!network.pool(node).saved.debts.is_empty(), "her debt has ended at node {node}");
         network.assert_undenied(node, &hers);
+    }
+}
+
+/// T33. The newcomer is restarted before it has been filled, and the debt goes through its text.
+#[test]
+fn her_snapshot_outlasts_a_restart() {
+    for seed in 0..3 {
+        let (mut network, mut wallets) = (Network::mesh(LISTENERS, |_, _| {}), Wallets::new(seed));
+        wallets.pay(&mut network, seconds(70));
+        let newcomer = network.join(Config { discovers: false, ..Config::default() }, &Vec::from_iter(0..LISTENERS));
+        network.limit_downlink(newcomer, 800_000);
+        wallets.pay(&mut network, seconds(3));
+        network.restart(ALICE);
+        wallets.pay(&mut network, milliseconds(50));
+        network.cut_off([ALICE]);
+        wallets.pay(&mut network, seconds(2));
+        let reread = |debt: &Debt| {
+            let mut read: Debt = debt.to_string().parse().unwrap();
+            debt.snapshot_text().inspect(|text| read.recall_snapshot(text).unwrap());
+            read
+        };
+        network.pool(newcomer).saved.debts = network.pool(newcomer).saved.debts.iter().map(reread).collect();
+        network.restart(newcomer);
+        wallets.pay(&mut network, seconds(45));
+        assert!(!network.is_partial(newcomer), "seed {seed}");
     }
 }

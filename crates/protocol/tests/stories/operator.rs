@@ -117,6 +117,36 @@ fn a_dropped_peer_is_not_dialled_straight_back() {
     assert_eq!((network.dials(ALICE), network.status(BOB).peers.len()), (1, 0));
 }
 
+/// T249.
+#[test]
+fn a_dropped_listener_is_soon_called_back_if_it_is_owed_something() {
+    let mut network = Network::new(&[&[BOB, CAROL], &[], &[]], |_, config| config.discovers = false);
+    network.intercept(ALICE, |to, it| if to == BOB { crate::interceptors::withhold_bodies(to, it) } else { Some(it) });
+    let hers = network.load(&[ALICE], 10, seconds(8));
+    let link = network.status(ALICE).peers.iter().find(|it| it.dialled == Some(address_of(BOB))).unwrap().link;
+    network.tell(ALICE, Input::Drop(link));
+    network.intercept(ALICE, crate::interceptors::behave);
+    network.run_for(seconds(40));
+    assert!(network.holds_all(BOB, &hers));
+}
+
+/// H120.
+#[test]
+fn a_seed_that_has_been_removed_is_not_called_back() {
+    let mut network = Network::new(&[&[CAROL], &[], &[]], |node, config| config.discovers = node == ALICE);
+    decree(&mut network, ALICE, Policy { seeds: vec![with_key(BOB)], ..Policy::default() });
+    network.load(&[ALICE], 10, seconds(5));
+    network.cut_off([BOB]);
+    network.run_for(seconds(20));
+    network.tell(ALICE, Input::Policy(Box::default()));
+    network.heal();
+    network.restart_with_new_key(BOB);
+    for _ in 0..6000 {
+        network.run_for(milliseconds(10));
+        assert!(!network.peers(ALICE, is_outbound).contains(&BOB));
+    }
+}
+
 #[test]
 fn a_ban_ends_links_both_ways_until_it_is_lifted() {
     for target in ["11.1.0.0/16".to_owned(), key_of(BOB).to_string()] {

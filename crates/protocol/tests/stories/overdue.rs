@@ -20,7 +20,14 @@ fn outcome(nodes: usize, harm: impl Fn(&mut Network)) -> Vec<(bool, bool)> {
     network.run_for(seconds(2));
     let are_held = Vec::from_iter((1..nodes).map(|node| network.holds_all(node, &all)));
     network.run_for(seconds(13));
-    (1..nodes).map(|node| (are_held[node - 1], network.status(node).unpaid_before_ms > 0)).collect()
+    let outcome = |network: &Network| {
+        Vec::from_iter((1..nodes).map(|node| (are_held[node - 1], network.status(node).unpaid_before_ms > 0)))
+    };
+    let before = outcome(&network);
+    (1..nodes).for_each(|node| network.restart(node));
+    network.run_for(seconds(5));
+    assert_eq!(outcome(&network), before, "W335: a restart changes that");
+    before
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::Room;
+use tidewire_transaction::Transaction;
 
 use crate::bypass::around_a_full_node;
 use crate::interceptors::never_announce;
@@ -43,6 +44,51 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
     }
     network.run_for(seconds(21));
     assert!(denies_all(&network, BOB) && denies_all(&network, ERIN));
+}
+
+/// Dave's backlog has begun to reach Bob.
+fn amid_a_crossing(seeds: &[&[usize]]) -> (Network, Vec<Transaction>) {
+    let mut network = around_a_full_node(seeds, |node, config| {
+        config.discovers = false;
+        config.max_upload = (4000 * u64::from(node == ALICE)).try_into().ok();
+    });
+    network.cut_off([DAVE]);
+    let his = network.load(&[DAVE], 100, seconds(20));
+    network.heal();
+    while !his.iter().any(|it| network.holds(BOB, it)) {
+        network.run_for(milliseconds(10));
+    }
+    network.run_for(seconds(1));
+    (network, his)
+}
+
+/// W333.
+#[test]
+fn nor_is_it_once_its_carrier_has_gone_until_it_has_come_another_way() {
+    for restarts in [false, true] {
+        let (mut network, his) = amid_a_crossing(BESIDE_A_WHOLE_PEER);
+        network.cut_off([ALICE]);
+        if restarts {
+            network.restart(BOB);
+        }
+        for _ in 0..90 {
+            network.run_for(seconds(1));
+            network.assert_undenied(BOB, &his[1900..]);
+        }
+        network.introduce(BOB, DAVE);
+        network.run_for(seconds(60));
+        assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
+    }
+}
+
+/// W334.
+#[test]
+fn nor_if_its_carrier_has_dialled_in() {
+    let (mut network, his) = amid_a_crossing(&[&[BOB], &[CAROL], &[], &[ALICE]]);
+    while !network.holds_all(BOB, &his) {
+        assert!(network.is_partial(BOB));
+        network.run_for(seconds(1));
+    }
 }
 
 /// Mallory has dialled Bob, and has Erin behind her.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use tidewire_client::{Answer, Client, Error, Transaction};
 use tidewire_node::status::Report;
 use tidewire_node::{Exported, SystemClock, WallClock};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::tally::Tally;
@@ -78,10 +80,30 @@ impl Destination {
         transaction.id().created_ms.saturating_add(self.life_ms) <= time_ms
     }
 
-    /// Sends what the node lacks of a batch. With `waits`, its children wait there for parents from another.
-    pub async fn deliver(self, batch: Vec<Exported>, waits: bool) -> Result<Tally> {
-        let count = batch.len() as u64;
-        let mut lacking = self.lacking_of(batch).await?;
+    /// Begins to send what the node lacks of a batch. With `waits`, its children wait there for parents from another.
+    ///
+    /// A node that is `partial` may be owed something by the source's, and can prove that by the order of the IDs. So it is asked
+    /// about one batch at a time.
+    pub async fn begin(&self, batch: Vec<Exported>, waits: bool) -> JoinHandle<Result<Tally>> {
+        let (asking, asked) = oneshot::channel::<()>();
+        let (node, count) = (self.clone(), batch.len() as u64);
+        let delivery = tokio::spawn(async move {
+            let lacking = node.lacking_of(batch).await?;
+            drop(asking);
+            node.deliver(lacking, count, waits).await
+        });
+        if self.status.partial {
+            let _ = asked.await;
+        }
+        delivery
+    }
+
+    /// Tells the node that it has been asked about all, and has been sent what it lacked.
+    pub async fn end(&self) -> Result<()> {
+        self.lacking_of(Vec::new()).await.map(drop)
+    }
+
+    async fn deliver(self, mut lacking: Vec<Exported>, count: u64, waits: bool) -> Result<Tally> {
         let mut tally = Tally { held: count - lacking.len() as u64, ..Tally::default() };
 
         // It takes the node to say what has expired, but the verdict on the newest holds for all that are older.

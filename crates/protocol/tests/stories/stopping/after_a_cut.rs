@@ -32,10 +32,8 @@ fn a_node_that_has_handed_over_leaves_nothing_unproven() {
     assert_nothing_stays_unproven(|| Network::mesh(3, |_, _| {}));
 }
 
-/// A known issue: `journal/bugs/open/T105-clean-stop-after-a-cut.md`.
 #[test]
-#[should_panic(expected = "refuses, after a gap")]
-fn nor_should_it_at_a_peer_that_it_has_not_asked() {
+fn nor_does_it_at_a_peer_that_it_has_not_dialled() {
     assert_nothing_stays_unproven(|| {
         Network::new(&[&[CAROL], &[ALICE, CAROL], &[ALICE]], |_, it| it.discovers = false)
     });
