@@ -87,7 +87,7 @@ impl Readiness {
         let witness = self
             .witnesses
             .get_mut(&link)
-            .filter(|it| (it.is_trusted || it.identity.dialled.is_some()) && is_worth_it(it) && !it.owes_snapshot)?;
+            .filter(|it| (it.is_trusted || !it.is_stranger) && is_worth_it(it) && !it.owes_snapshot)?;
         let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = witness.is_leaving
             || may_differ

@@ -7,7 +7,8 @@
 //! Under load no comparison finds two pools equal, since something is always in flight. It does not have to. The node
 //! admits nothing more, from clients or [peers](crate::holdings::Latecomers), so it is enough that each slice has been seen at the peer once.
 //!
-//! Then it does the same with its other peers, but only [briefly](COURTESY). Its Done spares them a debt that they may never prove.
+//! A node that was still catching up then does the same with its other peers, but only [briefly](COURTESY). They could never
+//! prove what a pool with gaps has shown, and its Done spares them that debt.
 //!
 //! That decides only when the node may stop waiting. No peer promises anything, and what it holds may not be synced yet.
 
@@ -50,9 +51,9 @@ enum Successor {
 
 impl Handover {
     /// Unless it has begun.
-    pub fn begin(&mut self, now: Instant) {
+    pub fn begin(&mut self, now: Instant, has_gaps: bool) {
         if !self.has_begun() {
-            (self.began_at, self.courtesy_until) = (Some(now), now + COURTESY);
+            (self.began_at, self.courtesy_until) = (Some(now), if has_gaps { now + COURTESY } else { now });
         }
     }
 

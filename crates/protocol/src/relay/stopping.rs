@@ -16,7 +16,7 @@ impl<P: Pool> Relay<P> {
         if !self.repair.handover.has_begun() {
             self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Handover(HandoverStep::Leaving)));
         }
-        self.repair.handover.begin(self.context.now);
+        self.repair.handover.begin(self.context.now, self.repair.readiness.unverified_before().is_some());
         self.repair.handover.progress(self.context.now, &self.links)
     }
 
