@@ -13,7 +13,7 @@ That has as long as it needs, goes to a node that the operator chose, and ends i
 | Part | Why |
 |---|---|
 | The comparison, and admitting nothing meanwhile | A node that is stopped and never started again should still leave nothing behind |
-| The request to keep, as the notice Done | It tells a peer that it holds all that the leaver did, which is the fix of [T105](../bugs/open/T105-clean-stop-after-a-cut.md). It is still ignored for 5 s after damage, or it could cause a wrong 404 |
+| The request to keep, as the notice Done | It tells a peer that it holds all that the leaver did, which is the fix of [T105](../bugs/closed/T105-clean-stop-after-a-cut.md). It is still ignored for 5 s after damage, or it could cause a wrong 404 |
 | Leaving | Two nodes that stop together would each see the other hold everything, and hand nothing to a third. It used to answer the request. Now it goes before each echo, so one of the two always learns in time |
 | Waiting while a doubtful clock hides something | A peer may yet refute the clock, and what was hidden can then be handed over |
 

@@ -35,3 +35,18 @@ To let the heir's word *settle* the debt was rejected unbuilt. One lying peer co
 | After | 3.3% | 9.8% |
 
 The changes were not measured one by one. One seed of the ten then had a lasting debt ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). The other nine refused 1.0% and 5.6%.
+
+## Debts that a stop leaves
+
+Nearly all lasting debts were of a listener that stopped for good, for the second in which its pool had stood still.
+
+| Digests refused | Ten seeds | Sixteen | Debts that lasted, in the ten |
+|---|---|---|---|
+| As above | 9.8% | | 8 |
+| Every stop also hands over to its diallers, for up to 2 s (`HASH`) | 15.6% | | 15 |
+| And says at once that it is leaving, so that each probe asks for its snapshot | 8.8% | 11.0% | 2 |
+| The last without the former | 8.6% | 7.2% | 4 |
+| Only a stop during a catch-up hands over to diallers, and diallers give snapshots too | 8.7% | 7.2% | 4 |
+
+The last row is kept. Diallers pass nothing on, so a stopping listener cannot confirm its last slices with them. It lingered for the whole 2 s, and showed more of them a pool that no guess proves.
+One lasting debt refuses half of a seed's digests, so these means are rough.

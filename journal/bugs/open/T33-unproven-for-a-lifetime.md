@@ -114,7 +114,7 @@ The stuck nodes' debts were then read in three runs of 30 real nodes:
 |---|---|---|
 | One slice of 1,300 to 5,600 payments, which busy wallets were filling | Too many were in flight for a guess | The peer is asked for its parities (`readiness/busy_slices.rs`). In a story, ten deaths leave no debt, where they left 15 |
 | All that a retiring listener had shown to a node in a catch-up | By reading, a stopping peer doubts, so it was asked for no snapshot. Nor did its sketch allow for a pool that had stood still | It gives a final snapshot, which also serves for its other debts. The gain of that alone was not measured |
-| What the node had saved at its own stop, if the peer then left for good | Snapshots and parities are kept only in memory | **Open.** Saving them was not tried |
+| What the node had saved at its own stop, if the peer then left for good | Snapshots and parities are kept only in memory | Snapshots are [saved](#after-the-nodes-own-restart) |
 
 Those parities had [failed before](../../decisions/one-cover.md#what-lost), when they were read only after the peer's death. Now they are read while it is linked too.
 Asking again at once about the slice (`7d08115a`) left 12 debts of 15, since the last fingerprint is the one that is owed.
@@ -142,7 +142,18 @@ A debtor without a `key-file` that is back after a reboot, or on a new volume, [
 
 [That change](../../decisions/when-evidence-ends.md) widens this bug. A peer that only seemed to be behind, or a dialler that is no stranger, now leaves a lasting debt too if it goes for good.
 
-An import of the dead peer's folder does not end a debt. Testing of the record of clients' requests showed that, and the case `no_digest_after_a_peer_is_replaced` is expected to fail. Two fixes were considered, and neither was built:
+`nor_should_its_stamps_stay_unproven` is expected to fail. Such a debt stops the node's linked peers too, [unless the debtor is back or has handed over to them](../../decisions/which-doubts-bind.md).
 
-- Settling by the folder's name is not sound. A backup or a clone has the same name, and fewer payments.
-- An import lists the folder's IDs in the order of admission, so the first so many in a range are just what its fingerprint stood for. That is one more order for the search to guess by, and cannot be wrong. It would not end a range that has no fingerprint.
+## After an import
+
+- **How it showed:** In testing of the record of clients' requests, an import of the dead peer's folder did not end its debt.
+- **Fix:** An import lists the folder's IDs in the order of admission, so the first so many in a range are just what its fingerprint stood for. The search tries that order once (`readiness/imported.rs`).
+- **Test:** `an_import_of_a_dead_peers_folder_proves_its_debt_and_one_of_an_older_copy_does_not`, and the case `no_digest_after_a_peer_is_replaced`.
+- **Cost:** An import into a node that is `partial` asks about one batch at a time. The node keeps up to 25 MB for it.
+- **Left:** A range without a fingerprint, debts with over a million payments in their stamps, and other nodes' debts, each of which takes its own import.
+- **Not built:** Settling by the folder's name, or by the run that its `state` names. A snapshot of the disk says the same, and has fewer payments.
+
+## After the node's own restart
+
+Snapshots are now saved in `state`, for peers that have gone and at a stop, as far as there is room. They have lines of their own, which earlier releases pass over.
+The tests are `her_snapshot_outlasts_a_restart` and `a_snapshot_is_kept_with_its_own_debt`. Parities are still kept only in memory.
