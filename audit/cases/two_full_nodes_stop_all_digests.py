@@ -12,7 +12,7 @@ import time
 from harness import CONTROL, NODES, Node, make, need, say, until
 
 kinds: list[str] = os.environ.get("FULL", "listener,dialler").split(",")
-roomy = [Node("listener", listens=True) for _ in range(3)] + [Node("dialler") for _ in range(int(os.environ.get("DIALLERS", 0)))]
+roomy = [Node("listener", listens=True) for _ in range(3)] + [Node("dialler") for _ in range(int(os.environ.get("DIALLERS", "0")))]
 full = [Node(it, "--max-pool-size", "1GiB" if CONTROL else "16MiB", listens=it == "listener") for it in kinds]
 for it in NODES:
     it.start(*(other for other in NODES if other is not it and "--listen" in other.flags))
