@@ -1,4 +1,4 @@
-"""H98: with all its seats taken by each kind of request in turn, and a peer paused, a node stays within the runbook's memory.
+"""H121: with all its seats taken by each kind of request in turn, and a peer paused, a node stays within the runbook's memory.
 
 That is 256 MB, and 22 kB for each client. The kernel also holds its data to the 1 GiB of deploy/kubernetes.yaml.
 No client reads its answer. Arguments choose among the kinds.
@@ -37,7 +37,7 @@ def lookup_of(transactions: list[bytes]) -> bytes:
 
 
 held: list[bytes] = [make(size=65_000), *(make() for _ in range(20_000))]
-absent_ids, held_ids = lookup_of([make() for _ in range(300)]), lookup_of(held[:300])
+absent_ids, held_ids = lookup_of([make() for _ in range(300)]), lookup_of(held[:1000])
 KINDS: dict[str, Callable[[], bytes]] = {
     "children": lambda: post("/v1/transactions", make([make()])),
     "relayed": lambda: post("/v1/transactions?until=relayed", make()),

@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 const HUGE_PAGE: usize = 2 << 20;
 /// The heap grows by this, of which only the pages that it touches take memory.
 const HEAP_STEP: i32 = 28 << 20;
+/// Only so much of it is asked for. Beyond that it is mostly the buffers of a crowd of clients, which are half untouched.
+const HUGE_HEAP_MAX: usize = 128 << 20;
 
 /// The part of the heap that has been asked for. Both are null unless the process is a node.
 static HEAP_START: AtomicPtr<c_void> = AtomicPtr::new(ptr::null_mut());
@@ -44,7 +46,7 @@ pub fn follow_heap() {
     let (start, end) = (HEAP_START.load(Relaxed), unsafe { libc::sbrk(0) });
     if !start.is_null() && HEAP_END.load(Relaxed) != end {
         HEAP_END.store(end, Relaxed);
-        advise(start, end, libc::MADV_HUGEPAGE);
+        advise(start, end.min(start.wrapping_byte_add(HUGE_HEAP_MAX)), libc::MADV_HUGEPAGE);
     }
 }
 

@@ -9,6 +9,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, Method, Request, Version, header, request::Parts};
 use axum::response::Response;
+use bytes::BufMut;
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -46,6 +47,8 @@ use crate::socket;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Limits a request's head, and each read of its body.
 const BUFFER_SIZE: usize = 16 << 10;
+/// A read in a crowd. Hyper doubles a buffer that a read has filled, and keeps it for as long as the connection lasts.
+const READ_IN_A_CROWD_MAX: usize = 2 << 10;
 /// How long the unread rest of a refused request is swallowed.
 const LINGER: Duration = Duration::from_secs(2);
 /// After the last call, how long a request or its rest may take to come.
@@ -120,9 +123,8 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
 
 /// Reads and drops what comes. Anyone can be refused, and can then send without end, so it goes at a stranger's pace.
 async fn swallow(api: &Api, stream: &TcpStream) {
-    let mut buffer = Vec::with_capacity(BUFFER_SIZE);
-    while stream.async_io(Interest::READABLE, || stream.try_read_buf(&mut buffer)).await.is_ok_and(|size| size > 0) {
-        buffer.clear();
+    let read = || stream.try_read_buf(&mut Vec::with_capacity(BUFFER_SIZE));
+    while stream.async_io(Interest::READABLE, read).await.is_ok_and(|size| size > 0) {
         wait_as_a_stranger(api).await;
     }
 }
@@ -328,8 +330,10 @@ impl AsyncRead for Borrowed<'_> {
                 return Poll::Pending;
             }
             // A read that leaves room has emptied the socket. Saying so spares the system call that would find that out.
-            let read = || match stream.try_read_buf(buffer)? {
-                1.. if buffer.remaining() > 0 => Err(io::ErrorKind::WouldBlock.into()),
+            let most = if self.connection.client.is_in_a_crowd() { READ_IN_A_CROWD_MAX } else { usize::MAX };
+            let room = &mut (&mut *buffer).limit(most);
+            let read = || match stream.try_read_buf(room)? {
+                1.. if room.has_remaining_mut() => Err(io::ErrorKind::WouldBlock.into()),
                 _ => Ok(()),
             };
             match stream.try_io(Interest::READABLE, read) {

@@ -14,7 +14,7 @@ use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
 use super::{Shared, unless_stalled};
 use crate::driver::Request;
-use crate::limiter::Client;
+use crate::limiter::{Client, Purpose};
 
 /// Import a batch
 ///
@@ -73,8 +73,9 @@ pub(super) async fn lacking(
         return Err(Problem::invalid(format_args!("the body must be IDs of {} bytes each", TransactionId::SIZE)));
     };
     let (ids, pool) = (Vec::from_iter(ids.iter().map(TransactionId::from_bytes)), api.pool.clone());
+    drop(bytes);
     unless_stalled(api.tell(Request::List(ids.clone()))).await?;
     let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
     let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
-    Ok(respond(JSON, to_json(&Lacking { lacking })))
+    Ok(respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Lacking { lacking }))))
 }

@@ -347,6 +347,11 @@ impl Client {
         self.limiter.lock().room_for_a_chunk(Instant::now())
     }
 
+    /// Whether connections have taken seats of waiters, and so must cost no more than those.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.limiter.lock().connections() > CONNECTIONS_MAX
+    }
+
     /// The socket was full, and has taken more.
     pub fn note_reading(&self) {
         self.limiter.lock().seats.entry(self.seat).and_modify(|seat| seat.read_at = Some(Instant::now()));

@@ -167,3 +167,16 @@ fn known_clients_borrow_the_seats_that_no_waiter_has() {
     let waiting: Vec<_> = connections.iter().filter_map(|(client, _)| client.reserve_seat(Waiting)).collect();
     assert_eq!((waiting.len(), hung_up_on(connections)), (3000, vec![0]));
 }
+
+/// H121.
+#[test]
+fn in_a_crowd_only_so_many_uploads_are_under_way_however_little_each_has_sent() {
+    let limiter = Limiter::default();
+    let known = || Some(connect(&limiter).0).inspect(|client| client.note_request(false));
+    let clients = Vec::from_iter(std::iter::from_fn(known).take(5000));
+    let uploads =
+        Vec::from_iter(clients.iter().map(|client| client.begin_upload(100)).filter(|upload| upload.grow(10)));
+    let loans = Vec::from_iter(uploads.into_iter().filter_map(|upload| upload.finish()));
+    assert!((4000..=4100).contains(&loans.len()), "{}", loans.len());
+    assert_eq!(limiter.lock().lent[Submitting as usize], 10 * loans.len());
+}

@@ -12,11 +12,14 @@ use super::{Client, Debt, GRACE, Ledger, Loan, Purpose};
 
 /// An upload that is slower than this uses up its grace, so a trickle is as good as a stall.
 const BYTES_PER_SECOND_MIN: u32 = 64_000;
+/// What a request takes beside its body, while that comes. It counts only in a crowd, since otherwise the seats bound it.
+const OVERHEAD_BYTES: usize = 16 << 10;
 
 /// A body that is coming.
 pub(crate) struct Upload {
     loan: Loan,
     recall: Arc<Notify>,
+    overhead: usize,
 }
 
 /// The ledger's side of an [`Upload`].
@@ -29,9 +32,12 @@ impl Client {
     /// For a body of at most this size. A length that is only promised costs nothing.
     pub fn begin_upload(&self, promised: usize) -> Upload {
         let (loan, recall) = (self.lend(Purpose::Submitting, 0), Arc::new(Notify::new()));
-        let arrival = Arrival { bytes_to_come: promised, recall: recall.clone() };
+        let overhead = if self.is_in_a_crowd() { OVERHEAD_BYTES } else { 0 };
+        let arrival = Arrival { bytes_to_come: promised + overhead, recall: recall.clone() };
         self.limiter.lock().loans.entry(loan.number).and_modify(|debt| debt.arrival = Some(arrival));
-        Upload { loan, recall }
+        let upload = Upload { loan, recall, overhead };
+        (overhead > 0).then(|| upload.grow(overhead));
+        upload
     }
 }
 
@@ -64,11 +70,12 @@ impl Upload {
     /// The whole body has come, and unless it has had to give way, its memory is its own.
     pub fn finish(self) -> Option<Loan> {
         let mut loan = self.loan.secure();
-        let size = loan.limiter.lock().loans.get_mut(&loan.number).map(|debt| {
-            debt.arrival = None;
-            debt.bytes
-        });
-        loan.size = size?;
+        let mut ledger = loan.limiter.lock();
+        let debt = ledger.loans.get_mut(&loan.number)?;
+        (debt.arrival, debt.bytes) = (None, debt.bytes - self.overhead);
+        loan.size = debt.bytes;
+        ledger.lent[Purpose::Submitting as usize] -= self.overhead;
+        drop(ledger);
         Some(loan)
     }
 }
