@@ -3,25 +3,37 @@
 use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use tidewire_store::{Disk, File};
 
-/// When each of the calls began that are under way. There is one for each thread at most. Clones share them.
+/// The threads that have a call under way, and when each began. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Calls(Arc<Mutex<Vec<Instant>>>);
+pub(crate) struct Calls(Arc<Mutex<Vec<(Thread, Instant)>>>);
 
 impl Calls {
     pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
-        self.0.lock().push(began);
+        let (thread, began) = (thread::current(), Instant::now());
+        let id = thread.id();
+        self.0.lock().push((thread, began));
         let (outcome, mut calls) = (call(), self.0.lock());
-        calls.iter().position(|&it| it == began).map(|at| calls.swap_remove(at));
+        calls.iter().position(|(it, _)| it.id() == id).map(|at| calls.swap_remove(at));
         outcome
     }
 
     /// For how long the oldest has been under way.
     pub fn longest(&self) -> Duration {
-        self.0.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
+        self.longest_on(|_| true)
+    }
+
+    pub fn longest_on(&self, is_of_concern: fn(&Thread) -> bool) -> Duration {
+        let calls = self.0.lock();
+        calls
+            .iter()
+            .filter(|(thread, _)| is_of_concern(thread))
+            .map(|(_, began)| began.elapsed())
+            .max()
+            .unwrap_or_default()
     }
 }
 

@@ -3,6 +3,7 @@
 //! That holds up whichever thread has asked it, and the relay's is one of them.
 
 use futures_util::FutureExt;
+use std::thread::Thread;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -24,13 +25,13 @@ impl Api {
         tokio::select! {
             biased;
             outcome = unless_stalled(work) => outcome,
-            problem = sleep(READ_TIMEOUT).then(|()| self.hung_read()) => Err(problem),
+            problem = sleep(READ_TIMEOUT).then(|()| self.hung_read(|_| true)) => Err(problem),
         }
     }
 
-    /// Waits until a read of the pool hangs, on any thread.
-    pub(super) async fn hung_read(&self) -> Problem {
-        while let Some(left) = READ_TIMEOUT.checked_sub(self.disk_reads.longest()) {
+    /// Waits until a read of the pool hangs on such a thread.
+    pub(super) async fn hung_read(&self, is_of_concern: fn(&Thread) -> bool) -> Problem {
+        while let Some(left) = READ_TIMEOUT.checked_sub(self.disk_reads.longest_on(is_of_concern)) {
             sleep(left.max(POLL_INTERVAL)).await;
         }
         Problem::busy("the node's disk does not answer")
