@@ -4,8 +4,10 @@ A gateway makes this release look like that. A network of one can also start afr
 """
 
 import json
+import shutil
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 from harness import BINARY, Gateway, Node, framed, make, need, now, run, say
@@ -43,7 +45,11 @@ def is_refused_after_a_renaming(is_source_renamed: bool) -> bool:
     run(f"{BINARY} adopt --network renamed --data-dir {(source if is_source_renamed else other).folder}")
     if not is_source_renamed:
         other.start("--network", "renamed")
-    return run_import(source.folder, as_earlier_release(other))[0] == 1 and holds_just(other, shared)
+    moved, backup = (Path(shutil.copytree(source.pool, f"{source.folder}.{name}")) for name in ("moved", "backup"))
+    for file in source.folder.glob("state*"):
+        shutil.copy(file, backup)
+    statuses = [run_import(path, as_earlier_release(other))[0] for path in (source.folder, moved, backup)]
+    return statuses == [1] * 3 and holds_just(other, shared)
 
 
 def starts_afresh() -> bool:

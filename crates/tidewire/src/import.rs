@@ -143,7 +143,11 @@ async fn prove_same_network(export: &Export, source: &Provenance, node: &Destina
     let (mut samples, mut next_at, mut is_any_alive) = (Vec::<Transaction>::new(), 0, false);
     export.read_in_detail(|found| {
         is_any_alive |= !node.is_old(&found);
-        if found.bytes_read >= next_at && !node.is_old(&found) && !source.is_adopted && node.is_of_present_run(&found) {
+        if found.bytes_read >= next_at
+            && !node.is_old(&found)
+            && source.has_kept_its_network
+            && node.is_of_present_run(&found)
+        {
             next_at = found.bytes_read
                 + export.size().saturating_sub(found.bytes_read) / (SAMPLES_MAX - samples.len() as u64);
             samples.push(found.transaction);

@@ -174,10 +174,12 @@ fn adopted_path(config: &Config, store: &Store) -> PathBuf {
     config.data_dir.join(tag_of(store) + ADOPTED_SUFFIX)
 }
 
-/// Whether a pool in this data folder has had other settings.
-pub(super) fn has_adopted(data_dir: &Path) -> bool {
-    let mut files = std::fs::read_dir(data_dir).into_iter().flatten().flatten();
-    files.any(|file| file.file_name().to_string_lossy().ends_with(ADOPTED_SUFFIX))
+/// Whether this is a whole data folder, which would show it if a pool there had ever had other settings, and does not.
+pub(super) fn has_never_adopted(data_dir: &Path) -> bool {
+    let is_no_mark = |file: io::Result<std::fs::DirEntry>| {
+        file.is_ok_and(|it| !it.file_name().to_string_lossy().ends_with(ADOPTED_SUFFIX))
+    };
+    data_dir.join(NAME).exists() && std::fs::read_dir(data_dir).is_ok_and(|mut files| files.all(is_no_mark))
 }
 
 fn settings(config: &Config) -> [(&'static str, String); 4] {
