@@ -39,9 +39,9 @@ impl AbandonedReads {
         let _ = call.changed().await;
     }
 
-    /// Ends some until the customer may open a read, or none is left that would help.
-    pub async fn make_way(&self, customer: &Customer, room: Option<usize>) {
-        while let Some(read) = customer.crowding(room).and_then(|crowding| self.take(customer, crowding)) {
+    /// Ends some until the customer is crowded no longer, or none is left that would help.
+    pub async fn make_way(&self, customer: &Customer, crowding: impl Fn() -> Option<Crowding>) {
+        while let Some(read) = crowding().and_then(|crowding| self.take(customer, crowding)) {
             read.send_replace(());
             if timeout(ENDING_TIMEOUT, read.closed()).await.is_err() {
                 return;

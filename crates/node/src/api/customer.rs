@@ -233,6 +233,10 @@ impl Customer {
         }
     }
 
+    pub(super) fn has_share_for_keys(&self, bytes: usize, room: Option<usize>) -> bool {
+        !self.is_beyond_share(Resource::Keys, bytes as u64, room)
+    }
+
     fn is_beyond_share(&self, resource: Resource, amount: u64, room: Option<usize>) -> bool {
         let Some(room) = room.map(|room| room as u64) else { return false };
         let free = room.saturating_sub(self.held_by_all[resource as usize].load(Relaxed) + amount);

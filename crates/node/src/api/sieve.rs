@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::answer::Problem;
-use super::customer::{Customer, Holding};
+use super::customer::{Crowding, Customer, Holding};
 use super::submit::receive;
 use super::waiters::Topic;
 use crate::limiter::Client;
@@ -100,7 +100,7 @@ impl KeySet {
         }
         let watched = Some(bytes.len() / key_size).filter(|&count| count <= WATCHED_KEYS_MAX);
         let size = bytes.len() + watched.unwrap_or(0) * Topic::COST;
-        let _room = (size > SEAT_SET_SIZE_MAX).then(|| Self::take_room(api, customer, size)).transpose()?;
+        let _room = if size > SEAT_SET_SIZE_MAX { Some(Self::take_room(api, customer, size).await?) } else { None };
         let sort = move || {
             let mut keys = Vec::from_iter(bytes.chunks(key_size));
             keys.sort_unstable();
@@ -110,8 +110,15 @@ impl KeySet {
         api.search(sort).await
     }
 
-    fn take_room(api: &Api, customer: &Arc<Customer>, size: usize) -> Result<(OwnedSemaphorePermit, Holding), Problem> {
-        let holding = customer.keep_keys(size, api.tokens.get().are_shared().then_some(KEY_SETS_SIZE_MAX))?;
+    async fn take_room(
+        api: &Api,
+        customer: &Arc<Customer>,
+        size: usize,
+    ) -> Result<(OwnedSemaphorePermit, Holding), Problem> {
+        let shared = api.tokens.get().are_shared().then_some(KEY_SETS_SIZE_MAX);
+        let fits = || customer.has_share_for_keys(size, shared) && api.turns.key_sets.0.available_permits() >= size;
+        api.turns.abandoned.make_way(customer, || (!fits()).then_some(Crowding::Shared)).await;
+        let holding = customer.keep_keys(size, shared)?;
         let room = api.turns.key_sets.0.clone().try_acquire_many_owned(size as u32);
         Ok((room.map_err(|_| Problem::busy("too many keys are being followed"))?, holding))
     }

@@ -199,7 +199,7 @@ pub(super) async fn require(
         return Ok(next.run(request).await);
     }
     let room = api.tokens.get().are_shared().then(|| api.limiter.waiters_max());
-    api.turns.abandoned.make_way(&customer, room).await;
+    api.turns.abandoned.make_way(&customer, || customer.crowding(room)).await;
     let holding = customer.begin_read(room).map_err(refuse)?;
     let response = next.run(request).await;
     if response.body().size_hint().exact().is_some() {

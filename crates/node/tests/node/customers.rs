@@ -165,6 +165,23 @@ fn one_customers_sets_of_keys_leave_room_for_those_of_others() {
     assert!(follow("shop", &keys).is_some() && follow("ledger", b"two keys").is_some());
 }
 
+/// T258.
+#[test]
+fn closed_waits_give_way_to_a_set_of_keys_too() {
+    let node = start(&[customer("ledger", &Scope::ALL, &[])], |it| it.validator = Some(Arc::<Payees>::default()));
+    let (keys, waiters) = (vec![7; 4 << 20], |count| format!("tidewire_api_waiters {count}\n"));
+    let until_waiting = |count| {
+        eventually("so many wait", || {
+            ask(&node, "ledger", "GET /metrics", b"").1.as_str().unwrap().contains(&waiters(count))
+        })
+    };
+    let wait = |count| (send(&node, "ledger", "POST /v1/admissions/page?wait=5m", &keys), until_waiting(count)).0;
+    let waits = Vec::from_iter((1..=28).map(wait));
+    waits.iter().for_each(|wait| wait.shutdown(Shutdown::Write).unwrap());
+    until_waiting(0);
+    assert_eq!(ask(&node, "ledger", "POST /v1/admissions/page", &keys).0, 200);
+}
+
 /// Takes a while over each, and refuses those with a short payload.
 #[derive(Debug)]
 struct Slow;
