@@ -6,6 +6,7 @@
   Now submitters are told to close from the first moment of a stop. A connection ends only when the kernel says that it is empty, and it has been quiet for 0.3 s. Requests that are pipelined are answered too (`node/src/api/parting.rs`).
   None then lacked an answer. With a 21st of a core 1,472 still did, against 4,414, since 5 s then leave 40 µs for each. A stop can take 0.3 s longer than it did, within its 5 s.
   The tests are `a_submitter_is_told_to_close_as_soon_as_a_stop_begins`, `so_it_does_those_who_are_pipelined_behind_a_wait`, and the cases `overloaded_stop_leaves_submissions_unanswered` and `stop_drops_a_pipelined_submission`.
+  The first fix missed a client that sends one request for each answer, and so keeps a window full (`stop_drops_the_window_of_a_steady_pipeline`). That is now served for 4.3 s. Its last window gets only `Connection: close`, since every answer brings another request.
   A wrong guess: the first harness lost requests even on an idle core. It had opened all its connections before it sent anything, and a node keeps only 2,048 that have never asked.
 - **A common restart is slow.** Eighty nodes with 32 links starved their machine for 24 to 29 s, where they had taken 11.6. Among 40 nodes, [bounding the forwarding of questions](../../decisions/fuel.md) removed two thirds of the restarted nodes' messages.
   The starving itself was not reproduced. Such a listener still gets the questions of all its peers' peers, so `listeners_that_restart_are_forwarded_no_more_questions_with_32_links_than_with_8` is expected to fail.

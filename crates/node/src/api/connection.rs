@@ -201,9 +201,9 @@ impl Connection<'_> {
     }
 
     /// Whether a stop ends the connection with the answer to this exchange.
-    fn is_last(&self, exchange: &Exchange, submits: bool) -> bool {
+    fn is_last(&self, may_be_pipelined: bool, submits: bool) -> bool {
         let is_due = self.api.milestones.stops_by().is_some() && (submits || *self.api.is_closing.borrow());
-        is_due && !(self.api.has_time_for_newcomers() && (exchange.may_be_pipelined() || self.has_unread_bytes()))
+        is_due && !(self.api.has_time_for_newcomers() && (may_be_pipelined || self.has_unread_bytes()))
     }
 
     /// If the system has no thread or file to spare, it stays where it is.
@@ -255,8 +255,8 @@ impl Connection<'_> {
             }
             (customer, _) => Box::pin(self.route(request, customer)).await?,
         };
-        let exchange = std::mem::replace(&mut *self.exchange.lock(), Exchange::begin());
-        if self.is_last(&exchange, submits) {
+        let may_be_pipelined = self.exchange.lock().end();
+        if self.is_last(may_be_pipelined, submits) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)

@@ -18,11 +18,22 @@ pub(super) struct Exchange {
     bytes_read: u64,
     /// About how long the request is that is being answered.
     request_size: Option<u64>,
+    /// An earlier one may have been pipelined. A client that keeps a window full looks like any other from then on.
+    follows_a_pipeline: bool,
 }
 
 impl Exchange {
     pub fn begin() -> Self {
-        Self { since: Instant::now(), bytes_read: 0, request_size: None }
+        Self { since: Instant::now(), bytes_read: 0, request_size: None, follows_a_pipeline: false }
+    }
+
+    /// Begins the next, and returns whether a request may be pipelined behind this one.
+    ///
+    /// Hyper does not tell what it has read ahead. But any other client has sent just this request since its last answer.
+    pub fn end(&mut self) -> bool {
+        let is_alone = self.request_size.is_some_and(|size| size.abs_diff(self.bytes_read) < REQUEST_SIZE_MIN);
+        *self = Self { follows_a_pipeline: self.follows_a_pipeline || !is_alone, ..Self::begin() };
+        self.follows_a_pipeline
     }
 
     pub fn note_read(&mut self, bytes: usize) {
@@ -35,11 +46,6 @@ impl Exchange {
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
         let head = line + headers.sum::<usize>();
         self.request_size = Some(request.body().size_hint().lower().saturating_add(head as u64));
-    }
-
-    /// Hyper does not tell what it has read ahead. But any other client has sent just this request since its last answer.
-    pub fn may_be_pipelined(&self) -> bool {
-        self.request_size.is_none_or(|size| size.abs_diff(self.bytes_read) >= REQUEST_SIZE_MIN)
     }
 
     pub fn is_quiet(&self) -> bool {
