@@ -11,10 +11,10 @@
 
 | Peak, in MB | Before | With all but the charge | Now |
 |---|---|---|---|
-| Lookups | 1,356 without the limit | 700 | LOOKUPS |
-| Uploads that stall | 977 | 730 | UPLOADS |
-| Sets of 400 keys | Ended | 693 | KEYSETS |
-| Pages | 714 | 619 | PAGES |
+| Lookups | 1,356 without the limit | 700 | 513 |
+| Uploads that stall | 977 | 730 | 565 |
+| Sets of 400 keys | Ended | 693 | 505 |
+| Pages | 714 | 619 | 614, the most of all |
 
 - **Wrong guess:** That the handlers' futures were the bulk. They take 2 to 5 kB each.
 - **Cost:** In such a crowd a large body takes eight times the system calls, and about 4,000 uploads can be under way at once. A heap of over 128 MiB loses what huge pages gain there. Neither was measured.
