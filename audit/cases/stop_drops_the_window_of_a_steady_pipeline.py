@@ -29,7 +29,7 @@ def unanswered() -> list[float]:
             count = 0 if CONTROL and sent_at else WINDOW - len(sent_at)
             client.sendall(b"".join(HEAD + make() for _ in range(count)))
             sent_at.extend([time.time()] * count)
-            if not (head := b"".join(itertools.takewhile(bytes.strip, reader))):
+            if not (head := b"".join(itertools.takewhile(lambda line: line != b"\r\n", reader))):
                 return list(sent_at)
             reader.read(int(head.split(b"content-length: ")[1].split()[0]))
             sent_at.popleft()
