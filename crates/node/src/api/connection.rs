@@ -163,11 +163,12 @@ impl Connection<'_> {
 
     /// A machine that has lost its power closes nothing, and the kernel tries it for a quarter of an hour. Its reads give way sooner.
     async fn displacement_once_unresponsive(&self) {
+        let lost_reader = || self.reader.lock().clone().filter(|_| socket::is_unresponsive(&self.stream()));
         loop {
-            let reader = self.reader.lock().clone().filter(|_| socket::is_unresponsive(&self.stream()));
+            let reader = lost_reader();
             let displacement = reader.as_ref().map(|it| Box::pin(self.api.turns.abandoned.displacement(it)));
             tokio::select! {
-                Some(()) = OptionFuture::from(displacement) => return,
+                Some(()) = OptionFuture::from(displacement) => if lost_reader().is_some() { return },
                 () = sleep(RESPONSE_CHECK_INTERVAL) => {}
             }
         }
