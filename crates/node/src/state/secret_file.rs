@@ -20,7 +20,7 @@ const RENEWED: &str = "renewed\n";
 pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32]> {
     let path = data_dir.join("secret");
     let read = || {
-        let (text, _) = read_or_make(&path)?;
+        let (text, _) = read_or_make(&path, "")?;
         // A copy of the folder is another node's.
         io::Result::Ok(Sha256::new().chain_update(text).chain_update(path.canonicalize()?.as_os_str().as_bytes()))
     };
@@ -32,9 +32,10 @@ pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32
 /// What a listener says of its folder, which keeps its name wherever it is moved or copied. Call it before [`load`].
 ///
 /// The age is the file's, so a backup that is copied back is new, and passes for whichever folder it has replaced.
-pub(crate) fn folder(data_dir: &Path) -> Option<Folder> {
+pub(crate) fn folder(data_dir: &Path, has_had_peers: bool) -> Option<Folder> {
     let path = data_dir.join("secret");
-    let ((text, is_new), metadata) = (read_or_make(&path).ok()?, path.metadata().ok()?);
+    let ending = if has_had_peers { RENEWED } else { "" };
+    let ((text, is_new), metadata) = (read_or_make(&path, ending).ok()?, path.metadata().ok()?);
     let digest = Sha256::new().chain_update("tidewire folder").chain_update(text).finalize();
     // A file system may have a clock of its own.
     let made_at = metadata.created().ok().max(metadata.modified().ok()).filter(|_| !is_new);
@@ -42,20 +43,15 @@ pub(crate) fn folder(data_dir: &Path) -> Option<Folder> {
     Some(Folder { name: u64::from_le_bytes(std::array::from_fn(|at| digest[at])), age_s: age.as_secs() })
 }
 
-/// What to mix into the node's [place](crate::place), if it has removed a secret that peers knew it by. Call it before the others.
+/// What to mix into the node's [place](crate::place), if it has removed a secret that peers knew it by. Call it after [`folder`].
 ///
 /// A folder that is wiped whole shows no such wish, and its peers must know it again, or they would wait for what it held.
-pub(crate) fn disguise(data_dir: &Path, has_had_peers: bool) -> String {
-    let made = read_or_make_with(&data_dir.join("secret"), if has_had_peers { RENEWED } else { "" });
-    made.ok().map(|(text, _)| text).filter(|text| text.ends_with(RENEWED)).unwrap_or_default()
+pub(crate) fn disguise(data_dir: &Path) -> String {
+    small_file::read(&data_dir.join("secret")).ok().flatten().filter(|text| text.ends_with(RENEWED)).unwrap_or_default()
 }
 
 /// The file's text, and whether that is new.
-fn read_or_make(path: &Path) -> io::Result<(String, bool)> {
-    read_or_make_with(path, "")
-}
-
-fn read_or_make_with(path: &Path, ending: &str) -> io::Result<(String, bool)> {
+fn read_or_make(path: &Path, ending: &str) -> io::Result<(String, bool)> {
     match small_file::read(path)? {
         Some(text) if !text.is_empty() => Ok((text, false)),
         empty => {
@@ -82,12 +78,12 @@ mod tests {
     #[test]
     fn a_folder_keeps_its_name_and_ages_and_a_copy_of_it_is_new() {
         let [one, copy, other] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let name = folder(one.path()).unwrap().name;
-        assert_ne!(folder(other.path()).unwrap().name, name);
+        let name = folder(one.path(), false).unwrap().name;
+        assert_ne!(folder(other.path(), false).unwrap().name, name);
 
         std::thread::sleep(std::time::Duration::from_millis(1100));
         std::fs::copy(one.path().join("secret"), copy.path().join("secret")).unwrap();
-        let [copy, one] = [copy, one].map(|it| folder(it.path()).unwrap());
+        let [copy, one] = [copy, one].map(|it| folder(it.path(), false).unwrap());
         assert_eq!([one.name, copy.name], [name; 2]);
         assert!(copy.age_s < one.age_s, "{copy:?} is as old as {one:?}");
     }
@@ -97,8 +93,10 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn a_node_that_removes_its_secret_has_another_place_from_then_on() {
         let folder = tempfile::tempdir().unwrap();
-        let place =
-            |has_had_peers| crate::place::of(folder.path(), None, &disguise(folder.path(), has_had_peers)).unwrap();
+        let place = |has_had_peers| {
+            super::folder(folder.path(), has_had_peers).unwrap();
+            crate::place::of(folder.path(), None, &disguise(folder.path())).unwrap()
+        };
         let old = place(false);
         assert!(place(true) == old);
         std::fs::remove_file(folder.path().join("secret")).unwrap();
