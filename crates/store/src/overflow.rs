@@ -4,7 +4,7 @@
 //! Memory keeps only [`Marks`] of their positions and places.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
@@ -32,11 +32,17 @@ pub(crate) struct RowFile {
 /// What memory keeps.
 pub(crate) struct Overflow {
     pub rows: RowFile,
-    /// The place of each block's first row.
-    blocks: Vec<Position>,
+    blocks: Vec<Block>,
     pub places: Marks,
     pub promoted: Marks,
     pub last_slice: Slice,
+}
+
+struct Block {
+    /// That of its first row.
+    place: Position,
+    /// Its members lie within these.
+    positions: RangeInclusive<Position>,
 }
 
 /// The rows among which one place's group lies.
@@ -44,6 +50,9 @@ pub(crate) struct Group {
     rows: RowFile,
     blocks: Range<usize>,
     place: Position,
+    /// Where the last member lies that a stream has given, and the blocks that may have that.
+    last: Option<Position>,
+    candidates: Vec<usize>,
 }
 
 impl RowFile {
@@ -90,32 +99,40 @@ impl Overflow {
 
     /// These members have been appended, which has given these rows.
     pub fn add(&mut self, rows: RowFile, place: Position, members: &[Member]) {
-        self.blocks.resize(rows.count.div_ceil(BLOCK_ROWS), place);
         self.rows = rows;
         self.places.insert(place);
-        for member in members {
+        for (row, member) in (self.rows.count - members.len()..).zip(members) {
+            match self.blocks.get_mut(row / BLOCK_ROWS) {
+                Some(Block { positions, .. }) => {
+                    *positions = member.position.min(*positions.start())..=member.position.max(*positions.end())
+                }
+                None => self.blocks.push(Block { place, positions: member.position..=member.position }),
+            }
             self.promoted.insert(member.position);
             self.last_slice = self.last_slice.max(member.id.slice());
         }
     }
 
-    pub fn group_at(&self, place: Position) -> Option<Group> {
-        let start = self.blocks.partition_point(|&first| first < place).saturating_sub(1);
-        let blocks = start..self.blocks.partition_point(|&first| first <= place);
-        self.places.contains(place).then(|| Group { rows: self.rows.clone(), blocks, place })
+    pub fn group_at(&self, place: Position, last: Option<Position>) -> Option<Group> {
+        let start = self.blocks.partition_point(|block| block.place < place).saturating_sub(1);
+        let blocks = start..self.blocks.partition_point(|block| block.place <= place);
+        let may_have_last = |&number: &usize| last.is_some_and(|last| self.blocks[number].positions.contains(&last));
+        let candidates = blocks.clone().filter(may_have_last).collect();
+        self.places.contains(place).then(|| Group { rows: self.rows.clone(), blocks, place, last, candidates })
     }
 }
 
 impl Group {
-    /// A few members after the one that lies at `last`, or from the first if none does. `None` if the file fails.
+    /// A few members after the last, or from the first if that is none of them. `None` if the file fails.
     ///
     /// A group may have millions, so the search for that one begins at the block in which the last has ended.
-    pub fn part_after(&self, last: Option<Position>, hint: &mut usize) -> Option<Vec<Member>> {
+    pub fn part_after(&self, hint: &mut usize) -> Option<Vec<Member>> {
         let Range { start, end } = self.blocks;
-        let (middle, mut next, mut part) = ((*hint).clamp(start, end), start, Vec::new());
-        for number in (middle..end).chain(start..middle).take_while(|_| last.is_some()) {
+        let (earlier, later) = self.candidates.split_at(self.candidates.partition_point(|number| number < hint));
+        let (mut next, mut part) = (start, Vec::new());
+        for &number in later.iter().chain(earlier) {
             let mut members = self.members_in(number)?;
-            if let Some(at) = members.iter().position(|member| Some(member.position) == last) {
+            if let Some(at) = members.iter().position(|member| Some(member.position) == self.last) {
                 (*hint, next, part) = (number, number + 1, members.split_off(at + 1));
                 break;
             }
