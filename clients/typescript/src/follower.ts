@@ -78,6 +78,7 @@ export class Follower {
   #mayListAt = 0;
   #hasBacklog = false;
   #hadMore = false;
+  #firstPageTookMs = 0;
 
   constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
     if (new Set(options.keys?.map((key) => key.length)).size > 1)
@@ -99,7 +100,7 @@ export class Follower {
       tried.add(this.#nodes.current);
       // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
       const isListing: boolean = isAtEnd && !follow && !hasListed;
-      const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd);
+      const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd && follow);
       const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
       failingSince ??= performance.now();
@@ -165,12 +166,13 @@ export class Follower {
 
   /** Starts when the follower was made. It asks for more, since the request takes time, and leaves out what is too early. */
   async #firstPageFromNow(): Promise<Answer> {
-    for (let tookMs = 0; ;) {
+    while (true) {
       const askedAt = performance.now();
       const agoMs = askedAt - this.#madeAt;
-      const marginMs = MARGIN_MIN_MS + 1.5 * tookMs;
+      const marginMs = MARGIN_MIN_MS + 1.5 * this.#firstPageTookMs;
       const page = await this.#page({ from: `now-${Math.ceil((agoMs + marginMs) * CLOCK_RATE_MAX)}` });
-      tookMs = performance.now() - askedAt;
+      const tookMs = performance.now() - askedAt;
+      this.#firstPageTookMs = tookMs;
       if (tookMs > marginMs) continue;
       const startMs = (page.time_ms ?? 0) - Math.ceil((agoMs + tookMs) * CLOCK_RATE_MAX);
       const first = page.admissions.findIndex((it) => it.admitted_at_ms >= startMs);

@@ -29,6 +29,7 @@ export class Pending {
   /** Whether a node may have got it, and not only turned it away at a limit. */
   wasJudged = false;
   wasAccepted = false;
+  hadAFreeTry = false;
   dueAt = 0;
   #tries = 0;
   #refusals = 0;
@@ -64,6 +65,10 @@ export class Pending {
     };
   }
 
+  get isUntried(): boolean {
+    return this.#tries === 0;
+  }
+
   get isLimited(): boolean {
     return [...this.#lastObstacles.values()].includes("limited");
   }
@@ -72,6 +77,7 @@ export class Pending {
   note(node: Node, { obstacle, words, retryAfterMs = 0 }: Setback, nodes: number, jitter: number): Error | undefined {
     const [now, { id }] = [performance.now(), this.transaction];
     this.#tries++;
+    this.hadAFreeTry = false;
     if (obstacle === "refused") this.#refusals++;
     this.wasAccepted ||= obstacle === "unrelayed";
     this.#lastObstacles.set(node, obstacle);

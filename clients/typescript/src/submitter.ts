@@ -20,7 +20,7 @@ import { type Bytes, envelope, Transaction } from "./transaction.js";
 const DEAD_ENDS_MAX = 100_000;
 /** While one node takes payments, another has only so long to show that it is there. */
 const GLANCE_TIMEOUT_MS = 700;
-/** A node that has taken payments so lately, up to a limit, is better than one that has not caught up. */
+/** A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up. */
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
 
@@ -48,7 +48,7 @@ export class Submitter {
   readonly #room = new Room();
   #isSending = false;
   #answering: Node | undefined;
-  #limiting: Node | undefined;
+  #serving: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
 
   constructor(nodes: readonly (Node | string)[], { until = "relayed", patienceMs = 60_000 }: SubmitterOptions = {}) {
@@ -175,10 +175,9 @@ export class Submitter {
   async #isThere(node: Node): Promise<boolean> {
     if (node === this.#answering) return true;
     const idleMs = performance.now() - this.#servedAt;
-    const hasBetter = this.#untilRelayed && idleMs < SERVING_LIFE_MS && (this.#limiting ?? node) !== node;
     try {
       const status = await node.status(idleMs < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS);
-      if (hasBetter && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);
+      if (this.#hasABetterThan(node) && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);
       return true;
     } catch (error) {
       const trouble = NodeError.of(error);
@@ -191,14 +190,22 @@ export class Submitter {
     }
   }
 
+  /** Whether the last node still takes payments, or has yet to be offered some that it may take. */
+  #hasABetterThan(unready: Node): boolean {
+    if (!this.#untilRelayed || (this.#serving ?? unready) === unready) return false;
+    const waiting = [...this.#pending.values()];
+    const hasUntried = waiting.some((it) => it.isUntried) && !waiting.some((it) => it.isLimited);
+    return hasUntried || performance.now() - this.#servedAt < SERVING_LIFE_MS;
+  }
+
   /** Returns whether to stay with this node. */
   async #send(node: Node, batch: Pending[]): Promise<boolean> {
     const unjudged = new Set(batch.filter((it) => !it.wasJudged));
     for (const pending of batch) pending.wasJudged = true;
-    this.#limiting = undefined;
+    this.#serving = undefined;
     const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed);
     for (const [pending, { limit }] of verdicts) {
-      if (limit) [pending.wasJudged, this.#limiting] = [!unjudged.has(pending), node];
+      if (limit) pending.wasJudged = !unjudged.has(pending);
     }
     const answered = this.#settle(verdicts);
     const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
@@ -220,9 +227,13 @@ export class Submitter {
       pending.deadline = Math.min(pending.deadline + resending.timeWellSpentMs, this.#newDeadline());
     }
     const unsettled = this.#settle(answered);
+    if (unsettled.every(([, it]) => it.limit || it.code === "missing_parents")) this.#serving = node;
     // A try counts only if the next is at another node, or a round could end with one untried.
-    const goesOn = this.#answering === node && unsettled.every(([, it]) => hasGained && it.code === "missing_parents");
-    if (goesOn) return true;
+    const mayGoOn = unsettled.every(([it, { code }]) => hasGained && code === "missing_parents" && !it.hadAFreeTry);
+    if (this.#answering === node && mayGoOn) {
+      for (const [pending] of unsettled) pending.hadAFreeTry = true;
+      return true;
+    }
     for (const [{ transaction }, verdict] of unsettled) resending.noteStamp(transaction, verdict);
     const tooOld = await this.#clock.tooOld(resending.tooOld, this.#nodes.all);
     this.#tryLater(
@@ -275,6 +286,9 @@ export class Submitter {
   #tryLater(node: Node, failures: [Pending, Setback][]): void {
     const [jitter, nodes] = [1 + Math.random() / 2, new Set(this.#nodes.all).size];
     for (const [pending, setback] of failures) {
+      // Parents go first, so what is ahead of it at a limit may have been submitted after it.
+      if (setback.obstacle === "limited")
+        pending.deadline = Math.max(pending.deadline, this.#servedAt + this.#patienceMs);
       const error = pending.note(node, setback, nodes, jitter);
       if (error) this.#finish(pending, error);
       else if (pending.wasAccepted) this.#outbox.keep(pending.transaction, { isUnconfirmed: true });

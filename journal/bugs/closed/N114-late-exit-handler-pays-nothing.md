@@ -4,6 +4,6 @@
 - **Found by.** Testing of the clients.
 - **How it showed.** The program exited with 0, and the node held 0 of 10.
 - **Cause.** It ran after the package's own handler, and nobody waited again.
-- **Fix.** From then on `submit` itself waits for the result.
+- **Fix.** It waits again once all handlers have run. At first each such `submit` waited, which was T264.
 - **Test.** The case `python_exit_handler_pays_nothing`.
-- **Cost.** Such a handler's payments go one at a time.
+- **Cost.** None.

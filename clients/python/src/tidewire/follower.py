@@ -73,6 +73,7 @@ class Follower:
         self._given: OrderedDict[str, None] = OrderedDict()
         self._made_at = self._whole_at = self._glance_at = self._warn_at = self._may_list_at = time.monotonic()
         self._has_backlog = self._had_more = False
+        self._first_page_took = 0.0
 
     def __iter__(self) -> Iterator[Page]:
         failing_since: float | None = None
@@ -138,12 +139,12 @@ class Follower:
 
     def _first_page_from_now(self) -> Json:
         """Starts when the follower was made. It asks for more, since the request takes time, and leaves out what is too early."""
-        took = 0.0
         while True:
             ago = (asked_at := time.monotonic()) - self._made_at
-            margin = MARGIN_MIN + 1.5 * took
+            margin = MARGIN_MIN + 1.5 * self._first_page_took
             page = self._page({"from": f"now-{on_a_nodes_clock(ago + margin)}"})
-            if (took := time.monotonic() - asked_at) <= margin:
+            self._first_page_took = took = time.monotonic() - asked_at
+            if took <= margin:
                 break
         start_ms = page.get("time_ms", 0) - on_a_nodes_clock(ago + took)
         wanted = itertools.dropwhile(lambda it: it.get("admitted_at_ms", start_ms) < start_ms, page["admissions"])

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from .ancestors import REST_AT_A_LIMIT
 from .errors import Outdated, Rejected, TidewireError, Unconfirmed
+from .locks import Condition
 from .node import Node
 from .transaction import Transaction
 
@@ -26,6 +27,7 @@ class Submission(Future[str]):
 
     def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
         super().__init__()
+        self._condition = Condition()
         self.transaction = transaction
         self.id = transaction.id
         self._dispatch = dispatch
@@ -65,6 +67,7 @@ class Pending:
     # Whether a node may have got it, and not only turned it away at a limit.
     was_judged: bool = False
     was_accepted: bool = False
+    had_a_free_try: bool = False
     due_at: float = 0
     tries: int = 0
     refusals: int = 0
@@ -81,7 +84,7 @@ class Pending:
     def note(self, node: Node, setback: Setback, node_count: int, jitter: float) -> TidewireError | None:
         """Returns what it ends with, unless it is to be tried again."""
         now, id = time.monotonic(), self.submission.id
-        self.tries += 1
+        self.tries, self.had_a_free_try = self.tries + 1, False
         self.refusals += setback.obstacle is Obstacle.REFUSED
         self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
         self.last_obstacles[node] = setback.obstacle

@@ -22,6 +22,7 @@ from .ancestors import Resending
 from .batches import Uplink
 from .clock import STATUS_TIMEOUT, Clock
 from .errors import NodeError, Outdated, Rejected, TidewireError, Unconfirmed
+from .locks import Condition
 from .node import Json, Node, as_nodes
 from .outbox import Outbox
 from .pending import Obstacle, Pending, Setback, Submission
@@ -35,7 +36,7 @@ log = logging.getLogger("tidewire")
 DEAD_ENDS_MAX = 100_000
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
-# A node that has taken payments so lately, up to a limit, is better than one that has not caught up.
+# A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up.
 SERVING_LIFE = 5.0
 # A callback that takes longer may be waiting for the very thread that submits.
 CALLBACK_TIME_MAX = 1.0
@@ -54,6 +55,16 @@ def _finish_all() -> None:
     # One's callback may submit to another.
     while any(it._wait_for_all() for it in list(_submitters)):
         pass
+
+
+class _LastWait:
+    """Handlers that were registered before this module run after it. Their arguments are dropped only after all have run."""
+
+    def __del__(self) -> None:
+        _finish_all()
+
+
+atexit.register(lambda _: None, _LastWait())
 
 
 class Submitter:
@@ -82,13 +93,13 @@ class Submitter:
         # What will never spread, and what its children end with.
         self._dead_ends: Recent[str, type[TidewireError]] = Recent(DEAD_ENDS_MAX)
         self._answering: Node | None = self._nodes[0]
-        self._limiting: Node | None = None
+        self._serving: Node | None = None
         self._served_at = float("-inf")
         self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
         _submitters.add(self)
-        with self._lock:
+        with self._changed:
             self._start_threads()
 
     def _start_afresh(self) -> None:
@@ -97,9 +108,7 @@ class Submitter:
         self._callbacks: deque[Callable[[], object]] = deque()
         self._stamps = Stamps()
         self._calling_since = float("inf")
-        # A signal's exception can come between a condition's taking its lock and the `with`, but not with the lock itself.
-        self._lock = threading.RLock()
-        self._changed = threading.Condition(self._lock)
+        self._changed = Condition()
         self._sender: threading.Thread | None = None
         self._caller: threading.Thread | None = None
         self._keeper: threading.Thread | None = None
@@ -129,7 +138,7 @@ class Submitter:
 
     def close(self) -> None:
         """Waits until every submission has its result, and its callbacks have run."""
-        with self._lock:
+        with self._changed:
             self._is_closed = True
             self._changed.notify_all()
         self._wait_for_all()
@@ -146,11 +155,11 @@ class Submitter:
 
     def _wait_for_all(self) -> bool:
         """Returns whether there was anything to wait for."""
-        with self._lock:
+        with self._changed:
             return bool(self._unfinished()) and self._changed.wait_for(lambda: not self._unfinished())
 
     def _wait_for_room(self, *, for_a_new_stamp: bool) -> None:
-        with self._lock:
+        with self._changed:
             while True:
                 is_held_up = time.monotonic() - self._calling_since > CALLBACK_TIME_MAX
                 count = len(self._pending) if is_held_up else self._unfinished()
@@ -159,14 +168,7 @@ class Submitter:
                 self._changed.wait(CALLBACK_TIME_MAX / 10)
 
     def _enqueue(self, transaction: Transaction, is_new: bool) -> Submission:
-        submission = self._add(transaction, is_new)
-        # Nothing else is left to wait for a late exit handler's payment.
-        if _ending.is_set() and threading.current_thread().name != CALLER:
-            _finish_all()
-        return submission
-
-    def _add(self, transaction: Transaction, is_new: bool) -> Submission:
-        with self._lock:
+        with self._changed:
             if self._is_closed and threading.current_thread() is not self._caller:
                 raise RuntimeError("the submitter is closed")
             if is_daemon(threading.current_thread()) and threading.current_thread().name != CALLER:
@@ -180,13 +182,15 @@ class Submitter:
             if pending := self._pending.get(transaction.id):
                 pending.is_new = False
                 return pending.submission
-            # In this order, a signal's exception at any point leaves nothing unsent.
+            # A signal's handler may raise at any point from here on, or close the submitter.
             self._changed.notify_all()
             self._dead_ends.forget(transaction.id)
             self._outbox.draft(transaction)
             submission, deadline = Submission(transaction, self._dispatch), time.monotonic() + self._patience
             self._pending[transaction.id] = Pending(submission, transaction.parents, deadline, is_new)
             self._pending_bytes += len(transaction.raw)
+            self._start_threads()
+            self._changed.notify_all()
             return submission
 
     def _start_threads(self) -> None:
@@ -199,7 +203,7 @@ class Submitter:
         while True:
             time.sleep(KEEPER_REST)
             is_last = all(is_daemon(it) or it.name == KEEPER or not it.is_alive() for it in threading.enumerate())
-            with self._lock:
+            with self._changed:
                 if not self._unfinished():
                     self._keeper = None
                     return
@@ -222,7 +226,7 @@ class Submitter:
 
     def _run_callbacks(self) -> None:
         while True:
-            with self._lock:
+            with self._changed:
                 if not self._expects_work():
                     self._caller = None
                     return
@@ -235,7 +239,7 @@ class Submitter:
                 except BaseException:
                     log.exception("a submission's callback has failed")
             self._calling_since = float("inf")
-            with self._lock:
+            with self._changed:
                 for _ in callbacks:
                     self._callbacks.popleft()
                 self._changed.notify_all()
@@ -254,7 +258,7 @@ class Submitter:
                 self._nodes = [*self._nodes[1:], node]
 
     def _next_batch(self) -> list[Pending]:
-        with self._lock:
+        with self._changed:
             while self._expects_work():
                 now = time.monotonic()
                 if batch := self._uplink.first_batch(self._worth_sending(now)):
@@ -303,28 +307,36 @@ class Submitter:
         if node is self._answering:
             return True
         idle = time.monotonic() - self._served_at
-        has_better = self._until_relayed and idle < SERVING_LIFE and self._limiting not in (None, node)
         try:
             status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
-            if has_better and not status["caught_up"]:
+            if self._has_a_better_than(node) and not status["caught_up"]:
                 raise NodeError(f"{node.url} has not caught up")
         except NodeError as error:
             if not error.status:
-                with self._lock:
+                with self._changed:
                     due = list(self._due(time.monotonic()))
                 self._try_later(node, [(it, setback_of(error)) for it in due])
                 return False
         return True
 
+    def _has_a_better_than(self, unready: Node) -> bool:
+        """Whether the last node still takes payments, or has yet to be offered some that it may take."""
+        if not self._until_relayed or self._serving in (None, unready):
+            return False
+        with self._changed:
+            waiting = self._pending.values()
+            has_untried = any(not it.tries for it in waiting) and not any(it.is_limited for it in waiting)
+        return has_untried or time.monotonic() - self._served_at < SERVING_LIFE
+
     def _send(self, node: Node, batch: list[Pending]) -> bool:
         """Returns whether to stay with this node."""
-        were_judged, self._limiting, has_gained = [it.was_judged for it in batch], None, False
+        were_judged, self._serving, has_gained = [it.was_judged for it in batch], None, False
         for pending in batch:
             pending.was_judged = True
         results = self._uplink.send(node, [it.submission.transaction for it in batch], self._until_relayed)
         for pending, was_judged, result in zip(batch, were_judged, results, strict=True):
             if "limit" in result:
-                pending.was_judged, self._limiting = was_judged, node
+                pending.was_judged = was_judged
         resending = Resending(node, self._uplink, self._outbox, self._patience)
         unsettled = self._settle(list(zip(batch, results, strict=True)))
         missing = {id for _, result in unsettled for id in result.get("missing", ())}
@@ -337,12 +349,19 @@ class Submitter:
             resending.confirm(parents - judged, self._needs_receipt)
             self._answering = node
         if resending.time_well_spent:
-            with self._lock:
+            with self._changed:
                 for pending in self._pending.values():
                     pending.deadline = min(pending.deadline + resending.time_well_spent, self._new_deadline())
         unsettled = self._settle(unsettled)
+        if all("limit" in it or it["code"] == "missing_parents" for _, it in unsettled):
+            self._serving = node
         # A try counts only if the next is at another node, or a round could end with one untried.
-        if self._answering is node and all(has_gained and it["code"] == "missing_parents" for _, it in unsettled):
+        may_go_on = (
+            has_gained and result["code"] == "missing_parents" and not it.had_a_free_try for it, result in unsettled
+        )
+        if self._answering is node and all(may_go_on):
+            for pending, _ in unsettled:
+                pending.had_a_free_try = True
             return True
         for pending, result in unsettled:
             resending.note_stamp(pending.submission.transaction, result)
@@ -380,7 +399,7 @@ class Submitter:
     def _renew_patience_behind(self, served: Pending) -> None:
         """Only so many are ahead of each, so each still ends in time."""
         self._served_at, deadline = time.monotonic(), self._new_deadline()
-        with self._lock:
+        with self._changed:
             for pending in reversed(self._pending.values()):
                 if pending is served:
                     return
@@ -389,6 +408,9 @@ class Submitter:
     def _try_later(self, node: Node, failures: list[tuple[Pending, Setback]]) -> None:
         jitter = random.uniform(1, 1.5)
         for pending, setback in failures:
+            # Parents go first, so what is ahead of it at a limit may have been submitted after it.
+            if setback.obstacle is Obstacle.LIMITED:
+                pending.deadline = max(pending.deadline, self._served_at + self._patience)
             if error := pending.note(node, setback, len(self._nodes), jitter):
                 self._finish(pending, error)
             elif pending.was_accepted:
@@ -405,7 +427,7 @@ class Submitter:
             self._outbox.keep(submission.transaction, is_unconfirmed=error is not None)
         if error and not threading.main_thread().is_alive():
             log.error("the program ends, and %s is %s: %s", submission.id, type(error).__name__, error)
-        with self._lock:
+        with self._changed:
             if error:
                 submission.set_exception(error)
             else:

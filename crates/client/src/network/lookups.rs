@@ -3,6 +3,7 @@
 use hyper::{Response, StatusCode, header};
 use std::time::Duration;
 use tidewire_transaction::TransactionId;
+use tokio::time::Instant;
 
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::upload::upload_time;
@@ -29,7 +30,7 @@ impl Network {
     }
 
     async fn settle_lookups(&self, mut open: Vec<&mut Lookup>, peers: bool) -> Result<(), Unavailable> {
-        let (mut tries, mut has_answer, mut was_limited) = (Tries::new(self.patience), false, false);
+        let (mut tries, mut has_answer, mut limited_until) = (Tries::new(self.patience), false, None);
         loop {
             for (number, node) in self.round() {
                 let ids = Vec::from_iter(open.iter().map(|lookup| lookup.id));
@@ -38,9 +39,10 @@ impl Network {
                 let download = async {
                     let response = within(limit, node.client.ask_about(&ids, peers)).await?;
                     // The last part may have used up the allowance, so to begin again would never get further.
-                    if let Some(wait) = wait_at_a_limit(&response).filter(|_| !was_limited) {
-                        was_limited = true;
-                        tries.extend_patience(wait);
+                    if let Some(wait) = wait_at_a_limit(&response)
+                        && Instant::now() < *limited_until.get_or_insert_with(|| Instant::now() + wait)
+                    {
+                        tries.excuse(LIMIT_WAIT_MAX);
                     }
                     within(DOWNLOAD_TIMEOUT, read_lookups(response, &ids)).await
                 };

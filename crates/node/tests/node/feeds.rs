@@ -66,6 +66,8 @@ fn a_page_can_start_so_long_ago() {
         node.json("GET", &format!("/v1/admissions/page?from=now-{ago_ms}"), b"")["admissions"].as_array().unwrap().len()
     };
     assert_eq!([0, 600_000, u64::MAX].map(count), [0, 1, 1]);
+    node.faults.clock_ahead_ms.fetch_add(100_000, std::sync::atomic::Ordering::SeqCst);
+    assert_eq!(count(60_000), 1, "a step of the clock is no time that has passed");
 }
 
 #[test]

@@ -4,10 +4,10 @@
 //! What is on its way is only a draft. Another run renames that before it sends it, so that its writer no longer rejects it.
 
 use anyhow::{Context, Result};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_client::{Network, Submission, Transaction, TransactionId};
 
@@ -18,10 +18,16 @@ const DRAFT: &str = ".draft";
 pub(super) struct Outbox {
     folder: Arc<Path>,
     unread: HashSet<TransactionId>,
+    drafts: Drafts,
 }
+
+/// This run's drafts, with the numbers of their lines. `None` once it is ending.
+#[derive(Clone)]
+pub(super) struct Drafts(Arc<Mutex<Option<HashMap<PathBuf, u64>>>>);
 
 pub(super) struct Slot {
     folder: Arc<Path>,
+    drafts: Drafts,
     draft: Option<PathBuf>,
 }
 
@@ -39,18 +45,25 @@ impl Outbox {
                 unread.insert(id);
             }
         }
-        Ok(Self { folder: folder.into(), unread })
+        Ok(Self { folder: folder.into(), unread, drafts: Drafts(Arc::new(Mutex::new(Some(HashMap::new())))) })
     }
 
     /// A place for one submission. A whole transaction is drafted, since a later run may name it though this one is killed.
-    pub fn reserve(&self, submission: &Submission) -> Slot {
-        let mut slot = Slot { folder: self.folder.clone(), draft: None };
+    pub fn reserve(&self, number: u64, submission: &Submission) -> Slot {
+        let mut draft = None;
         if let Submission::Whole(transaction) = submission
+            && let Some(drafts) = &mut *self.drafts.0.lock().expect("no holder panics")
+            && !drafts.contains_key(&draft_path(&self.folder, transaction.id()))
             && !self.take(transaction.id()).is_ok_and(|bytes| bytes == transaction.bytes()[..])
         {
-            slot.draft = slot.write_draft(transaction).inspect_err(|error| warn(transaction, error)).ok();
+            draft = write_draft(&self.folder, transaction);
+            drafts.extend(draft.clone().map(|path| (path, number)));
         }
-        slot
+        Slot { folder: self.folder.clone(), drafts: self.drafts(), draft }
+    }
+
+    pub fn drafts(&self) -> Drafts {
+        self.drafts.clone()
     }
 
     /// Has the network remember those of these that were here at the start, and their ancestors.
@@ -73,36 +86,37 @@ impl Outbox {
         let path = self.folder.join(id.to_string());
         fs::read(&path).or_else(|_| {
             // Another process may have been first.
-            let _ = fs::rename(self.folder.join(format!("{id}{DRAFT}")), &path);
+            let _ = fs::rename(draft_path(&self.folder, id), &path);
             fs::read(&path)
         })
+    }
+}
+
+impl Drafts {
+    /// For the lines that are said not to have been submitted. No later run may send those.
+    pub fn withdraw_after(&self, last: u64) {
+        let drafts = self.0.lock().expect("no holder panics").take().into_iter().flatten();
+        drafts.filter(|&(_, number)| number > last).for_each(|(path, _)| _ = fs::remove_file(path));
     }
 }
 
 impl Slot {
     /// A kill leaves no part of it under its final name.
     pub fn keep(mut self, transaction: &Transaction) {
-        match self.draft.take().map_or_else(|| self.write_draft(transaction), Ok) {
+        if let Some(draft) = self.take_draft().or_else(|| write_draft(&self.folder, transaction)) {
             // Another process may have been first.
-            Ok(draft) => _ = fs::rename(&draft, draft.with_extension("")),
-            Err(error) => warn(transaction, &error),
+            let _ = fs::rename(&draft, draft.with_extension(""));
         }
     }
 
     /// Returns whether it is sure that no other process has taken its draft.
-    pub fn withdraw(&mut self) -> bool {
-        self.draft.take().is_none_or(|draft| fs::remove_file(draft).is_ok())
+    pub fn withdraw(mut self) -> bool {
+        self.take_draft().is_none_or(|draft| fs::remove_file(draft).is_ok())
     }
 
-    fn write_draft(&self, transaction: &Transaction) -> std::io::Result<PathBuf> {
-        let path = self.folder.join(format!("{}{DRAFT}", transaction.id()));
-        fs::write(&path, transaction.bytes()).map(|()| path)
-    }
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        self.withdraw();
+    fn take_draft(&mut self) -> Option<PathBuf> {
+        let mut drafts = self.drafts.0.lock().expect("no holder panics");
+        self.draft.take().inspect(|path| drafts.iter_mut().for_each(|drafts| _ = drafts.remove(path)))
     }
 }
 
@@ -116,6 +130,12 @@ impl std::fmt::Display for Taken {
     }
 }
 
-fn warn(transaction: &Transaction, error: &std::io::Error) {
-    crate::tell(format_args!("warning: cannot keep {} in the outbox: {error}", transaction.id()));
+fn draft_path(folder: &Path, id: &TransactionId) -> PathBuf {
+    folder.join(format!("{id}{DRAFT}"))
+}
+
+fn write_draft(folder: &Path, transaction: &Transaction) -> Option<PathBuf> {
+    let (id, path) = (transaction.id(), draft_path(folder, transaction.id()));
+    let warn = |error| crate::tell(format_args!("warning: cannot keep {id} in the outbox: {error}"));
+    fs::write(&path, transaction.bytes()).map_err(warn).ok().map(|()| path)
 }
