@@ -123,7 +123,7 @@ impl Config {
         // and by what was buffered before it.
         let limit = self.max_size - self.segment_size() - OVERSHOOT;
         let reserve = limit / RESERVE_DIVISOR;
-        Room::below(size, limit - reserve + kept_for_peers.min(reserve - 1024), limit, Shortage::PoolFull)
+        Room::below(size, limit - reserve + kept_for_peers.min(reserve / 2), limit, Shortage::PoolFull)
     }
 }
 

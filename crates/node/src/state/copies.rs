@@ -125,7 +125,7 @@ impl Copies {
             file.write_all(padded(text, old_length.unwrap_or(size)).as_bytes())?;
             file.sync_all().map(|()| text.len())
         };
-        let text = sealed(ROOM);
+        let text = sealed(if which == 0 { usize::MAX } else { ROOM });
         // The only intact copy is overwritten only if there is no other way.
         let is_usual = size == ROOM && self.lengths[1 - which].is_some();
         self.lengths[which] = Some(match is_usual.then(|| overwrite(&text)) {

@@ -17,7 +17,7 @@ use crate::{Instant, Key, Pool, Salt, Unreadable};
 const UNUSED_FOR: Duration = Duration::from_secs(5);
 /// 32 MB, or five minutes of the peak.
 const KEYS_MAX: usize = 2 << 20;
-/// 6 MB, or half a minute of slices for each of 140 links. Any more are added up anew each time.
+/// 5 MB, or half a minute of slices for each of 140 links. Any more are added up anew each time.
 const TOTALS_MAX: usize = 1 << 16;
 /// Fewer keys are salted as soon as their total is found.
 const TOTALS_FROM: usize = 16;
@@ -26,15 +26,13 @@ const TOTALS_FROM: usize = 16;
 pub(super) struct Keys {
     slices: BTreeMap<Slice, Cached>,
     count: usize,
-    /// Keys are only ever appended, so each is of the first so many. One comparison goes through neighbours here, which the
-    /// processor has in its cache. Otherwise finding a total would cost more than the price of its slice.
-    totals: BTreeMap<([u64; 2], Slice), Total>,
+    totals: usize,
 }
 
 struct Cached {
     keys: Vec<Key>,
-    /// Those under which it has a total.
-    salts: Vec<[u64; 2]>,
+    /// By salt. Keys are only ever appended, so each is of the first so many.
+    totals: BTreeMap<[u64; 2], Total>,
     used_at: Instant,
 }
 
@@ -72,7 +70,7 @@ impl Keys {
             Entry::Vacant(place) => {
                 let keys: Vec<_> = super::entries(pool, slice)?.iter().map(|entry| Key::of(&entry.id.hash)).collect();
                 self.count += keys.len();
-                (place.insert(Cached { keys, salts: Vec::new(), used_at: now }), true)
+                (place.insert(Cached { keys, totals: BTreeMap::new(), used_at: now }), true)
             }
         };
         cached.used_at = now;
@@ -81,14 +79,14 @@ impl Keys {
 
     /// Adds up a slice that has just been [read](Self::of). Also says how many keys had to be salted.
     pub fn add_up(&mut self, slice: Slice, salt: &Salt) -> Result<(Total, usize), Unreadable> {
-        let Cached { keys, salts, .. } = self.slices.get_mut(&slice).ok_or(Unreadable)?;
-        let (mut unkept, is_full) = (Total::NONE, self.totals.len() >= TOTALS_MAX);
-        let total = match self.totals.get_mut(&(salt.0, slice)) {
-            Some(total) => total,
-            None if keys.len() < TOTALS_FROM || is_full => &mut unkept,
-            None => {
-                salts.push(salt.0);
-                self.totals.entry((salt.0, slice)).or_insert(Total::NONE)
+        let Cached { keys, totals, .. } = self.slices.get_mut(&slice).ok_or(Unreadable)?;
+        let mut unkept = Total::NONE;
+        let total = match totals.entry(salt.0) {
+            Entry::Occupied(total) => total.into_mut(),
+            Entry::Vacant(_) if keys.len() < TOTALS_FROM || self.totals >= TOTALS_MAX => &mut unkept,
+            Entry::Vacant(place) => {
+                self.totals += 1;
+                place.insert(Total::NONE)
             }
         };
         let new = &keys[total.count as usize..];
@@ -106,9 +104,9 @@ impl Keys {
     }
 
     pub fn forget(&mut self, slice: Slice) {
-        if let Some(Cached { keys, salts, .. }) = self.slices.remove(&slice) {
+        if let Some(Cached { keys, totals, .. }) = self.slices.remove(&slice) {
             self.count -= keys.len();
-            salts.into_iter().for_each(|salt| _ = self.totals.remove(&(salt, slice)));
+            self.totals -= totals.len();
         }
     }
 
@@ -140,8 +138,8 @@ mod tests {
             let sum = read.iter().fold(0, |sum: u64, &key| sum.wrapping_add(salt.hash(key)));
             assert_eq!(keys.add_up(slice, &salt).unwrap().0.sum, sum);
         }
-        assert_eq!(keys.totals.len(), TOTALS_MAX);
+        assert_eq!(keys.slices[&slice].totals.len(), TOTALS_MAX);
         keys.sweep(Instant::default() + 2 * UNUSED_FOR, Slice(0));
-        assert_eq!((keys.count, keys.totals.len()), (0, 0));
+        assert_eq!((keys.count, keys.totals), (0, 0));
     }
 }
