@@ -13,6 +13,7 @@ use tidewire_transaction::{Slice, TransactionId};
 use crate::ancestry::Member;
 use crate::marks::Marks;
 use crate::record::{Checksum, Position};
+use crate::walk::STEP_RECORDS;
 use crate::{Disk, File};
 
 /// The file has it for a moment.
@@ -137,7 +138,7 @@ impl Group {
                 break;
             }
         }
-        while part.len() < BLOCK_ROWS && next < end {
+        while part.len() < STEP_RECORDS && next < end {
             part.extend(self.members_in(next)?);
             next += 1;
         }
