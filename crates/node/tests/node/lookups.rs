@@ -8,6 +8,7 @@ use std::time::Instant;
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 
 use crate::harness::{Health, Tap, TestNode, eventually, payment, request};
+use crate::pauses::Pauses;
 
 fn body(ids: &[TransactionId]) -> Vec<u8> {
     json!({"ids": Vec::from_iter(ids.iter().map(ToString::to_string))}).to_string().into()
@@ -110,27 +111,26 @@ fn none_is_counted_once_it_has_expired() {
 
 #[test]
 fn lookups_beyond_the_budget_leave_a_single_question_its_turn() {
-    let peer = TestNode::start(|_| {});
-    let node = TestNode::start(|config| {
-        (config.seeds, config.listen) = (vec![peer.node.listen_address().unwrap().into()], None);
-        // It allows 500 IDs a second.
-        config.relay.max_upload = NonZeroU64::new(20_000);
-    });
-    let (denied, was_over_budget) = denials_beside_greed(&node, payment(0).id().created_ms);
+    let mut pauses = Pauses::default();
+    let peer = pauses.start(None, |_| {});
+    // It allows 500 IDs a second.
+    let node = pauses.start(Some(&peer), |config| config.relay.max_upload = NonZeroU64::new(20_000));
+    let (denied, was_over_budget) = denials_beside_greed(&node, &pauses, payment(0).id().created_ms);
     assert!(was_over_budget && denied >= 36, "{denied}");
 }
 
 #[test]
 fn nor_do_they_use_up_the_time_that_a_peer_has_for_questions() {
-    let (peer, created_ms) = (TestNode::start(|_| {}), payment(0).id().created_ms);
+    let mut pauses = Pauses::default();
+    let (peer, created_ms) = (pauses.start(None, |_| {}), payment(0).id().created_ms);
     let crowd = (0..20_000u32).map(|number| Transaction::new(created_ms, &[], &number.to_be_bytes()).unwrap());
     crate::feeds::accept_all(&peer, &Vec::from_iter(crowd));
-    let (denied, _) = denials_beside_greed(&peer.start_dialler(None), created_ms);
+    let (denied, _) = denials_beside_greed(&pauses.start(Some(&peer), |_| {}), &pauses, created_ms);
     assert!(denied >= 36, "{denied}");
 }
 
 /// How many of 40 GETs are answered 404 beside lookups of absent IDs with this stamp, and whether any of those was unknown.
-fn denials_beside_greed(node: &TestNode, created_ms: u64) -> (usize, bool) {
+fn denials_beside_greed(node: &TestNode, pauses: &Pauses, created_ms: u64) -> (usize, bool) {
     let absent = || TransactionId { created_ms, hash: rand::random() };
     let is_denied = || node.request("GET", &format!("/v1/transactions/{}", absent()), b"").0 == 404;
     eventually("it denies", is_denied);
@@ -144,11 +144,10 @@ fn denials_beside_greed(node: &TestNode, created_ms: u64) -> (usize, bool) {
     };
     let denied = std::thread::scope(|scope| {
         (0..4).for_each(|_| _ = scope.spawn(greed));
-        // A crowded machine pauses the nodes, and each pause has a few in a row refused. Greed that wins does so all the time.
-        let (began, mut denied) = (Instant::now(), 0);
-        while denied < 36 && began.elapsed().as_secs() < 120 {
-            denied = (0..40).filter(|_| is_denied()).count();
-        }
+        // What is asked around a pause does not count, whatever its answer.
+        let fair =
+            std::iter::repeat_with(|| (Instant::now(), is_denied())).filter(|(asked_at, _)| !pauses.bear_on(*asked_at));
+        let denied = fair.take(40).filter(|(_, is_denied)| *is_denied).count();
         is_done.store(true, SeqCst);
         denied
     });

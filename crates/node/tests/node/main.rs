@@ -15,6 +15,7 @@ mod harness;
 mod lookups;
 mod operating;
 mod overload;
+mod pauses;
 mod quarantine;
 mod relayed;
 mod second_copies;
