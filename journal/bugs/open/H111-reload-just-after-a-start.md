@@ -1,11 +1,11 @@
-# H111: a reload just after a start ended the node
+# H111: SIGHUP in the first milliseconds ends the node
 
-- **State.** Fixed for the unit. Whoever else starts a node has to wait for its API before a SIGHUP, as with any program.
+- **State.** Fixed under the unit. It is open for whoever else signals a node before its first line has run, and no fix is possible there.
 - **Found by.** Testing of the operator's tools.
 - **How it showed.** Death by the signal, with no log, up to 8 ms after the start. systemd takes that for a clean stop.
 - **Cause.** The node caught the signal only once it had read all its files. And under `Type=exec`, systemd sends a reload as soon as the program has been executed.
 - **Fix.** The node catches it before it reads any, and then tells systemd so. The unit has `Type=notify`, under which a start ends only then. That has been tested with a socket in systemd's place, and not under systemd.
-- **Test.** `systemd_holds_a_reload_back_until_the_node_can_take_it`, `sighup_does_not_end_a_node_that_is_still_reading_its_files_and_every_failed_reload_says_why`, and the case `reload_just_after_a_start_kills_the_node`.
-  That now counts its delays from when the unit has started.
+- **Test.** `systemd_holds_a_reload_back_until_the_node_can_take_it` and `sighup_does_not_end_a_node_that_is_still_reading_its_files_and_every_failed_reload_says_why`.
+  The case `reload_just_after_a_start_kills_the_node` also signals with no delay at all, and is expected to fail.
 - **Failed attempts.** To catch the signal early cannot be enough. A static C program that ignores it in its first line died in 81 of 100 such starts. `RestartForceExitStatus=SIGHUP` only brought the node back after 5 s.
 - **Cost.** One small dependency. The unit does not fit an earlier release, which never reports.
