@@ -23,7 +23,7 @@
 //! window that nearly trebles in each round trip works off in about six. That is **7 s + 14 R**, whatever the other
 //! peers do, short of making up more traffic than the node can carry. No rule reads a peer's past, so there is no trust
 //! to spend. It does not hold for an overdue claim whose peer never runs out of others, nor beside a congested stream while
-//! other peers keep beginning pulls of its slice.
+//! other peers keep beginning pulls of its slice. A slice that another peer is sending in its own order can take 5 s more.
 //!
 //! [window]: crate::measure::Window
 
@@ -57,6 +57,8 @@ use unmet::Unmet;
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 /// For what the flood has just missed, unless a pull is bringing it. Whoever else owes there has had the flood's time.
 const HEDGE_NEWEST_AFTER: Duration = Duration::from_secs(1);
+/// For a slice that another peer is sending in its own order. All that came meanwhile would come again on its way.
+const HEDGE_WALK_AFTER: Duration = Duration::from_secs(8);
 /// A window is made to be worked off in this time.
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 /// An answer that has queued for no longer is prompt.
@@ -196,7 +198,7 @@ impl Pulls {
         terms: &Terms<impl Fn(Slice) -> bool>,
     ) {
         let (Some(source), now) = (self.sources.get_mut(&link), context.now) else { return };
-        let room = peer.repair.room(now, terms.floor);
+        let mut room = peer.repair.room(now, terms.floor);
         if room == 0 {
             return;
         }
@@ -210,20 +212,27 @@ impl Pulls {
             |slice| self.busy.contains_key(&slice) || self.stream.is_bringing(slice) || (terms.is_owed_in)(slice);
         let is_crowded =
             self.stream.is_flowing(now) && (self.stream.is_congested(now) || self.stream.is_in_aftermath(now));
+        let first_claims = self.sources.values().flat_map(|source| &source.open).filter_map(|open| open.claims.first());
+        let walked = Vec::from_iter(first_claims.filter(|(_, claim)| claim.is_walking()).map(|&(slice, _)| slice));
         let is_overdue = |slice, claim: &Claim| {
             let is_held_up = claim.held_up + HEDGE_AFTER >= claim_timeout(peer) + HEDGE_NEWEST_AFTER;
             // A node that is behind is slow itself, and an early hedge would only add to what it has to read.
             let is_pressing = claim.is_newest && terms.pace != Pace::Behind;
             // Beside a congested stream all peers' claims wait together, and would all be pulled at once.
             match is_crowded {
+                _ if claim.waited < HEDGE_WALK_AFTER && walked.contains(&slice) => false,
                 true => claim.waited >= claim_timeout(peer) && !self.is_bringing(slice),
                 false => claim.waited >= claim_timeout(peer) || is_pressing && is_held_up && !self.is_bringing(slice),
             }
         };
         let takes_newest = terms.pace != Pace::Behind && holdings.orphans.takes_newest(link);
-        let passes_limit = takes_newest && !holdings.orphans.has_overflowed(link);
+        // A backlog earns its supplier a wide window, which a sample must not fill with orphans.
+        let sample = holdings.orphans.sample_of(link).saturating_sub(self.sources[&link].owed_after(last));
+        let passes_limit = takes_newest && sample > 0 && !holdings.orphans.has_overflowed(link);
         let is_streamed = |slice| self.stream.covers(now, link, SliceRange::of_slice(slice));
         let is_wanted = |slice, claim: &Claim| match claim.is_urgent() {
+            // The stream asks for stubs too, and in the order in which they can be admitted.
+            true if !claim.is_newest && self.stream.will_reach(now, slice) => false,
             true => slice <= last || passes_limit,
             false => slice <= last && !is_streamed(slice),
         };
@@ -237,6 +246,9 @@ impl Pulls {
         let Some(source) = self.sources.get_mut(&link) else { return };
         if takes_newest && !(link.is_circuit() && source.is_history_starved(now, &candidates)) {
             candidates.sort_by_cached_key(|slice| !source.claims[slice].is_urgent() || self.busy.contains_key(slice));
+        }
+        if candidates.first().is_some_and(|&slice| slice > last) {
+            room = room.min(sample);
         }
         let Some((pull, open)) = source.compose(context, holdings, (link, peer), candidates, (room, terms)) else {
             return;

@@ -8,8 +8,9 @@
 //! 3. **Each supplier is also tried behind the others,** and goes on there while that pays for its filters. So a partition with
 //!    many sides heals in one go, and a stranger that sends part of each slice keeps nothing from the node.
 //! 4. **[Windows](window) count bytes,** and follow whatever is slowest: a line, a disk or a processor.
-//! 5. **Few orphans.** A parent is never newer than its child. So a child waits in a [plain list](early) until nothing older
-//!    is on its way. If it lacks a parent even then, it becomes an orphan, and its sender is asked for that parent's slice.
+//! 5. **Few orphans.** A parent is never newer than its child. So a child waits in a [plain list](early) until its parents
+//!    have come, or nothing older is on its way. If it lacks one even then, it becomes an orphan, and its sender is asked for that
+//!    parent's slice.
 //! 6. **Of a long history, the [last half minute](recent) comes first,** with its ancestors.
 //! 7. **Comparisons leave it alone,** but only with a peer that answers its chunks, only where that counts very differently, and only
 //!    while transactions are being admitted. They find whatever the stream has left, so it need not be exact.
@@ -78,6 +79,8 @@ pub(crate) struct Stream {
     /// Nor does a late flood then keep the stream to one of them.
     pub may_be_withheld: bool,
     early: Early,
+    /// More of those might have been admitted than one step looks at.
+    pub is_release_unfinished: bool,
     recent: Option<Recent>,
     /// Where the flood was when the node started.
     pub started_at: Option<Slice>,
@@ -86,6 +89,8 @@ pub(crate) struct Stream {
     heavy_until: Instant,
     exclusive_until: Instant,
     congested_until: Instant,
+    /// Until then it is congested for want of a processor. Queues alone may be those of a line that the stream has filled.
+    short_until: Instant,
     heeds_queues_until: Instant,
     aftermath_until: Instant,
     surveyed_at: Instant,
@@ -190,6 +195,9 @@ impl Stream {
         }
         if around.is_short_of_time || around.are_queues_common && now < self.heeds_queues_until {
             self.congested_until = now + HEAVY_FOR_MAX;
+        }
+        if around.is_short_of_time {
+            self.short_until = now + HEAVY_FOR_MAX;
         }
         if self.is_heavy(now) {
             self.aftermath_until = now + AFTERMATH_MAX;
@@ -425,18 +433,44 @@ impl Stream {
         outcomes: &[Outcome],
     ) -> Result<Vec<Range<Slice>>, Violation> {
         let unasked = Violation("the end of a pull that was not made");
+        let supplier = self.suppliers.get(&link).ok_or(unasked)?;
+        let empty = Vec::from_iter(supplier.fruitless().filter(|&slice| self.has_no_hole(supplier, slice)));
         let supplier = self.suppliers.get_mut(&link).ok_or(unasked)?;
-        let delivered = supplier.ended(now, holdings, outcomes, (&mut self.busy, &self.fetched)).ok_or(unasked)?;
-        if now < self.congested_until {
+        let delivered =
+            supplier.ended(now, holdings, (outcomes, &empty), (&mut self.busy, &self.fetched)).ok_or(unasked)?;
+        if now < self.short_until {
             supplier.window.spare_processor();
         }
         self.note_fetched(now, &delivered);
         Ok(delivered)
     }
 
+    /// Whether another supplier counts just as many around a slice, and none that has delivered counts more.
+    fn has_no_hole(&self, supplier: &Supplier, slice: Slice) -> bool {
+        let own = supplier.count_around(slice);
+        own.is_some()
+            && self.suppliers.values().all(|it| !it.is_proven() || it.count_around(slice) <= own)
+            && self.suppliers.values().filter(|it| it.count_around(slice) == own).nth(1).is_some()
+    }
+
+    /// The child that is next in turn, if any wait.
+    pub fn next_child(&self) -> Option<&Transaction> {
+        self.early.first()
+    }
+
+    /// Takes that and those after it, at most so many. Returns their sender too.
+    pub fn take_next(&mut self, count: usize) -> Option<(LinkId, Instant, Vec<Transaction>)> {
+        self.early.take(self.early.first()?.id().slice(), count)
+    }
+
+    /// Some of those still lack a parent.
+    pub fn put_back(&mut self, since: Instant, link: LinkId, children: Vec<Transaction>) {
+        self.early.put_back(since, link, children);
+    }
+
     /// Whether some children have nothing left to wait for.
     pub fn has_ripe(&self, now: Instant) -> bool {
-        self.ripe(now).is_some()
+        self.is_release_unfinished || self.ripe(now).is_some()
     }
 
     /// The last half minute does not wait for what is older.
@@ -445,12 +479,17 @@ impl Stream {
             let promised = self.suppliers.values().flat_map(Supplier::promised);
             let is_awaited =
                 |slice: &Slice| *slice >= from && !self.fetched.contains(slice) && !self.nicked.contains(slice);
-            self.early.ripe(now, from, || promised.filter_map(|mut chunk| chunk.find(is_awaited)).min())
+            // A chunk that has stalled or was cut short is about to be asked for again.
+            let is_due = |slice: &Slice| self.suppliers.values().any(|it| it.is_proven() && it.wants(*slice));
+            self.early.ripe(now, from, |child| {
+                let due = child.parents().map(|parent| parent.slice()).filter(|it| is_awaited(it) && is_due(it));
+                promised.filter_map(|mut chunk| chunk.find(is_awaited)).chain(due).min()
+            })
         })
     }
 
     /// Takes the oldest of those, at most so many. Returns their sender too.
-    pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
+    pub fn take_ripe(&mut self, now: Instant, count: usize) -> Option<(LinkId, Instant, Vec<Transaction>)> {
         self.early.take(self.ripe(now)?, count)
     }
 
@@ -522,6 +561,13 @@ impl Stream {
             false => self.suppliers.get(&link).is_some_and(|it| it.covers(now, range)),
         };
         self.is_flowing(now) && !self.busy.is_empty() && !self.may_be_withheld && is_covered()
+    }
+
+    /// Whether it is fast, and a supplier that delivers has yet to be asked for this slice.
+    pub fn will_reach(&self, now: Instant, slice: Slice) -> bool {
+        self.is_fast(now)
+            && !self.may_be_withheld
+            && self.suppliers.values().any(|it| it.is_proven() && it.wants(slice))
     }
 
     /// Whether a pull of this slice would bring again what is coming, or waits for a parent.

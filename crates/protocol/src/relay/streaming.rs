@@ -7,7 +7,7 @@ use super::Relay;
 use super::bodies::SIGHTED_AGE_MAX_MS;
 use crate::context::Violation;
 use crate::context::pace::Pace;
-use crate::holdings::Source;
+use crate::holdings::{Asked, Source};
 use crate::intake::Gate;
 use crate::pull::expiry::expiring_end;
 use crate::pull::stream::Surroundings;
@@ -74,22 +74,31 @@ impl<P: Pool> Relay<P> {
         self.repair.pulls.stream.has_ripe(self.context.now) && self.holdings.pool.room() != Room::Full
     }
 
+    fn has_next_child_its_parents(&mut self) -> bool {
+        let has_parents = |child: &Transaction| child.parents().all(|it| self.holdings.pool.contains(&it) == Ok(true));
+        self.repair.pulls.stream.next_child().is_some_and(has_parents)
+    }
+
     /// Admits a few of the children that have waited for earlier chunks.
     pub(super) fn release_children(&mut self) {
         let (now, mut left) = (self.context.now, RELEASED_MAX);
-        while left > 0
-            && !self.holdings.is_full()
-            && let Some((link, bodies)) = self.repair.pulls.stream.take_ripe(now, left)
-        {
+        while left > 0 && !self.holdings.is_full() {
+            let ripe = self.repair.pulls.stream.take_ripe(now, left);
+            let may_wait = ripe.is_none();
+            let next = || self.has_next_child_its_parents().then(|| self.repair.pulls.stream.take_next(left))?;
+            let Some((link, since, bodies)) = ripe.or_else(next) else { break };
             left -= bodies.len();
             // They have been checked.
             let mut orphans = Vec::new();
             let _ = self.take_streamed(link, &bodies, Some(&mut orphans));
-            if !orphans.is_empty() {
+            if may_wait {
+                self.repair.pulls.stream.put_back(since, link, orphans);
+            } else if !orphans.is_empty() {
                 let _ = self.take_streamed(link, &orphans, None);
                 self.seek_parents(link, &orphans, 4 * orphans.len() <= bodies.len());
             }
         }
+        self.repair.pulls.stream.is_release_unfinished = left == 0;
     }
 
     /// A supplier that was fetching the same backlog has left a hole.
@@ -122,7 +131,7 @@ impl<P: Pool> Relay<P> {
             return Ok(admitted);
         }
         let taken = self.take(link, Reason::Pulled, bodies, early);
-        self.settle_orphans(link, bodies, true, false);
+        self.settle_orphans(link, bodies, true, Asked::Otherwise);
         if !self.intake.admitted.is_empty() {
             self.repair.pulls.stream.admitted(self.context.now, self.intake.admitted.len());
         }

@@ -124,12 +124,6 @@ impl Repair {
         self.prober.phase >= Phase::Streaming
     }
 
-    /// What a fast stream counts as, in transactions a second of the flood, when orphans are given room. All that is new may
-    /// descend from its backlog, and whatever is dropped of that comes again from each neighbour.
-    pub fn catch_up_weight(&self, now: Instant) -> usize {
-        if self.pulls.stream.is_fast(now) { 5 * self.rate(now) as usize } else { 0 }
-    }
-
     /// The transactions a second that pulls are bringing.
     pub fn rate(&self, now: Instant) -> f64 {
         self.backlog.rate(now)

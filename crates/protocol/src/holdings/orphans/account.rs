@@ -16,6 +16,8 @@ pub(super) struct Account {
     /// The bytes from it that have been admitted, up to the greatest share.
     pub earned: usize,
     pub has_departed: bool,
+    /// Its orphans reach far ahead of a catch-up.
+    pub is_ahead: bool,
     /// None of its orphans has had a later parent, since it last had none.
     pub newest_awaited: Slice,
     /// How much more of what is new from it may be orphans, before that is taken to hold nothing else.
@@ -43,8 +45,14 @@ impl Account {
     }
 
     /// The last slice in which a parent may be, if it is over its share and has not been given up.
+    ///
+    /// Ahead of a catch-up, what counts is not what it has earned, but whether anything new from it has ever been admitted.
     pub fn limit(&self, is_crowded: bool) -> Option<Slice> {
-        (!self.is_given_up && self.is_over(is_crowded)).then_some(self.newest_awaited)
+        let is_over = match (self.is_ahead, self.retry_pause) {
+            (true, Some(_)) if !is_crowded => self.stubs > 0,
+            _ => self.is_over(is_crowded || self.is_ahead),
+        };
+        (!self.is_given_up && is_over).then_some(self.newest_awaited)
     }
 
     pub fn new_admitted(&mut self) {

@@ -141,6 +141,12 @@ impl Source {
         free
     }
 
+    /// How many it may still send for the pulls that reach beyond a slice.
+    pub fn owed_after(&self, slice: Slice) -> usize {
+        let beyond = self.open.iter().filter(|open| open.claims.last().is_some_and(|(last, _)| *last > slice));
+        beyond.map(|open| open.unanswered).sum()
+    }
+
     /// Whether urgent claims keep going ahead of the oldest of these.
     pub fn is_history_starved(&self, now: Instant, candidates: &[Slice]) -> bool {
         let has_waited = |slice| now - self.claims[slice].made_at > HEDGE_AFTER;

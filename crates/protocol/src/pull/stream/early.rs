@@ -46,17 +46,24 @@ impl Early {
         }
     }
 
-    /// The oldest slice from this one on, if its children have nothing left to wait for. `oldest_coming` gives the first slice
-    /// that is on its way.
-    pub fn ripe(&self, now: Instant, from: Slice, oldest_coming: impl FnOnce() -> Option<Slice>) -> Option<Slice> {
+    /// The oldest slice from this one on, if its children have nothing left to wait for. Given the first of
+    /// them, `oldest_coming` names the first slice that is on its way.
+    pub fn ripe(
+        &self,
+        now: Instant,
+        from: Slice,
+        oldest_coming: impl FnOnce(&Transaction) -> Option<Slice>,
+    ) -> Option<Slice> {
         let (&slice, list) = self.slices.range(from..).next()?;
-        (self.size > SIZE_MAX || now - list.since >= PATIENCE || oldest_coming().is_none_or(|it| it >= slice))
-            .then_some(slice)
+        (self.size > SIZE_MAX
+            || now - list.since >= PATIENCE
+            || oldest_coming(&list.children[0].1).is_none_or(|it| it >= slice))
+        .then_some(slice)
     }
 
     /// Takes at most so many in a slice, as far as one peer has sent them.
-    pub fn take(&mut self, slice: Slice, count: usize) -> Option<(LinkId, Vec<Transaction>)> {
-        let children = &mut self.slices.get_mut(&slice)?.children;
+    pub fn take(&mut self, slice: Slice, count: usize) -> Option<(LinkId, Instant, Vec<Transaction>)> {
+        let &mut List { since, ref mut children } = self.slices.get_mut(&slice)?;
         let &(link, _) = children.front()?;
         let its_own = std::iter::from_fn(|| children.pop_front_if(|(sender, _)| *sender == link));
         let bodies = Vec::from_iter(its_own.take(count).map(|(_, body)| body));
@@ -64,7 +71,20 @@ impl Early {
             self.slices.remove(&slice);
         }
         self.size -= size(&bodies);
-        Some((link, bodies))
+        Some((link, since, bodies))
+    }
+
+    /// Some that were taken go on waiting, in their old place.
+    pub fn put_back(&mut self, since: Instant, link: LinkId, bodies: Vec<Transaction>) {
+        self.size += size(&bodies);
+        for body in bodies.into_iter().rev() {
+            let list = self.slices.entry(body.id().slice()).or_insert(List { since, children: VecDeque::new() });
+            list.children.push_front((link, body));
+        }
+    }
+
+    pub fn first(&self) -> Option<&Transaction> {
+        self.slices.values().next()?.children.front().map(|(_, body)| body)
     }
 
     pub fn ids_in(&self, slice: Slice) -> impl Iterator<Item = &TransactionId> {
@@ -87,10 +107,13 @@ mod tests {
         let [first, second] = [older, newer].map(|slice| transactions(slice, 3));
         early.add(at(0), ALICE, &second);
         early.add(at(0), BOB, &first);
-        let ripe = |now, from, coming| early.ripe(now, from, || Some(coming));
+        let ripe = |now, from, coming| early.ripe(now, from, |_| Some(coming));
         assert_eq!([ripe(at(0), parents, parents), ripe(at(0), parents, newer)], [None, Some(older)]);
         assert_eq!([ripe(at(0) + PATIENCE, parents, parents), ripe(at(0), newer, newer)], [Some(older), Some(newer)]);
-        assert_eq!([older, newer].map(|slice| early.take(slice, 9)), [Some((BOB, first)), Some((ALICE, second))]);
+        assert_eq!(
+            [older, newer].map(|slice| early.take(slice, 9)),
+            [Some((BOB, at(0), first)), Some((ALICE, at(0), second))]
+        );
         assert_eq!(early.size(), 0);
     }
 }

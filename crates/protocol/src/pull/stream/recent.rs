@@ -14,7 +14,7 @@ use crate::{Instant, Pool, SliceRange};
 const RECENT_SLICES: u64 = 30_000 / Slice::MS;
 /// A history is long if it begins so many times as far back. If the node has been absent, and not just apart, twice will do.
 const LONG_FROM: u64 = 5;
-/// The ancestors are too many if so many recent ones wait for them, which take 8 MB.
+/// The ancestors are too many if so many descendants wait for them, which take 8 MB.
 const ORPHANS_MAX: u64 = 10_000;
 /// A parent that has not come is asked for again after this.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ impl Recent {
     }
 
     pub fn has_too_many_ancestors(&self, orphans: &Orphans) -> bool {
-        orphans.is_crowded() || orphans.count(SliceRange { start: self.start, end: SliceRange::END_MAX }) > ORPHANS_MAX
+        orphans.is_crowded() || orphans.count(SliceRange::ALL) > ORPHANS_MAX
     }
 
     /// At most so many of the older parents that orphans wait for, in order.

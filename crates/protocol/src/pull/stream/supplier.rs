@@ -36,8 +36,9 @@ const WHOLE_MAX: usize = 1024;
 const SLICE_MEMBERS_MAX: u64 = Description::ELEMENTS_MAX as u64 / 2;
 /// A thin backlog takes many chunks to fill a line, since each has only so many slices.
 const CHUNKS_MAX: usize = 48;
-/// It has fewer than so many in each.
+/// It has fewer than so many in each, and a thick one at least the second.
 const THIN_BELOW: f64 = 8.0;
+const THICK_FROM: f64 = 128.0;
 /// The runs of slices in which one stream asks it for parents. They are free to make up.
 const SOUGHT_MAX: usize = 256;
 /// After a chunk that brought nothing, so many of the next parts are dropped if the node now counts what the peer did.
@@ -104,6 +105,8 @@ struct Yield {
     failures: u32,
     /// What each slice of the last chunk brought.
     per_slice: f64,
+    /// The slices that its next trial has at least.
+    width_min: usize,
 }
 
 struct Chunk {
@@ -146,7 +149,7 @@ pub(super) struct Bounds<'a> {
 
 impl Default for Yield {
     fn default() -> Self {
-        Self { allowance: ALLOWANCE_FIRST, is_proven: false, failures: 0, per_slice: 0.0 }
+        Self { allowance: ALLOWANCE_FIRST, is_proven: false, failures: 0, per_slice: 0.0, width_min: 0 }
     }
 }
 
@@ -246,7 +249,14 @@ impl Supplier {
         }
         self.wanted.remove(Slice(0)..bounds.range.start.max(Slice(1)));
         let (pass, candidates) = self.next_slices(bounds)?;
-        let Yield { allowance: allowance @ 1.., per_slice, .. } = self.passes[pass as usize] else { return None };
+        let Yield { allowance: allowance @ 1.., per_slice, width_min, .. } = self.passes[pass as usize] else {
+            return None;
+        };
+        // A burst fills one slice, and leaves the next empty.
+        let (fullest, per_slice) = (
+            per_slice,
+            if per_slice > WHOLE_MAX as f64 { per_slice.min(self.survey.density_max()) } else { per_slice },
+        );
         let budget = self.room().min(self.capacity().div_ceil(if self.transactions > 0 { 3 } else { 1 }));
         let (mut slices, mut members, mut too_large) = (Vec::new(), 0, Vec::new());
         for slice in candidates.take(Pull::SLICES_MAX) {
@@ -255,7 +265,7 @@ impl Supplier {
                 too_large.push(slice);
             } else if slices.is_empty()
                 || members + held <= allowance.min(CHUNK_MEMBERS_MAX)
-                    && (slices.len() + 1) as f64 * per_slice <= budget as f64
+                    && ((slices.len() + 1) as f64 * per_slice <= budget as f64 || slices.len() < width_min)
             {
                 slices.push(slice);
                 members += held;
@@ -271,8 +281,9 @@ impl Supplier {
             self.wanted.clear();
             return None;
         };
-        let expected = (slices.len() as f64 * per_slice) as usize;
-        let limit = expected.saturating_mul(2).saturating_add(16).min((2 * budget).max(WHOLE_MAX));
+        let expected = (slices.len() as f64 * per_slice).min(per_slice.max(budget as f64)) as usize;
+        let limit =
+            expected.max(fullest as usize).saturating_mul(2).saturating_add(16).min((2 * budget).max(WHOLE_MAX));
         self.passes[pass as usize].allowance = allowance.saturating_sub(members + CHUNK_COST);
         let pull = Pull { limit: limit as u64, insists, salt, slices: filters };
         let chunk = self.chunk(context.now, pass, &pull, bounds.pulls, bounds.queue);
@@ -382,12 +393,13 @@ impl Supplier {
         Some(chunk.asked_at)
     }
 
-    /// Ends the oldest chunk, if these are its outcomes. Returns the slices that it has delivered.
+    /// Ends the oldest chunk, if these are its outcomes. Returns the slices that it has delivered, with those that are taken
+    /// to be `empty` everywhere.
     pub fn ended(
         &mut self,
         now: Instant,
         holdings: &mut Holdings<impl Pool>,
-        outcomes: &[Outcome],
+        (outcomes, empty): (&[Outcome], &[Slice]),
         (busy, fetched): (&mut RangeSet<Slice>, &RangeSet<Slice>),
     ) -> Option<Vec<Range<Slice>>> {
         let mut chunk = self.open.pop_front_if(|chunk| chunk.slices.len() == outcomes.len())?;
@@ -418,23 +430,30 @@ impl Supplier {
 
         let (is_last, pass) = (!self.is_in(chunk.pass), &mut self.passes[chunk.pass as usize]);
         let per_slice = gained as f64 / done().skip_while(|(_, has_brought)| !has_brought).count().max(1) as f64;
+        // A few slices that are empty at both ends say nothing of the next.
+        let is_gap = gained == 0 && chunk.members == 0 && chunk.slices.len() < BUCKET as usize;
         pass.per_slice = match outcomes[0] {
             Outcome::Truncated => per_slice.max(pass.per_slice),
+            // Chunks would grow too wide, be cut short, and leave holes.
+            _ if is_gap && pass.per_slice >= THICK_FROM => pass.per_slice,
             _ => per_slice.max(pass.per_slice / 2.0),
         };
         let most = if gained == 0 { ALLOWANCE_IN_VAIN } else { ALLOWANCE_MAX };
         pass.allowance = (pass.allowance + MEMBERS_PER_GAIN * gained).min(most);
         let has_failed_trial = !pass.is_proven && !outcomes.contains(&Outcome::Refused);
+        let was_widened = std::mem::take(&mut pass.width_min) > 0;
         if MEMBERS_PER_GAIN * gained > chunk.members {
             (pass.allowance, pass.is_proven, pass.failures) = (pass.allowance.max(ALLOWANCE_FIRST), true, 0);
+        } else if has_failed_trial && is_gap && !was_widened && chunk.pass == Pass::First {
+            pass.width_min = 2 * BUCKET as usize;
         } else if has_failed_trial || pass.allowance == 0 && is_last {
             self.pass_over(holdings, &chunk, fetched);
         }
         self.survey.has_paid |= self.cursor().is_none() && self.since_survey >= survey::BACKLOG_FROM;
-        // One that is fetching the same backlog has holes. Only a thin backlog has empty slices of itself.
+        // One that is fetching the same backlog has holes. But a backlog that is thin, or was made in bursts, has empty slices of itself.
         let Yield { is_proven, per_slice, .. } = self.passes[chunk.pass as usize];
-        let delivered =
-            done().filter(|&(_, has_brought)| is_proven && (has_brought || gained > 0 && per_slice < THIN_BELOW));
+        let is_empty = |slice| gained > 0 && per_slice < THIN_BELOW || empty.binary_search(&slice).is_ok();
+        let delivered = done().filter(|&(slice, has_brought)| is_proven && (has_brought || is_empty(slice)));
         Some(runs(delivered.map(|(slice, _)| slice)))
     }
 
@@ -480,6 +499,16 @@ impl Supplier {
     pub fn next_new(&self, fetched: &RangeSet<Slice>, busy: &RangeSet<Slice>) -> Option<Slice> {
         let mut new = self.wanted.iter().flat_map(|wanted| fetched.gaps(wanted));
         new.find_map(|new| busy.gaps(&new).next().map(|free| free.start))
+    }
+
+    /// The slices of its oldest chunk for which nothing has come.
+    pub fn fruitless(&self) -> impl Iterator<Item = Slice> {
+        self.open.front().into_iter().flat_map(|chunk| &chunk.slices).filter(|it| !it.1).map(|&(slice, _)| slice)
+    }
+
+    /// What its last survey counted in the part with this slice.
+    pub fn count_around(&self, slice: Slice) -> Option<u64> {
+        self.survey.parts_from(slice).first().filter(|part| part.range.contains(slice)).map(|part| part.theirs)
     }
 
     pub fn was_insisted_with(&self) -> bool {

@@ -133,6 +133,11 @@ impl Survey {
         Ok(now - self.asked_at)
     }
 
+    /// What a slice of its fullest part has on average. Unknown, it has no bound.
+    pub fn density_max(&self) -> f64 {
+        self.parts.iter().map(|it| it.theirs as f64 / it.range.width() as f64).reduce(f64::max).unwrap_or(f64::MAX)
+    }
+
     /// The parts that end after a slice.
     pub fn parts_from(&self, slice: Slice) -> &[Part] {
         &self.parts[self.parts.partition_point(|part| part.range.end <= slice)..]
