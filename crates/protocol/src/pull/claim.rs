@@ -170,6 +170,13 @@ impl Claim {
         if self.is_walking() { (walk::STEP_BACK as usize + self.walked).min(STUFFED_LIMIT) } else { 0 }
     }
 
+    /// The most that a walk asks for, since all of it may be in vain. That is little where it has only guessed its place.
+    pub fn walk_limit(&self) -> Option<usize> {
+        let is_guess = self.walked == 0 && matches!(self.walk, Some(Walk::Rest { .. } | Walk::Near { .. }));
+        let most = if is_guess { walk::STEP_BACK } else { (self.theirs.whole.count / 16).max(STUFFED_LIMIT as u64) };
+        self.is_walking().then_some(most as usize)
+    }
+
     /// Whether it is part of the way through its slice, so that a new claim would have to begin again.
     pub fn has_place(&self) -> bool {
         self.walk.is_some() || self.paging.is_some_and(|(page, _)| page.number > 0)
@@ -324,11 +331,11 @@ impl Claim {
     pub fn conclude(&mut self, outcome: Outcome, retry_at: Instant) -> bool {
         self.refusals = if outcome == Outcome::Refused { self.refusals.saturating_add(1) } else { 0 };
         match (outcome, self.walk) {
-            (Outcome::Done, Some(Walk::Rest { had: Has { orphans, .. }, .. } | Walk::Near { orphans, .. })) => {
-                self.walk = Some(Walk::Paused { orphans });
+            (Outcome::Done, Some(Walk::Rest { had, .. } | Walk::Near { had, .. })) => {
+                self.walk = Some(Walk::Paused { orphans: had.orphans, place: 0 });
                 return true;
             }
-            (Outcome::Done, Some(Walk::Whole(_))) => return false,
+            (Outcome::Done, Some(Walk::Whole { .. })) => return false,
             _ => {}
         }
         match (outcome, &mut self.paging) {
@@ -359,11 +366,12 @@ impl Claim {
     /// How many of the peer's first to pass over, if the slice is to be walked.
     fn walk_on(&mut self, holdings: &mut Holdings<impl Pool>, slice: Slice) -> Option<u64> {
         let orphans = holdings.orphans.count(SliceRange::of_slice(slice));
-        let has = Has { admitted: holdings.pool.count(slice), orphans };
+        let are_orphans_small = orphans == 0 || holdings.orphans.size() <= walk::ORPHANS_SIZE_SMALL;
+        let has = Has { admitted: holdings.pool.count(slice), orphans, are_orphans_small };
         let begun = (self.may_walk && self.paging.is_some()).then(|| Walk::begin(has));
-        let before = self.walk.and_then(Walk::place);
+        let before = self.walk;
         self.walk = self.walk.map(|walk| walk.step(has)).or(begun);
-        if self.walk?.place() < before {
+        if before.is_some_and(|before| self.walk.is_some_and(|it| it.has_gone_back_from(before))) {
             self.walked = 0;
         }
         self.walk?.place()

@@ -65,6 +65,7 @@ impl Draft {
     pub fn finish(mut self, room: usize) -> Option<(Pull, Vec<(Slice, Claim)>)> {
         let least = if self.has_stuffed { self.least } else { self.worthwhile };
         let limit = room.min(self.expected + self.spare + SLACK).max(least);
+        let limit = self.slices.iter().filter_map(|(_, claim)| claim.walk_limit()).fold(limit, usize::min);
         self.slices.sort_unstable_by_key(|(held, _)| held.slice);
         let pair = |(held, claim): (Held, Claim)| ((held.slice, claim), held);
         let (claims, slices): (Vec<_>, _) = self.slices.into_iter().map(pair).unzip();
