@@ -7,3 +7,4 @@
 - **Fix:** None is possible for such a file. The error now says to put the pool's `format` beside it, with which it imports.
 - **Test:** The case `segment_with_one_payment_is_called_damaged` is expected to fail.
 - **Cost:** That step.
+- **Failed attempt:** `2d40cc95` sealed such a segment at a clean stop, so that its index was the second witness. The case passed. It was taken back, since it does nothing after a crash, and has a stop wait for the compactor and several more syncs.

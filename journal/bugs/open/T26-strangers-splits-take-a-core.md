@@ -14,3 +14,5 @@
   That was not tried. So the bound is in charges, 0.63 of a core for 120, and a slower processor pays more.
 - **Attacked:** In stories, a listener with no outbound peer, 100 honest inbound ones and 60,000 payments. After a restart of all, with and without late stamps, and after a heal, each time was the same to 0.1 s with and without the charge.
   So those did not use up the buckets. Larger pools were not tried.
+- **Failed attempt:** In a profile, over half of the time goes on look-ups in trees, and a quarter on salting. `fb072dfd` laid each link's totals side by side. On a crowded machine, in turn, the case then took 0.80 and 0.92 of a core, against 0.91 and 0.95. It was taken back.
+- **Wrong guess:** That it had grown since `16d6c9c3`. In those rounds that took 0.92 and 0.93, and minutes earlier 0.39. The charges are in nominal nanoseconds, so the share follows the machine. Only a charge by measured time can bound it.

@@ -7,3 +7,4 @@
 - **Test:** The case `debts_take_a_folder_beyond_its_size`, which is expected to fail. Its control measures `pool/` alone, and passes.
 - **Fixes that were weighed, and not built:** Counting the list comes too late, since it grows once the pool is full, and would let strangers take clients' room. Reserving its greatest size would take a quarter of a pool of 16 MiB.
   Saving less of it would let a node be ready after a restart without what it was shown. Joining the debts of one peer would remove most of it, but changes what readiness rests on.
+- **Failed attempt:** `2d40cc95` held the record to the 200 KiB of its second copy, and the case passed. But that abridges the debts, so by reading a restart would leave their stamps unproven until they expire. Two hours without digests are worse than a megabyte, so it was taken back.
