@@ -23,3 +23,5 @@
 With [the stream](../../decisions/stream.md), the story of nine nodes passes, and that of twenty over long lines still fails. `wallets-partition.toml` on 80 real nodes and 16 cores took 47.7 s in one run.
 
 [Later rules](../../decisions/one-thing-at-a-time.md#chains) keep the sides' floods apart until they can be admitted. The story of twenty nodes over long lines still fails.
+
+[The rules for chains](../../decisions/chains-in-a-heal.md) lift a peer's limit near the catch-up, which was one of the causes here. With them the case passed in its one run. The story of twenty nodes still fails: with their first form, each lacked 10,000 to 24,000 of 72,000 after 30 s.

@@ -1,6 +1,6 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
-- **State:** open. One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
+- **State:** open on crowded processors, and [fixed for a single node](#one-node-is-in-time-again). One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **One cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
 - **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
@@ -169,3 +169,11 @@ With [the stream](../../decisions/stream.md), which replaces `strain.rs`, the 80
 The simulated heal on 0.13 of a core takes 25 to 34 s, by the seed and by small changes elsewhere. Its test passed for some commits, and is expected to fail again, with 32.6 s.
 
 [Later rules](../../decisions/one-thing-at-a-time.md#results) have the present figures, and the simulated heal on an eighth of a core is in time. But [640 nodes on 16 machines](../../decisions/full-size.md) did not heal at the peak, so this stays open.
+
+## One node is in time again
+
+One node on 100 Mbit/s took 40 to 50 s with chains, where `c1710f9c` took under 30. That was found by testing of heals, and is fixed: [the decision](../../decisions/chains-in-a-heal.md) has the causes, the failed attempts and the costs.
+
+- **Test.** The five stories of `long_heals.rs`, which took 35 to over 60 s, and the case `heal_starved_by_newest_orphans`.
+- **Still open.** Eighty nodes on 16 cores take 33 to 44 s with chains, 38 s with three sides, and 57 s where a tenth of them hold all of the backlog.
+- **Next.** Nodes that are still catching up become first hops of busy origins, and then take all their new payments as orphans. Why they are chosen was not traced.

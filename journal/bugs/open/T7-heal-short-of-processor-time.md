@@ -23,3 +23,5 @@
 `strain.rs` is gone, and comparisons yield to [the stream](../../decisions/stream.md). Simulated nodes with 0.13 of a core now heal within 30 s, and with 0.115 in 33 to 36 s. Eighty real nodes are no faster than with `c1710f9c`, so this stays open.
 
 [Later rules](../../decisions/one-thing-at-a-time.md#results) have the present figures, and the simulated heal on an eighth of a core is in time. But [640 nodes on 16 machines](../../decisions/full-size.md) did not heal at the peak, so this stays open.
+
+[The rules for chains](../../decisions/chains-in-a-heal.md) were tried against this too. They save bytes, but the processors stay full, and the test still fails. A profile of real nodes showed no single cost to remove.

@@ -13,4 +13,6 @@
 
 ## Since the stream
 
-The floor described above is gone. A large backlog now comes by [the stream](../../decisions/stream.md), whose windows count bytes and allow for a queue in both directions. The story passes. The case on real nodes has not been run again, so this stays open.
+The floor described above is gone. A large backlog now comes by [the stream](../../decisions/stream.md), whose windows count bytes and allow for a queue in both directions. The story passes.
+
+With [the rules for chains](../../decisions/chains-in-a-heal.md), the case took 34 s in one run, where the line needs 21. Nothing else has been tried.

@@ -8,7 +8,7 @@ use crate::fairness::Feeder;
 use crate::interceptors::is_delivery;
 use crate::network::Network;
 use crate::unproven::run_without_404;
-use crate::{milliseconds, seconds};
+use crate::{ALICE, BOB, CAROL, milliseconds, seconds};
 
 const LISTENERS: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 const CUT_TENTHS: usize = 900;
@@ -122,4 +122,28 @@ fn a_node_that_was_short_of_time_and_stops_just_after_a_peer_has_shown_more_does
     network.cut_off([holder]);
     network.restart(dialler);
     run_without_404(&mut network, dialler, &hers, 60);
+}
+
+/// A known issue: `journal/bugs/open/T83-starved-node-does-not-sweep.md`. Carol fetches Alice's backlog for a minute, with a
+/// processor five times a second. Meanwhile Bob gains one payment from before the cut.
+#[test]
+#[should_panic(expected = "it waits for the backlog")]
+fn a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog() {
+    let mut network =
+        Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| (it.listens, it.discovers) = (node != CAROL, false));
+    let old = network.transaction();
+    network.run_for(seconds(10));
+    network.cut_off([ALICE]);
+    let missed = network.load(&[ALICE], 1000, seconds(60));
+    network.limit_downlink(CAROL, 80_000);
+    network.ration(CAROL, milliseconds(200));
+    network.heal();
+    network.run_for(seconds(10));
+    network.salvage(BOB, &old);
+    network.run_for(seconds(32));
+    let was_in_time = network.holds(CAROL, &old);
+    assert!(!network.holds_all(CAROL, &missed));
+    network.run_for(seconds(120));
+    assert!(network.holds(CAROL, &old) && network.holds_all(CAROL, &missed));
+    assert!(was_in_time, "it waits for the backlog");
 }
