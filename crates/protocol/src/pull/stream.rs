@@ -536,9 +536,7 @@ impl Stream {
 
     /// Whether it has history to itself.
     pub fn is_exclusive(&self, now: Instant) -> bool {
-        self.exclusive_until - now > HEAVY_FOR_MAX / 8
-            && self.is_congested(now)
-            && now.since_start().as_secs() % 20 >= 4
+        self.exclusive_until - now > HEAVY_FOR_MAX / 8 && self.is_congested(now)
     }
 
     /// Whether it was heavy a short while ago, and the node is still congested. Its peers are most likely still catching up.
