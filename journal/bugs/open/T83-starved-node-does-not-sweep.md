@@ -10,6 +10,9 @@
 
 ## Since the stream
 
-The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream](../../decisions/stream.md), a node begins a pass every 2 s. But a round then takes 2 s for each link, which is longer than promised. No test shows that yet.
+The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream](../../decisions/stream.md), a node begins a pass every 2 s. But a round then takes 2 s for each link, which is longer than promised.
 
 A congested node now [begins no pass at all](../../decisions/one-thing-at-a-time.md) while its stream has 200 transactions a second admitted. What only a pass would find waits until that ends.
+
+- **Test:** `a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog` is expected to fail. The payment has not come after 32 s, and does in the end.
+- **Tried:** Letting such a node compare history for 4 s in every 20. That story then passes. It was left out because comparisons beside a congested stream caused T37's collapse, crowded heals are still late, and it has not been run on one.
