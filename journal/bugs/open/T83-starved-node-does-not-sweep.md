@@ -15,4 +15,4 @@ The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream]
 A congested node now [begins no pass at all](../../decisions/one-thing-at-a-time.md) while its stream has 200 transactions a second admitted. What only a pass would find waits until that ends.
 
 - **Test:** `a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog` is expected to fail. The payment has not come after 32 s, and does in the end.
-- **Tried:** Letting such a node compare history for 4 s in every 20. That story then passes. It was left out because comparisons beside a congested stream caused T37's collapse, crowded heals are still late, and it has not been run on one.
+- **Tried:** Letting such a node compare history for 4 s in every 20 (`75e9f539`, removed by the next commit). That story then passes. It was left out because comparisons beside a congested stream caused T37's collapse, crowded heals are still late, and it has not been run on one.
