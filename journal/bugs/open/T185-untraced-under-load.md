@@ -14,5 +14,5 @@
   Changes of caveats remain, and are over a third of a heal's extra messages.
 - **A common start on too few cores does not end.** Of 100 nodes with 32 links on six cores, under load, none was ready after 72 s.
 - **A gateway with one core is slow, and not `busy`.** Offered 60,000 submissions a second, it [took 26,000](../../decisions/edge-measured.md), with an OK in 10 s at p99.
-  From its sending, the median answer takes only 0.25 s. The slow ones are probably new connections, of which a turn accepts 16. `TRIAL` let that grow to 768: p99 went from 9.9 to 9.3 s, and a follower's from 0.5 to 4.5 s, in one run each. It was taken back.
+  From its sending, the median answer takes only 0.25 s. The slow ones are probably new connections, of which a turn accepts 16. `8db8ae57` let that grow to 768: p99 went from 9.9 to 9.3 s, and a follower's from 0.5 to 4.5 s, in one run each. It was taken back.
   To refuse by the wait was not built: a refusal costs over half of what an OK does, so one core cannot answer 60,000 a second in any way. Without that change, the clients also counted 807 and 1,843 connections that were closed unanswered. That is not traced.
