@@ -14,12 +14,15 @@ use tokio::time::Instant;
 
 use super::Driver;
 
-/// The messages that may wait for each link: a second's receipts. Those beyond leave at once, and claim nothing.
+/// The messages that may wait for each link: a second's receipts. Beyond that the oldest leaves, and claims no sync.
 const WAITING_MAX: usize = 256;
-/// The receipts and remarks in them, which take 200 kB at most.
+/// The receipts and remarks in them, which take 200 kB at most. Further messages leave at once, and claim nothing.
 const CLAIMS_MAX: usize = 16 * Inquiry::IDS_MAX;
-/// A sync is slow once it has taken so long. Receipts that nobody has hurried wait longer.
-const SLOW_FROM: Duration = Duration::from_millis(100);
+/// A receipt goes ahead once it has waited so long. That is late enough for its sender to prefer other peers, and too soon
+/// to pass for a thin uplink.
+const PREVIEW_AFTER: Duration = Duration::from_millis(400);
+/// Its sender has forgotten it by then, and after four minutes may give its number to another batch.
+const RECEIPT_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Custody {
@@ -28,8 +31,6 @@ pub(super) struct Custody {
     has_waiting: bool,
     /// Tells whether the sync that is under way has succeeded.
     sync: Option<oneshot::Receiver<bool>>,
-    /// When the last sync was asked for.
-    asked_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -41,10 +42,14 @@ struct Account {
     /// The latest, which an ack that has waited must not undo.
     credit: u64,
     /// What the sync that is under way covers, and what needs the next.
-    covered: Vec<Message>,
-    waiting: Vec<Message>,
-    /// So many of all those have been gone through for receipts to send ahead.
-    previewed: usize,
+    covered: Vec<Held>,
+    waiting: Vec<Held>,
+}
+
+struct Held {
+    message: Message,
+    since: Instant,
+    is_previewed: bool,
 }
 
 impl Custody {
@@ -74,12 +79,13 @@ impl Custody {
         if !is_relied_on || claims(&message) == 0 {
             return Some(message);
         }
-        if account.waiting.len() >= WAITING_MAX || account.waiting.iter().map(claims).sum::<usize>() >= CLAIMS_MAX {
-            return Some(account.release(message, false));
+        if account.waiting.iter().map(|held| claims(&held.message)).sum::<usize>() >= CLAIMS_MAX {
+            return Some(Held::new(message).end(account.credit, false));
         }
-        account.waiting.push(message);
+        account.waiting.push(Held::new(message));
         self.has_waiting = true;
-        None
+        let oldest = (account.waiting.len() > WAITING_MAX).then(|| account.waiting.remove(0))?;
+        Some(release(oldest.message, account.credit, false))
     }
 
     /// Ends with the sync that is under way, if there is one, and tells whether that has succeeded.
@@ -92,13 +98,15 @@ impl Custody {
 
     /// The acks that go ahead of a slow sync.
     fn previews(&mut self) -> Vec<(LinkId, Message)> {
-        let is_slow = self.sync.is_some() && self.asked_at.is_some_and(|at| at.elapsed() >= SLOW_FROM);
         let mut previews = Vec::new();
-        for (&link, account) in self.accounts.iter_mut().filter(|_| is_slow) {
-            let new = account.covered.iter().chain(&account.waiting).skip(account.previewed);
-            let acks = new.filter(|message| matches!(message, Message::Ack { .. }));
-            previews.extend(acks.map(|ack| (link, account.release(ack.clone(), false))));
-            account.previewed = account.covered.len() + account.waiting.len();
+        for (&link, account) in &mut self.accounts {
+            let is_due = |held: &&mut Held| !held.is_previewed && held.since.elapsed() >= PREVIEW_AFTER;
+            for held in account.covered.iter_mut().chain(&mut account.waiting).filter(is_due) {
+                held.is_previewed = true;
+                if matches!(held.message, Message::Ack { .. }) {
+                    previews.push((link, release(held.message.clone(), account.credit, false)));
+                }
+            }
         }
         previews
     }
@@ -108,24 +116,36 @@ impl Custody {
     }
 }
 
-impl Account {
-    fn release(&self, mut message: Message, is_synced: bool) -> Message {
-        match &mut message {
-            Message::Ack { credit, receipts } => {
-                *credit = self.credit;
-                if !is_synced {
-                    *receipts = receipts.chunk_by(Receipt::eq).flat_map(|run| [run[0]; 2]).collect();
-                }
-            }
-            Message::Inquiry(inquiry) if !is_synced => {
-                if let Inquiry::Reply { word, remarks, .. } = &mut **inquiry {
-                    (*word, *remarks) = (Word::Unable, Vec::new());
-                }
-            }
-            _ => {}
-        }
-        message
+impl Held {
+    fn new(message: Message) -> Self {
+        Self { message, since: Instant::now(), is_previewed: false }
     }
+
+    /// A disk that fails earns no receipt, so the batch goes to another peer.
+    fn end(mut self, credit: u64, is_synced: bool) -> Message {
+        if let Message::Ack { receipts, .. } = &mut self.message {
+            receipts.retain(|_| is_synced && self.since.elapsed() < RECEIPT_LIFE);
+        }
+        release(self.message, credit, is_synced)
+    }
+}
+
+fn release(mut message: Message, latest_credit: u64, is_synced: bool) -> Message {
+    match &mut message {
+        Message::Ack { credit, receipts } => {
+            *credit = latest_credit;
+            if !is_synced {
+                *receipts = receipts.chunk_by(Receipt::eq).flat_map(|run| [run[0]; 2]).collect();
+            }
+        }
+        Message::Inquiry(inquiry) if !is_synced => {
+            if let Inquiry::Reply { word, remarks, .. } = &mut **inquiry {
+                (*word, *remarks) = (Word::Unable, Vec::new());
+            }
+        }
+        _ => {}
+    }
+    message
 }
 
 fn claims(message: &Message) -> usize {
@@ -145,7 +165,7 @@ impl Driver {
         if self.custody.sync.is_none() && std::mem::take(&mut self.custody.has_waiting) {
             self.custody.accounts.values_mut().for_each(|it| it.covered.append(&mut it.waiting));
             let ((done, sync), pace) = (oneshot::channel(), self.network.pace.clone());
-            (self.custody.sync, self.custody.asked_at) = (Some(sync), Some(Instant::now()));
+            self.custody.sync = Some(sync);
             self.relay.pool_mut().store.flush().when_synced(move |outcome| {
                 _ = done.send(outcome.is_ok());
                 pace.interrupt();
@@ -161,15 +181,24 @@ impl Driver {
     pub(super) fn send_synced(&mut self, now: Now, is_synced: bool) {
         let mut released = Vec::new();
         for (&link, account) in &mut self.custody.accounts {
-            account.previewed = account.previewed.saturating_sub(account.covered.len());
-            // A disk that fails earns no receipt, so the batch goes to another peer.
-            let is_due = |message: &Message| is_synced || !matches!(message, Message::Ack { .. });
-            let covered = std::mem::take(&mut account.covered)
-                .into_iter()
-                .map(|it| if is_due(&it) { it } else { Message::Ack { credit: 0, receipts: Vec::new() } });
-            released.extend(covered.map(|message| (link, account.release(message, is_synced))));
+            released.extend(account.covered.drain(..).map(|held| (link, held.end(account.credit, is_synced))));
         }
         released.into_iter().for_each(|(link, message)| self.send(now, link, message.into()));
         self.carry_out(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// L102.
+    #[tokio::test(start_paused = true)]
+    async fn a_receipt_is_not_given_once_its_number_may_be_another_batchs() {
+        for (seconds, count) in [(10, 1), (262, 0)] {
+            let held = Held::new(Message::Ack { credit: 0, receipts: vec![Receipt(7)] });
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            assert_eq!(claims(&held.end(0, true)), count);
+        }
     }
 }
