@@ -3,11 +3,11 @@
 //! Those are the receipts of a peer whose clients wait for them, and the replies to [`Terms::SYNCED`]. No other message waits
 //! for the disk, and all who wait share one sync.
 //!
-//! Receipts are also the clock of that peer's uplink. So if the sync is slow, they go ahead in the form that no payer relies on.
+//! Receipts are also the clock of that peer's uplink. So if the sync is slow, they go ahead three times in a row, which no payer relies on.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_protocol::wire::{Inquiry, Receipt, Terms, Word};
+use tidewire_protocol::wire::{Inquiry, Receipt, SHORT_IDS_MAX, Terms, Word};
 use tidewire_protocol::{LinkId, Message, Now};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -18,9 +18,10 @@ use super::Driver;
 const WAITING_MAX: usize = 256;
 /// The receipts and remarks in them, which take 200 kB at most. Further messages leave at once, and claim nothing.
 const CLAIMS_MAX: usize = 16 * Inquiry::IDS_MAX;
-/// A receipt goes ahead once it has waited so long. That is late enough for its sender to prefer other peers, and too soon
-/// to pass for a thin uplink.
-const PREVIEW_AFTER: Duration = Duration::from_millis(400);
+/// A receipt goes ahead once it has waited so long. Those that nobody has hurried wait longer.
+const PREVIEW_AFTER: Duration = Duration::from_millis(100);
+/// So many fit in one ack then.
+const PREVIEWED_MAX: usize = SHORT_IDS_MAX / 3;
 /// Its sender has forgotten it by then, and after four minutes may give its number to another batch.
 const RECEIPT_LIFE: Duration = Duration::from_secs(60);
 
@@ -135,7 +136,7 @@ fn release(mut message: Message, latest_credit: u64, is_synced: bool) -> Message
         Message::Ack { credit, receipts } => {
             *credit = latest_credit;
             if !is_synced {
-                *receipts = receipts.chunk_by(Receipt::eq).flat_map(|run| [run[0]; 2]).collect();
+                *receipts = receipts.chunk_by(Receipt::eq).take(PREVIEWED_MAX).flat_map(|run| [run[0]; 3]).collect();
             }
         }
         Message::Inquiry(inquiry) if !is_synced => {

@@ -1,7 +1,7 @@
 //! Getting submissions off the node that accepted them.
 
 use tidewire_protocol::wire::Features;
-use tidewire_protocol::{Config, Event, Room, Traffic, Verdict};
+use tidewire_protocol::{Config, Event, Message, Room, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
@@ -290,6 +290,24 @@ fn a_child_is_relayed_only_once_a_peer_has_admitted_it() {
             (network.status(BOB).unbroadcast, network.relay(BOB).take_receipted().count()),
             (0, usize::from(is_relayed))
         );
+    }
+}
+
+/// T254.
+#[test]
+fn a_receipt_that_goes_ahead_of_a_slow_sync_counts_only_if_no_payer_waits() {
+    for is_awaited in [false, true] {
+        let mut network = Network::line(2);
+        network.run_for(seconds(5));
+        network.intercept(ALICE, |_, message| match message {
+            Message::Ack { credit, receipts } => Some(Message::Ack { credit, receipts: receipts.repeat(3) }),
+            other => Some(other),
+        });
+        let (ticket, transaction) = (tidewire_protocol::Ticket(0), network.transaction());
+        network.tell(BOB, tidewire_protocol::Input::Submitted { ticket, transaction });
+        is_awaited.then(|| network.relay(BOB).hurry());
+        network.run_for(seconds(1));
+        assert_eq!(network.status(BOB).unbroadcast > 0, is_awaited);
     }
 }
 
