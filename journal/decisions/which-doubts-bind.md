@@ -43,7 +43,7 @@ Nearly all lasting debts were of a listener that stopped for good, for the secon
 | Digests refused | Ten seeds | Sixteen | Debts that lasted, in the ten |
 |---|---|---|---|
 | As above | 9.8% | | 8 |
-| Every stop also hands over to its diallers, for up to 2 s (`HASH`) | 15.6% | | 15 |
+| Every stop also hands over to its diallers, for up to 2 s (`1a305bd8`) | 15.6% | | 15 |
 | And says at once that it is leaving, so that each probe asks for its snapshot | 8.8% | 11.0% | 2 |
 | The last without the former | 8.6% | 7.2% | 4 |
 | Only a stop during a catch-up hands over to diallers, and diallers give snapshots too | 8.7% | 7.2% | 4 |
