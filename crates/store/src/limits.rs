@@ -115,6 +115,11 @@ impl Config {
         limit.saturating_add((limit / (SEGMENTS_MIN - 1)).min(SEGMENT_SIZE_MAX))
     }
 
+    /// Up to this size a full pool may take back what damage took, and still overshoot by a transaction.
+    pub(crate) fn size_while_mending(&self) -> u64 {
+        self.max_size - self.segment_size() - OVERSHOOT * 5 / 8
+    }
+
     /// The room left by the size of the pool, of which so much is only kept for peers.
     ///
     /// Any stranger can have that kept. So it takes the peers' reserve, up to half of it, before it takes the clients' room.

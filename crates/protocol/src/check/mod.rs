@@ -20,7 +20,7 @@ use crate::holdings::Holdings;
 use crate::links::Links;
 use crate::pull::pulls::Pulls;
 use crate::reconcile::{Pair, Zones};
-use crate::wire::{Check, Described, Features, Outcome, SliceFingerprint};
+use crate::wire::{Check, Described, Features, Inquiry, Outcome, SliceFingerprint};
 use crate::{Instant, LinkId, Message, NodeKey, Pool, SliceRange, Ticket};
 use barrier::Barrier;
 use naming::Naming;
@@ -107,6 +107,7 @@ impl Checks {
         self.work.allow_for(late);
         self.barrier.advance(node);
         let links = Vec::from_iter(node.links.iter().map(|(link, _)| link));
+        self.mend(node);
         // Those that come first could use up the ration, so that is another one each time.
         let (last, first) = links.split_at(node.context.now.since_start().as_millis() as usize % links.len().max(1));
         first.iter().chain(last).for_each(|&link| self.ask_for_names(node, link));
@@ -163,6 +164,18 @@ impl Checks {
         node.holdings.take_work();
     }
 
+    /// A full node compares nothing in detail. So it asks its peers in turn to name what damage has taken.
+    fn mend(&mut self, node: &mut Node<impl Pool, impl Standing>) {
+        let Some((turn, slices)) = node.holdings.take_turn_to_mend(node.context.now) else { return };
+        let able = Vec::from_iter(node.links.iter().filter(|(_, it)| it.features.has(Features::CHECK)));
+        if let Some(&peer) = able.get(turn % able.len().max(1)) {
+            let named = slices.iter().flat_map(|it| node.holdings.named.within(SliceRange::of_slice(it.0)));
+            self.awaited.extend(named.take(Inquiry::FETCHED_MAX).map(|&id| (peer.0, id)));
+            self.naming.ask(node.context, peer, node.holdings, slices, node.pulls);
+            node.holdings.take_work();
+        }
+    }
+
     fn take_description(
         &mut self,
         node: &mut Node<impl Pool, impl Standing>,
@@ -195,6 +208,12 @@ impl Checks {
         let Some(peer) = node.links.get(link) else { return Ok(()) };
         let (asked_at, done) = self.naming.answered(node.context.now, (link, peer), node.holdings, (outcomes, ids))?;
         self.barrier.named(link, asked_at, &done);
+        for id in ids {
+            if node.holdings.is_mending(id.slice()) {
+                node.holdings.losses.note(id.slice());
+                self.awaited.push((link, *id));
+            }
+        }
         for ids in ids.chunk_by(|one, next| one.slice() == next.slice()).filter(|_| !self.barrier.is_idle()) {
             let slice = ids[0].slice();
             let lacking = node.holdings.named.within(SliceRange::of_slice(slice)).count().min(ids.len());

@@ -145,7 +145,9 @@ impl Naming {
         let ration = 2 * usize::from(!awaited.is_empty()) + usize::from(is_inbound);
         let is_on_credit = awaited.is_empty() && peer.repair.earned(now) > 0;
         let affordable = usize::try_from(namer.credit).map_or(0, |credit| LIMIT_MIN + credit / ID_SIZE);
-        let limit = namer.limit.max(LIMIT_MIN).min(holdings.named.room(link, is_inbound));
+        // A full node has long used up its quotas.
+        let least = if awaited.iter().any(|it| holdings.is_mending(it.0)) { LIMIT_MIN } else { 0 };
+        let limit = namer.limit.max(LIMIT_MIN).min(holdings.named.room(link, is_inbound).max(least));
         let limit = if is_on_credit { limit.min(affordable) } else { limit };
         if limit == 0 || self.rations[ration].balance(now) <= 0.0 {
             return;

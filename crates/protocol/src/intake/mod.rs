@@ -157,7 +157,8 @@ impl Intake {
     ) -> Result<Option<bool>, Violation> {
         let id = transaction.id();
         gate.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
-        if !gate.is_alive(id) || gate.holdings.is_full() || gate.holdings.pool.contains(id) != Ok(false) {
+        let has_room = !gate.holdings.is_full() || source.is_fetched && gate.holdings.is_mending(id.slice());
+        if !gate.is_alive(id) || !has_room || gate.holdings.pool.contains(id) != Ok(false) {
             return Ok(Some(false));
         }
         if let Some(latecomers) = &mut gate.holdings.latecomers {

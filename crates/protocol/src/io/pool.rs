@@ -82,6 +82,11 @@ pub trait Pool {
 
     /// Whom the pool can take more from.
     fn room(&self) -> Room;
+
+    /// Whether a full pool can still take back one transaction that it has lost to damage.
+    fn can_mend(&mut self) -> bool {
+        false
+    }
 }
 
 /// The pool cannot answer for now.

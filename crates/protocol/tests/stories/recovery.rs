@@ -147,3 +147,17 @@ fn what_peers_have_shown_to_a_node_without_room_stays_owed() {
         network.assert_undenied(BOB, &missed);
     }
 }
+
+/// T200. Bob has long used up his quotas of names.
+#[test]
+fn a_full_node_fetches_what_damage_has_taken_and_nothing_else() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let held = network.load(&[BOB], 100, seconds(3));
+    network.run_for(seconds(3));
+    (network.pool(BOB).room, network.pool(BOB).can_mend) = (Room::Full, true);
+    network.load(&[ALICE], 200, seconds(60));
+    network.damage(BOB, &held[50]);
+    network.load(&[ALICE], 200, seconds(15));
+    assert!(network.holds_all(BOB, &held));
+    assert_eq!(network.pool(BOB).admitted().len(), held.len());
+}
