@@ -77,9 +77,9 @@ impl Readiness {
     pub fn lapse(&mut self, now: Instant, present: Slice, lapse: Lapse) {
         self.missed.paused(now, Duration::from_millis(present.start_ms().saturating_sub(self.present.start_ms())));
         (self.present, self.is_fit) = (present, false);
-        let is_pause = lapse == Lapse::Pause;
+        let (is_pause, has_lasting_link) = (lapse == Lapse::Pause, self.has_lasting_link());
         for witness in self.witnesses.values_mut() {
-            witness.paused_at = is_pause.then_some(now);
+            witness.paused_at = (is_pause && !(witness.is_visit && has_lasting_link)).then_some(now);
             // Pauses must not undo a long catch-up.
             if !is_pause || self.absence.is_none() {
                 witness.is_expected = true;

@@ -286,7 +286,13 @@ impl Readiness {
         self.witnesses.values().filter(|it| it.is_trusted)
     }
 
-    /// How many of those pass a test, and how many there are.
+    /// Whether it has an outbound peer that it is not merely visiting. A visited one feeds it nothing, and its debt stands for what
+    /// it has shown. So that one is then not waited for after a pause, nor believed to be ahead before it delivers.
+    fn has_lasting_link(&self) -> bool {
+        self.witnesses.values().any(|it| it.is_outbound && !it.is_visit)
+    }
+
+    /// How many of the trusted peers pass a test, and how many there are.
     fn count_trusted(&self, test: impl Fn(&Witness) -> bool) -> (usize, usize) {
         self.trusted().fold((0, 0), |(passed, all), witness| (passed + usize::from(test(witness)), all + 1))
     }

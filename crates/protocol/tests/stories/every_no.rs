@@ -247,16 +247,28 @@ fn with_a_stranger() -> (Network, usize) {
     (network, stranger)
 }
 
-/// W322. Other clients' lookups have used up its budget.
+/// W322.
 #[test]
 fn what_a_stranger_has_no_budget_to_look_for_is_not_denied() {
+    assert_undenied_without_a_budget(Network::accept);
+}
+
+/// A known issue: `journal/bugs/open/W342-strangers-older-payments.md`.
+#[test]
+#[should_panic(expected = "it is denied")]
+fn nor_should_it_be_if_it_has_that_from_an_earlier_run() {
+    assert_undenied_without_a_budget(Network::salvage);
+}
+
+/// Other clients' lookups have used up the stranger's budget.
+fn assert_undenied_without_a_budget(give: fn(&mut Network, usize, &Transaction)) {
     let (mut network, stranger) = with_a_stranger();
     let unknown = Vec::from_iter((0..Inquiry::IDS_MAX).map(|_| network.transaction()));
     network.intercept(stranger, withhold);
     let hers = network.transaction();
-    network.accept(stranger, &hers);
+    give(&mut network, stranger, &hers);
     (0..300).for_each(|wave| network.forge(BOB, stranger, question(wave, &unknown)));
-    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady, "it is denied");
     assert!(network.events(stranger, Event::WorkRefused) > 0);
 }
 

@@ -51,10 +51,10 @@ impl Life {
         (0..self.states.len()).filter(has_run).collect()
     }
 
-    fn strike(&mut self, plan: &mut impl Rng) {
+    fn strike(&mut self, plan: &mut impl Rng, returning: f64) {
         let running = self.running_for(0);
         let node = running[(plan.random::<f64>() * running.len() as f64) as usize];
-        let (is_clean, returns) = (plan.random_bool(0.7), plan.random_bool(0.8));
+        let (is_clean, returns) = (plan.random_bool(0.7), plan.random_bool(returning));
         self.states[node] = State::Stopping { until: self.now + if is_clean { 40 } else { 0 }, returns };
     }
 
@@ -100,15 +100,15 @@ impl Life {
     }
 }
 
-/// Of 404s and of digests, in percent, with a fault every 6 s.
-fn refused_in(seed: u64) -> [f64; 2] {
+/// Of 404s and of digests, in percent, with a fault every 6 s. That share of the nodes comes back.
+fn refused_in(seed: u64, returning: f64) -> [f64; 2] {
     let (mut plan, random) = (ChaCha8Rng::seed_from_u64(seed), ChaCha8Rng::seed_from_u64(!seed));
     let mut life =
         Life { network: Network::watched(seed), random, states: Vec::new(), now: 0, asked: Default::default() };
     (0..NODES).for_each(|_| life.join());
     while life.now < LENGTH {
         if life.now > HEALTHY_AFTER && plan.random_ratio(1, 60) {
-            life.strike(&mut plan);
+            life.strike(&mut plan, returning);
         }
         (0..life.states.len()).for_each(|node| life.go_on(node));
         life.pay();
@@ -124,13 +124,25 @@ fn refused_in(seed: u64) -> [f64; 2] {
     })
 }
 
+/// T248.
 #[test]
-fn healthy_nodes_refuse_little_beside_restarts_and_deaths() {
-    let seeds = std::env::var("SEEDS").unwrap_or("1..2".into());
+fn healthy_nodes_refuse_little_beside_restarts() {
+    assert_few_are_refused("1..2", 1.0, [3.0, 10.0]);
+}
+
+/// A known issue: `journal/bugs/open/T113-late-to-deny-in-the-audit.md`.
+#[test]
+#[should_panic(expected = "too many are refused")]
+fn they_should_refuse_one_in_twenty_at_most_even_beside_deaths() {
+    assert_few_are_refused("2..17", 0.8, [5.0, 5.0]);
+}
+
+fn assert_few_are_refused(seeds: &str, returning: f64, most: [f64; 2]) {
+    let seeds = std::env::var("SEEDS").unwrap_or(seeds.into());
     let seeds = seeds.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap()).unwrap();
     for seed in seeds {
-        let [misses, digests] = refused_in(seed);
+        let [misses, digests] = refused_in(seed, returning);
         println!("seed {seed}: {misses:.1}% of 404s and {digests:.1}% of digests are refused");
-        assert!(misses <= 5.0 && digests <= 10.0);
+        assert!(misses <= most[0] && digests <= most[1], "too many are refused");
     }
 }
