@@ -60,6 +60,11 @@ impl Deliveries {
         (self.earned_until, self.supplied_at) = (now + earned, now);
     }
 
+    /// All that it held has come. So it is pouring only if it goes on at that pace, and not with each straggler.
+    pub fn covered(&mut self, now: Instant) {
+        self.earned_until = self.earned_until.min(now + (POURING_FROM - SUPPLYING_FROM));
+    }
+
     /// It has said that it has sent all, and sent nothing. That counts against it only if something is then overdue.
     pub fn lied(&mut self, now: Instant) {
         self.distrusted_until = self.distrusted_until.max(now + 2 * OVERDUE);

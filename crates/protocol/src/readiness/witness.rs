@@ -115,6 +115,9 @@ impl Witness {
 
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
         self.cover.tick(now, holdings);
+        if self.cover.take_news() {
+            self.deliveries.covered(now);
+        }
         self.paused_at.take_if(|at| self.cover.is_as_of(*at));
         self.unnamed.take_if(|(_, at)| self.cover.is_as_of(*at));
         self.record.tick(holdings);
