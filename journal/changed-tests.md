@@ -815,7 +815,7 @@ A second reader found the last two as strict. The first had lost the check that 
 | Change | Verdict |
 |---|---|
 | `balanced` prints T33 where a taker was killed with a debt on its disk | The timing is the old one, and no check of an answer is eased. **The excuse is wider than T33:** in such a round any node may refuse digests, for any cause, for 50 s in place of 30. Beyond that it counts. It was used in one run. Since the balancer leads to each listener in turn, it was not needed in four |
-| Undoing the fix for [T35](bugs/open/T35-visits-to-a-liar.md) put `should_panic` back on `a_pause_during_a_visit_is_soon_over` | **Weaker than with that fix**, and as before it: the test is right, and the bug is open again. The stories that came with the fix went with it, and a new one shows the denial that it caused |
+| Undoing the fix for [T35](bugs/closed/T35-visits-to-a-liar.md) put `should_panic` back on `a_pause_during_a_visit_is_soon_over` | **Weaker than with that fix**, and as before it: the test is right, and the bug is open again. The stories that came with the fix went with it, and a new one shows the denial that it caused |
 | Undoing the fix for [T40](bugs/closed/T40-busy-beside-a-peer-that-fills.md) put it back on `a_node_whose_only_peer_fills_during_a_burst_soon_accepts_again` | The same. Its new story demands `busy` behind a thin line |
 
 ## The audit's loss of power

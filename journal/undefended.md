@@ -172,7 +172,7 @@ Seen by reading the rules, and played by no attacker:
   While no outbound peer is whole and free of [caveats](../docs/protocol.md#catching-up), one that gives a caveat can do the same by its word alone, for as long as it is linked. Nodes that also dial each other overrule it.
   So can a stranger that gave one while the node was catching up, but only for the stamps of that catch-up, until they expire. `/readyz` stays 200.
   An outbound peer can also make a node that has caught up fail `/readyz`, by letting a backlog trickle, or by not being covered after a pause: for 30 s, and then for a twentieth of the time.
-  While its debt lasts it is [visited](../docs/discovery.md#outbound-links), so such liars together can keep one outbound link beside the slots, and [what goes with it](bugs/open/T35-visits-to-a-liar.md).
+  While its debt lasts it is [visited](../docs/discovery.md#outbound-links), so such liars together can keep one outbound link beside the slots, and [what goes with it](bugs/closed/T35-visits-to-a-liar.md).
   While no node of a small network is whole, as after a start together, a stranger that refuses to compare, or says that it is catching up, keeps all from denying for as long as it stays linked. It looks just like
   an only holder that cannot read its disk. `/readyz` is 200 after 30 s, and denials begin within 45 s of its leaving.
 - **Suspended denials.** While a peer claims more and delivers valid old transactions, a node that has caught up answers `not_ready` in place of 404. That takes one in 30 s from an outbound peer, or from any

@@ -50,3 +50,26 @@ Nearly all lasting debts were of a listener that stopped for good, for the secon
 
 The last row is kept. Diallers pass nothing on, so a stopping listener cannot confirm its last slices with them. It lingered for the whole 2 s, and showed more of them a pool that no guess proves.
 One lasting debt refuses half of a seed's digests, so these means are rough.
+
+## On real nodes
+
+24 nodes at 500 tx/s for 7 minutes, with churn, a rolling restart, a cut of 90 s and a surge. Each figure is one run, on four shared cores. The last two rows are dev builds on a far busier machine, where the recorder stood still for up to 4 s.
+
+| Digests refused | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `16d6c9c3` | 3.1% | 3.3% | 6.5% |
+| `685ff5d1` | 19.3% | 28.2% | 18.4% |
+| With all the above | 58.0% | 49.0% | 7.2% |
+| The same again | 60.5% | 30.1% | |
+
+**So the aim of 5% is missed, and real nodes show no gain overall.** In the first such runs, from 90 to 180 s of the rolling restart, listings were refused 3 to 6% of the time, where it had been 9 to 51%.
+But four runs of the five ended with a debt that lasts until expiry, against one of the three before. Where every node dials every listener, one such debt stops them all. Whether the busier machine accounts for that difference was not established.
+Three such debts were read:
+
+| Held by | Of | Why nothing proved it |
+|---|---|---|
+| A listener that had been cut off | A dialler that was supplying it in the heal, and died | It was never probed, so its backlog may lie anywhere |
+| A new listener | A dialler that retired during its catch-up | A wide range had no fingerprint |
+| A restarted dialler | A listener that died during its catch-up | Two wide fingerprints among late stamps, and no snapshot |
+
+Timers used to end the first two, and [denied payments](when-evidence-ends.md). No run gave a wrong 404, but within 10 s of the heal.

@@ -7,3 +7,4 @@
 - **Not built:** Letting the address and the folder's name settle a debt that has no place. A clone behind the same load balancer says the same, which was [W47](../closed/W47-debt-settled-behind-a-balancer.md), a wrong 404.
 - **Way out:** Give such a listener a `key-file` before the upgrade, or run `tidewire forget debts` at its peers.
 - **Test:** The case `restart_of_an_old_proxied_peer_ends_digests` is expected to fail.
+- **Also tried:** Proving the debt by the order of the debtor's pool, as [after an import](T33-unproven-for-a-lifetime.md#after-an-import), was dropped once the case's debt had been read. It had no fingerprint at all: the listener had delivered without describing its pool. Only proof of identity could end that.

@@ -8,3 +8,4 @@
 - **Test:** `an_outbound_peer_that_will_not_say_stops_denials_for_half_a_minute`, and the same for digests. Both are expected to fail.
 - **Failed attempts:** `ad4c8d58` closed the link after 30 s, unless the peer was pinned, delivered or had shown more (`denial/lateness.rs`). Both stories passed.
   It was removed, since it breaks the promise that a slow peer is not cut off. A liar could also have kept its link by saying `Unable`.
+- **Why no fix fits:** The promises demand that peer's "no" for as long as it is linked, forbid dropping it for being slow, and bound the wait. A peer that is late may hold an accepted payment, and the node sees the same whether it does or not. One of the three would have to change.

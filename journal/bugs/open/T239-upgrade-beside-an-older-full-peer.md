@@ -7,3 +7,4 @@
 - **Fix:** None. That release gives the same remark for a bad sector and for a dead holder's debt, so to overrule it would deny accepted payments again. One could heed an older peer's remark only within its Unread, or where its Sources show a debtor that is away. That needs a feature bit.
 - **Test:** The case `upgraded_node_refuses_beside_an_older_full_peer` is expected to fail.
 - **Failed attempts:** None was built.
+- **Why that is not sound either:** Its Sources name only debtors that surely held more. A departed peer that left only fingerprints is not among them, so its debt looks just like the upgraded node's own. [T238's fix](../closed/T238-stop-beside-a-full-peer.md) needs the full node to be upgraded, and the case still fails with it.

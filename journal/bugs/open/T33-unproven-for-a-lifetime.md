@@ -8,7 +8,7 @@
 - **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
 - **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
 - **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](../closed/W47-debt-settled-behind-a-balancer.md#after-a-restart).
-- **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](T35-visits-to-a-liar.md).
+- **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](../closed/T35-visits-to-a-liar.md).
   With real nodes and a debt written by hand, a visit settled it in under 0.1 s, and the node stayed ready. A debtor that hung up was dialled every 3 s.
 
 The share of the time for which a node was whole but had unproven stamps, before and after. One run each, of 150 s, with 60 nodes of 8 outbound links at 100 tx/s:

@@ -13,9 +13,14 @@
   `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` is expected to fail.
 - **Not tried:** Dialling another in its place. A node with only two outbound peers mostly knows of no third, and with more, a mute one is outvoted.
 - **Wider since [W48's fix](../closed/W48-backlog-that-comes-by-other-peers.md),** as its cost. Any one outbound peer's claim leaves older stamps unproven for 30 s, or until they expire if it leaves meanwhile. The node hears the same from the only holder of a backlog.
-- **Since [the question decides](../../decisions/every-difference.md#leaving-linked-peers-to-the-question),** such a peer stops no 404 while it stays and answers, and both stories that were expected to fail pass. It still stops digests, and 404s once it has left. No test of those is expected to fail.
+- **Since [the question decides](../../decisions/every-difference.md#leaving-linked-peers-to-the-question),** such a peer stops no 404 while it stays and answers, and both stories that were expected to fail pass. It still stops digests, and 404s once it has left.
 
 ## Its 404s can stop while it stays
 
 `one_of_several_peers_that_stays_and_delivers_nothing_is_waited_for_only_for_a_while` passes only with some timings. With no early hedge beside any stream ("Hedge less beside a stream, and keep the flood through a catch-up"),
 the node was ready after 33 s, and still gave no 404 after 65. That was not traced.
+
+## Its digests
+
+`nor_should_it_stop_digests` is expected to fail. A round was made to excuse one unfinished peer among three or more, at its end and if that had named nothing.
+That did not cure the story. And it left accepted payments out of digests in `a_digest_waits_for_a_slow_dialler` and the story after it, so it was not kept.

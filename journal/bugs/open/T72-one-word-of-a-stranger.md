@@ -8,3 +8,4 @@
 - **Failed attempt:** Letting a stranger leave no debt ended it, but gave wrong 404s ([W161](../closed/W161-what-most-diallers-showed.md)), and was undone.
 - **Test:** `protocol: strangers_that_claim_something_and_leave_stop_no_404s_of_a_seed_whose_older_dialler_is_whole`, `its_lie_should_not_outlast_it_by_minutes` and the case `one_word_of_a_stranger_who_leaves` are expected to fail.
   An honest dialler that shows its payments and dies looks just the same. Give a seed an outbound peer, or [forgive its debts](../../../docs/runbook.md#a-node-is-not-ready).
+- **Second failed attempt:** Dropping only the debt of a stranger whose link had lasted over 3 s, in which an honest one would have delivered. The first story passed, and W161's failed. A dialler that is cut off keeps its link for 10 s, and delivers nothing either.

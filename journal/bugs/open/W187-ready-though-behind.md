@@ -38,3 +38,8 @@ Bytes now count too, from 8 kB a second. A liar could already keep a node unread
 The tests are `evidence::a_node_is_not_ready_while_a_backlog_of_large_payments_comes_from_one_peer_of_three` and the case `ready_while_a_backlog_trickles`. Below that rate the form is still open.
 
 The wait after a holder's death is [30 s again](../closed/H35-claim-passes-for-a-delivery.md), since it could take a whole site out of service until expiry.
+
+## Without the allowance
+
+With the allowance of 30 s taken out, the first form's story passes, and `but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most` fails. They are the same history.
+It was not kept: one listener with a valid old payment every 30 s could take all its diallers out of their load balancers for good. The third form cannot be fixed without [H35](../closed/H35-claim-passes-for-a-delivery.md).

@@ -1,13 +1,13 @@
-# T35: a visit lets a former outbound liar keep a node from being whole
+# T35: a visit let a former outbound liar keep a node from being whole
 
-- **State:** open, except with `--outbound 0`. It came with the fix of [T33](T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost. Its part about the all-clear [has gone with that](../../decisions/a-stop-claims-nothing.md): a stop during such a visit still waits its 4 s, but does not warn if an honest peer holds the pool.
+- **State:** fixed. It came with the fix of [T33](../open/T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost. Its part about the all-clear [has gone with that](../../decisions/a-stop-claims-nothing.md): a stop during such a visit still waits its 4 s, but does not warn if an honest peer holds the pool.
 - **How it showed:** In a story. A node with one slot visits a debtor that describes and never delivers, and is paused for 1 s.
   It was unready for 35 s, and 40 minutes later still not whole. With the debtor out of reach it was whole after 0.4 s.
   A stop during such a visit had no all-clear after 5 s, though the honest peer held the payment. With `--outbound 0` the node visited too, and that alone made it unready for 35 s.
-  Since [one of two peers is no minority](T68-one-liar-of-two.md), the visit alone stops the 404s of a node with one slot, with no pause.
+  Since [one of two peers is no minority](../open/T68-one-liar-of-two.md), the visit alone stops the 404s of a node with one slot, with no pause.
 - **Cause:** A visited peer counts as an outbound one for readiness and for the handover. So the liar can do all that it could in a slot, and leaves a new debt each time.
-- **Fix:** With `--outbound 0` nobody is visited. To disbelieve a visited peer would deny what only an honest one holds. A ban ends the visits.
-- **Test:** `a_node_that_is_to_make_no_outbound_link_visits_nobody`. `a_pause_during_a_visit_is_soon_over` is expected to fail.
+- **Fix:** Beside another outbound peer, a visited one is not waited for after a short pause, and its claim alone does not put it ahead. That is safe now that every denial takes its own "no", and its debt stays. With `--outbound 0` nobody is visited. The stamps that it shows stay unproven, which is [T68](../open/T68-one-liar-of-two.md).
+- **Test:** `a_pause_during_a_visit_is_soon_over` and `a_node_that_is_to_make_no_outbound_link_visits_nobody`.
 - **Cost:** A node that is restarted with `--outbound 0` keeps its unproven stamps until the debtor dials it, or they expire.
 - **Failed attempt, undone:** A visit that was not delivering ended just before a lapse, if another outbound peer was whole, and a stop counted a visited peer as an inbound one. That cured the story.
   But in 27 of 54 stories with an honest debtor, the node then denied what only that held after a pause or damage, where it had not: for 3 to 7 s, or to the end if the debtor then died.
