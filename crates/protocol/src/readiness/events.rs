@@ -159,7 +159,7 @@ impl Readiness {
 
     /// The same of one that a client had asked for. That makes the peer no stranger, and says nothing of a backlog.
     pub fn fetched(&mut self, link: LinkId) {
-        self.with(link, |it| it.is_known = true);
+        self.with(link, |it| (it.is_known, it.is_stranger) = (true, false));
     }
 
     /// A peer has brought something by the flood, as one without room does with its own clients' backlog.
@@ -190,7 +190,7 @@ impl Readiness {
 
     fn note_delivery(&mut self, now: Instant, link: LinkId, slice: Slice) {
         self.with(link, |it| {
-            it.is_known = true;
+            (it.is_known, it.is_stranger) = (true, false);
             it.differences.delivered(now, slice);
         });
     }

@@ -19,14 +19,26 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(1500);
 /// No more than there are names, and links that have just ended.
 #[derive(Default)]
 pub(super) struct Namers {
-    /// Each with when it was last away, or behind.
-    departed: Vec<(LinkId, Identity, Instant)>,
+    departed: Vec<Namer>,
     review_at: Instant,
+}
+
+struct Namer {
+    link: LinkId,
+    identity: Identity,
+    left_at: Instant,
+    /// For how long it has been linked since it was last behind. One that only [calls back](super::callbacks) needs two visits.
+    whole_for: Duration,
 }
 
 impl Namers {
     pub fn link_down(&mut self, now: Instant, link: LinkId, identity: &Identity) {
-        self.departed.push((link, identity.clone(), now));
+        self.departed.push(Namer { link, identity: identity.clone(), left_at: now, whole_for: Duration::ZERO });
+    }
+
+    /// Whether this peer has left names that still count. All others are gone within two reviews.
+    pub fn include(&self, peer: &Identity) -> bool {
+        self.departed.iter().any(|it| self.review_at - it.left_at >= 2 * REVIEW_INTERVAL && peer.is(&it.identity))
     }
 }
 
@@ -52,23 +64,27 @@ impl Readiness {
             return;
         }
         self.namers.review_at = now + REVIEW_INTERVAL;
-        self.namers.departed.retain_mut(|(link, identity, away_at)| {
+        self.namers.departed.retain_mut(|Namer { link, identity, left_at, whole_for }| {
             if !named.has_any_of(*link) {
-                return now - *away_at < REVIEW_INTERVAL;
+                return now - *left_at < REVIEW_INTERVAL;
             }
-            let mut returned = self.witnesses.values().filter(|it| it.identity.is(identity));
-            if !returned.any(|it| {
+            let returned = || self.witnesses.values().filter(|it| it.identity.is(identity));
+            if returned().any(|it| {
                 it.word.heard.doubt == 0
                     && !it.record.is_silent
                     && !it.is_ahead()
                     && !it.cover.is_wanted()
                     && !self.debts.iter().any(|debt| debt.is_of(it))
             }) {
-                *away_at = now;
-            } else if now - *away_at >= LOST_AFTER {
+                let linked_for = returned().map(|it| now - it.greeted_at).max().unwrap_or_default();
+                *whole_for += REVIEW_INTERVAL.min(linked_for);
+            } else if returned().any(|it| now - it.greeted_at >= REVIEW_INTERVAL) {
+                *whole_for = Duration::ZERO;
+            }
+            if *whole_for >= LOST_AFTER {
                 named.write_off(now, *link);
             }
-            now - *away_at < LOST_AFTER
+            *whole_for < LOST_AFTER
         });
     }
 }

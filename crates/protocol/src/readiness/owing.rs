@@ -238,8 +238,11 @@ impl Readiness {
             .collect()
     }
 
+    /// A dialler is told so, and is one for its names too.
     pub fn is_debtor(&self, link: LinkId) -> bool {
-        self.witnesses.get(&link).is_some_and(|it| self.debts.iter().any(|debt| debt.is_of(it)))
+        self.witnesses.get(&link).is_some_and(|it| {
+            self.debts.iter().any(|debt| debt.is_of(it)) || !it.is_outbound && self.namers.include(&it.identity)
+        })
     }
 
     /// Whether a peer owes nothing, and would not if it left now.

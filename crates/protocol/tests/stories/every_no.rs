@@ -461,3 +461,24 @@ fn a_debtor_that_is_back_speaks_for_itself() {
     assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
     assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
 }
+
+/// T271. Carol names her payment to Bob, is wiped, and then gives her only slot to Alice.
+#[test]
+fn a_wiped_dialler_calls_back_until_its_names_are_written_off() {
+    let mut network = Network::new(&[&[], &[ALICE], &[BOB]], |_, it| (it.discovers, it.outbound) = (false, 1));
+    network.load(&[ALICE], 10, seconds(1));
+    network.intercept(CAROL, withhold);
+    let hers = network.load(&[CAROL], 1, seconds(1)).remove(0);
+    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
+    network.intercept(CAROL, behave);
+    *network.pool(CAROL) = MemoryPool::default();
+    network.balance(BOB, &[CAROL]);
+    network.restart(CAROL);
+    network.introduce(CAROL, ALICE);
+    network.run_for(seconds(10));
+    assert_eq!(network.await_answer(BOB, ALL), Answer::NotReady);
+    network.balance(BOB, &[BOB]);
+    network.run_for(seconds(90));
+    assert_eq!(network.peers(CAROL, |_| true), [ALICE].into());
+    assert_eq!(network.await_answer(BOB, ALL), Answer::Denied);
+}

@@ -57,6 +57,22 @@ fn a_catch_up_does_not_time_out_while_its_backlog_waits_behind_the_flood() {
     assert_eq!(super::run(&World { seed: 5_002_177, size: 7, ingredients }, None, false), Failures::new());
 }
 
+/// W329.
+#[test]
+fn a_late_stranger_is_waited_for_from_its_first_delivery_on() {
+    let dials = [(2, 0), (3, 0), (4, 0), (5, 0), (8, 1), (8, 2), (8, 6)].map(|(node, listener)| Dials(node, listener));
+    let plain = |node, count, stamps| Load { node, count, stamps, parents: Parents::None, size: 400 };
+    let rest = [
+        Ingredient::Load(12..45_012, plain(0, 300, Stamps::Scattered)),
+        fault(0..12_346, Fault::Kill(8)),
+        Ingredient::Load(13_346..13_346, plain(8, 700, Stamps::Now)),
+        Ingredient::Payees(15_346..18_346),
+        fault(13_346..21_346, Fault::ThinUplink { node: 8, bytes_per_s: 20_000 }),
+    ];
+    let world = World { seed: 20_010_028, size: 9, ingredients: dials.into_iter().chain(rest).collect() };
+    assert_eq!(super::run(&world, None, false), Failures::new());
+}
+
 /// A known issue: `journal/bugs/open/T175-late-in-four-worlds.md`. About a third of the seeds are late.
 #[test]
 #[should_panic(expected = "Late")]
