@@ -13,7 +13,7 @@ pub(crate) trait Knowledge {
     fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool;
 
     /// Whether that must stop this peer's denials too.
-    fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange) -> bool;
+    fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange, is_of_id: bool) -> bool;
 
     /// Whether its clients are refused in this slice, whatever its peers say.
     fn is_undeniable(&self, now: Instant, slice: Slice) -> bool;

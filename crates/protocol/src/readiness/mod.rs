@@ -195,9 +195,10 @@ impl Readiness {
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, signs: &Signs) {
         (self.present, self.unread) = (signs.present, holdings.pool.in_doubt());
         self.unadmitted_from = holdings.latecomers.as_ref().and_then(Latecomers::first_slice);
-        self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings, self.absence.is_some()));
+        self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings));
         self.callbacks.has_held |= holdings.pool.first_slice_from(Slice(0)).is_some();
-        self.uncrossed.tick(now, holdings.span().start);
+        let is_doubting = |key| self.witnesses.values().any(|it| it.identity.key == key && it.word.heard.doubt > 0);
+        self.uncrossed.tick(now, holdings.span().start, is_doubting);
         self.find_bypasses(now);
         self.review_hearsay(now, holdings.span().start);
         self.review_peers(now, holdings, signs);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::differences::Weight;
+use super::identity::Identity;
 use super::kept_snapshot::KeptSnapshot;
 use super::prover::Prover;
 use super::record::OVERDUE;
@@ -55,7 +56,9 @@ impl Readiness {
         let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
         debts.extend(it.unnamed.map(|(stamps, _)| Debt::of_stamps(it, stamps)));
         let beyond = Some(self.uncrossed.beyond(it.identity.key)).filter(|it| !it.is_empty());
-        debts.extend(beyond.map(|unproven| Debt { unproven, ..Debt::of(it, self.latest_stamp()) }));
+        // No handover covers that.
+        let carrier = || Identity { run_name: None, ..it.identity.clone() };
+        debts.extend(beyond.map(|unproven| Debt { debtor: carrier(), unproven, ..Debt::of(it, self.latest_stamp()) }));
         let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
 
         let stamps = SliceRange { start: Slice(0), end: differences.end(self.latest_stamp()) };

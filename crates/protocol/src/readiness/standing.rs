@@ -69,15 +69,20 @@ impl Readiness {
 
     /// Whether its own question could miss that.
     fn is_unaskable(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.awaits_dials || meets(self.out_of_reach(), stamps) || self.doubts_for(now, None, stamps)
+        self.awaits_dials || meets(self.out_of_reach(), stamps) || self.doubts_for(now, None, stamps, true)
     }
 
     /// Whether it knows at first hand that a node which nobody can ask may hold more there than the asker does.
     /// What a node leaves out since it is stopping is not that: its sender is still passing it on, and the node proves it if asked.
-    pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange) -> bool {
+    /// A debtor that is back can be asked only for an ID. But a full node could never cover it.
+    pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange, is_of_id: bool) -> bool {
         let asker = asker.and_then(|link| self.witnesses.get(&link));
-        let binds = |debt: &Debt| !debt.is_back && meets(debt.span, stamps) && !self.is_spared(asker, debt);
-        self.debts.are_out_of_reach(stamps) && self.debts.iter().any(binds)
+        let spares_returned = is_of_id || self.was_full();
+        let is_owed = if spares_returned { self.debts.are_out_of_reach(stamps) } else { self.debts.touch(stamps) };
+        let binds = |debt: &Debt| {
+            !(debt.is_back && spares_returned) && meets(debt.span, stamps) && !self.is_spared(asker, debt)
+        };
+        is_owed && self.debts.iter().any(binds)
             || meets(self.uncrossed(), stamps)
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
             || self.unfed_by_departed(now) > 0

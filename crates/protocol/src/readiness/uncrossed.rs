@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::differences::Differences;
-use super::unproven::Unproven;
+use super::differences::{Differences, Weight};
+use super::unproven::{Unproven, hull};
 use super::{Readiness, Shown};
 use crate::measure::Rate;
 use crate::{Instant, LinkId, NodeKey, Salt, SliceRange};
@@ -25,6 +25,8 @@ const BACKLOG_FROM: f64 = 500.0;
 const BACKLOG_MEMORY: Duration = Duration::from_secs(5);
 /// Fewer cross in a few round trips, and may be no more than a batch that the flood has missed.
 const SURPLUS_FROM: f64 = 32.0;
+/// The circuits that keep their fingerprints after their end, in 2 MB at most.
+const ENDED_MAX: usize = 32;
 
 pub(super) struct Uncrossed {
     until: Option<Instant>,
@@ -38,7 +40,7 @@ struct Circuit {
     differences: Differences,
     /// It has begun to bring a backlog, so those are no mere claim.
     is_borne_out: bool,
-    /// It is kept for a while after that, since its carrier's link may be about to end too.
+    /// It is kept after that while its carrier doubts, since that may leave too.
     ended_at: Option<Instant>,
 }
 
@@ -49,10 +51,29 @@ impl Default for Uncrossed {
 }
 
 impl Uncrossed {
-    pub fn tick(&mut self, now: Instant, alive_from: Slice) {
+    pub fn tick(&mut self, now: Instant, alive_from: Slice, is_doubting: impl Fn(NodeKey) -> bool) {
         self.until.take_if(|until| now >= *until);
-        self.circuits.retain(|_, it| it.ended_at.is_none_or(|at| it.is_borne_out && now - at < AWAITED_FOR));
+        self.circuits.retain(|_, it| {
+            it.ended_at.is_none_or(|at| {
+                it.is_borne_out
+                    && (now - at < AWAITED_FOR || is_doubting(it.carrier) && it.differences.unproven().next().is_some())
+            })
+        });
+        self.join_ended();
         self.circuits.values_mut().for_each(|it| it.differences.tick(now, alive_from));
+    }
+
+    /// Beyond so many, the oldest circuit of some carrier is kept only as a range of its next.
+    fn join_ended(&mut self) {
+        let ended = || self.circuits.iter().filter_map(|(&link, it)| Some((link, it.carrier, it.ended_at?)));
+        let next_of = |(link, carrier, _)| Some((link, ended().find(|it| it.0 > link && it.1 == carrier)?));
+        if ended().count() > ENDED_MAX
+            && let Some((oldest, (next, _, at))) = ended().find_map(next_of)
+            && let Some((oldest, next)) = self.circuits.remove(&oldest).zip(self.circuits.get_mut(&next))
+            && let Some(stamps) = hull([&oldest, next].into_iter().filter_map(|it| it.differences.stamps(Weight::Any)))
+        {
+            next.differences.note(at, Unproven::all_of(stamps), true, false);
+        }
     }
 
     /// Like the next two, it does nothing for a link that is no circuit.

@@ -113,11 +113,8 @@ impl Witness {
         ranges.iter().for_each(|&range| self.differences.close(as_of, range));
     }
 
-    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, is_catching_up: bool) {
+    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
         self.cover.tick(now, holdings);
-        if self.cover.take_news() && is_catching_up {
-            self.deliveries.covered(now);
-        }
         self.paused_at.take_if(|at| self.cover.is_as_of(*at));
         self.unnamed.take_if(|(_, at)| self.cover.is_as_of(*at));
         self.record.tick(holdings);

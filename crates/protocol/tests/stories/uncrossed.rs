@@ -2,7 +2,8 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::Room;
+use tidewire_protocol::wire::Source;
+use tidewire_protocol::{Message, Room};
 use tidewire_transaction::Transaction;
 
 use crate::bypass::around_a_full_node;
@@ -79,6 +80,33 @@ fn nor_is_it_once_its_carrier_has_gone_until_it_has_come_another_way() {
         network.run_for(seconds(60));
         assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
     }
+}
+
+/// W333.
+#[test]
+fn nor_if_its_holder_has_gone_long_before_its_carrier() {
+    let (mut network, his) = amid_a_crossing(BESIDE_A_WHOLE_PEER);
+    network.cut_off([DAVE]);
+    network.run_for(seconds(60));
+    network.cut_off([ALICE, DAVE]);
+    for _ in 0..60 {
+        network.run_for(seconds(1));
+        network.assert_undenied(BOB, &his[1000..1100]);
+    }
+}
+
+/// W333. Erin says of every run that Bob has on record that it has handed over to her.
+#[test]
+fn nor_by_a_peer_that_its_carrier_has_handed_over_to() {
+    let (mut network, his) = amid_a_crossing(&[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB, 5], &[]]);
+    network.cut_off([ALICE]);
+    network.run_for(seconds(60));
+    let lines = String::from_iter(network.pool(BOB).saved.debts.iter().map(|it| format!("{it} ")));
+    let runs = lines.split(' ').filter_map(|it| it.strip_prefix("0/0/")?.strip_suffix("/9")?.parse().ok().map(Source));
+    network.forge(ERIN, BOB, Message::Inherited(runs.collect()));
+    network.run_for(seconds(15));
+    network.excuse_the_status();
+    network.assert_undenied(ERIN, &his[1000..1100]);
 }
 
 /// W334.
