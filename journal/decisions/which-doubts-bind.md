@@ -20,7 +20,7 @@ The guess had been that debts of dead peers came first, since those last longest
 A doubt binds only if **a node that nobody can ask** may hold more than the asker does.
 
 - **A stopping node** knows just which IDs it has left out, and proves them. Their senders are still passing them on. So it only lowers its word, like any node that is behind.
-- **A debtor that is back** is asked, as if its link had never ended: questions for IDs are forwarded to it, and it is not excused as a stranger. The debt stays until it is covered, binds again at once if it leaves, and still stops the node's own digests.
+- **A debtor that is back** is asked, as if its link had never ended: questions for IDs are forwarded to it, and it is not excused as a stranger. The debt stays until it is covered, binds again at once if it leaves, and still stops digests, the peers' too ([W343](../bugs/closed/W343-returned-debtor-and-digests.md)). The figures below are from before that fix.
   A key alone does not show that it is back until it has answered a probe, since a reply can overtake the messages that would prove it a namesake.
 - **A debtor that has handed over to the asker** held nothing that the asker lacks ([T238](../bugs/closed/T238-stop-beside-a-full-peer.md)).
 - A question about a range is judged by the debts' own stamps, and not by the caveat, which is their hull and is rounded.

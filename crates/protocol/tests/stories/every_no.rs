@@ -483,15 +483,19 @@ fn a_wiped_dialler_calls_back_until_its_names_are_written_off() {
     assert_eq!(network.await_answer(BOB, ALL), Answer::Denied);
 }
 
-/// W343. Carol is back, and neither names nor delivers. Node 4 asks through Bob.
+/// W343. Carol is back, and shows nothing of her pool. Node 4 asks through Bob.
 #[test]
 fn the_debt_of_a_dialler_that_is_back_stops_its_listeners_peers_digests_until_it_is_covered() {
     let seeds: [&[usize]; 5] = [&[], &[ALICE], &[BOB], &[ALICE], &[BOB, MALLORY]];
-    let mut network = Network::new(&seeds, |_, config| config.discovers = false);
+    let mut network =
+        Network::new(&seeds, |node, it| (it.discovers, it.place) = (false, crate::network::machine_of(node)));
     network.load(&[CAROL], 5, seconds(2));
     network.intercept(CAROL, |to, it| withhold(to, it).filter(|it| !matches!(it, Message::Check(_))));
     network.load(&[CAROL], 20, seconds(15));
-    network.restart(CAROL);
+    let shows =
+        |it: &Message| matches!(it, Message::Check(_) | Message::Echo(_) | Message::Offer(_) | Message::Parts(_));
+    network.intercept(CAROL, move |to, it| withhold(to, it).filter(|it| !shows(it)));
+    network.restart_with_new_key(CAROL);
     for _ in 0..15 {
         network.run_for(seconds(4));
         assert_eq!(network.await_answer(4, ALL), Answer::NotReady);

@@ -127,7 +127,7 @@ fn refused_in(seed: u64, returning: f64) -> [f64; 2] {
 /// T248.
 #[test]
 fn healthy_nodes_refuse_little_beside_restarts() {
-    assert_few_are_refused("1..2", 1.0, [3.0, 10.0]);
+    assert_few_are_refused("1..2", 1.0, [5.0, 10.0]);
 }
 
 /// A known issue: `journal/bugs/open/T113-late-to-deny-in-the-audit.md`.

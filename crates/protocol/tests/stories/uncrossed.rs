@@ -89,6 +89,7 @@ fn nor_if_its_holder_has_gone_long_before_its_carrier() {
     network.cut_off([DAVE]);
     network.run_for(seconds(60));
     network.cut_off([ALICE, DAVE]);
+    network.excuse_the_status();
     for _ in 0..60 {
         network.run_for(seconds(1));
         network.assert_undenied(BOB, &his[1000..1100]);

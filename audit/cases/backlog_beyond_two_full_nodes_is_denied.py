@@ -1,0 +1,37 @@
+"""W344: A node is pulling a backlog of 10,000 accepted payments through two full nodes in a row, and has been shown their counts.
+The second full node is killed. Twenty seconds later the node gives 404 for the rest, and a digest without them.
+
+With --control the first full node is killed instead. With --holder the holder is, and only the digest is wrong.
+"""
+
+import sys
+import time
+
+from crossing import PLAIN, SMALL, fill
+from harness import CONTROL, Node, id_of, make, need, say, until
+
+holder = Node("holder", *PLAIN).start()
+other = Node("other", *PLAIN, listens=True).start()
+first = Node("first", *SMALL, "--max-upload", "100kB", listens=True).start()
+far = Node("far", *PLAIN, first, other).start()
+second = Node("second", *SMALL, first, listens=True).start()
+fill([first, second])
+backlog: list[bytes] = []
+for _ in range(20):
+    backlog += holder.accept([make() for _ in range(500)])
+    time.sleep(0.2)
+time.sleep(5)
+holder.stop()
+holder.start(second)
+need(until(lambda: far.status()["transactions"] > 1500, 60), "nothing crosses")
+(first if CONTROL else holder if "--holder" in sys.argv else second).kill()
+killed_at = time.time()
+time.sleep(1)
+lacking = [it for it in backlog[::-40] if far.lacks(id_of(it))]
+need(len(lacking) > 50, "the backlog has crossed")
+is_denied = until(lambda: far.get(lacking.pop()) == 404, 40, 1)
+say(f"denied: {is_denied}, {time.time() - killed_at:.0f} s after the kill; /readyz {far.ask('/readyz')[0]}")
+time.sleep(3)
+digest = far.ask(f"/v1/digest?from_ms={int(id_of(backlog[0])[:16], 16)}&to_ms={int(id_of(backlog[-1])[:16], 16) + 1}")
+say("the digest of the 10,000:", digest[0], digest[1][:16])
+sys.exit(int(is_denied or digest[0] == 200))
