@@ -1,4 +1,4 @@
-"""W345: A dialler is delivering a backlog of 15,000 accepted payments to a listener, and is restarted. Once it is back, it is paused.
+"""W345: A dialler is delivering a backlog of 15,000 accepted payments to a listener, and is paused. With --restart it is restarted first.
 The listener, which has been shown the backlog, rightly refuses digests. Its peer gives one without the backlog.
 
 With --control the dialler stays away.
