@@ -42,7 +42,7 @@ threading.Thread(target=load, daemon=True).start()
 time.sleep(10)
 for _ in range(6):
     node, began, count = Node("new", "--no-discovery", *listeners).start(), time.time(), listeners[0].status()["transactions"]
-    need(until(lambda: node.status()["transactions"] >= count, 30, 0.1))
+    need(until(lambda node=node, count=count: node.status()["transactions"] >= count, 30, 0.1))
     copied = time.time() - began
     until(node.is_ready, 60, 0.1)
     say(f"it had as many after {copied:.1f} s, and was ready after {time.time() - began:.1f} s")
