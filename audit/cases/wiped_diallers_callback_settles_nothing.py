@@ -15,7 +15,14 @@ other: Node = Node("other", "--no-discovery", listens=True).start()
 listener: Node = Node("listener", "--no-discovery", other, listens=True).start()
 is_open: bool = True
 dials: list[float] = []
-door: Proxy = Proxy(lambda: (dials.append(time.time()) or listener.address) if is_open else None)
+
+
+def let_through() -> str:
+    dials.append(time.time())
+    return listener.address
+
+
+door: Proxy = Proxy(lambda: let_through() if is_open else None)
 holder: Node = Node("holder", "--no-discovery", "--outbound", "1", "--max-upload", "100kB", door).start()
 need(until(lambda: listener.is_ready() and holder.is_ready()), "the nodes are not ready")
 listener.stop()
