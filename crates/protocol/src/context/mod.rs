@@ -2,6 +2,7 @@
 
 pub mod budgets;
 pub mod pace;
+pub mod turns;
 pub mod work;
 
 use foldhash::SharedSeed;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use crate::measure::TokenBucket;
 use crate::{Config, Counters, Event, Instant, LinkId, Message, Output, Salt};
+use turns::{Share, Turns};
 
 /// The time, the settings, the dice and the way out.
 pub(crate) struct Context {
@@ -23,6 +25,7 @@ pub(crate) struct Context {
     /// For how long the driver lets inputs gather, to save processor time.
     pub nap: Duration,
     pub outputs: VecDeque<Output>,
+    pub turns: Turns,
     upload_cap: Option<UploadCap>,
 }
 
@@ -82,13 +85,18 @@ impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs, nap) = Default::default();
         let upload_cap = config.max_upload.map(|rate| UploadCap::new(rate.get() as f64, now));
-        Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs, nap }
+        let (random, turns) = (ChaCha12Rng::from_seed(seed), Turns::new(now));
+        Self { upload_cap, now, config, random, counters, outputs, nap, turns }
+    }
+
+    pub fn batch_interval(&self) -> Duration {
+        self.config.batch_interval.mul_f64(self.turns.stretch)
     }
 
     /// How often a listener passes a batch on. What comes during a nap is passed on as it ends, and so waits no longer for this.
     /// It is a little short of a whole nap more, so that a timer's rounding cannot cost another.
     pub fn stream_interval(&self) -> Duration {
-        self.config.batch_interval + self.nap.min(self.config.batch_interval) * 3 / 4
+        (self.config.batch_interval + self.nap.min(self.config.batch_interval) * 3 / 4).max(self.batch_interval())
     }
 
     pub fn output(&mut self, output: Output) {
@@ -108,6 +116,15 @@ impl Context {
 
     pub fn send(&mut self, link: LinkId, message: Message) {
         self.output(Output::Send { link, message });
+    }
+
+    /// Whether the node may send a peer one more message [of its own accord](turns).
+    pub fn has_turn(&mut self, share: Share, link: LinkId) -> bool {
+        self.turns.allows(self.now, share, link)
+    }
+
+    pub fn spend_turn(&mut self, share: Share, link: LinkId) {
+        self.turns.spend(self.now, share, link);
     }
 
     /// Counts so many bytes that the node carries for others against the cap.

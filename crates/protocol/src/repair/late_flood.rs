@@ -18,7 +18,7 @@ const DELAY_MAX: u64 = SEEN_FOR.as_millis() as u64 / Slice::MS;
 /// The flood is late once this share of it is. Wrong clocks scatter their stamps too widely for that.
 const LATE_SHARE: f64 = 0.125;
 /// And so many a second, since fewer are cheap to compare: with processor time to spare, and without.
-const LATE_RATES_MIN: [f64; 2] = [8000.0, 1000.0];
+const LATE_RATES_MIN: [f64; 2] = [8000.0, 200.0];
 /// The oldest one in so many are stragglers, which hold nothing up.
 const STRAGGLERS_ONE_IN: u64 = 64;
 
