@@ -89,14 +89,10 @@ impl Context {
         Self { upload_cap, now, config, random, counters, outputs, nap, turns }
     }
 
-    pub fn batch_interval(&self) -> Duration {
-        self.config.batch_interval.mul_f64(self.turns.stretch)
-    }
-
     /// How often a listener passes a batch on. What comes during a nap is passed on as it ends, and so waits no longer for this.
     /// It is a little short of a whole nap more, so that a timer's rounding cannot cost another.
     pub fn stream_interval(&self) -> Duration {
-        (self.config.batch_interval + self.nap.min(self.config.batch_interval) * 3 / 4).max(self.batch_interval())
+        self.config.batch_interval + self.nap.min(self.config.batch_interval) * 3 / 4
     }
 
     pub fn output(&mut self, output: Output) {

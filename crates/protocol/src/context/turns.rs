@@ -56,9 +56,6 @@ pub(crate) struct Turns {
     shared: [TokenBucket; 3],
     accounts: LinkMap<Account>,
     ticked_at: Instant,
-    /// The turns that queues have lately cost, and by what factor that makes the flood's batches rarer.
-    surcharge: crate::measure::Rate,
-    pub stretch: f64,
 }
 
 /// What a message on one link costs, and what that link may take of each share though it is spent.
@@ -79,7 +76,7 @@ pub(crate) struct Terms {
 impl Turns {
     pub fn new(now: Instant) -> Self {
         let shared = ALLOWANCES.map(|it| TokenBucket::full(it.saved_max, it.per_second, now));
-        Self { shared, accounts: LinkMap::default(), ticked_at: now, surcharge: Default::default(), stretch: 1.0 }
+        Self { shared, accounts: LinkMap::default(), ticked_at: now }
     }
 
     pub fn link_up(&mut self, link: LinkId) {
@@ -93,7 +90,6 @@ impl Turns {
     /// Sets each link's price, and gives it its part of the time since the last call.
     pub fn tick(&mut self, now: Instant, terms: impl Fn(LinkId) -> Terms) {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
-        self.stretch = 1.0 + 2.0 * (self.surcharge.per_second(now) / 48.0).min(1.0);
         let price_max = self.accounts.values().count().min(PRICE_MAX) as f64;
         for (&link, account) in &mut self.accounts {
             let Terms { sharers, queue } = terms(link);
@@ -132,7 +128,6 @@ impl Turns {
             own[at] = (own[at] - *price).max(-*price);
         }
         self.shared[at].spend(*price);
-        self.surcharge.add(now, *price as usize - 1);
     }
 
     /// So many first copies, of so many bytes, have been pulled from a peer.

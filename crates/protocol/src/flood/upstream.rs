@@ -98,14 +98,6 @@ pub(super) struct Outlook<'a> {
     pub unix_ms: u64,
 }
 
-impl Outlook<'_> {
-    /// Whether a peer's answers queue, and the node has a cause for that. What it brings by repair is then no sign of a better way.
-    pub fn is_as_late(&self, link: LinkId) -> bool {
-        self.is_strained
-            && self.links.get(link).is_some_and(|peer| peer.round_trip().standing_queue() > QUEUE_TOLERATED)
-    }
-}
-
 impl Upstream {
     pub fn new(context: &mut Context) -> Self {
         let (near, listens) = (context.config.upstream, context.config.listens);
@@ -172,8 +164,7 @@ impl Upstream {
         let dropped = dropped.or_else(|| self.outgrown(context, outlook));
         self.chosen.retain(|choice| Some(choice.link) != dropped);
         let mut changes: Vec<_> = dropped.map(Change::Unsubscribe).into_iter().collect();
-        let supplier =
-            self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook) && !outlook.is_as_late(link));
+        let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         while let Some((role, link)) = self.next_choice(context, outlook) {
             let drawn_among = outlook.links.outbound_count();
             self.chosen.push(Choice { link, role, since: now, has_won: false, drawn_among });
@@ -273,8 +264,7 @@ impl Upstream {
 
     fn next_choice(&self, context: &mut Context, outlook: &Outlook) -> Option<(Role, LinkId)> {
         let (now, listens) = (context.now, context.config.listens);
-        let supplier =
-            self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook) && !outlook.is_as_late(link));
+        let supplier = self.supplier(now, outlook.rate, |link| self.is_eligible(link, outlook));
         let may_try = self.chosen.len() == self.wanted.len() && !self.wanted.is_empty();
         let wants_trial =
             supplier.is_some() || outlook.is_lagging && !outlook.is_strained && now - self.changed_at > TRIAL;
