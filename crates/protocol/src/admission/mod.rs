@@ -28,7 +28,7 @@ use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::types::link_map::LinkMap;
 use crate::wire::{Backpressure, Congestion, Features, Gauge};
-use crate::{Instant, LinkId, Message};
+use crate::{Instant, LinkId, Message, Output};
 use lags::{ALERT_FROM, CUT_FROM, Lags, PRESUMED_LAG};
 use limit::{Limit, Reading};
 use traffic::Traffic;
@@ -237,6 +237,15 @@ impl Admission {
                 context.spend_turn(Share::Notices, link);
             }
         }
+    }
+
+    /// A probe that is about to leave takes the news along, for no turn.
+    pub fn tell_the_probed(&mut self, context: &mut Context, links: &Links) {
+        let probed = context.outputs.iter().filter_map(|output| match output {
+            Output::Send { link, message: Message::Probe(_) } => Some((*link, links.get(*link)?)),
+            _ => None,
+        });
+        Vec::from_iter(probed).into_iter().for_each(|peer| _ = self.tell(context, peer));
     }
 
     /// Tells a peer what has changed, and returns whether anything has. That takes no turn if an echo is about to leave anyway.

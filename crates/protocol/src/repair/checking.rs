@@ -5,7 +5,6 @@ use tidewire_transaction::Slice;
 
 use super::{Parties, Repair};
 use crate::check::{Checks, Node, Standing};
-use crate::context::turns::Share;
 use crate::context::{Context, Violation};
 use crate::links::Peer;
 use crate::readiness::Readiness;
@@ -74,11 +73,9 @@ impl Repair {
         let flooded = SliceRange { start: self.zones.young().start, end: self.zones.live().end };
         for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK) && self.snapshots.may_ask())
         {
-            if context.has_turn(Share::Comparisons, link)
-                && let parity @ Some(_) =
-                    self.readiness.ask_for_parities(context, holdings, link, flooded, self.checks.has_asked(link))
+            if let parity @ Some(_) =
+                self.readiness.ask_for_parities(context, holdings, link, flooded, self.checks.has_asked(link))
             {
-                context.spend_turn(Share::Comparisons, link);
                 context
                     .send(link, Message::Check(Box::new(Check::Describe(Describe { parity, ..Describe::default() }))));
             }
