@@ -1,6 +1,7 @@
 //! The simulated scenarios are one program, since cargo would run several in turn, each waiting for its slowest test.
 
 mod busy;
+mod crowds;
 mod growth;
 mod hardships;
 mod heals;

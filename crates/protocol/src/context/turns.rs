@@ -18,10 +18,11 @@ use crate::measure::TokenBucket;
 use crate::types::link_map::LinkMap;
 use crate::{Instant, LinkId};
 
-/// A message takes a turn for each such time that its link's answers queue. Two idle nodes take as long to wake up.
-const QUEUE_PER_TURN: Duration = Duration::from_millis(25);
-/// It takes no more than so many, nor more than the node has links. A few cannot crowd it, and a thin one must be kept busy.
-const PRICE_MAX: usize = 20;
+/// Two idle nodes take so long to wake up. If a link's answers queue for twice as long, a message takes four turns, and so on.
+const QUEUE_TOLERATED: Duration = Duration::from_millis(25);
+/// It takes no more than so many, nor than so many for each link. A few cannot crowd a node, and a thin one must be kept busy.
+const PRICE_MAX: usize = 40;
+const PRICE_PER_LINK_MAX: usize = 2;
 /// So many first copies earn a turn, or so many bytes of them.
 const TRANSACTIONS_PER_TURN: f64 = 8.0;
 const BYTES_PER_TURN: f64 = 8192.0;
@@ -90,12 +91,15 @@ impl Turns {
     /// Sets each link's price, and gives it its part of the time since the last call.
     pub fn tick(&mut self, now: Instant, terms: impl Fn(LinkId) -> Terms) {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
-        let price_max = self.accounts.values().count().min(PRICE_MAX) as f64;
+        let price_max = (PRICE_PER_LINK_MAX * self.accounts.values().count()).min(PRICE_MAX) as f64;
         for (&link, account) in &mut self.accounts {
             let Terms { sharers, queue } = terms(link);
-            account.price = queue.div_duration_f64(QUEUE_PER_TURN).clamp(1.0, price_max);
-            for (own, allowance) in account.own.iter_mut().zip(&ALLOWANCES) {
-                *own = (*own + elapsed * allowance.per_second / sharers.max(1) as f64).min(allowance.own_max);
+            account.price = queue.div_duration_f64(QUEUE_TOLERATED).powi(2).clamp(1.0, price_max);
+            // No link owes more than one message's present price, so a queue that has drained costs nothing more.
+            for (at, allowance) in ALLOWANCES.iter().enumerate() {
+                let own = account.own[at] + elapsed * allowance.per_second / sharers.max(1) as f64;
+                account.own[at] = own.clamp(-account.price, allowance.own_max);
+                account.earned[at] = account.earned[at].max(-account.price);
             }
         }
     }
@@ -137,5 +141,46 @@ impl Turns {
         for at in [Share::Comparisons as usize, Share::Pulls as usize] {
             earned[at] = (earned[at] + turns).min(ALLOWANCES[at].saved_max);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    /// How many pulls each of so many links gets in a minute, if all want one at every tick and the first are asked first.
+    fn pulls(links: u64, queue: impl Fn(LinkId) -> Duration, delivered: usize) -> Vec<usize> {
+        let (mut turns, mut taken) = (Turns::new(at(0)), vec![0; links as usize]);
+        (0..links).for_each(|link| turns.link_up(LinkId(link)));
+        for now in (1..=1200).map(|tick| at(50 * tick)) {
+            turns.tick(now, |link| Terms { sharers: links as usize, queue: queue(link) });
+            for (link, taken) in (0..).map(LinkId).zip(&mut taken) {
+                if turns.allows(now, Share::Pulls, link) {
+                    turns.spend(now, Share::Pulls, link);
+                    turns.earn(link, delivered, 0);
+                    *taken += 1;
+                }
+            }
+        }
+        taken
+    }
+
+    #[test]
+    fn the_budget_does_not_grow_with_the_links_and_shrinks_with_their_queues() {
+        let all = |links, queue| pulls(links, |_| queue, 0).into_iter().sum::<usize>();
+        assert!(10 * all(128, ms(0)) < 11 * all(8, ms(0)));
+        assert!(10 * all(32, ms(500)) < all(32, ms(0)));
+    }
+
+    #[test]
+    fn peers_that_answer_late_and_take_every_turn_leave_an_honest_one_its_part() {
+        let taken = pulls(32, |link| if link == LinkId(31) { ms(0) } else { ms(1500) }, 0);
+        assert!(taken[31] >= 88, "{taken:?}");
+    }
+
+    #[test]
+    fn links_that_deliver_are_never_held_back() {
+        assert!(pulls(32, |_| ms(500), 320).into_iter().all(|taken| taken > 1150));
     }
 }
