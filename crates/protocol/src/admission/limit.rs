@@ -20,7 +20,7 @@ const HEADROOM: f64 = 1.15;
 const CAPACITY_MIN: f64 = 1000.0;
 const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
 /// Clients start with so many seconds of their usual rate, and can save so many of their limit.
-const FIRST_SECONDS: f64 = 0.5;
+const FIRST_SECONDS: f64 = 2.0;
 const SAVED_SECONDS: f64 = 2.0;
 /// The first fair rate divides what the usual flood leaves of the capacity among so many origins for each listener. The least one
 /// divides all of it among so many.
