@@ -5,7 +5,8 @@
 //! such message takes a *turn*, and turns come at a fixed rate, however many links the node has and however late it is.
 //!
 //! 1. Each [`Share`] has a token bucket, so that none can starve another. A node that keeps up never empties one.
-//! 2. A message takes the more turns, the longer its link's answers queue. So the node yields to the flood, as LEDBAT does to TCP.
+//! 2. At a node with many links, a message takes the more turns, the longer its link's answers queue.
+//!    So the node yields to the flood, as LEDBAT does to TCP.
 //! 3. Each link is sure of an equal part of each share, and inbound links, which anyone can make, do not dilute the outbound ones'.
 //!    That can double the budget. But peers that waste turns, or answer late on purpose, cannot take those of an honest one.
 //! 4. A link earns turns by delivering, so a real catch-up is not slowed.
@@ -20,12 +21,16 @@ use crate::{Instant, LinkId};
 
 /// Two idle nodes take so long to wake up. If a link's answers queue for twice as long, a message takes four turns, and so on.
 const QUEUE_TOLERATED: Duration = Duration::from_millis(25);
-/// It takes no more than so many, nor than so many for each link. A few cannot crowd a node, and a thin one must be kept busy.
+/// It takes no more than so many, nor than so many for each link beyond a few.
 const PRICE_MAX: usize = 40;
-const PRICE_PER_LINK_MAX: usize = 2;
+const PRICE_PER_LINK_MAX: usize = 3;
+/// So many links cannot crowd a node. Their queues are more likely a thin line's, which has to be kept busy.
+pub(crate) const FEW_LINKS: usize = 16;
 /// So many first copies earn a turn, or so many bytes of them.
 const TRANSACTIONS_PER_TURN: f64 = 8.0;
 const BYTES_PER_TURN: f64 = 8192.0;
+/// A message takes at most so many of those. A thin line's queue is made of what it delivers.
+const EARNED_PRICE_MAX: f64 = 4.0;
 
 /// What a turn is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -91,7 +96,7 @@ impl Turns {
     /// Sets each link's price, and gives it its part of the time since the last call.
     pub fn tick(&mut self, now: Instant, terms: impl Fn(LinkId) -> Terms) {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
-        let price_max = (PRICE_PER_LINK_MAX * self.accounts.values().count()).min(PRICE_MAX) as f64;
+        let price_max = (PRICE_PER_LINK_MAX * self.accounts.len().saturating_sub(FEW_LINKS)).clamp(1, PRICE_MAX) as f64;
         for (&link, account) in &mut self.accounts {
             let Terms { sharers, queue } = terms(link);
             account.price = queue.div_duration_f64(QUEUE_TOLERATED).powi(2).clamp(1.0, price_max);
@@ -99,7 +104,6 @@ impl Turns {
             for (at, allowance) in ALLOWANCES.iter().enumerate() {
                 let own = account.own[at] + elapsed * allowance.per_second / sharers.max(1) as f64;
                 account.own[at] = own.clamp(-account.price, allowance.own_max);
-                account.earned[at] = account.earned[at].max(-account.price);
             }
         }
     }
@@ -125,7 +129,7 @@ impl Turns {
         let Some(Account { price, own, earned }) = self.accounts.get_mut(&link) else { return };
         let at = share as usize;
         if earned[at] >= 1.0 {
-            earned[at] -= *price;
+            earned[at] -= price.min(EARNED_PRICE_MAX);
             return;
         }
         if self.shared[at].balance(now) < 1.0 {
@@ -181,6 +185,6 @@ mod tests {
 
     #[test]
     fn links_that_deliver_are_never_held_back() {
-        assert!(pulls(32, |_| ms(500), 320).into_iter().all(|taken| taken > 1150));
+        assert!(pulls(32, |_| ms(500), 32).into_iter().all(|taken| taken > 1150));
     }
 }

@@ -12,7 +12,7 @@ use super::witness::Witness;
 use super::word::{BEHIND, DOUBT_MAX, Word};
 use super::{Readiness, TIMEOUT};
 use crate::context::Context;
-use crate::context::turns::Share;
+use crate::context::turns::{FEW_LINKS, Share};
 use crate::links::Peer;
 use crate::wire::{Caveat, Folder};
 use crate::{Instant, LinkId, Message, NodeKey, SliceRange};
@@ -99,9 +99,9 @@ impl Readiness {
     pub fn tell_doubt_in_turn(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer)) {
         let Some(witness) = self.witnesses.get(&link) else { return };
         let (mut word, told, queued) = (self.word_for(witness), witness.word.told, context.outputs.len());
-        // Only a listener that has dialled the node counts on from there. Others hear of those steps with their echoes.
-        let counts_on = peer.listens && !peer.is_outbound();
-        if !counts_on && !told.is_behind() && word.unfed > 1 {
+        // Unless a node is full, only listeners that have dialled this one count on from its number. Echoes tell the others.
+        let gets_every_step = peer.listens && !peer.is_outbound() || self.witnesses.len() <= FEW_LINKS;
+        if !gets_every_step && !told.is_behind() && word.unfed > 1 {
             word.unfed = word.unfed.max(told.unfed);
         }
         let word = if context.has_turn(Share::Notices, link) { word } else { word.at_least(told) };

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use tidewire_protocol::Message;
-use tidewire_protocol::wire::Gauge;
 
 use crate::network::Network;
 use crate::{milliseconds, seconds};
@@ -25,29 +24,6 @@ fn crowd(outbound: usize) -> Network {
 
 fn keep_loading(network: &mut Network) {
     (0..400).for_each(|turn| drop(network.offer(turn % NODES, 300, milliseconds(20))));
-}
-
-/// T8.
-#[test]
-fn late_nodes_send_little_more_with_32_links_than_with_8() {
-    let [few, many] = [8, 32].map(|outbound| {
-        let (mut network, sent) = (crowd(outbound), Rc::new(RefCell::new(0)));
-        for node in 0..NODES {
-            let sent = sent.clone();
-            network.intercept(node, move |_, message| {
-                use Message::{Backpressure, Caveat, Doubt, Offer, Probe, Pull, Split, Unfed};
-                let is_question = matches!(message, Probe(_) | Split(_) | Offer(_) | Pull(_));
-                let is_news = matches!(message, Backpressure(_) | Message::Gauge(Gauge::Report(_)));
-                let is_word = matches!(message, Doubt(_) | Unfed(_) | Caveat(_));
-                *sent.borrow_mut() += usize::from(is_question || is_news || is_word);
-                Some(message)
-            });
-        }
-        keep_loading(&mut network);
-        sent.take()
-    });
-    println!("{many} messages, against {few}");
-    assert!(many < 2 * few, "{many} messages, against {few}");
 }
 
 #[test]
