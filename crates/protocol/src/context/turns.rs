@@ -24,7 +24,7 @@ const QUEUE_TOLERATED: Duration = Duration::from_millis(25);
 /// It takes no more than so many, nor than so many for each link beyond a few.
 const PRICE_MAX: usize = 40;
 const PRICE_PER_LINK_MAX: usize = 3;
-/// So many links cannot crowd a node. Their queues are more likely a thin line's, which has to be kept busy.
+/// So many outbound links cannot crowd a network. Their queues are more likely a thin line's, which has to be kept busy.
 pub(crate) const FEW_LINKS: usize = 16;
 /// So many first copies earn a turn, or so many bytes of them.
 const TRANSACTIONS_PER_TURN: f64 = 8.0;
@@ -93,10 +93,11 @@ impl Turns {
         self.accounts.remove(&link);
     }
 
-    /// Sets each link's price, and gives it its part of the time since the last call.
-    pub fn tick(&mut self, now: Instant, terms: impl Fn(LinkId) -> Terms) {
+    /// Sets each link's price, and gives it its part of the time since the last call. So many of them are `outbound`.
+    pub fn tick(&mut self, now: Instant, outbound: usize, terms: impl Fn(LinkId) -> Terms) {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
-        let price_max = (PRICE_PER_LINK_MAX * self.accounts.len().saturating_sub(FEW_LINKS)).clamp(1, PRICE_MAX) as f64;
+        let excess = if outbound > FEW_LINKS { self.accounts.len().saturating_sub(FEW_LINKS) } else { 0 };
+        let price_max = (PRICE_PER_LINK_MAX * excess).clamp(1, PRICE_MAX) as f64;
         for (&link, account) in &mut self.accounts {
             let Terms { sharers, queue } = terms(link);
             account.price = queue.div_duration_f64(QUEUE_TOLERATED).powi(2).clamp(1.0, price_max);
@@ -158,7 +159,7 @@ mod tests {
         let (mut turns, mut taken) = (Turns::new(at(0)), vec![0; links as usize]);
         (0..links).for_each(|link| turns.link_up(LinkId(link)));
         for now in (1..=1200).map(|tick| at(50 * tick)) {
-            turns.tick(now, |link| Terms { sharers: links as usize, queue: queue(link) });
+            turns.tick(now, links as usize, |link| Terms { sharers: links as usize, queue: queue(link) });
             for (link, taken) in (0..).map(LinkId).zip(&mut taken) {
                 if turns.allows(now, Share::Pulls, link) {
                     turns.spend(now, Share::Pulls, link);
