@@ -22,8 +22,6 @@ const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
 /// Clients start with so many seconds of their usual rate, and can save so many of their limit.
 const FIRST_SECONDS: f64 = 0.5;
 const SAVED_SECONDS: f64 = 2.0;
-/// A handful of payments would be used up by chance. So a small origin starts with all that it can save, up to so many bytes.
-const SMALL_BALANCE: f64 = 64_000.0;
 /// The first fair rate divides what the usual flood leaves of the capacity among so many origins for each listener. The least one
 /// divides all of it among so many.
 const FIRST_ORIGINS: f64 = 2.0;
@@ -127,7 +125,7 @@ impl Limit {
             calm_for: 0.0,
             hearsay_for: 0.0,
             mean_excess: 0.0,
-            balance: (FIRST_SECONDS * it.usual.own).max(SMALL_BALANCE.min(SAVED_SECONDS * it.usual.own)),
+            balance: FIRST_SECONDS * it.usual.own,
         }
     }
 

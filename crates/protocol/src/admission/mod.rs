@@ -23,12 +23,10 @@ use std::time::Duration;
 use tidewire_transaction::{Entry, TransactionId};
 
 use crate::context::Context;
-use crate::context::turns::Share;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
-use crate::types::link_map::LinkMap;
 use crate::wire::{Backpressure, Congestion, Features, Gauge};
-use crate::{Instant, LinkId, Message, Output};
+use crate::{Instant, LinkId, Message};
 use lags::{ALERT_FROM, CUT_FROM, Lags, PRESUMED_LAG};
 use limit::{Limit, Reading};
 use traffic::Traffic;
@@ -76,12 +74,10 @@ pub(crate) struct Admission {
     /// The IDs that have lately been looked up for inbound peers' samples, and for outbound ones'.
     looked_up: [Rate; 2],
     reports: BTreeMap<LinkId, Congestion>,
-    /// What the node has to say to its peers, and when the second was last renewed.
+    /// What the node last told its peers, and when it told the second.
     backpressure: Backpressure,
     report: Congestion,
     reported_at: Instant,
-    /// What each has been told of that.
-    told: LinkMap<(Backpressure, Congestion)>,
     /// The least delay of the period that began then, and of the one before.
     least_delays: (Instant, [Duration; 2]),
     slow_until: Instant,
@@ -122,8 +118,9 @@ impl Signs {
 
 impl Admission {
     pub fn link_up(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer)) {
-        self.told.insert(link, Default::default());
-        self.tell(context, (link, peer));
+        if self.backpressure != Backpressure::default() {
+            context.send(link, Message::Backpressure(self.backpressure));
+        }
         if peer.features.has(Features::GAUGE) {
             self.lags.link_up(context.now, link);
         }
@@ -132,7 +129,6 @@ impl Admission {
     pub fn link_down(&mut self, link: LinkId) {
         self.lags.link_down(link);
         self.reports.remove(&link);
-        self.told.remove(&link);
     }
 
     /// `lacks` says whether the node is still waiting for a transaction.
@@ -229,38 +225,8 @@ impl Admission {
         if sees_overload && self.has_limit() {
             self.wary_until = now + WARY_FOR;
         }
-        self.backpressure =
-            Backpressure { is_behind: signs.is_behind, sees_overload: sees_overload || signs.is_behind };
-        self.renew_report(now, inbound + outbound);
-        for (link, peer) in links.iter() {
-            if context.has_turn(Share::Notices, link) && self.tell(context, (link, peer)) {
-                context.spend_turn(Share::Notices, link);
-            }
-        }
-    }
-
-    /// A probe that is about to leave takes the news along, for no turn.
-    pub fn tell_the_probed(&mut self, context: &mut Context, links: &Links) {
-        let probed = context.outputs.iter().filter_map(|output| match output {
-            Output::Send { link, message: Message::Probe(_) } => Some((*link, links.get(*link)?)),
-            _ => None,
-        });
-        Vec::from_iter(probed).into_iter().for_each(|peer| _ = self.tell(context, peer));
-    }
-
-    /// Tells a peer what has changed, and returns whether anything has. That takes no turn if an echo is about to leave anyway.
-    pub fn tell(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer)) -> bool {
-        let Some(told) = self.told.get_mut(&link) else { return false };
-        let gets_reports = !peer.is_outbound() && peer.features.has(Features::GAUGE);
-        let report = if gets_reports { self.report } else { Congestion::default() };
-        let old = std::mem::replace(told, (self.backpressure, report));
-        if old.0 != self.backpressure {
-            context.send(link, Message::Backpressure(self.backpressure));
-        }
-        if old.1 != report {
-            context.send(link, Message::Gauge(Gauge::Report(report)));
-        }
-        old != *told
+        let backpressure = Backpressure { is_behind: signs.is_behind, sees_overload: sees_overload || signs.is_behind };
+        self.tell(context, links, backpressure, inbound + outbound);
     }
 
     /// Whether the network has been late, and has yet to show that it has room.
@@ -312,8 +278,12 @@ impl Admission {
         (*this).min(*last).min(if now < self.witnessed_until { WITNESSED_LEAST_MAX } else { Duration::MAX })
     }
 
-    /// `lag` is that of the node's own peers.
-    fn renew_report(&mut self, now: Instant, lag: Duration) {
+    /// Tells peers of what has changed. `lag` is that of the node's own.
+    fn tell(&mut self, context: &mut Context, links: &Links, backpressure: Backpressure, lag: Duration) {
+        let now = context.now;
+        if std::mem::replace(&mut self.backpressure, backpressure) != backpressure {
+            links.iter().for_each(|(link, _)| context.send(link, Message::Backpressure(backpressure)));
+        }
         let lag = if now < self.wary_until && self.has_limit() { lag.max(self.lags.straggling(now)) } else { lag };
         let delay_ms = if lag < ALERT_FROM { 0 } else { lag.as_millis().try_into().unwrap_or(u16::MAX) };
         let report = Congestion { delay_ms, fair_rate: self.limit.as_ref().map_or(0, |it| it.fair_rate.ceil() as u32) };
@@ -322,6 +292,8 @@ impl Admission {
             if u128::from(moved_ms) > URGENT_INTERVAL.as_millis() { URGENT_INTERVAL } else { REPORT_INTERVAL };
         if [report, self.report] != [Congestion::default(); 2] && now - self.reported_at >= interval {
             (self.report, self.reported_at) = (report, now);
+            let diallers = links.iter().filter(|(_, peer)| !peer.is_outbound() && peer.features.has(Features::GAUGE));
+            diallers.for_each(|(link, _)| context.send(link, Message::Gauge(Gauge::Report(report))));
         }
     }
 }

@@ -2,7 +2,6 @@
 
 pub mod budgets;
 pub mod pace;
-pub mod turns;
 pub mod work;
 
 use foldhash::SharedSeed;
@@ -14,7 +13,6 @@ use std::time::Duration;
 
 use crate::measure::TokenBucket;
 use crate::{Config, Counters, Event, Instant, LinkId, Message, Output, Salt};
-use turns::{Share, Turns};
 
 /// The time, the settings, the dice and the way out.
 pub(crate) struct Context {
@@ -25,7 +23,6 @@ pub(crate) struct Context {
     /// For how long the driver lets inputs gather, to save processor time.
     pub nap: Duration,
     pub outputs: VecDeque<Output>,
-    pub turns: Turns,
     upload_cap: Option<UploadCap>,
 }
 
@@ -85,8 +82,7 @@ impl Context {
     pub fn new(config: Config, seed: [u8; 32], now: Instant) -> Self {
         let (counters, outputs, nap) = Default::default();
         let upload_cap = config.max_upload.map(|rate| UploadCap::new(rate.get() as f64, now));
-        let (random, turns) = (ChaCha12Rng::from_seed(seed), Turns::new(now));
-        Self { upload_cap, now, config, random, counters, outputs, nap, turns }
+        Self { upload_cap, now, config, random: ChaCha12Rng::from_seed(seed), counters, outputs, nap }
     }
 
     /// How often a listener passes a batch on. What comes during a nap is passed on as it ends, and so waits no longer for this.
@@ -112,15 +108,6 @@ impl Context {
 
     pub fn send(&mut self, link: LinkId, message: Message) {
         self.output(Output::Send { link, message });
-    }
-
-    /// Whether the node may send a peer one more message [of its own accord](turns).
-    pub fn has_turn(&mut self, share: Share, link: LinkId) -> bool {
-        self.turns.allows(self.now, share, link)
-    }
-
-    pub fn spend_turn(&mut self, share: Share, link: LinkId) {
-        self.turns.spend(self.now, share, link);
     }
 
     /// Counts so many bytes that the node carries for others against the cap.

@@ -8,8 +8,6 @@ use crate::Instant;
 const SMOOTHED_MAX: Duration = Duration::from_millis(1500);
 /// The least sample is kept for so long, after which a path may have changed.
 const LEAST_LIFE: Duration = Duration::from_secs(10);
-/// A queue that has stood for about so long passes for a longer path. That is longer than a crowded network takes to recover.
-const BASE_LIFE: Duration = Duration::from_secs(60);
 /// Time for TCP to notice a lost packet and send it again, and for either process to wait for a core.
 const TIMEOUT_BASE: Duration = Duration::from_millis(500);
 const STANDING_QUEUE_FROM: Duration = Duration::from_millis(50);
@@ -22,8 +20,6 @@ pub(crate) struct RoundTrip {
     least: Duration,
     least_at: Instant,
     shortest: Duration,
-    /// The least sample, as it creeps up towards later ones, and when the last was taken.
-    base: (Duration, Instant),
     /// What nearly all peers take. If this node's own line or processor has a queue, every answer waits in it.
     pub common: Duration,
     /// The answers of most peers queue, so the network is short of time or room, and the flood takes longer.
@@ -33,24 +29,12 @@ pub(crate) struct RoundTrip {
 impl RoundTrip {
     pub fn new(now: Instant, first: Duration) -> Self {
         let (smoothed, common) = (first.min(SMOOTHED_MAX), Duration::ZERO);
-        Self {
-            smoothed,
-            latest: first,
-            least: first,
-            least_at: now,
-            shortest: first,
-            base: (first, now),
-            common,
-            are_queues_common: false,
-        }
+        Self { smoothed, latest: first, least: first, least_at: now, shortest: first, common, are_queues_common: false }
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration) {
         self.smoothed = (self.smoothed * 3 + took.min(SMOOTHED_MAX)) / 4;
         (self.latest, self.shortest) = (took, self.shortest.min(took));
-        let (base, sampled_at) = self.base;
-        let crept = took.saturating_sub(base).mul_f64((now - sampled_at).div_duration_f64(BASE_LIFE).min(1.0));
-        self.base = (took.min(base + crept), now);
         if took <= self.least || now - self.least_at > LEAST_LIFE {
             (self.least, self.least_at) = (took.min(self.smoothed.max(self.least)), now);
         }
@@ -74,12 +58,6 @@ impl RoundTrip {
     /// How long the last answer spent in queues.
     pub fn queue(&self) -> Duration {
         self.latest.saturating_sub(self.least)
-    }
-
-    /// How long its last few answers have spent in queues, even if those have not drained for a while. Old ones show nothing.
-    pub fn standing_queue(&self, now: Instant) -> Duration {
-        let (base, sampled_at) = self.base;
-        if now - sampled_at > LEAST_LIFE { Duration::ZERO } else { self.smoothed.min(self.latest).saturating_sub(base) }
     }
 
     /// Whether its last few answers have waited for longer than two idle nodes take to wake up.

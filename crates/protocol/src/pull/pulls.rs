@@ -43,7 +43,6 @@ use super::claim::Claim;
 use super::expiry::{expiry_margin, last_to_pull};
 use super::stream::{Stream, Surroundings};
 use crate::context::pace::Pace;
-use crate::context::turns::Share;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
@@ -261,7 +260,6 @@ impl Pulls {
         peer.repair.owed += open.unanswered;
         source.open.push_back(open);
         context.count(Event::Pull, 1);
-        context.spend_turn(Share::Pulls, link);
         source.was_insisted_with |= pull.insists;
         let insists = pull.insists || terms.is_only_peer && source.was_insisted_with;
         context.send(link, Message::Pull(Pull { insists, ..pull }));

@@ -12,7 +12,6 @@ use super::witness::Witness;
 use super::word::{BEHIND, DOUBT_MAX, Word};
 use super::{Readiness, TIMEOUT};
 use crate::context::Context;
-use crate::context::turns::{FEW_LINKS, Share};
 use crate::links::Peer;
 use crate::wire::{Caveat, Folder};
 use crate::{Instant, LinkId, Message, NodeKey, SliceRange};
@@ -91,29 +90,8 @@ impl Readiness {
 
     /// Tells a peer what has changed. No echo may leave before this.
     pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
-        let Some(witness) = self.witnesses.get(&link) else { return };
-        self.tell(context, link, self.word_for(witness));
-    }
-
-    /// The same in a packet of its own. What the node takes back waits for a [turn](crate::context::turns), and nothing else does.
-    pub fn tell_doubt_in_turn(&mut self, context: &mut Context, (link, peer): (LinkId, &Peer)) {
-        let Some(witness) = self.witnesses.get(&link) else { return };
-        let (mut word, told, queued) = (self.word_for(witness), witness.word.told, context.outputs.len());
-        // Unless a node is full, only listeners that have dialled this one count on from its number. Echoes tell the others.
-        let gets_every_step = peer.listens && !peer.is_outbound() || self.witnesses.len() <= FEW_LINKS;
-        if !gets_every_step && !told.is_behind() && word.unfed > 1 {
-            word.unfed = word.unfed.max(told.unfed);
-        }
-        let word = if context.has_turn(Share::Notices, link) { word } else { word.at_least(told) };
-        self.tell(context, link, word);
-        if context.outputs.len() > queued {
-            context.spend_turn(Share::Notices, link);
-        }
-    }
-
-    fn tell(&mut self, context: &mut Context, link: LinkId, word: Word) {
         let (now, Some(witness)) = (context.now, self.witnesses.get(&link)) else { return };
-        let sources = self.sources(now, witness);
+        let (word, sources) = (self.word_for(witness), self.sources(now, witness));
         let is_owed = self.is_debtor(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         if !witness.is_outbound && std::mem::replace(&mut witness.is_owed, is_owed) != is_owed {

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::RETURN_TIME;
-use super::unproven::hull;
 use crate::wire::Caveat;
 use crate::{Instant, Message, SliceRange};
 
@@ -50,13 +49,6 @@ impl Word {
 
     pub fn own_caveat(&self) -> Option<SliceRange> {
         self.caveat.0[0]
-    }
-
-    /// The mildest word that withholds all that either of two does.
-    pub fn at_least(self, other: Self) -> Self {
-        let joined = |at: usize| hull(self.caveat.0[at].into_iter().chain(other.caveat.0[at]));
-        let caveat = Caveat(std::array::from_fn(joined));
-        Self { doubt: self.doubt.max(other.doubt), unfed: self.unfed.max(other.unfed), caveat }
     }
 
     /// Whether its sender has yet to cover a peer, waits for one that has, or waits for nobody.

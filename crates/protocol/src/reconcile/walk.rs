@@ -2,7 +2,6 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::pacing::Pacing;
@@ -10,7 +9,6 @@ use super::pending::{Kind, Part, Pending};
 use super::reading::{Difference, UNFITTING};
 use super::{Findings, Look, Pair, Scope, View, handover};
 use crate::context::Violation;
-use crate::context::turns::Share;
 use crate::holdings::Busy;
 use crate::measure::weight;
 use crate::types::range::FLIGHT_TIME;
@@ -41,8 +39,6 @@ pub(crate) struct Reconciler {
     pacing: Pacing,
     /// Until then, what differed at the last probe is still in flight.
     lands_at: Instant,
-    /// The next split waits for a [turn](crate::context::turns).
-    awaits_turn: bool,
     /// When parities were last tried.
     settled_at: Instant,
 }
@@ -73,8 +69,7 @@ struct Waiting {
 impl Reconciler {
     pub fn new(now: Instant) -> Self {
         let (probe, split, waiting, pending, pass, look) = Default::default();
-        let pacing = Pacing::new(now);
-        Self { probe, split, waiting, pending, pass, look, pacing, lands_at: now, awaits_turn: false, settled_at: now }
+        Self { probe, split, waiting, pending, pass, look, pacing: Pacing::new(now), lands_at: now, settled_at: now }
     }
 
     // Asking.
@@ -122,9 +117,7 @@ impl Reconciler {
     /// Sends the next split, if there is one to send now. Returns the parts that have turned out to be covered meanwhile.
     pub fn ask(&mut self, view: &mut View<impl Pool>) -> Vec<Findings> {
         let (now, window, mut covered) = (view.context.now, window(view), Vec::new());
-        let has_turn = self.is_handing_over() || view.context.has_turn(Share::Comparisons, view.link);
-        self.awaits_turn = !has_turn && !self.pending.is_empty();
-        while has_turn && self.split.is_none() && !self.pending.is_empty() && view.work.allows(view.link, now) {
+        while self.split.is_none() && !self.pending.is_empty() && view.work.allows(view.link, now) {
             let (mut parts, owed) = (self.pending.take_extras(), self.owed(view));
             let is_skim = parts.is_empty() && owed > window / 2;
             self.pacing.note_window(now, owed > window / 2);
@@ -143,7 +136,6 @@ impl Reconciler {
             }
             if !parts.is_empty() {
                 view.context.count(Event::Split, 1);
-                view.context.spend_turn(Share::Comparisons, view.link);
                 view.context.send(view.link, Message::Split(parts.iter().map(|part| part.query).collect()));
                 self.split = Some(Split { asked_at: now, parts, is_skim });
             }
@@ -156,10 +148,6 @@ impl Reconciler {
     /// Takes the zones of an echo.
     pub fn echoed(&mut self, view: &mut View<impl Pool>, answers: Vec<Parts>) -> Result<Findings, Violation> {
         let Probed { asked_at, scope, queries, live, is_partial } = self.probe.take().ok_or(UNASKED)?;
-        // A probe of the rotation is cheap only if the two agree. The others have paid already.
-        if scope < Scope::Proof && answers.iter().any(|it| *it != Parts::Same) {
-            view.context.spend_turn(Share::Comparisons, view.link);
-        }
         // A full node could take nothing of what it found.
         let is_free = self.pass.is_none() && !view.holdings.is_full() && !answers.contains(&Parts::Refused);
         if scope >= Scope::All
@@ -295,12 +283,6 @@ impl Reconciler {
 
     /// Where the peer holds nothing there is no need to split. It is offered the oldest few, and goes on from there by itself.
     fn offer(&mut self, view: &mut View<impl Pool>, findings: &mut Findings) {
-        if !self.is_handing_over() && view.context.turns.is_frugal_with(view.context.now, view.link) {
-            let behind = findings.slices.iter().filter(|it| it.theirs.whole.count > it.ours);
-            let behind = BTreeSet::from_iter(behind.map(|it| it.slice));
-            let left_out = findings.offers.extract_if(.., |(slice, _)| behind.contains(slice)).count();
-            self.look.iter_mut().for_each(|look| look.has_more |= left_out > 0);
-        }
         let (mut offers, View { holdings, peer, zones, .. }) = (std::mem::take(&mut findings.offers), &mut *view);
         let empty = || findings.ranges.iter().filter(|it| it.theirs.count == 0).map(|it| it.query.range);
         let most = match empty().next() {
@@ -464,7 +446,7 @@ impl Reconciler {
 
     /// Whether another probe of everything would only repeat what is under way.
     pub fn is_busy(&self) -> bool {
-        self.probe.is_some() || self.awaits_turn || self.is_walking()
+        self.probe.is_some() || self.is_walking()
     }
 
     fn is_walking(&self) -> bool {

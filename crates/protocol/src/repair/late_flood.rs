@@ -17,9 +17,8 @@ use crate::types::range::{BUCKET, FLIGHT_TIME, SEEN_FOR};
 const DELAY_MAX: u64 = SEEN_FOR.as_millis() as u64 / Slice::MS;
 /// The flood is late once this share of it is. Wrong clocks scatter their stamps too widely for that.
 const LATE_SHARE: f64 = 0.125;
-/// And so many a second, since fewer are cheap to compare: with time to spare, under a limit on clients, which liars can
-/// bring about, and while the node itself is short of processor time.
-const LATE_RATES_MIN: [f64; 3] = [8000.0, 1000.0, 200.0];
+/// And so many a second, since fewer are cheap to compare: with processor time to spare, and without.
+const LATE_RATES_MIN: [f64; 2] = [8000.0, 1000.0];
 /// The oldest one in so many are stragglers, which hold nothing up.
 const STRAGGLERS_ONE_IN: u64 = 64;
 
@@ -27,8 +26,7 @@ const STRAGGLERS_ONE_IN: u64 = 64;
 pub(super) fn slices(arrivals: &Arrivals, live: SliceRange, conditions: Conditions) -> Option<SliceRange> {
     let past = SliceRange { start: Slice(live.start.0.saturating_sub(DELAY_MAX)), end: live.start };
     let late: u64 = arrivals.by_bucket(past).map(|(_, count)| count).sum();
-    let strain = if conditions.is_short_of_time { 2 } else { usize::from(conditions.is_overloaded) };
-    let rate_min = (LATE_SHARE * conditions.rate).max(LATE_RATES_MIN[strain]);
+    let rate_min = (LATE_SHARE * conditions.rate).max(LATE_RATES_MIN[usize::from(conditions.is_strained())]);
     if (late as f64) < rate_min * FLIGHT_TIME.as_secs_f64() {
         return None;
     }

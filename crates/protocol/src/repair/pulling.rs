@@ -51,7 +51,6 @@ impl Repair {
         let is_last_look = is_last_look && !(is_slow && peer.round_trip().has_standing_queue());
         let is_struggling = self.readiness.is_catching_up(link) && peer.round_trip().has_standing_queue();
         let is_struggling = is_struggling || self.pulls.stream.is_flowing(now) && may_queue(peer);
-        let is_struggling = is_struggling || context.turns.is_frugal_with(now, link);
         let is_only_peer = self.reconcilers.len() == 1;
         let terms =
             Terms { floor, is_catching_up, is_struggling, is_last_look, sharers, is_only_peer, pace, live, is_owed_in };
