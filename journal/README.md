@@ -148,6 +148,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | One rule for a family of bugs | |
 |---|---|
 | [every-peers-no](decisions/every-peers-no.md), [when-evidence-ends](decisions/when-evidence-ends.md) | What an absence takes, and what that costs in refusals |
+| [which-doubts-bind](decisions/which-doubts-bind.md) | Which of a node's doubts stop its peers' answers |
+| [chains-in-a-heal](decisions/chains-in-a-heal.md) | In a heal with chains, the backlog gets the line and orphans are kept |
 | [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |
 | [synced-before-said](decisions/synced-before-said.md) | A peer syncs before it says what a payer relies on |
 | [six-rules-for-clients](decisions/six-rules-for-clients.md), [equal-bytes-from-two-clients](decisions/equal-bytes-from-two-clients.md) | What all three clients do |
@@ -159,7 +161,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [testnet-wires](decisions/testnet-wires.md), [testnet-checker](decisions/testnet-checker.md), [testnet-faults](decisions/testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](decisions/audit-of-promises.md) | An outsider's recorder, and what it found |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
-| [contradictions](decisions/contradictions.md) | Where the documents contradicted each other, and how each was settled |
+| [contradictions](decisions/contradictions.md), [more-contradictions](decisions/more-contradictions.md) | Where the documents contradicted each other, and how each was settled |
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 cost together |
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |

@@ -1037,3 +1037,18 @@ The Rust tests were judged from their commits and the promises. The cases were r
 | `pairs_behind_a_balancer`, 120 s | `balanced_pairs_meet_late`, 30 s | **Late in three runs of four:** [T255](bugs/open/T255-balanced-pairs-meet-late.md) |
 | `overload.toml`, 30 s | `overloaded_lines_deliver_late`, 10 s | **22.4 s:** [T256](bugs/open/T256-overloaded-lines-deliver-late.md) |
 | `thin-uplink-long.toml`, 30 s | `uplink_that_stays_thin_delivers_late`, 10 s | **33.8 s, beyond its own limit too:** [T259](bugs/open/T259-uplink-that-stays-thin.md) |
+
+## With the fixes after `685ff5d1`
+
+A second reader saw the changes up to `b38e910a`. It found one eased test, `denials_beside_greed`, which tried again until a round passed. That was undone, and nobody else has read its present form.
+
+- `pages_get_on_though_each_is_from_another_node_…`: its nodes are networks of one. As listeners without peers, they rightly refused another node's cursor whenever the test ran slowly.
+- `and_should_do_so_within_a_second` (T102), `streams_get_past_over_a_million_parents_…` (T202): no longer expected to fail. The second is stricter.
+- Case `import_calls_a_longer_life_expired`: all four imports say `--clock-is-right`. Its third demanded status 0 by an unconfirmed clock, which is L99. The statuses are unchanged.
+- `denials_beside_greed` (two tests in the node's `lookups.rs`): one round, and at most 4 of 40 refused, as before. A GET is left out, whatever its answer, if either node was measured to pause for 250 ms during it or in the second before. After 120 s it judges those that it has. Pauses had given 11 and 34 of 40. Both fail with their fixes switched off (run before the 120 s were added).
+- `links::and_within_ten_seconds` (T32): no longer expected to fail. New ones that are: `so_should_the_first_payments_after_a_common_start`, `any_number_of_descendants_can_be_held_back`.
+- The store's `prepared.rs`: the set-up begins again if it takes over 64 syncs. It had once run into a second segment, which a test miscounted. No assertion changed.
+- `even_if_it_has_yet_to_record_…`, `a_seeds_name_that_is_given_a_key_…`, `peers_that_are_found_late_…`: their bodies moved into helpers. Unit tests of `credit` and `requests` use the new type of receipt.
+- Two new tests of heals were changed before they landed, after they had failed:
+  - `chains_under_one_stamp_cross_a_heal_without_a_storm_of_duplicates` first allowed each node half a backlog of duplicates. It now has its case's limit, a mean of one. Its cut went from 60 s to 25, since it ran for 212 s.
+  - In `long_heals.rs`, the origin was first a node without outbound peers. It now has some, as in the case.

@@ -585,9 +585,9 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 - A recorded node was twice ready without a payment that most of its outbound peers held. Wiped nodes called their status complete after 20 s, while the only holder lay behind a node whose clock was 8 h slow.
 - A damaged grandparent that no peer holds gets 404, while its damaged child gets 503. `overdue` was once missing after a wipe.
 - Two full nodes that both restart can refuse digests. Four stops took 5.4 to 5.7 s on saturated cores.
-- After one `until=relayed`, a peer whose syncs hang received 56,000 payments against 97,000. `c1710f9c` rejects the new `bans.txt`.
+- `c1710f9c` rejects the new `bans.txt`.
 - `submit` takes `a\rb\rc\n` for one payment, and a zero byte in the first line refuses all input. `watch --shard` once ended on an older node's 400 behind a balancer.
-- A waiting child is admitted after its token is revoked. Pins mask `TidewireFewPeers`. A batch that is refused whole counts once in the alert for `busy`.
+- Pins mask `TidewireFewPeers`. A batch that is refused whole counts once in the alert for `busy`.
 - The audit's `bridged` fails its own check that a parent was lost, on `16d6c9c3` too.
 
 ## `685ff5d1`: new bugs, and the fixes for the promises of time
@@ -618,3 +618,36 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | `clients/tests/run`, seven times | Failed three times: a lint, a scripted status without `ttl_ms`, and a miscount in a new test |
 | The two new tests in `clients/tests/reading.py`, on `685ff5d1` | Both fail |
 | CI's 130 cases, five at a time on four crowded cores | 127 passed, and 3 failed as expected |
+| A new tester, for 25 minutes on these fixes | **18 bugs, 11 of them made by the fixes.** Kills, wipes, pauses, cuts and limits lost, doubled and skipped nothing, also among mixed releases |
+| Those cases, after the repairs | 16 pass. T266 and W341 are open. The repairs have had no tester |
+
+### The fixes of the API, the store and imports
+
+| Check | Result |
+|---|---|
+| `import_search`, seeds 20000 to 21999, on `736f1213` | No find; 1,029 gave status 0. L101's fix came later |
+| 17,900 connections for each of 23 kinds of request, a peer paused, 1 GiB of `RLIMIT_DATA`, before H121's fix | **Failed:** four kinds ended the node, and ten more took over the runbook's 650 MB |
+| The same after it | All pass, with 614 MB at most |
+| Twelve new tests and the two of greedy lookups, with their fixes switched off | All fail. Those of L98, W326, T102, T202 and T32 failed before their fixes. Not run so: those of W330, H111, L102 and T254's story |
+| The cases of L100 and L101 on `685ff5d1` | Fail, in all their forms |
+| 34 cases of imports and of these fixes, first run | 33 passed. W260's failed; see the changed tests |
+| A stop with 6,000 submitters and an eleventh of a core | 3,317 unanswered before, none after. With a 21st of a core 4,414, and **still 1,472** |
+| The protocol's whole suite, after L98's fix | 1,231 of 1,231. After the later changes to links and receipts, only the stories near them were run |
+| Suites of the node and the store, five runs, three with the commands' | Four failures by chance at a load of 100 to 330: greedy lookups twice, one of pages, one of prepared space. All mended. The last run: 613 of 613 |
+| `until=relayed` with three of five peers unable to sync | 3% took a second or more before T254's fix, 55% with its first form, 100% with its second, and 3% now |
+| T26's case, in turn | `16d6c9c3`: 0.39, 0.92, 0.93 of a core. `685ff5d1`: 0.70, 0.90, 0.95. It follows the machine |
+| A wiped dialler that calls its listener back from another seed | **No digest in 75 s,** on `685ff5d1` too. A first guess at the cause, a slow start, was wrong |
+| A new tester, for 30 minutes on the earlier of these fixes | 6 bugs, 4 of them made by the fixes. Its build lacked the last three commits |
+
+### Heals
+
+| Check | Result |
+|---|---|
+| 80 real nodes, 12 runs of earlier forms of `008d2c20` | Only `few-holders` and one of three `fleet-partition` passed. All figures: `decisions/chains-in-a-heal.md` |
+| `wallets-partition`, 24 real nodes on six shared cores: before, and two early forms | 42.5, 38.8 and 65.1 s, all overloaded |
+| `heal_starved_by_newest_orphans` at `6f7530ce` | The whole backlog within 30 s, three runs of three |
+| At `6f7530ce`: unit tests of the protocol and the simulator, five of its ten heals, and the expected failures of T7, T45 and the uneven heal | As expected |
+| There, the stories of chains, orphans, large slices and strain | 93 passed; 0 failed |
+| `chains_under_one_stamp_heal_in_many_copies` | Still fails in most runs: see T224 |
+| `chains_from_many_sides_never_catch_up`; `two_backlogs_still_take_turns` | Passed once; failed once, with 34 s |
+| All stories and the simulator's ten heals, on an earlier form | The heals passed. Six stories failed: four were mended, and two `busy::` ones passed after a rebase |
