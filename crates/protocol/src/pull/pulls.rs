@@ -240,8 +240,10 @@ impl Pulls {
         let left = self.left_to_others(now, link);
         candidates.retain(|slice| left.binary_search(slice).is_err());
         candidates.retain(|&slice| self.left_to_flood.is_none_or(|it| !it.contains(slice)));
-        if let Some(start) = self.stream.ahead_of_history(holdings).filter(|_| terms.is_only_peer) {
-            candidates.sort_by_key(|&slice| slice < start);
+        // An answer begins with the oldest slice and may be cut short, so history shares no pull with what goes ahead of it.
+        let has_any = |&start: &Slice| terms.is_only_peer && candidates.iter().any(|&slice| slice >= start);
+        if let Some(start) = self.stream.ahead_of_history(holdings).filter(has_any) {
+            candidates.retain(|&slice| slice >= start);
         }
         let Some(source) = self.sources.get_mut(&link) else { return };
         if takes_newest && !(link.is_circuit() && source.is_history_starved(now, &candidates)) {

@@ -14,11 +14,11 @@ use crate::context::budgets::Budgets;
 use crate::context::work::price;
 use crate::context::{Context, Violation};
 use crate::holdings::Holdings;
-use crate::links::Links;
+use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
-use crate::wire::{Description, Features, Held, Outcome, Pull};
-use crate::{Event, Instant, Key, LinkId, Pool, Salt, Unreadable};
+use crate::wire::{Description, Features, Held, OFFERED_MAX, Outcome, Pull};
+use crate::{Event, Instant, Key, LinkId, Message, Pool, Salt, Unreadable};
 
 /// What an answer may have for each transaction that was asked for, beyond twice what the peer has just been sent.
 const BYTES_PER_TRANSACTION: usize = 1024;
@@ -26,12 +26,21 @@ const BYTES_PER_TRANSACTION: usize = 1024;
 const WINDOW_MEMORY: Duration = Duration::from_millis(250);
 /// So many bytes of that hold up what is sent after them on a thin line.
 const BACKLOG_FROM: f64 = 2000.0;
+/// A peer is reminded so often of so many slices, which takes a kilobyte a second.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
+const REMINDER_SLICES: usize = 200;
+/// It may have had another link for so long before this one.
+const RELINKED_WITHIN: Duration = Duration::from_secs(20);
+
+const _: () = assert!(REMINDER_SLICES <= OFFERED_MAX);
 
 #[derive(Default)]
 pub(crate) struct Responder {
     pub spreading: Spreading,
     /// The bytes that each peer has lately been sent.
     served: BTreeMap<LinkId, Rate>,
+    /// When each was last [reminded](Self::remind), and of the slices before which.
+    reminded: BTreeMap<LinkId, (Instant, Slice)>,
 }
 
 /// The answer to one pull.
@@ -71,12 +80,12 @@ impl Responder {
         budgets: &mut Budgets,
         uploads: &mut Uploads,
         link: LinkId,
-        pull: &Pull,
+        (pull, bytes_max): (&Pull, Option<usize>),
     ) -> Result<Option<(usize, usize, Entry)>, Violation> {
         let mut answer = self.begin(context.now, link, uploads.room_for_pull(link).min(pull.limit as usize));
         let path = links.get(link).map(|peer| peer.round_trip().shortest()).unwrap_or_default();
-        answer.bytes_max =
-            answer.bytes_max.min(self.spreading.answer_size_max(context.now, path).unwrap_or(usize::MAX));
+        let bounds = [bytes_max, self.spreading.answer_size_max(context.now, path)];
+        answer.bytes_max = bounds.into_iter().flatten().fold(answer.bytes_max, usize::min);
         answer.leaves_out_in_flight = links.get(link).is_some_and(|peer| peer.features.has(Features::CHECK));
         let serve = |held| {
             if !budgets.answering.allows(link, context.now) {
@@ -98,8 +107,41 @@ impl Responder {
         uploads.add(context, link, Purpose::Pull(outcomes), answer.entries).map(|()| served)
     }
 
+    /// A peer that is pulling history would find what it has missed since it linked only at the end of that.
+    /// So it is offered those slices in turn, up to the `newest`.
+    pub fn remind(
+        &mut self,
+        context: &mut Context,
+        holdings: &mut Holdings<impl Pool>,
+        (link, peer): (LinkId, &Peer),
+        pull: &Pull,
+        newest: Slice,
+    ) {
+        let age = context.now - peer.link.seniority + RELINKED_WITHIN;
+        let start = Slice(newest.0.saturating_sub(age.as_millis() as u64 / Slice::MS));
+        let (at, next) = self.reminded.entry(link).or_default();
+        if context.now - *at < REMINDER_INTERVAL || pull.slices.first().is_none_or(|held| held.slice >= start) {
+            return;
+        }
+        (*at, *next) = (context.now, start.max(*next));
+        let mut offers = Vec::new();
+        for _ in 0..REMINDER_SLICES {
+            let Some(slice) = holdings.pool.first_slice_from(*next).filter(|&slice| slice < newest) else {
+                *next = start;
+                break;
+            };
+            *next = slice.next();
+            let is_in_flight = holdings.arrivals.in_flight(slice) > 0;
+            offers.extend(holdings.slice_fingerprint(slice, &peer.salt, is_in_flight).map(|it| (slice, it)));
+        }
+        if !offers.is_empty() {
+            context.send(link, Message::Offer(offers));
+        }
+    }
+
     pub fn link_down(&mut self, link: LinkId) {
         self.served.remove(&link);
+        self.reminded.remove(&link);
     }
 
     /// Whether a peer is being sent a backlog.

@@ -150,7 +150,7 @@ impl Pacer {
         let last = std::mem::replace(&mut self.paid_at, now);
         let best = self.takers.values().map(|taker| taker.sent.per_second(now)).fold(0.0, f64::max);
         for (&link, taker) in self.takers.iter_mut().filter(|(_, taker)| taker.pulled_at >= Some(last)) {
-            if may_be_healing(link) && taker.late.end - taker.late.start < DEPENDS_AFTER {
+            if may_be_healing(link) && taker.limit.is_none() && taker.late.end - taker.late.start < DEPENDS_AFTER {
                 continue;
             }
             let is_best_way = !has_receipts && taker.sent.per_second(now) >= best;
@@ -183,6 +183,15 @@ impl Pacer {
     pub fn do_circuits_pull(&self, now: Instant) -> bool {
         let is_pulling = |taker: &Taker| taker.pulled_at.is_some_and(|at| now - at < PULLS_WITHIN);
         self.takers.iter().any(|(link, taker)| link.is_circuit() && is_pulling(taker))
+    }
+
+    /// The bytes a second that a peer is sent.
+    pub fn pace_of(&self, now: Instant, link: LinkId) -> Option<f64> {
+        self.takers.get(&link).map(|taker| taker.sent.per_second(now))
+    }
+
+    pub fn is_limiting(&self, link: LinkId) -> bool {
+        self.takers.get(&link).is_some_and(|taker| taker.limit.is_some())
     }
 
     pub fn pulls_late(&self, link: LinkId) -> bool {
