@@ -22,7 +22,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
 - **A hiccup of all of a node's first hops, on long paths,** can still [pass for a thin uplink](bugs/open/T3-busy-with-an-idle-uplink.md), and make it `busy` without cause.
 - **A node that no honest peer hears** [can still blame its uplink](bugs/open/T24-busy-though-no-honest-peer-hears.md): for 6 s after a silent cut if that was thin, and for as long as strangers that read slowly are its only peers.
 - **A node that has noticed a thin uplink** answers no probes while some outbound peer answers its own. It still sweeps every peer, and is swept by one at a time.
-  If its peers have no other way to each other, [they can be a minute behind](bugs/open/N26-thin-uplink-between-peers.md), or more if it has accepted a backlog. It is then `busy` until they have caught up.
+  If its peers have no other way to each other, [they can be a minute behind](bugs/closed/N26-thin-uplink-between-peers.md), or more if it has accepted a backlog. It is then `busy` until they have caught up.
 - **A heal or a catch-up on crowded processors** can [pass for an overload](bugs/open/T4-overload-cycle.md#what-that-rule-does-on-crowded-processors). Five real nodes at 1,250 tx/s were `busy` for 3% of requests.
 - **A burst on cold links**, in a small network, can [pass for an overload](bugs/open/T25-a-burst-on-cold-links.md), and make nodes `busy` without cause for up to half a minute.
 - **Under an overload**, `busy` can [outlast it by more than 10 s](bugs/open/T12-overload-cpu-is-later.md). What one starved node among sound ones accepted has taken 16.5 to 37.9 s at p99.
@@ -36,7 +36,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
 ### Bytes
 
 - **[Overhead grows by over 30%](bugs/open/T8-growth-from-8-links-to-32.md) from 8 links to 32** in two shrunk scenarios: `sim-uneven.toml`, on one seed of two, and `no-upstream.toml`, which switches the flood off. In `odd-clocks-clients.toml` it is 43% over 10 s, and 23% over 24 s.
-- **Strangers can make a node exceed a low `--max-upload`** [for some seconds](bugs/open/T21-comparisons-exceed-the-cap.md) on each new link, and by as many short refusals as they send questions. Peers that are only catching up do not.
+- **Strangers can make a node exceed a low `--max-upload`** [for some seconds](bugs/closed/T21-comparisons-exceed-the-cap.md) on each new link, and by as many short refusals as they send questions. Peers that are only catching up do not.
 - **At 70 tx/s, listeners with 8 links pay more than they did:** [60 B, where the first design took 41](../results/archive/rig.md). Probes keep one pace however many links there are. That is why overhead no longer grows there. Nodes that only dial pay 8 B in place of 21.
 
 ### Attacks
@@ -72,7 +72,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
 | Subscriptions | One a second | 10 slots, and 24 peers if they insist |
 | Bodies waiting to be sent | 98,304, as entries, of which 8 body batches are with the driver | Beyond 200,000, a pull gets 256. The answers that they are part of may take 8 MiB, and 64 KiB for each link |
 | Bytes in the answer to a pull | 1 KiB for each transaction that it may owe, twice what it has just been sent, and one transaction | A slow peer rests while more is owed than came in 2 s, or 128 KiB |
-| Upload | Its turn, and [a share](bugs/closed/N30-strangers-use-up-the-room-for-answers.md) for answers to its comparisons | `--max-upload`, under which pulls get only what the flood leaves. Answers to probes on new links, and refusals, [can exceed it](bugs/open/T21-comparisons-exceed-the-cap.md) |
+| Upload | Its turn, and [a share](bugs/closed/N30-strangers-use-up-the-room-for-answers.md) for answers to its comparisons | `--max-upload`, under which pulls get only what the flood leaves. Answers to probes on new links, and refusals, [can exceed it](bugs/closed/T21-comparisons-exceed-the-cap.md) |
 | Orphans | 64 KiB, and as much as it has had admitted, up to 16 MiB. Beyond that it is asked only for what could be a parent, for as long as that gets anywhere, and for what is new, until 4 MiB of that in a row has been orphans | 32 MiB, of which 8 beyond their shares. Whoever is furthest over loses some. Only 128 peers that have left keep any. The IDs of 65,536 that were lost are kept, and 32,768 parents are looked up again in a tick |
 
 The token buckets for comparing and pulling grow in proportion once the node admits more than 7,000 transactions a second.
@@ -123,7 +123,7 @@ Measured, in the simulator:
   flood: 46 B at 1,000 tx/s and 85 B at listeners, the attackers' own announcements included. The mix in `hostile.toml` costs 10 B, and 15 B at listeners.
 - **`busy`, by peers that give no receipts.** A node tries 32 peers in about half a second. If the honest one is far away, it can take its uplink for
   thin before that one's receipt has come, and turns clients away for a few seconds. If a node has dialled nobody and all its peers are hostile, they can [feign a thin uplink](bugs/open/T24-busy-though-no-honest-peer-hears.md) for as long as they like, by reading slowly.
-  Once a node's line is full, three strangers can [pose as peers that have no other way](bugs/open/N26-thin-uplink-between-peers.md), and each take a copy of what it accepts. Its clients then get a sixth of the line. Up to 16 can, as far as that leaves clients their usual rate.
+  Once a node's line is full, three strangers can [pose as peers that have no other way](bugs/open/T269-strangers-cost-clients-their-rate.md), and each take a copy of what it accepts. Its clients then get a sixth of the line. Up to 16 can, as far as that leaves clients their usual rate.
   While it takes its uplink for thin, an outbound peer that withholds can tie up [more than the usual floor](bugs/closed/T23-late-behind-its-own-queue.md).
 
 Seen by reading the rules, and played by no attacker:
@@ -188,6 +188,6 @@ Seen by reading the rules, and played by no attacker:
 - **A carrier of [circuits](../docs/protocol.md#circuits) can read and forge all that passes**, and anyone can play one. It sees both ends' clocks, fingerprints and pulls, and knows their salt, so it can hide any difference on that circuit or make up a far end.
   That delays only what has no other way. It cannot forge a transaction, and a circuit has no vote on the time or the load, vouches for nothing and confirms no handover.
   A stranger that plays one stops denials only by delivering 100 payments a second, or 500 every 20 s. An outbound one [can by one in 20 s](bugs/open/T68-one-liar-of-two.md), and so can any far end behind it. Either can also do so by passing for an earlier release.
-- **A full node's peers can use its uplink** to reach each other, with any bytes that parse, as they could by pulling from it. They take turns with honest circuits. Each stranger also adds half a second until two honest peers [meet again](bugs/open/T43-strangers-dilute-the-crossings.md).
+- **A full node's peers can use its uplink** to reach each other, with any bytes that parse, as they could by pulling from it. They take turns with honest circuits. Each stranger also adds half a second until two honest peers [meet again](bugs/closed/T43-strangers-dilute-the-crossings.md).
   A far end learns the round trip to the other, and can test whether that has a key which it knows. An outbound peer that says that it is full has one more link drawn, once.
 - **Who a full node's peers are.** While it has at most 33, each of them can tell how many, and test whether a key that it knows is among them. No address is given.

@@ -2,7 +2,7 @@
 
 **Status:** superseded by [one-queue](one-queue.md).
 
-**The problem** was [N26](../bugs/open/N26-thin-uplink-between-peers.md): a node kept accepting while its peers fell ever further behind, so that after a `ttl` payments would have expired on the way.
+**The problem** was [N26](../bugs/closed/N26-thin-uplink-between-peers.md): a node kept accepting while its peers fell ever further behind, so that after a `ttl` payments would have expired on the way.
 **The choice** is one bound that goes by what has left the node (`flood/uplink/arrears.rs`), in place of the laggards and their part of the ration.
 **The number:** of 591 overloaded worlds, 47 ended with a peer over 20 s behind, and 7 do now. The backlog grows in 2 of those 7. Light loads after an outage met `busy` in 104 of 322 worlds, and do in 106.
 
@@ -25,7 +25,7 @@ A trace of each link's round trip, and of the age of what it pulled, showed thre
 ## The rule
 
 A peer's *gap* is the bytes accepted since the oldest submission that it still pulls. A gap in bytes, unlike an age, shrinks while a burst drains, and no stamp enters into it.
-[The reference](../../docs/protocol.md) has the rest, and [N26](../bugs/open/N26-thin-uplink-between-peers.md#a-minority-falls-behind-a-line-with-no-cap) the test of the line that came later.
+[The reference](../../docs/protocol.md) has the rest, and [N26](../bugs/closed/N26-thin-uplink-between-peers.md#a-minority-falls-behind-a-line-with-no-cap) the test of the line that came later.
 
 ## The options
 

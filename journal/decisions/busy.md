@@ -18,7 +18,7 @@
 | over 1% are refused, of half the line or less | 46 | 23 |
 | under a third of the line is put to use | 29 | 11 |
 
-Since then it also draws bursts, light loads and strangers, from seed 10,000 on, and judges whether peers ever catch up. What is left is [N26](../bugs/open/N26-thin-uplink-between-peers.md), [T2](../bugs/open/T2-accepted-before-noticing.md) and [T3](../bugs/open/T3-busy-with-an-idle-uplink.md).
+Since then it also draws bursts, light loads and strangers, from seed 10,000 on, and judges whether peers ever catch up. What is left is [N26](../bugs/closed/N26-thin-uplink-between-peers.md), [T2](../bugs/open/T2-accepted-before-noticing.md) and [T3](../bugs/open/T3-busy-with-an-idle-uplink.md).
 
 ## What was tried
 

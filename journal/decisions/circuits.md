@@ -19,7 +19,7 @@ Every change to comparing or pulling would have had to be made twice.
 |---|---|---|
 | [N45](../bugs/closed/N45-ferry-falls-behind.md): 7,000 tx/s through two full nodes | Falls ever further behind | All within 12 s of the load's end |
 | [T81](../bugs/closed/T81-distant-peers-take-turns.md): 20 MB to four peers, over round trips of 400 ms | 30 to 60 s | 27 s from the heal, of which 8 pass before the link is back |
-| [T43](../bugs/open/T43-strangers-dilute-the-crossings.md): among 4, 16, 40 and 70 strangers | 9, 21 and 131 s, and 276 s among 100 | 6, 11, 13 and 21 s, the worst of eight. Among 118, still over 30 s |
+| [T43](../bugs/closed/T43-strangers-dilute-the-crossings.md): among 4, 16, 40 and 70 strangers | 9, 21 and 131 s, and 276 s among 100 | 6, 11, 13 and 21 s, the worst of eight. Among 118, still over 30 s |
 | [T34](../bugs/closed/T34-ferry-unsettles-sound-peers.md): a young node that is brought late stamps | Unready for 24 s | Stays ready |
 | [H76](../bugs/closed/H76-ferried-load-beyond-the-limit.md): what may wait for a peer | 5 MiB beside the link's own | 1 MiB |
 | A row of 18 | Never crosses | Crosses |

@@ -26,4 +26,4 @@ It is the better way through one full node, since all pairs are served at once, 
   2. The carrier's check of the bodies, and one account of work and orphans for all of a link's tunnels.
   3. Readiness: what comes through a tunnel must leave stamps unproven, as what is ferried does.
   4. Rows, and a full node's own pool. Crossings served those in the trial.
-  5. Which pairs get a tunnel if there are many. Pairs with another way need none, so a crossing that has carried something could open it. That would not cure [T43](../bugs/open/T43-strangers-dilute-the-crossings.md).
+  5. Which pairs get a tunnel if there are many. Pairs with another way need none, so a crossing that has carried something could open it. That would not cure [T43](../bugs/closed/T43-strangers-dilute-the-crossings.md).

@@ -6,4 +6,4 @@ A node accepted what could not spread in time, or refused what could.
 
 **What it taught.** A cut, a thin line, a slow peer and an attacker [all look like lateness](../decisions/overload.md). Quick refusals and rare ones cannot both be had from a delay alone.
 
-**What ended it.** Not yet. A node judges its line by [one queue](../decisions/one-queue.md). Strangers that fall behind cannot be told from strangers that pretend to ([N26](../bugs/open/N26-thin-uplink-between-peers.md)).
+**What ended it.** Not yet. A node judges its line by [one queue](../decisions/one-queue.md). Strangers that fall behind cannot be told from strangers that pretend to ([N26](../bugs/closed/N26-thin-uplink-between-peers.md)).

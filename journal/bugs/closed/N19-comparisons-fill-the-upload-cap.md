@@ -6,4 +6,4 @@
 - **Fix:** Other messages count for three quarters of the cap at most, beyond a burst of 2 s. So no peer, honest or not, can take the rest from the bodies.
 - **Test:** `large_backlogs::comparisons_leave_a_part_of_the_operators_cap_to_the_transactions`.
 - **Cost:** Where the answers alone nearly fill the cap or exceed it, the node sends up to a quarter of the cap more than it did.
-- **Attacked:** With real nodes at the lowest limit, 100 kB/s, and 32 peers that catch up. The holder sent 115 kB/s, where it sent 111 before this fix, and the peers got half as many transactions again. [The excess](../open/T21-comparisons-exceed-the-cap.md) is older.
+- **Attacked:** With real nodes at the lowest limit, 100 kB/s, and 32 peers that catch up. The holder sent 115 kB/s, where it sent 111 before this fix, and the peers got half as many transactions again. [The excess](T21-comparisons-exceed-the-cap.md) is older.

@@ -1,6 +1,6 @@
 # N30: under `--max-upload`, strangers' probes held up a peer that was catching up
 
-- **State:** fixed. It came with the fix of [T21](../open/T21-comparisons-exceed-the-cap.md).
+- **State:** fixed. It came with the fix of [T21](T21-comparisons-exceed-the-cap.md).
 - **How it showed:** In a story, 16 strangers kept probing a node that was capped at 100 kB/s. A new peer needed 115 s for a history of 2,400 payments, and 17 s without that fix.
 - **Cause:** Once answers had overdrawn the limit, every peer's questions waited and were cut to one query, whoever had overdrawn it. A sweep then also yields for 3 s after each answer.
 - **Fix:** Half of the limit is divided among the peers. One that is within its share is answered at once and in full (`questions.rs`). That peer needs 17 s again.

@@ -8,4 +8,4 @@
 - **Cost:** Honest passages through such a node can lose a third of their time.
 - **What is left:** Strangers can still crowd out the passages of other full nodes, which is part of W35. A peer that was last seen full has no break made for it.
 - **Attacked:** In 393 random stories, by up to 19 strangers who ask at any pace, in bursts, and under new keys. Payments always crossed, in three after over 30 s, and at worst after 62.
-  Strangers that ask for nothing showed [T43](../open/T43-strangers-dilute-the-crossings.md). Without the break, its test fails among three strangers.
+  Strangers that ask for nothing showed [T43](T43-strangers-dilute-the-crossings.md). Without the break, its test fails among three strangers.

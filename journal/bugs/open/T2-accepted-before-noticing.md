@@ -40,3 +40,8 @@ A node with `--max-upload` knows its line, and is late only in corners.
 | `47dae6e4`, in the dev profile | 8.3, 9.0, 8.9, 8.3, 8.8, 8.1 | None |
 
 [Side by side](../../decisions/one-queue.md#the-thin-listener), the earlier design is 0.9 s quicker. The release keeps one queue, so this trial can miss its 10 s.
+
+## Half the patience
+
+A queue was given half as long before it told against the line (`0d2d4472`). In five runs each of the real `thin-listener`, side by side, p99 was 7.8 to 9.5 s with that and 8.0 to 8.9 s without.
+Of the search's seeds 0 to 299, 31 were late at first against 33, and 13 later against 11. It was removed.

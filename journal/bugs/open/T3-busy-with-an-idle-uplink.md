@@ -29,3 +29,8 @@ In the search of thin lines, one world in eighteen still refuses over 1% of half
 ## At `1cf242ba`
 
 The test's four seeds have 0.9, 0, **28.7** and 1.6% of `busy` without cause. The third has doubled, and has not been traced.
+
+## More patience on long paths
+
+A queue was given 14 round trips, where it has 2 to 10 (`0d2d4472`). Of the search's seeds 0 to 299, 17 refused needlessly with and without that, and 37 were late at first against 33.
+So it was removed, and was not run on the test's four seeds.

@@ -4,7 +4,6 @@
 - **Found by:** the attack on the fixes of delivery. It is older than those.
 - **How it showed:** 8,000 payments took 43 to 59 s to reach three diallers that are linked with each other, where the line needs 26. `9969ad98` took 55 s.
 - **Cause:** Not traced. Probably each dialler pulls the same slices, since a backlog goes to the first hop alone only under `--max-upload`.
-- **Tried:** Nothing.
 - **Test:** The case `burst_crosses_a_thin_line_twice` is expected to fail.
 
 ## With the fair rate
@@ -18,3 +17,8 @@
 ## At `1cf242ba`
 
 One run on crowded cores took 73 s, and sent 1.9 copies.
+
+## The first hop alone
+
+While the line was the bottleneck, other peers' pulls were put off until the first hop had taken the backlog, as under a cap (`0d2d4472`). The case took 65, 70 and 71 s, with 2.5 to 2.7 copies. Without that it took 70 s, with 2.7.
+It was removed. Whether the rule ever applied in those runs was not checked. The fix of [T243](../closed/T243-lone-listener-sends-copies-again.md) did not help either.

@@ -69,6 +69,14 @@ fn so_does_one_whose_full_peer_has_the_cap() {
     assert_paced(|| around_a_full_node(ENDS, cap(ALICE)), 300);
 }
 
+/// A known issue: `journal/bugs/open/T270-late-across-a-capped-full-node.md`.
+#[test]
+#[should_panic(expected = "they took up to")]
+fn what_crosses_its_cap_should_take_ten_seconds() {
+    let (_, longest) = offer(&mut around_a_full_node(ENDS, cap(ALICE)), 1000, |_, _| {});
+    assert!(longest < seconds(10), "they took up to {longest:?}");
+}
+
 fn behind_a_thin_line(seeds: &[&[usize]]) -> Network {
     let mut network = around_a_full_node(seeds, |_, config| config.discovers = false);
     network.limit_uplink(BOB, LINE);
@@ -103,7 +111,7 @@ fn and_though_the_dead_end_alone_takes_nearly_all_of_the_cap() {
     for rate in [410, 440, 470] {
         let mut network = around_a_full_node(&[&[], &[ALICE, 3], &[ALICE], &[]], cap(BOB));
         let (accepted, longest) = offer(&mut network, rate, |_, _| {});
-        assert!(longest < seconds(15) && accepted > 120, "{accepted} of {rate} took up to {longest:?}");
+        assert!(longest < seconds(10) && accepted > 120, "{accepted} of {rate} took up to {longest:?}");
     }
 }
 
@@ -112,7 +120,7 @@ fn and_though_the_dead_end_alone_takes_nearly_all_of_the_cap() {
 fn so_does_one_that_is_offered_bursts() {
     let mut network = around_a_full_node(ENDS, cap(ALICE));
     let (accepted, longest) = offer_unevenly(&mut network, |tenth| if tenth % 100 < 5 { 1400 } else { 0 }, |_, _| {});
-    assert!(longest < seconds(20) && accepted > 120, "{accepted} took up to {longest:?}");
+    assert!(longest < seconds(15) && accepted > 120, "{accepted} took up to {longest:?}");
 }
 
 /// T236. A payment takes several seconds to cross, whatever the load.

@@ -73,7 +73,7 @@ fn history_leaves_though_clients_fill_the_cap_for_good() {
     assert!(network.holds_all(bob, &history));
 }
 
-/// A known issue: `journal/bugs/open/N26-thin-uplink-between-peers.md`. Nothing tells them from diallers that have no other way.
+/// A known issue: `journal/bugs/open/T269-strangers-cost-clients-their-rate.md`. Nothing tells them from diallers that have no other way.
 #[test]
 #[should_panic(expected = "they have cost")]
 fn a_crowd_of_strangers_should_leave_clients_their_usual_rate() {

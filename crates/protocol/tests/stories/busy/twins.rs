@@ -1,4 +1,4 @@
-//! Peers that fall behind a thin line (`journal/bugs/open/N26-thin-uplink-between-peers.md`). Each story has a twin whose right answer is the opposite.
+//! Peers that fall behind a thin line (`journal/bugs/closed/N26-thin-uplink-between-peers.md`). Each story has a twin whose right answer is the opposite.
 
 use tidewire_protocol::{Config, Instant, Verdict};
 use tidewire_transaction::Transaction;
@@ -86,27 +86,36 @@ fn but_one_whose_own_line_is_thin_costs_clients_nothing() {
 
 /// Alice dials Bob, and her clients usually submit 40 kB/s. Then three strangers dial her, Carol among them.
 /// Each takes a copy, so on each of these lines they can keep up only if she accepts under five eighths of that.
-fn strangers_take_more_than_the_line_has_left() -> impl Iterator<Item = Outcome> {
-    (90_000..=100_000).step_by(2500).map(|line| {
+fn strangers_take_more_than_the_line_has_left(duration: Duration) -> impl Iterator<Item = Outcome> {
+    (90_000..=100_000).step_by(2500).map(move |line| {
         let mut network = Network::new(&[&[BOB], &[]], |_, _| {});
         network.limit_uplink(ALICE, line);
         assert_eq!(accept(&mut network, 40, seconds(65)).len(), 40 * 65);
         (0..3).for_each(|_| _ = network.join(Config { discovers: false, ..Config::default() }, &[ALICE]));
-        offer(&mut network, 40, seconds(240))
+        offer(&mut network, 40, duration)
     })
 }
 
 /// No node can pass both this and the next, which judge the very same runs. Delivery comes first.
 #[test]
 fn strangers_that_have_no_other_way_do_not_fall_behind() {
-    strangers_take_more_than_the_line_has_left().for_each(assert_keeps_up);
+    strangers_take_more_than_the_line_has_left(seconds(240)).for_each(assert_keeps_up);
 }
 
-/// A known issue. They run the same program, for someone who has no use for the payments.
+/// Three copies of the history alone take the line 80 s.
+#[test]
+fn nor_do_new_payments_wait_for_the_history_that_they_copy() {
+    for Outcome { behind, .. } in strangers_take_more_than_the_line_has_left(seconds(70)) {
+        assert!(behind < seconds(10), "Carol is behind by {behind:?}");
+    }
+}
+
+/// A known issue: `journal/bugs/open/T269-strangers-cost-clients-their-rate.md`.
+/// They run the same program, for someone who has no use for the payments.
 #[test]
 #[should_panic(expected = "they have cost")]
 fn but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate() {
-    for Outcome { accepted, .. } in strangers_take_more_than_the_line_has_left() {
+    for Outcome { accepted, .. } in strangers_take_more_than_the_line_has_left(seconds(240)) {
         assert!(accepted > 2.0 / 3.0, "they have cost {:.2} of the load", 1.0 - accepted);
     }
 }

@@ -1,7 +1,7 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Open only [where strangers alone fall behind](#only-strangers-fall-behind), which has a twin with the same inputs. The form with outbound peers is fixed. [One queue](#with-one-queue) has replaced the rules under "Peers in arrears", "The bound" and "A minority falls behind".
-- **What you may still see.** Peers that have no other way to an overloaded node can be a minute behind at first, and for as long as a backlog takes. [Strangers](#only-strangers-fall-behind) have no bound once their copies of the usual load exceed the line.
+- **State.** Fixed, by [the last section](#diallers-set-the-pace). The others are the earlier steps. What strangers can cost clients is [T269](../open/T269-strangers-cost-clients-their-rate.md), and one world of the search is [N131](../open/N131-chains-stay-behind-a-very-thin-line.md).
+- **What you may still see.** Peers that have no other way can be up to a minute behind at first ([T2](../open/T2-accepted-before-noticing.md)).
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.
   A node that reads its links 0.9 s late took its uplink for thin, and did the same.
@@ -22,7 +22,7 @@
 - **Found by** the search, once it let the load go on for two more minutes. In 27 of 800 worlds some peer was still over 20 s behind by then.
 - **Causes.** Followers were told nothing while a backlog was pulled, so clients paid for one copy where several were owed. Once one peer had the backlog, the others' pulls of it counted as history. Only three strangers were followed.
   And without a cap, a burst of large payments was one batch, whose peer said nothing until it had all. That passed for a cut, and the node was never `busy`.
-- **Fix.** Clients pay for a copy for each peer [in arrears](../closed/N41-cap-strands-children.md#a-backlog-of-chains-that-several-peers-lack). All that was accepted since the line has been short is waited for.
+- **Fix.** Clients pay for a copy for each peer [in arrears](N41-cap-strands-children.md#a-backlog-of-chains-that-several-peers-lack). All that was accepted since the line has been short is waited for.
   Followers are told of whatever has no parents. More strangers are followed, and a burst of large payments goes in several batches.
 - **Test.** `busy::peers_that_are_late_do_not_fall_ever_further_behind`, `nor_do_eight_that_have_dialled_the_node`, `bursts_of_large_payments_on_a_thin_line_do_not_pass_for_a_cut` and `and_while_they_catch_up_on_a_backlog`. All failed before.
 
@@ -98,7 +98,7 @@ On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the l
 
 ### Late, and not lost
 
-- **A backlog that was accepted before the node noticed** ([T2](T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile.
+- **A backlog that was accepted before the node noticed** ([T2](../open/T2-accepted-before-noticing.md)) can take ten minutes on a thin line. It shrinks, and the node is `busy` meanwhile.
 - **Strangers** whose copies fill a cap can still cost clients their usual rate: `a_crowd_of_strangers_should_leave_clients_their_usual_rate` is expected to fail.
 - **What is accepted beside a backlog** could wait behind all of it, at a peer that had not yet pulled and so was no follower (seed 110: 63 s). Up to eight outbound peers are now told of each batch meanwhile. Of the search's seeds 0 to 299, 15 are late where 20 were, and no other count changed.
 
@@ -113,3 +113,26 @@ On four real nodes, behind lines of 42, 45, 48 and 52 kB/s for 240 s each, the l
   The strangers' story passed on all five lines. Real diallers caught up after about 180 s and stayed within 3 s, where they are otherwise 232 s behind after 240 s. The case allows 100 s, of which three copies of the history take 80.
   But the holders of a backlog then turned clients away in a heal: in `few-holders.toml`, 3.9% of payments were never accepted, where 1% is allowed.
 - **Not tried.** Pacing for strangers only while no outbound peer pulls late. Having a new node pull what was accepted since it linked before older history.
+
+## Diallers set the pace
+
+- **Fix.** Any peer that has pulled late submissions for 30 s can [set the clients' pace](../../decisions/pacing-by-pulls.md#for-links-too). A stranger can at once, if the line is full and no outbound peer pulls late.
+  That bounds the gap. Three more things keep new payments ahead of a newcomer's history. A node with one peer first pulls what it has missed since its start. The holder offers it those slices, and answers each pull with a third of a second's worth.
+- **Test.** `busy::twins::strangers_that_have_no_other_way_do_not_fall_behind` and the story after it, and the case `diallers_fall_ever_further_behind`.
+- **Cost.** In the case, clients get 15 to 25% of their load through while the history is copied, where they got 35%. Over 240 s of the story they get 31 to 39%, where they got 40 to 57%.
+
+Each row adds to those above it. The case allows 30 s.
+
+| Step | The oldest that a real dialler lacks after 100 s |
+|---|---|
+| Before | 99 s |
+| Pacing, and claims since the node's start sorted first | 27, 44, 98 and 98 s |
+| The stream begins there too | 20, 51, 53 and 92 s |
+| Those claims do not lapse, and the link of a peer that pulls late is not reset | 26, 26, 29, 32, 36 and 92 s |
+| Short answers, once the peer has set a limit | About 3 s twice, and 43 to 96 s four times |
+| *Not kept:* a single peer keeps 4,096 claims after a stalled pull | 5 s once, and 63 to 92 s five times |
+| The holder offers what it has accepted since the link was made | No better |
+| History shares no pull with those slices, and answers are short as soon as the line is full | **3 to 5 s in six runs of six** |
+| The same without the offers | 3 to 5 s five times, and 96 s once |
+
+- **Wrong guesses.** For three rows we took it that the dialler did not know what it lacked. A log of its pulls showed that it mostly did. But a pull is sorted by slice and answered from the oldest, so a short answer cut off just the new part.
