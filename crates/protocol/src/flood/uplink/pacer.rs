@@ -81,6 +81,8 @@ struct Taker {
     late: Range<Instant>,
     /// The operator's cap gives a circuit only what the flood leaves, which may be no fair part.
     capped_until: Instant,
+    /// Until then it has lately been the best way out, or starved.
+    depends_until: Instant,
     /// Whether its last pull found it losing ground, when that was, and for how much longer it has lately done so than not.
     is_losing: bool,
     judged_at: Option<Instant>,
@@ -167,7 +169,14 @@ impl Pacer {
             let is_falling_behind = taker.loses_ground_for(now, self.accepted.per_second(now), bottleneck) >= patience
                 && taker.wait(now) > wait_max;
             if is_best_way || is_starved {
-                taker.review_limit(now, is_falling_behind);
+                taker.depends_until = now + PULLS_WITHIN;
+            } else {
+                // Ground that is lost while the line has room is the peer's own affair.
+                taker.is_losing = false;
+            }
+            // The limit itself empties the line's queue for a moment.
+            if is_best_way || is_starved || now < taker.depends_until && taker.limit.is_some() {
+                taker.review_limit(now, is_falling_behind, is_best_way);
             }
         }
         let is_used_up = self.is_used_up();
@@ -209,6 +218,7 @@ impl Taker {
         Self {
             sent,
             peak: 0.0,
+            depends_until: Instant::default(),
             pulled,
             owed,
             aged,
@@ -268,12 +278,14 @@ impl Taker {
         if self.is_losing { self.lost_for } else { Duration::ZERO }
     }
 
-    fn review_limit(&mut self, now: Instant, is_falling_behind: bool) {
+    fn review_limit(&mut self, now: Instant, is_falling_behind: bool, is_best_way: bool) {
         let pace = self.sent.per_second(now);
         // Over a long way the wait is long under any load. The pace then follows the load, and they would drag each other down.
         let best_pace = match &self.limit {
             _ if is_falling_behind => pace,
-            Some(limit) => limit.best_pace.max(pace),
+            Some(limit) if is_best_way => limit.best_pace.max(pace),
+            // It had more than its part of the line while clients were refused.
+            Some(limit) => limit.best_pace.max(pace).min(self.peak),
             None => return,
         };
         // Pulls come in lumps, and after a pause the present pace says nothing of what it can take.
