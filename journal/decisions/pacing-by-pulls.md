@@ -42,6 +42,9 @@ After a cut every peer pulls, whether or not it has another way. Pacing for thos
 
 With those, that scenario keeps its limits. [N26](../bugs/closed/N26-thin-uplink-between-peers.md#diallers-set-the-pace) has each step's figures on real nodes.
 
+Beside a peer that takes the flood, a circuit's best pace used to be what it had while clients were refused. It now fades in 30 s, and a limit is renewed for 5 s after the line last seemed full.
+The slowest payments of six such stories went from 7 to 16 s to 4 to 10 s. Renewing alone left 16 s. Renewing whether or not the peer was stretched left 40 s.
+
 From seed 100,000 on, the search draws a full peer in two worlds of five, and no first hops in one of ten. Of seeds 630,000 to 630,499:
 
 | Rule | Worlds that break it |

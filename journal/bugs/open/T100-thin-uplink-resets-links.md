@@ -6,3 +6,8 @@
 - **Cause:** That is its only way to take back what it has queued in the kernel, so that its own clients' payments can leave.
 - **Tried:** Not closing them, with [T2](T2-accepted-before-noticing.md). Delivery was then slower on most seeds.
 - **Test:** `protocol: a_thin_uplink_should_close_no_link` is expected to fail.
+
+## Closing none, again
+
+With no link closed (`0d2d4472`) the story passed. But a capped node accepted too little in `what_the_operators_cap_holds_back_is_not_announced_again_and_again`, and p99 behind the kernel's shaper was 7.9 s against 6.0, in one run each.
+In five runs of the real `thin-listener` it was 7.5 to 9.8 s, against 8.0 to 8.9. So only the links of peers that are pulling late submissions are now spared, which [N26](../closed/N26-thin-uplink-between-peers.md) needed.

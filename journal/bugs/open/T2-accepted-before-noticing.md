@@ -45,3 +45,5 @@ A node with `--max-upload` knows its line, and is late only in corners.
 
 A queue was given half as long before it told against the line (`0d2d4472`). In five runs each of the real `thin-listener`, side by side, p99 was 7.8 to 9.5 s with that and 8.0 to 8.9 s without.
 Of the search's seeds 0 to 299, 31 were late at first against 33, and 13 later against 11. It was removed.
+
+Without it, on 16 fresh seeds in the dev profile and on crowded cores, 14 took 7.7 to 9.9 s, and two took **10.2 s**.

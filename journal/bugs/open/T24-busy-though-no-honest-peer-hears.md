@@ -20,3 +20,8 @@
 ## At `1cf242ba`
 
 `and_sooner` still fails as expected.
+
+## Ending the window in a silence
+
+The window was ended once no peer had sent anything for 1.8 s (`0d2d4472`). `and_sooner` then passed, as did the other stories of thin uplinks, and no more of the search's 300 worlds were late.
+With the kernel's TCP and a queue of 200 ms, p99 was 7.1 s against 6.0, in one run each. It was removed, since a queue of seconds also silences peers, and that was not measured. Accepting then would make payments late.

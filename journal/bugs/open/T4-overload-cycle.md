@@ -82,3 +82,7 @@ A heal now costs a node its usual rate only if the delay of new payments keeps r
 
 `overload-small-origins.toml` takes 27.6 s at p99 on seed 1, and `busy` ends 15 s after the surge. `a_surge_from_many_small_origins_should_be_delivered_in_time` is expected to fail.
 [The other overloads](../../decisions/fair-rate.md#measured-again) broke their 15 s in three runs of twenty.
+
+## The fivefold surge on 32 links
+
+`listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind` used to run no seed. On its seed, delivery takes 16.9 s at p99, so it is expected to fail in that way alone.
