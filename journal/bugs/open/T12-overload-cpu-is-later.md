@@ -42,3 +42,7 @@ They resume after 3, 7, **11** and 5 s. Their test now demands all four, so it f
 ## At `1cf242ba`
 
 Seed 3 takes 10.8 s at p99, with a throughput of 1.54. It resumes after **14 s**, with 1.3% of needless `busy`. The other seeds were not run again.
+
+## With one budget
+
+Seed 1 also passed with [one budget](../../decisions/one-budget.md) for the repair, which was taken back. Seed 3 was not run with it. With it, 100 real nodes served everyone again 13, 13 and 16 s after a tenfold surge. No test that CI runs shows this bug.

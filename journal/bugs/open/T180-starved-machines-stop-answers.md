@@ -6,3 +6,14 @@
 - **Cause.** A 404 needs the reply of every outbound peer that is alive. A starved peer sends its clients' payments late, so it looks like the holder of a backlog, and is never excused.
 - **Tried.** [Letting six prompt peers outweigh the slow ones](../../decisions/one-cover.md#what-lost) ended the refusals, and gave [wrong answers](../closed/W261-slow-holder-among-prompt-peers.md).
 - **Test.** `protocol: a_few_starved_listeners_stop_no_404s_at_the_others` is expected to fail. With four listeners of twenty reading 1.5 s late, 63% of 404s are refused.
+
+No fix can give all of those 404s. A peer that reads 3 or 5 s late cannot say no within the 2.5 s that a question waits, and a 404 without its no may be wrong. Only the lag of 1.5 s could be mended, which was not tried again.
+
+## The collapse at 32 links
+
+- **State.** Open.
+- **Found by** testing of crowded networks.
+- **How it showed.** A hundred nodes on six cores at 2,000 tx/s answered 63 to 81% `busy`, with no fault. With 8 links they refused nothing.
+- **Cause.** A late node compares with, pulls from and reports to every peer, which makes it later.
+- **Failed attempt.** [One budget](../../decisions/one-budget.md) for all of that let a common start get by with 0 to 0.22% `busy`. A pause of half the nodes still gave 26 to 63%, and it slowed a siege or a sole holder's heal beyond their tests, so it was taken back. That page has every run and the wrong guesses.
+- **Test.** `sim: a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes` is expected to fail.

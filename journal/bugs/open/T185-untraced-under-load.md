@@ -16,3 +16,4 @@
 - **A gateway with one core is slow, and not `busy`.** Offered 60,000 submissions a second, it [took 26,000](../../decisions/edge-measured.md), with an OK in 10 s at p99.
   From its sending, the median answer takes only 0.25 s. The slow ones are probably new connections, of which a turn accepts 16. `8db8ae57` let that grow to 768: p99 went from 9.9 to 9.3 s, and a follower's from 0.5 to 4.5 s, in one run each. It was taken back.
   To refuse by the wait was not built: a refusal costs over half of what an OK does, so one core cannot answer 60,000 a second in any way. Without that change, the clients also counted 807 and 1,843 connections that were closed unanswered. That is not traced.
+- **Failed attempt.** With [one budget](../../decisions/one-budget.md) for notices, comparisons and pulls, three such common starts accepted everything. A restart of a tenth still collapsed once in three, and the budget was taken back. The stop, the gateway and the forwarded questions were not tried with it.

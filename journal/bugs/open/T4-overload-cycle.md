@@ -86,3 +86,8 @@ A heal now costs a node its usual rate only if the delay of new payments keeps r
 ## The fivefold surge on 32 links
 
 `listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind` used to run no seed. On its seed, delivery takes 16.9 s at p99, so it is expected to fail in that way alone.
+
+## A failed attempt: one budget
+
+With [one budget](../../decisions/one-budget.md) for the repair, the test of small origins still failed, and the fivefold surge on 32 links took 18.8 to 23.6 s in place of 16.9.
+A hundred real nodes on six cores, offered ten times their 2,000 tx/s for 20 s, then delivered what they accepted in 25 to 28 s at p99. The budget was taken back. Nothing was tried that aims at small origins.

@@ -48,3 +48,14 @@ Each is one run of seed 1. The simulations are of `47dae6e4`, and have no reads.
 
 Without the flood it has become worse: nodes that only dial had paid 15.0 and 32.4 B. That has not been traced.
 Each 404 and digest asks every peer, so reads cost in proportion to the links. In the last row, questions grew from 3.9 to 9.5 B and fingerprints from 4.6 to 15.5. The fleet has 130 times fewer reads for each transaction.
+
+## A failed attempt: one budget
+
+[One budget](../../decisions/one-budget.md) for notices, comparisons and pulls was meant to end the growth amid faults. It did not, and was taken back. These are 100 real nodes with it, on six cores at 2,000 tx/s, without reads, in B over all nodes.
+
+| Seeds 8101 to 8103 | 8 links | 32 links | Growth, % |
+|---|---|---|---|
+| A tenth restart | 7.06, 6.65, 6.81 | 39.50, 8.72, 9.35 | **459, 31, 37** |
+| Half pause for 3 s | 8.60, 8.25, 8.19 | 61.71, 27.58, 26.76 | **618, 234, 227** |
+
+After a pause, fingerprints grew from about 1 B to between 7 and 12. They include the [names](../../decisions/digests-and-names.md) of claims, which were left outside the budget, since they are evidence. The test without the flood failed with it too.
