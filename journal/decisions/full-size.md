@@ -166,6 +166,21 @@ The answer to all three questions is no. [The page of results](../../docs/result
 - **Wrong guesses.** That 16 machines show the stolen time of 256, and that leaving out six would do. The runs were queued together, so run 41's warning lowered no later rate.
 - **Not known:** whether the incomplete nodes would have caught up, the rate that these machines carry, and how `c1710f9c` does on them. 0.1.0 did better among 10,000, so a regression is not excluded.
 
+### The same packing on one machine
+
+These are single runs of `685ff5d1` at 2,000 tx/s, on six cores of a busy machine: 10 nodes a core as in run 46, and 5 as in run 45. No machine lost power. `hosts.txt` has the one line `127.0.0.1`.
+
+    taskset -c 0-5 tidewire-lab fleet run SCENARIO FLAGS --rate 2000 --hosts hosts.txt --index 0 --run N --emulate --data-dir /dev/shm
+
+| N | Scenario and flags | Links for each node | p99 | Overhead | Absent IDs; digests answered |
+|---|---|---|---|---|---|
+| 8201 | `fleet-twenty-thousand.toml --nodes 60 --set fault.0.count=1` | 21 | 0.82 s | **7.4 B** | 100%; **96%** |
+| 8203 | The same, with `--set network.listening=0.6` | 32 | 1.08 s | **9.8 B** | 100%; **98.9%** |
+| 8202 | `fleet-heal.toml --nodes 30` | 11 | 0.93 s, and healed in 7.3 s | 9.1 B | **88%; 94%** |
+
+All three were complete, with no `busy`. The harness called the first and the last overloaded. They do not reproduce the failures, and do not show that those are gone: so few nodes give a listener far fewer links,
+and [100 nodes on the same cores do collapse](one-budget.md). The full size has not been run again.
+
 ## The simulator
 
 It charged nothing for a node's waking with [cold caches](cold-caches.md). `network.idle_cores=0.006` charges for that, and every simulation below has `--seed 1 --set network.idle_cores=0.006`.
