@@ -1,4 +1,4 @@
-"""T272: A listener with no cap, on an idle line, has a sound outbound peer. Its clients submit 1,000 payments in 2 s of every 10. One stranger
+"""T273: A listener with no cap, on an idle line, has a sound outbound peer. Its clients submit 1,000 payments in 2 s of every 10. One stranger
 dials it whose own downlink carries 30 kB/s. Sooner or later that passes for the best way out, and the listener refuses nine payments in ten.
 
 With --control the dialler's line is fast.

@@ -1,4 +1,4 @@
-"""T272: A node with no cap, on an idle line, has a sound peer and a full one. Its clients submit 1,000 payments in 2 s of every 10. A stranger
+"""T273: A node with no cap, on an idle line, has a sound peer and a full one. Its clients submit 1,000 payments in 2 s of every 10. A stranger
 whose own downlink carries 30 kB/s dials the full peer. Between bursts it passes for the best way out, and the node refuses most payments.
 
 With --control the same load comes steadily.

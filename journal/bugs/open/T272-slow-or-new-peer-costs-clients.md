@@ -1,9 +1,8 @@
-# T272: one slow or new peer can make a node `busy` while its uplink has room
+# T272: one slow or new peer can make a capped node `busy` while its cap has room
 
-- **State:** open. Under `--max-upload` it is older than the fix of [N26](../closed/N26-thin-uplink-between-peers.md). Without a cap it came with that fix and [N120](../closed/N120-bursts-behind-a-full-peer.md)'s.
-- **Found by:** The attack on those fixes.
-- **How it shows:** A stranger whose own line carries 20 to 40 kB/s dials a node that takes 100 kB/s, or dials its full peer. With a cap, or a load in bursts, the node then often refuses 30 to 96%. A new dialler costs a capped listener half of its load until it has the history. Nothing that was accepted is lost.
-- **Cause:** Only read. Any burst waits for the cap or the line for a moment, and that passes for a full line. The ration charges clients for each copy, but leaves them their usual rate only once.
-- **Tried, and kept:** Only ground that a peer loses while the line seems full counts towards a limit.
+- **State:** open. It is older than the fix of [N26](../closed/N26-thin-uplink-between-peers.md).
+- **Found by:** The attack on that fix.
+- **How it shows:** A stranger whose own line carries 20 to 40 kB/s dials a node that takes 100 kB/s, or dials its full peer. Under `--max-upload`, the node then often refuses 30 to 96%. A new dialler costs a capped listener half of its load until it has the history. Nothing that was accepted is lost.
+- **Cause:** Only read. Any burst waits for the cap for a moment, and that passes for a full line. The ration charges clients for each copy, but leaves them their usual rate only once.
 - **Tried, and dropped:** No peer counted as starved while under 70% of the cap was used, and a linked peer only had to gain. The cases with a cap and a dialler still refused 21% and 39%, so the window or the ration does that too. A story was late with it.
-- **Test:** These cases are expected to fail, though not in every run: `new_dialler_makes_a_capped_listener_busy`, `slow_dialler_sets_the_pace_of_a_capped_listener`, `slow_node_beyond_a_full_peer_sets_the_pace`, `one_slow_dialler_makes_an_idle_listener_busy` and `slow_circuit_paces_bursts_on_an_idle_line`.
+- **Test:** These cases are expected to fail, though not in every run: `new_dialler_makes_a_capped_listener_busy`, `slow_dialler_sets_the_pace_of_a_capped_listener` and `slow_node_beyond_a_full_peer_sets_the_pace`. They were not run after the fix of [T273](../closed/T273-slow-peer-paces-an-idle-line.md).

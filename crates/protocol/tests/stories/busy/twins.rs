@@ -119,3 +119,16 @@ fn but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate() 
         assert!(accepted > 2.0 / 3.0, "they have cost {:.2} of the load", 1.0 - accepted);
     }
 }
+
+/// T273. When a burst begins, nothing has a receipt yet, and Carol is the peer that has lately been sent most.
+#[test]
+fn a_slow_dialler_does_not_pass_for_the_best_way_out_between_bursts() {
+    for line in [25_000, 30_000, 35_000] {
+        let mut network = Network::new(&[&[BOB], &[], &[ALICE]], |_, config| config.discovers = false);
+        network.limit_downlink(CAROL, line);
+        for burst in 0..40 {
+            assert_eq!(accept(&mut network, 500, seconds(2)).len(), 1000, "in burst {burst}");
+            network.run_for(seconds(8));
+        }
+    }
+}
