@@ -1052,3 +1052,14 @@ A second reader saw the changes up to `b38e910a`. It found one eased test, `deni
 - Two new tests of heals were changed before they landed, after they had failed:
   - `chains_under_one_stamp_cross_a_heal_without_a_storm_of_duplicates` first allowed each node half a backlog of duplicates. It now has its case's limit, a mean of one. Its cut went from 60 s to 25, since it ran for 212 s.
   - In `long_heals.rs`, the origin was first a node without outbound peers. It now has some, as in the case.
+- `listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind` ran no seed. It runs 1001, and is expected to break `delivery` alone (T4). `comparing_on_32_links_…` runs seed 1.
+- No longer expected to fail, limits unchanged: the stories of N26, T241, T43 (renamed without "should"), T236 and T21.
+- The search has a new rule, `Diverges`, and new worlds from seed 100,000. Older seeds draw what they did.
+
+| Test | Change | Reason |
+|---|---|---|
+| `every_no::what_a_stranger_has_no_budget_to_look_for_should_not_be_denied` | Spends a real budget. Split: own submission (passes), older payment (expected to fail, W342) | It forged `Unable`, the very reply for which `a_stranger_that_will_not_say_stops_none` demands a 404 |
+| `nor_should_it_at_a_peer_that_it_has_not_asked` (renamed), `a_pause_during_a_visit_is_soon_over` | No longer expected to fail | Fixed |
+| `overdue::outcome` | Also demands the same after a restart | W335 |
+| `ordinary_life::healthy_nodes_refuse_little_beside_restarts_and_deaths` (new) | Split: restarts only, same limits; with deaths, 5% on 15 seeds, expected to fail (T113) | One death can leave T33 |
+| The oracle | Rules `Linked` and `Stranger` for all seeds; strains from seed 20,000,000 | Stricter |

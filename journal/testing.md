@@ -651,3 +651,69 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | `chains_under_one_stamp_heal_in_many_copies` | Still fails in most runs: see T224 |
 | `chains_from_many_sides_never_catch_up`; `two_backlogs_still_take_turns` | Passed once; failed once, with 34 s |
 | All stories and the simulator's ten heals, on an earlier form | The heals passed. Six stories failed: four were mended, and two `busy::` ones passed after a rebase |
+
+### Crowded networks
+
+| Check | Commit | Outcome |
+|---|---|---|
+| 100 real nodes on six cores, 32 links, three seeds: common start | Rules of `f353cbb0`, since removed | 0 to 0.22% `busy`; p99 1.1, 1.1 and **11.8 s** |
+| Half pause for 3 s | The same | **Failed:** 26 to 63% `busy`, 23 to 46 s |
+| A tenth restart | The same | **Failed:** 0.20, 0.32 and 64% `busy` |
+| Tenfold surge | The same | **Failed:** 25 to 28 s; resumed in 13, 13 and 16 s |
+| Growth from 8 links to 32 amid those faults | The same | **Failed:** 31 to 618% |
+| Protocol tests but `fairness` | The same | 1,247 passed |
+| Simulator tests and `fairness` | The same | 77 passed, **3 failed**, 17 cut short or not run |
+| Tricklers, the crowd and the restarted sole holder, simulated | `34da7cc9`, since removed | The last **failed**: a heal of 30.26 s |
+| `fleet-twenty-thousand.toml` on 60 nodes, twice | `685ff5d1` | Complete, no `busy`. **Missed** overhead (7.4, 9.8 B) and digests (96, 98.9%) |
+| `fleet-heal.toml` on 30 nodes | `685ff5d1` | Healed in 7.3 s. **Missed** absent IDs (88%) and digests (94%) |
+| Both on 100 to 120 nodes | | Did not start: the script gave them clashing ports and folders |
+
+### Denials and refusals
+
+| Check | Result |
+|---|---|
+| `ordinary_life.py`, 24 nodes, 500 tx/s, 420 s, seeds 1 to 3: digests refused | `16d6c9c3`: 3.1, 3.3, 6.5%. `685ff5d1`: 19, 28, 18% |
+| The same with debug prints, before the fixes, at a load of 130 | 94 to 97%; starved, used only to find causes |
+| The same after (dev build, load 90 to 200) | **Fails its 5%:** 58, 49, 7.2%; seeds 1 and 2 again 61 and 30%. Four of five ended with a lasting debt (T33). No wrong 404 but within 10 s of the heal |
+| Story of ordinary life, ten seeds: 404s and digests refused | 9.0 and 18.6% before; 3.3 and 8.7% after |
+| Stricter oracle, 1,500 strained seeds on `685ff5d1` | One wrong answer (W329). Six more were the oracle's own mistake, about when a peer stops being a stranger |
+| The same after the first fixes | No wrong answer. 6 end with T33; 5 are late past a full node (two were shrunk: an older peer beside it) |
+| 16 new or changed stories with their fixes switched off together | All fail |
+| The cases of W333, W334, W335, H120, T238, T250, T252, T105, T200, T33 (import) | Each passed once. T252's failed before its fix, T33's too. T239's and T197's fail |
+| Attempts at W187, T68, T72, T11 | See their files |
+| Stricter oracle on the protocol of `16d6c9c3`, 300 seeds | 21 wrong answers (`Linked`), not sorted into bugs |
+| The same on the new code: about 1,200 fresh seeds (ended early), then 400 on the last code | One wrong answer (W329's second form, fixed); then none. Not the 10,000 asked for |
+| Stories of readiness and denials: 642, then 231, then 356 on the last code | All pass but `busy::pulled::so_does_one_that_gets_receipts_from_a_dead_end`, which fails alike without these changes. The whole suite was never run to its end |
+| 92 tests of state, stops and imports (node, command), on an earlier form | Passed; two had failed on a draft |
+| Audit trials `doubt`, `netgroups`, `nicked` | Passed, passed, **failed** (T113) |
+| On the last code: cases of W333 (three), W343, T271, T237, T238, T200; earlier T249 | Passed once each. W344's two and W345's fail, as expected |
+| Not done | The three leads about denials in journal/testing.md (not traced); the unit tests of T250 and T251 without their fixes; ordinary life after W343's fix |
+| The simulator's 14 tests with heal in their name, on main at 13:57 (after my landing, not before) | All pass |
+| A new tester, for 25 minutes on the first of these fixes | 6 wrong answers, 2 of them made by the fixes. The repairs have had no tester |
+
+### Leaving
+
+| Check | Result |
+|---|---|
+| All stories, on the code of 6747d643 | 1,003 passed |
+| Stories of busy, thin uplinks, circuits and full holders, final pacer | 91 passed. On drafts, three of `busy::pulled` failed; one also on main (15.9 s) until the last change |
+| Heal with an eighth of a core | Passes on the final code. **Failed** at 30.49 s on T243's first fix (twice), and at 31.19 s on 849e4bb5 with N26's second part; not traced |
+| The two heals of few-holders.toml, final pacer | Passed. Sole holder and four thin-uplink scenarios passed a step earlier. Other scenarios not run on the final code |
+| The two surges on 32 links, which ran no seed | T12's passes. The fivefold one **fails** (16.93 s; the same at 685ff5d1). Six minutes of CPU together |
+| Search for busy, seeds 630000..630500, first form | 1 ended further behind (N131); 4 behind, 57 late, 82 late at first, 26 needless, 16 idle |
+| The same, 631000..631500, final pacer | None ended further behind; 3 behind, 55 late, 83 late at first, 31 needless, 14 idle. It does not run until expiry |
+| thin-listener, 16 fresh seeds, dev build, crowded cores, before the last pacer change | 14 passed; two **failed** at 10.2 s |
+| N26's case | 4 of 4 on the final code (3 to 5 s); drafts in its entry |
+| T243's case | 2 of 24 failed before; 24 of 24 on the first fix, 12 of 12 on the last |
+| Cases of N120, N121, T273 (final pacer); N103, N122, N123, T222 (earlier) | Passed |
+| T98's case | **Failed**, 65 to 71 s |
+| thin-uplink-long.toml (T259), before and after | Ended unfinished, for want of CPU |
+| A new tester, for 25 minutes on the first of these fixes | 7 finds, 2 of them made by the fixes. The repairs have had no tester |
+
+### Whole runs
+
+| Check | Result |
+|---|---|
+| The 469 cases that are neither in CI nor expected to fail, on `91ac265f`, on a crowded machine | 465 passed. T93's failed, N5's could not be set up (probably T242, and so on `685ff5d1`), and a new one of a wiped dialler failed, as on `685ff5d1` |
+| `.ci/run` on `91ac265f`, at a load of 200, ended after its tests and cases | **Failed:** a test of greedy lookups, and the heal with an eighth of a core |
+| `.ci/run` on `a83189ba`, ended during its tests | **Failed:** `so_does_one_that_gets_receipts_from_a_dead_end` and `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` |
