@@ -947,7 +947,7 @@ From `c1710f9c` on, by somebody who had written none of it. **The lesson:** the 
 |---|---|
 | `what_is_fetched_again_is_listed_before_its_children` asks again after a 503 | The order is judged as before. But the refusal is new, came in four runs of four, and was not traced |
 | The oracle's search judges the status only with `FORM=status`, and six stories are excused from it | None of those six passed at `c1710f9c` |
-| What is left of [N26](bugs/open/N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
+| What is left of [N26](bugs/closed/N26-thin-uplink-between-peers.md) has no test, since seed 1942 stopped showing it | The three seeds that were expected to fail must now pass |
 | `pairs` excuses `busy` and `not_ready` at sound nodes near a wrong clock, `steps` has a fifth node, and `bequest` excuses 503 at all three | The contract allows those refusals, and no 404 or loss is excused. But a needless one would pass there |
 | Seed 110 of `busy` is unchanged, but the product was tuned to it | It passes with only [one of the constants that were tried](decisions/digests-and-names.md), so its pass is no evidence |
 | Seed 915752 is expected to break only the rule of `/readyz` | At `2dde03e3` it gave a wrong digest too, and at `6d6e8f01` it does not. That fault may only have moved to other seeds |

@@ -84,10 +84,11 @@ impl Readiness {
             true => has_ration || it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
             false => has_ration && !it.word.heard.is_doubting(),
         };
-        let witness = self
-            .witnesses
-            .get_mut(&link)
-            .filter(|it| (it.is_trusted || !it.is_stranger) && is_worth_it(it) && !it.owes_snapshot)?;
+        let witness = self.witnesses.get_mut(&link).filter(|it| {
+            (it.is_trusted || it.identity.dialled.is_some() || it.is_leaving && !it.is_stranger)
+                && is_worth_it(it)
+                && !it.owes_snapshot
+        })?;
         let may_differ = !witness.record.has_answered || witness.differences.stamps(Weight::Any).is_some();
         witness.owes_snapshot = witness.is_leaving
             || may_differ
