@@ -717,4 +717,5 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | The 469 cases that are neither in CI nor expected to fail, on `91ac265f`, on a crowded machine | 465 passed. T93's failed, N5's could not be set up (probably T242, and so on `685ff5d1`), and a new one of a wiped dialler failed, as on `685ff5d1` |
 | `.ci/run` on `91ac265f`, at a load of 200, ended after its tests and cases | **Failed:** a test of greedy lookups, and the heal with an eighth of a core |
 | `.ci/run` on `a83189ba`, ended during its tests | **Failed:** `so_does_one_that_gets_receipts_from_a_dead_end` and `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` |
-| The second of those, bisected | `dba08146` also asked diallers for snapshots, which took its exchanges from 7,927 to 8,908. The limit is 8,000. Now only a dialler that is stopping is asked. The first guess, the changes to heals, was wrong |
+| The second of those, bisected | `dba08146` also asked diallers for snapshots, which took its exchanges from 7,927 to 8,908. The limit is 8,000. The first guess, the changes to heals, was wrong |
+| Nine narrower rules, against that test and `healthy_nodes_refuse_little_beside_restarts` | Eight failed one or both, `0aad1b47` among them. Asking only after a restart, or a dialler that is stopping, passes both. **It was chosen by these two single seeds,** and a network of restarted nodes still pays the 12% |

@@ -84,3 +84,19 @@ every 5 s, a tenth of clients with wrong clocks, and a tenth of payments sent to
 | CPU, µs | 10.4, 10.4, 9.9 | 10.0, 10.2, 11.3 |
 
 Those runs measure no absences and no syncs, which is where [the refusals](every-peers-no.md) and [the wait for a peer's sync](synced-before-said.md) cost. A heal was not timed.
+
+## From `16d6c9c3` to `62bd94de`
+
+The same two loads, alternately on 32 quiet cores, with seeds 140501 to 140503. All twelve runs passed.
+
+| Load | Figure | `16d6c9c3` | `62bd94de` |
+|---|---|---|---|
+| Steady | Overhead, B | 4.79, 5.04, 4.70 | 4.76, 4.91, 4.74 |
+| | p99, s | 1.12, 0.97, 0.95 | 1.09, 1.08, 1.04 |
+| | Processor, µs | 8.25, 6.34, 5.90 | 6.36, 6.62, 6.28 |
+| Uneven | Overhead, B | 10.47, 9.19, 8.92 | 10.16, 9.94, 7.90 |
+| | p99, s | 3.28, 3.37, 2.98 | 3.62, 3.24, **4.05** |
+| | Processor, µs | 11.51, 10.91, 9.49 | 11.62, 11.23, 9.48 |
+
+The median p99 is about 10% higher under both loads, though the ranges overlap. Memory is 2% higher in all six pairs. The host held up the first run of `16d6c9c3`.
+A comparison of the heal in `fleet-partition.toml` gave no figures, since its builds were given too little time. Whether that has become slower is unknown.

@@ -158,4 +158,4 @@ A debtor without a `key-file` that is back after a reboot, or on a new volume, [
 Snapshots are now saved in `state`, for peers that have gone and at a stop, as far as there is room. They have lines of their own, which earlier releases pass over.
 The tests are `her_snapshot_outlasts_a_restart` and `a_snapshot_is_kept_with_its_own_debt`. Parities are still kept only in memory.
 
-**Taken back:** `dba08146` asked every known dialler for snapshots. In a slow network that cost 12% more exchanges, beyond a test's limit, so now only one that is stopping is asked. The figures of ordinary life were measured before that.
+**Taken back:** `dba08146` asked every known dialler for snapshots. In a slow network that cost 12% more exchanges, beyond a test's limit, so a node in its first run now asks only one that is stopping. The figures of ordinary life were measured before that.

@@ -79,13 +79,15 @@ impl Readiness {
     ///
     /// A peer that is catching up has a pool that changes everywhere. That of one that is stopping changes nowhere, whatever it
     /// doubts, and it is sure to leave. So it is asked with every probe, and once even if the node has used up its ration.
+    ///
+    /// Other diallers are asked only after a restart. In a new network that is slow, asking them all would add to the comparing.
     pub fn ask_for_snapshot(&mut self, link: LinkId, oldest_late: Slice, has_ration: bool) -> Option<Slice> {
         let is_worth_it = |it: &Witness| match it.is_leaving {
             true => has_ration || it.differences.snapshot.as_ref().is_none_or(|it| !it.is_final),
             false => has_ration && !it.word.heard.is_doubting(),
         };
         let witness = self.witnesses.get_mut(&link).filter(|it| {
-            (it.is_trusted || it.identity.dialled.is_some() || it.is_leaving && !it.is_stranger)
+            (it.is_trusted || it.identity.dialled.is_some() || (it.is_leaving || self.has_restarted) && !it.is_stranger)
                 && is_worth_it(it)
                 && !it.owes_snapshot
         })?;

@@ -117,6 +117,8 @@ pub(crate) struct Readiness {
     pub refuted_lag: Option<u64>,
 
     absence: Option<Absence>,
+    /// Whether its folder is from an earlier run.
+    pub has_restarted: bool,
     pause: Option<Pause>,
     /// When the last absence ended, and where the flood's slices did then.
     returned: (Instant, Slice),
@@ -174,6 +176,7 @@ impl Readiness {
             awaits_dials: true,
             missed: Missed::default(),
             is_fit: false,
+            has_restarted: false,
             behind: Behind::new(now),
             debts: Debts::new(debts.clone()),
             ledger: Ledger::new(debts),
