@@ -1063,3 +1063,5 @@ A second reader saw the changes up to `b38e910a`. It found one eased test, `deni
 | `overdue::outcome` | Also demands the same after a restart | W335 |
 | `ordinary_life::healthy_nodes_refuse_little_beside_restarts_and_deaths` (new) | Split: restarts only, same limits; with deaths, 5% on 15 seeds, expected to fail (T113) | One death can leave T33 |
 | The oracle | Rules `Linked` and `Stranger` for all seeds; strains from seed 20,000,000 | Stricter |
+
+`stop_drops_the_window_of_a_steady_pipeline` once ended with an error, since its client wrote to a connection that the node had closed. It now reads on, and counts what is unanswered as before.

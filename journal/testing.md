@@ -719,3 +719,5 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | `.ci/run` on `a83189ba`, ended during its tests | **Failed:** `so_does_one_that_gets_receipts_from_a_dead_end` and `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` |
 | The second of those, bisected | `dba08146` also asked diallers for snapshots, which took its exchanges from 7,927 to 8,908. The limit is 8,000. The first guess, the changes to heals, was wrong |
 | Nine narrower rules, against that test and `healthy_nodes_refuse_little_beside_restarts` | Eight failed one or both, `0aad1b47` among them. Asking only after a restart, or a dialler that is stopping, passes both. **It was chosen by these two single seeds,** and a network of restarted nodes still pays the 12% |
+| `.ci/run` on `62c65cd4` | All 2,382 tests passed. **Two cases failed by chance:** H117's, whose fix was incomplete, and one of T185, whose client broke on a closed connection. Both were mended, and run again alone |
+| Ordinary life on `62c65cd4`, 24 nodes, seeds 1 to 3, beside that run | **Failed:** 58, 59 and 80% of digests were refused. Each run ended with all nodes refusing listings. Not traced |

@@ -5,6 +5,7 @@ In the control they send 8 at a time, and the next 8 only after all the answers.
 """
 
 import collections
+import contextlib
 import itertools
 import socket
 import sys
@@ -23,11 +24,13 @@ need(until(node.start().is_ready))
 def unanswered() -> list[float]:
     """When each request was sent that got no answer."""
     sent_at: collections.deque[float] = collections.deque()
-    with node.connect() as client, client.makefile("rb") as reader:
+    with node.connect() as client, client.makefile("rb") as reader, contextlib.suppress(ConnectionError):
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while True:
             count = 0 if CONTROL and sent_at else WINDOW - len(sent_at)
-            client.sendall(b"".join(HEAD + make() for _ in range(count)))
+            # The node may have closed, with answers still to be read.
+            with contextlib.suppress(ConnectionError):
+                client.sendall(b"".join(HEAD + make() for _ in range(count)))
             sent_at.extend([time.time()] * count)
             if not (head := b"".join(itertools.takewhile(lambda line: line != b"\r\n", reader))):
                 return list(sent_at)
@@ -35,6 +38,7 @@ def unanswered() -> list[float]:
             sent_at.popleft()
             if b"connection: close" in head:
                 return list(sent_at)
+    return list(sent_at)
 
 
 clients = [ThreadPoolExecutor().submit(unanswered) for _ in range(30)]

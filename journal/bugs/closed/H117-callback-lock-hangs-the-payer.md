@@ -8,3 +8,4 @@
 - **Test.** The case `python_callback_that_takes_a_lock_hangs_the_payer`.
 - **Cost.** Behind a callback that is stuck, the queue of callbacks is as long as the program makes it.
 - **Considered.** Never counting them, by which any slow callback would let that queue grow without bound.
+- **Missed at first.** The second began anew for each callback, so a payer could crawl at a few payments a second. The case showed that in one run of about six. Now they do not count until all that were then due have run.

@@ -107,7 +107,7 @@ class Submitter:
         self._pending_bytes = 0
         self._callbacks: deque[Callable[[], object]] = deque()
         self._stamps = Stamps()
-        self._calling_since = float("inf")
+        self._calling_since, self._are_callbacks_stuck = float("inf"), False
         self._changed = Condition()
         self._sender: threading.Thread | None = None
         self._caller: threading.Thread | None = None
@@ -161,8 +161,9 @@ class Submitter:
     def _wait_for_room(self, *, for_a_new_stamp: bool) -> None:
         with self._changed:
             while True:
-                is_held_up = time.monotonic() - self._calling_since > CALLBACK_TIME_MAX
-                count = len(self._pending) if is_held_up else self._unfinished()
+                # That holds for the rest of those callbacks, or each would take as long.
+                self._are_callbacks_stuck |= time.monotonic() - self._calling_since > CALLBACK_TIME_MAX
+                count = len(self._pending) if self._are_callbacks_stuck else self._unfinished()
                 if self._room.is_left(count, self._pending_bytes, for_a_new_stamp=for_a_new_stamp):
                     return
                 self._changed.wait(CALLBACK_TIME_MAX / 10)
@@ -238,7 +239,7 @@ class Submitter:
                     callback()
                 except BaseException:
                     log.exception("a submission's callback has failed")
-            self._calling_since = float("inf")
+            self._calling_since, self._are_callbacks_stuck = float("inf"), False
             with self._changed:
                 for _ in callbacks:
                     self._callbacks.popleft()
