@@ -323,9 +323,20 @@ impl Clock {
             .is_some_and(|lag_ms| hides_living || lag_ms >= ttl_ms.saturating_sub(max_clock_error_ms.saturating_mul(2)))
     }
 
-    /// Why nothing may be accepted by it.
+    /// Why nothing may be accepted by it: that evidence, unless the promise would be kept even if the evidence is right, and
+    /// it is not the word of most outbound links.
+    ///
+    /// The promise would be kept if the clock is said to be ahead, by no more than peers allow a stamp to be. What is
+    /// accepted then spreads at once, and is only kept for longer.
     pub fn refusal(&self) -> Option<Busy> {
-        self.refutation().or(self.want_of_a_word())
+        let untold = self.want_of_a_word();
+        let Some(refutation) = self.refutation() else { return untold };
+        let lead_ms = self.poll.earlier_than(self.wall).map_or(0, |clock| self.wall.abs_diff(clock));
+        let would_last = lead_ms <= self.lifetime.ttl_ms.saturating_sub(self.lifetime.max_clock_error_ms)
+            && self.poll.later_than(self.wall).is_none()
+            && !self.is_set_back();
+        let is_outnumbered = self.poll.most_earlier_than(self.wall).is_some() && !self.poll.has_most_links(self.wall);
+        (!would_last || is_outnumbered).then_some(refutation).or(untold)
     }
 
     /// The times that hiding has passed over since the last call, for a correction or a downtime.
