@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use self::wrapping::BATCH_BYTES_MIN;
+use crate::early::Early;
 use crate::epoch::{Epoch, Reading};
 use crate::held::Held;
 use crate::horizon::Horizon;
@@ -135,7 +136,7 @@ async fn connect_and_carry(
         short_lived: Index::default(),
         expired: Remembered::new(),
         barred: Remembered::new(),
-        early: Remembered::new(),
+        early: Early::new(lifetime),
         horizon: None,
         spreading: Spreading::default(),
         passed_over: 0,
@@ -214,8 +215,7 @@ struct Bridge<'a> {
     expired: Remembered<TransactionId>,
     /// Payments that cannot cross to Tidewire, and their descendants, which a ledger must not be given without them.
     barred: Remembered<()>,
-    /// The times of payments that were dated too far ahead when they came.
-    early: Remembered<u64>,
+    early: Early,
     /// Set when the first payment is wrapped, and so by a clock that is confirmed.
     horizon: Option<Horizon>,
     spreading: Spreading,

@@ -42,10 +42,14 @@ impl Held {
         if due_at <= listed_from {
             return Some(payment);
         }
+        self.add_until(payment, due_at);
+        None
+    }
+
+    pub fn add_until(&mut self, payment: Payment, due_at: Instant) {
         if self.take_room(&payment, due_at) {
             self.for_a_time.entry(due_at).or_default().push(payment);
         }
-        None
     }
 
     /// Those that are due go to the back of the queue.

@@ -12,6 +12,7 @@
 //! `docs/migration.md` is the guide. To adapt this to a real network, replace [`Payment`] and [`legacy`].
 
 mod bridge;
+mod early;
 mod envelope;
 mod epoch;
 mod held;
