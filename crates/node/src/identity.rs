@@ -87,7 +87,17 @@ fn read_or_make(path: &Path) -> io::Result<[u8; 32]> {
 }
 
 fn read(path: &Path) -> io::Result<Option<String>> {
-    if is_kept_elsewhere(path) { small_file::read(path) } else { second_copy::read(path, is_damaged) }
+    if is_kept_elsewhere(path) {
+        return small_file::read(path);
+    }
+    match second_copy::read(path, is_damaged)? {
+        // The key may have been lost, or removed because it was stolen. Only the operator knows.
+        None if second_copy::of(path).is_some() => Err(io::Error::other(format!(
+            "it has gone, but {} has the key in its last line; restore it from that, or remove that too for a new key",
+            second_copy::path_of(path).display()
+        ))),
+        text => Ok(text),
+    }
 }
 
 /// A link or a pipe is a way to keep the secret out of this folder. A copy there is of the file that it has replaced.

@@ -334,8 +334,8 @@ fn read_token(path: &Path) -> Result<ApiToken> {
 }
 
 fn read_seeds(path: &Path) -> Result<Vec<PeerAddress>> {
-    let text = crate::connect::read_text(path)?;
-    let lines = text.lines().map(|line| line.split_once('#').map_or(line, |(seed, _comment)| seed).trim());
+    let text = crate::connect::read_text(path)?.replace("\r\n", "\n");
+    let lines = text.split(['\r', '\n']).map(|line| line.split_once('#').map_or(line, |(seed, _comment)| seed).trim());
     (1..)
         .zip(lines)
         .filter(|(_, line)| !line.is_empty())

@@ -52,8 +52,15 @@ impl Lookups {
 
     pub(super) async fn find(&self, name: &Address) -> Result<Vec<SocketAddr>, LinkError> {
         if let Some((_, found)) = self.with_late(|late| late.get(name).cloned()) {
+            // The name may have moved since, which the next dial has to learn.
+            let (lookups, name) = (self.clone(), name.clone());
+            tokio::spawn(async move { lookups.find_anew(&name).await });
             return Ok(found);
         }
+        self.find_anew(name).await
+    }
+
+    async fn find_anew(&self, name: &Address) -> Result<Vec<SocketAddr>, LinkError> {
         let found = tokio::time::timeout(DIAL_TIMEOUT, self.look_up_in_turn(name.clone())).await??;
         self.with_late(|late| late.remove(name));
         Ok(found)

@@ -21,6 +21,7 @@ mod record;
 mod saver;
 pub mod second_copy;
 pub mod secret_file;
+mod set_aside;
 pub mod small_file;
 mod superseded;
 #[cfg(test)]
@@ -33,5 +34,6 @@ pub use forget::{Memory, forget};
 pub use provenance::Provenance;
 pub(crate) use record::Record;
 pub(crate) use saver::{FirstRecord, Saver};
+pub(crate) use set_aside::SetAside;
 pub(crate) use superseded::syncer_of;
 pub use verify::verify;

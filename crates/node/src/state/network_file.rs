@@ -18,7 +18,7 @@ use tidewire_store::{Admission, Progress, Rule, Store};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 use tracing::warn;
 
-use super::{Record, migrate, second_copy, small_file, time};
+use super::{Record, migrate, second_copy, set_aside, small_file, time};
 use crate::error::{Change, Changes};
 use crate::{Config, StartError};
 
@@ -255,6 +255,10 @@ fn pools_of(data_dir: &Path) -> Vec<String> {
     [POOL, FORMER_POOL].into_iter().filter_map(|key| value_of(key, &text).map(Into::into)).collect()
 }
 
+pub(super) fn has_had_another_pool(data_dir: &Path) -> bool {
+    pools_of(data_dir).len() > 1
+}
+
 /// Whether this folder's node has filled the pool with this tag. `None` if it does not record that.
 pub(super) fn has_filled(data_dir: &Path, tag: u32) -> Option<bool> {
     Some(pools_of(data_dir)).filter(|tags| !tags.is_empty()).map(|tags| tags.contains(&text_of_tag(tag)))
@@ -275,6 +279,9 @@ fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     let label = settings(config).map(|(setting, value)| format!("{setting}={}", value.replace(' ', "_"))).join(",");
     if changes.0.iter().any(|change| change.was != UNKNOWN) {
         small_file::replace(&adopted_path(config, store), "")?;
+    }
+    if pools_of(&config.data_dir).first().is_some_and(|last| *last != tag_of(store)) {
+        set_aside::note_replacement(&config.data_dir, store.tag())?;
     }
     // Before the file, since one that names a pool leaves the word to its label.
     store.set_labels(&[label])?;

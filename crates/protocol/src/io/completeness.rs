@@ -30,9 +30,10 @@ impl Status {
 }
 
 impl Completeness {
-    /// That of a network of one, which has nothing to miss.
-    pub fn alone() -> Self {
-        Self { is_caught_up: true, ..Self::default() }
+    /// That of a network of one, which can miss only what an earlier pool of its own holds.
+    pub fn alone(unproven_before_ms: u64) -> Self {
+        let stamps = (0, unproven_before_ms);
+        Self { is_caught_up: true, unproven_ms: stamps, undeniable_ms: stamps, ..Self::default() }
     }
 
     /// Whether it has caught up, and is fetching no backlog. Some stamps may be unproven, and it may be busy.
