@@ -8,6 +8,7 @@ const REFRESH_AFTER_MS = 30_000;
 /** A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that. */
 const PEERS_WORD_LIFE_MS = 4000;
 const DRIFT_MAX_MS = 1000;
+const REST_MS = 1000;
 
 /** A node's time, and this machine's two clocks when it came. */
 class Reading {
@@ -35,10 +36,10 @@ export class Clock {
   #reading: Reading | undefined;
   #asking: Promise<Reading> | undefined;
 
-  async nowMs(nodes: readonly Node[]): Promise<number> {
+  async nowMs(nodes: readonly Node[], patienceMs: number): Promise<number> {
     const reading = this.#reading;
     if (reading?.stillCounts && performance.now() - reading.steady <= REFRESH_AFTER_MS) return reading.nowMs;
-    this.#asking ??= this.#ask(nodes).finally(() => {
+    this.#asking ??= this.#keepAsking(nodes, reading?.stillCounts ? 0 : patienceMs).finally(() => {
       this.#asking = undefined;
     });
     try {
@@ -64,6 +65,18 @@ export class Clock {
     const reading = refused.size > 0 && (await this.#ask(nodes).catch(() => undefined));
     const oldestMs = reading ? reading.timeMs - reading.errorMaxMs : 0;
     return new Set([...refused].flatMap(([id, stampMs]) => (stampMs < oldestMs ? id : [])));
+  }
+
+  async #keepAsking(nodes: readonly Node[], patienceMs: number): Promise<Reading> {
+    const deadline = performance.now() + patienceMs;
+    while (true) {
+      try {
+        return await this.#ask(nodes);
+      } catch (error) {
+        if (!(error instanceof Unavailable) || performance.now() >= deadline) throw error;
+      }
+      await sleep(Math.min(REST_MS * (1 + Math.random() / 2), deadline - performance.now()));
+    }
   }
 
   async #ask(nodes: readonly Node[]): Promise<Reading> {

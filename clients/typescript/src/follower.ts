@@ -16,6 +16,7 @@ const MARGIN_MIN_MS = 20;
 const CLOCK_RATE_MAX = 1.001;
 const BACKLOG_MIN = 500;
 const LISTING_REST_MS = 60_000;
+const LISTING_REST_AT_A_LIMIT_MS = 5000;
 
 export interface FollowerOptions {
   /** A saved cursor. */
@@ -144,10 +145,11 @@ export class Follower {
     this.#hasBacklog = false;
     if (hasBacklog && performance.now() >= this.#mayListAt) {
       try {
-        return await this.#list({ inPart: true });
-      } catch {
-        // A proxy may pass only pages.
-        this.#mayListAt = performance.now() + LISTING_REST_MS;
+        return await this.#listAPart();
+      } catch (error) {
+        // A proxy may pass only pages, and so may a limit on streams.
+        const restMs = NodeError.of(error).status === 429 ? LISTING_REST_AT_A_LIMIT_MS : LISTING_REST_MS;
+        this.#mayListAt = performance.now() + restMs;
       }
     }
     const page = await this.#nextPage(waits);
@@ -156,6 +158,18 @@ export class Follower {
     this.#hasBacklog = hasMore && (this.#hadMore || page.admissions.length >= BACKLOG_MIN);
     this.#hadMore = hasMore;
     return page;
+  }
+
+  /** The page before it may have used up the customer's allowance. */
+  async #listAPart(): Promise<Answer> {
+    try {
+      return await this.#list({ inPart: true });
+    } catch (error) {
+      const { status, retryAfterMs } = NodeError.of(error);
+      if (status !== 429) throw error;
+      await sleep(Math.min(retryAfterMs, LISTING_REST_AT_A_LIMIT_MS));
+    }
+    return this.#list({ inPart: true });
   }
 
   async #nextPage(waits: boolean): Promise<Answer> {

@@ -87,7 +87,7 @@ export class Pending {
     if (isRefused && this.isNew) return new Rejected(words);
     const obstacles = [...this.#lastObstacles.values()];
     if (now >= this.deadline || isRefused || obstacles.filter((it) => it === "too old").length === nodes) {
-      if (!obstacles.includes("too old") || obstacles.includes("unrelayed")) {
+      if (!obstacles.includes("too old") || this.wasAccepted) {
         return new Unconfirmed(`${id} may still spread: ${words}`);
       }
       return new Outdated(

@@ -83,7 +83,7 @@ export class Submitter {
 
   /** The draft is a copy, made before anything is awaited, since the caller may fill its buffer again. */
   async #stamp(draft: Bytes): Promise<Transaction> {
-    return this.#stamps.stamp(draft, await this.#clock.nowMs(this.#nodes.all));
+    return this.#stamps.stamp(draft, await this.#clock.nowMs(this.#nodes.all, this.#patienceMs));
   }
 
   /** It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected. */
@@ -113,7 +113,7 @@ export class Submitter {
       const [node, batch] = [this.#nodes.current, this.#nextBatch()];
       try {
         if (batch.length === 0) await sleep(POLL_MS);
-        else if (!((await this.#isThere(node)) && (await this.#send(node, batch)))) this.#nodes.advance();
+        else if (!((await this.#isThere(node, batch)) && (await this.#send(node, batch)))) this.#nodes.advance();
       } catch (error) {
         const trouble = NodeError.of(error);
         const unfinished = batch.filter((it) => this.#pending.get(it.transaction.id) === it);
@@ -172,10 +172,15 @@ export class Submitter {
   }
 
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
-  async #isThere(node: Node): Promise<boolean> {
+  async #isThere(node: Node, batch: readonly Pending[]): Promise<boolean> {
     if (node === this.#answering) return true;
     const idleMs = performance.now() - this.#servedAt;
     try {
+      const isServed = (this.#serving ?? node) !== node && idleMs < SERVING_LIFE_MS;
+      // Each link would be paid for up to three times.
+      if (isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some((it) => it.parents.length > 0)) {
+        throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
+      }
       const status = await node.status(idleMs < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS);
       if (this.#hasABetterThan(node) && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);
       return true;

@@ -1,5 +1,6 @@
 """The time to stamp by. What is stamped by a wrong clock can expire when that is put right."""
 
+import random
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ REFRESH_AFTER = 30.0
 # A node that has caught up has heard from its peers within this time. Any other closes a silent link within three times that.
 PEERS_WORD_LIFE = 4.0
 DRIFT_MAX = 1.0
+REST = 1.0
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,17 @@ class Clock:
     def __init__(self) -> None:
         self._reading: Reading | None = None
 
-    def now_ms(self, nodes: Sequence[Node]) -> int:
+    def now_ms(self, nodes: Sequence[Node], patience: float) -> int:
+        deadline = time.monotonic() + patience
+        while True:
+            try:
+                return self._now_ms(nodes)
+            except Unavailable:
+                if (left := deadline - time.monotonic()) <= 0:
+                    raise
+            time.sleep(min(REST * random.uniform(1, 1.5), left))
+
+    def _now_ms(self, nodes: Sequence[Node]) -> int:
         reading = self._reading
         if not reading or not reading.still_counts() or time.monotonic() - reading.steady > REFRESH_AFTER:
             try:

@@ -27,7 +27,7 @@ MARGIN_MIN = 0.02
 # How much faster than this machine's a node's clock may run.
 CLOCK_RATE_MAX = 1.001
 BACKLOG_MIN = 500
-LISTING_REST = 60.0
+LISTING_REST, LISTING_REST_AT_A_LIMIT = 60.0, 5.0
 
 
 @dataclass(frozen=True)
@@ -119,16 +119,26 @@ class Follower:
         has_backlog, self._has_backlog = self._has_backlog, False
         if has_backlog and time.monotonic() >= self._may_list_at:
             try:
-                return self._list(in_part=True)
-            except NodeError:
-                # A proxy may pass only pages.
-                self._may_list_at = time.monotonic() + LISTING_REST
+                return self._list_a_part()
+            except NodeError as error:
+                # A proxy may pass only pages, and so may a limit on streams.
+                self._may_list_at = time.monotonic() + (LISTING_REST_AT_A_LIMIT if error.status == 429 else LISTING_REST)
         page = self._next_page(wait)
         # A filter leaves few in each page, however long the backlog is.
         has_more = page["more"] and not page["partial"]
         self._has_backlog = has_more and (self._had_more or len(page["admissions"]) >= BACKLOG_MIN)
         self._had_more = has_more
         return page
+
+    def _list_a_part(self) -> Json:
+        """The page before it may have used up the customer's allowance."""
+        try:
+            return self._list(in_part=True)
+        except NodeError as error:
+            if error.status != 429:
+                raise
+            time.sleep(min(error.retry_after, LISTING_REST_AT_A_LIMIT))
+        return self._list(in_part=True)
 
     def _next_page(self, wait: bool) -> Json:
         if self._cursor:

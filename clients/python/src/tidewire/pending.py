@@ -25,13 +25,29 @@ class Submission(Future[str]):
     another, on a thread that sends nothing, so they may submit and wait.
     """
 
-    def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
+    def __init__(
+        self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None], changed: Condition
+    ) -> None:
         super().__init__()
         self._condition = Condition()
         self.transaction = transaction
         self.id = transaction.id
-        self._dispatch = dispatch
+        self._dispatch, self._changed = dispatch, changed
         self.set_running_or_notify_cancel()
+
+    def result(self, timeout: float | None = None) -> str:
+        return super().result(self._make_way(timeout))
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        return super().exception(self._make_way(timeout))
+
+    def _make_way(self, timeout: float | None) -> float | None:
+        """A signal's handler may have interrupted `submit`, whose lock the sender needs. Returns the time that is left."""
+        if not self._changed.is_held_here():
+            return timeout
+        self._changed.notify_all()
+        self._changed.wait_for(self.done, timeout)
+        return 0
 
     def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
         super().add_done_callback(lambda done: self._dispatch(lambda: fn(done)))
@@ -96,7 +112,7 @@ class Pending:
             return Rejected(setback.words)
         obstacles = list(self.last_obstacles.values())
         if now >= self.deadline or self.refusals == self.tries or obstacles.count(Obstacle.TOO_OLD) == node_count:
-            if Obstacle.TOO_OLD in obstacles and Obstacle.UNRELAYED not in obstacles:
+            if Obstacle.TOO_OLD in obstacles and not self.was_accepted:
                 return Outdated(
                     f"{id}, or an ancestor that the nodes lack, is too old to be accepted. Submit the payload anew."
                     " The old transaction spreads too if a node that is out of reach holds it"

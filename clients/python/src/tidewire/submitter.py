@@ -129,7 +129,8 @@ class Submitter:
 
     def wrap(self, payload: bytes, parents: Sequence[str] = ()) -> Transaction:
         """For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it."""
-        return self._stamps.stamp(Transaction.wrap(payload, parents, 0), self._clock.now_ms(self._nodes))
+        draft = Transaction.wrap(payload, parents, 0)
+        return self._stamps.stamp(draft, self._clock.now_ms(self._nodes, self._patience))
 
     def submit_transaction(self, transaction: Transaction) -> Submission:
         """It may have been sent before, so it is `Rejected` only if it is invalid, or a parent was rejected."""
@@ -187,7 +188,7 @@ class Submitter:
             self._changed.notify_all()
             self._dead_ends.forget(transaction.id)
             self._outbox.draft(transaction)
-            submission, deadline = Submission(transaction, self._dispatch), time.monotonic() + self._patience
+            submission, deadline = Submission(transaction, self._dispatch, self._changed), self._new_deadline()
             self._pending[transaction.id] = Pending(submission, transaction.parents, deadline, is_new)
             self._pending_bytes += len(transaction.raw)
             self._start_threads()
@@ -249,7 +250,7 @@ class Submitter:
         while batch := self._next_batch():
             node = self._nodes[0]
             try:
-                is_node_sound = self._is_there(node) and self._send(node, batch)
+                is_node_sound = self._is_there(node, batch) and self._send(node, batch)
             except Exception as error:  # noqa: BLE001 (no caller may be left waiting)
                 is_node_sound = False
                 trouble = error if isinstance(error, NodeError) else NodeError(f"{node.url}: {error!r}")
@@ -303,12 +304,16 @@ class Submitter:
                 given.add(pending.submission.id)
                 ready += children.pop(pending.submission.id, ())
 
-    def _is_there(self, node: Node) -> bool:
+    def _is_there(self, node: Node, batch: list[Pending]) -> bool:
         """A batch has long to be answered, so a node that has not answered the last one is first asked something short."""
         if node is self._answering:
             return True
         idle = time.monotonic() - self._served_at
         try:
+            # Each link would be paid for up to three times.
+            is_served = self._serving not in (None, node) and idle < SERVING_LIFE
+            if is_served and not self._until_relayed and is_chain_at_a_limit(batch):
+                raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
             status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
             if self._has_a_better_than(node) and not status["caught_up"]:
                 raise NodeError(f"{node.url} has not caught up")
@@ -436,6 +441,10 @@ class Submitter:
             del self._pending[submission.id]
             self._pending_bytes -= len(submission.transaction.raw)
             self._changed.notify_all()
+
+
+def is_chain_at_a_limit(batch: list[Pending]) -> bool:
+    return batch[0].is_limited and any(it.parents for it in batch)
 
 
 def is_daemon(thread: threading.Thread) -> bool:

@@ -102,6 +102,11 @@ impl Network {
         self.shared.accepted.lock().expect("no holder panics").insert(transaction);
     }
 
+    /// Whether that one is [kept](Self::remember).
+    pub fn remembers(&self, id: &TransactionId) -> bool {
+        self.shared.accepted.lock().expect("no holder panics").by_id.contains_key(id)
+    }
+
     /// Sends a batch. If the node lacks parents that are kept here, sends those chains, and then their children once more.
     ///
     /// With the replies comes the time for which ancestors were getting through.

@@ -18,6 +18,8 @@ use crate::SubmitOptions;
 
 /// The rest between two rounds of what is set aside. It starts at the time that a parent takes from another node.
 const ROUND_REST: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// At a limit, what is set aside goes first at least so often, since a parent may also come from another node.
+const LEAD_INTERVAL: Duration = Duration::from_secs(5);
 /// While so much is set aside, nothing new is taken.
 const ASIDE_BYTES_MAX: usize = 64 << 20;
 /// What a line takes in memory beside its bytes.
@@ -58,6 +60,7 @@ impl Network {
             round_at: Instant::now(),
             round_rest: ROUND_REST[0],
             accepted_at: None,
+            aside_led_at: Instant::now(),
         };
         let setbacks = tokio::select! {
             verdict = queue.work() => verdict.err().map(|why| why.setbacks).unwrap_or_default(),
@@ -93,6 +96,7 @@ struct Queue<'a, F> {
     round_at: Instant,
     round_rest: Duration,
     accepted_at: Option<Instant>,
+    aside_led_at: Instant,
 }
 
 impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
@@ -105,8 +109,10 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                     else => return Ok(()),
                 }
             }
-            self.send_head().await?;
-            self.send_what_is_due().await?;
+            let has_rested = self.send_head().await?;
+            if !has_rested || self.gives_the_turn_to_what_is_aside() {
+                self.send_what_is_due().await?;
+            }
         }
     }
 
@@ -121,7 +127,16 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         self.network.shared.batch_size.count(lines.iter().map(|line| line.pending.size))
     }
 
-    async fn send_head(&mut self) -> Result<(), Unavailable> {
+    /// What is sent first after a rest gets the allowance that has been saved up. The input may hold the parents, so that
+    /// comes first unless a parent may have got through.
+    fn gives_the_turn_to_what_is_aside(&mut self) -> bool {
+        let is_due = self.accepted_at > Some(self.aside_led_at) || self.aside_led_at.elapsed() >= LEAD_INTERVAL;
+        self.aside_led_at = if is_due { Instant::now() } else { self.aside_led_at };
+        is_due
+    }
+
+    /// Returns whether none got a verdict, so that it has rested.
+    async fn send_head(&mut self) -> Result<bool, Unavailable> {
         let (network, mut place) = (self.network, 0);
         let sizes = std::iter::from_fn(|| {
             if place == self.head.len() && self.aside_bytes < ASIDE_BYTES_MAX {
@@ -136,8 +151,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         self.offer(batch).await?;
         if let Some(first) = Some(&mut self.head).filter(|head| head.len() == before).and_then(VecDeque::front_mut) {
             first.pending.tries.pause().await;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Sends batches for as long as they gain something, since what is new may descend from them.
@@ -177,6 +193,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         let mut pending: Vec<_> = self.batch.iter_mut().map(|line| &mut line.pending).collect();
         self.network.offer(&mut pending, self.options).await;
         let (mut again, mut verdict) = (Vec::new(), Ok(()));
+        if !self.options.wait_for_parents {
+            self.excuse_waiting_for_the_input();
+        }
         for mut line in std::mem::take(&mut self.batch) {
             let is_its_own_fault = !self.options.wait_for_parents && line.pending.is_its_own_fault();
             match self.network.end_round(&mut line.pending) {
@@ -186,7 +205,7 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                     match &outcome {
                         Ok(_) => self.accepted_at = Some(Instant::now()),
                         // A node that has judged its stamp may well take the others.
-                        Err(SubmitError::Unconfirmed { why, .. }) if why.is_outdated() => {}
+                        Err(SubmitError::Unconfirmed { why, .. }) if why.blames_the_stamp() => {}
                         Err(SubmitError::Unconfirmed { why, .. }) if !is_its_own_fault && !self.is_served() => {
                             // Whoever gets this outcome can tell that it is the end.
                             self.input.close();
@@ -200,6 +219,16 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         }
         again.into_iter().rev().for_each(|line| self.head.push_front(line));
         verdict
+    }
+
+    /// A parent may be further down the input. So while that moves on at a limit, what is set aside keeps its patience.
+    fn excuse_waiting_for_the_input(&mut self) {
+        let new = || self.batch.iter().filter(|line| !line.is_aside).map(|line| &line.pending);
+        let judged = new().rfind(|it| !it.waits_its_turn()).filter(|_| new().any(Pending::waits_its_turn));
+        if let Some(progress) = judged.map(|it| (it.tries.made_at, Instant::now())) {
+            let lines = self.batch.iter_mut().chain(&mut self.due).chain(&mut self.aside);
+            lines.for_each(|line| line.pending.tries.note_served(progress));
+        }
     }
 
     /// Whether others have lately been accepted. A node can be `busy` for one alone, whose parent it has lost.

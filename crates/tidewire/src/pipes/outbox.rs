@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewire_client::{Network, Submission, Transaction, TransactionId};
 
 /// A node refuses a stamp that is over `max-clock-error` old, and this is five times its default.
@@ -17,7 +17,7 @@ const DRAFT: &str = ".draft";
 
 pub(super) struct Outbox {
     folder: Arc<Path>,
-    unread: HashSet<TransactionId>,
+    swept_at: Instant,
     drafts: Drafts,
 }
 
@@ -32,24 +32,21 @@ pub(super) struct Slot {
 }
 
 impl Outbox {
-    /// Makes the folder if need be, and removes the transactions that are too old to be sent again.
+    /// Makes the folder if need be.
     pub fn open(folder: &Path) -> Result<Self> {
-        let entries = fs::create_dir_all(folder).and_then(|()| fs::read_dir(folder));
-        let mut unread = HashSet::new();
-        for entry in entries.with_context(|| format!("cannot use {} as the outbox", folder.display()))?.flatten() {
-            let Ok(id) = entry.file_name().to_string_lossy().trim_end_matches(DRAFT).parse() else { continue };
-            if entry.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok()) > Some(KEPT_FOR) {
-                // Another run may have been first.
-                let _ = fs::remove_file(entry.path());
-            } else {
-                unread.insert(id);
-            }
-        }
-        Ok(Self { folder: folder.into(), unread, drafts: Drafts(Arc::new(Mutex::new(Some(HashMap::new())))) })
+        let swept = fs::create_dir_all(folder).and_then(|()| sweep(folder));
+        swept.with_context(|| format!("cannot use {} as the outbox", folder.display()))?;
+        let drafts = Drafts(Arc::new(Mutex::new(Some(HashMap::new()))));
+        Ok(Self { folder: folder.into(), swept_at: Instant::now(), drafts })
     }
 
     /// A place for one submission. A whole transaction is drafted, since a later run may name it though this one is killed.
-    pub fn reserve(&self, number: u64, submission: &Submission) -> Slot {
+    pub fn reserve(&mut self, number: u64, submission: &Submission) -> Slot {
+        if self.swept_at.elapsed() >= KEPT_FOR / 10 {
+            // If the folder has gone, the next write says so.
+            let _ = sweep(&self.folder);
+            self.swept_at = Instant::now();
+        }
         let mut draft = None;
         if let Submission::Whole(transaction) = submission
             && let Some(drafts) = &mut *self.drafts.0.lock().expect("no holder panics")
@@ -66,11 +63,13 @@ impl Outbox {
         self.drafts.clone()
     }
 
-    /// Has the network remember those of these that were here at the start, and their ancestors.
-    pub fn recall(&mut self, mut ids: Vec<TransactionId>, network: &Network) {
-        let mut found = Vec::new();
+    /// Has the network remember those of these that other runs have left here, and their ancestors.
+    pub fn recall(&self, mut ids: Vec<TransactionId>, network: &Network) {
+        let (mut found, mut seen) = (Vec::new(), HashSet::new());
         while let Some(id) = ids.pop() {
-            if self.unread.remove(&id)
+            if seen.insert(id)
+                && !self.drafts.may_have(&draft_path(&self.folder, &id))
+                && !network.remembers(&id)
                 && let Ok(bytes) = self.take(&id)
                 && let Some(transaction) = Transaction::parse(bytes.into()).ok().filter(|it| *it.id() == id)
             {
@@ -93,6 +92,10 @@ impl Outbox {
 }
 
 impl Drafts {
+    fn may_have(&self, path: &Path) -> bool {
+        self.0.lock().expect("no holder panics").as_ref().is_none_or(|drafts| drafts.contains_key(path))
+    }
+
     /// For the lines that are said not to have been submitted. No later run may send those.
     pub fn withdraw_after(&self, last: u64) {
         let drafts = self.0.lock().expect("no holder panics").take().into_iter().flatten();
@@ -111,7 +114,10 @@ impl Slot {
 
     /// Returns whether it is sure that no other process has taken its draft.
     pub fn withdraw(mut self) -> bool {
-        self.take_draft().is_none_or(|draft| fs::remove_file(draft).is_ok())
+        // While it is still listed, or this run could take it for another's.
+        let is_removed = self.draft.as_ref().is_none_or(|draft| fs::remove_file(draft).is_ok());
+        self.take_draft();
+        is_removed
     }
 
     fn take_draft(&mut self) -> Option<PathBuf> {
@@ -128,6 +134,19 @@ impl std::fmt::Display for Taken {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("it may still spread, since another process has taken it from the outbox")
     }
+}
+
+/// Removes the transactions that are too old to be sent again.
+fn sweep(folder: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(folder)?.flatten() {
+        let is_ours = entry.file_name().to_string_lossy().trim_end_matches(DRAFT).parse::<TransactionId>().is_ok();
+        let age = entry.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok());
+        if is_ours && age > Some(KEPT_FOR) {
+            // Another run may have been first.
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
 }
 
 fn draft_path(folder: &Path, id: &TransactionId) -> PathBuf {
