@@ -145,7 +145,7 @@ export class Follower {
     this.#hasBacklog = false;
     if (hasBacklog && performance.now() >= this.#mayListAt) {
       try {
-        return await this.#listAPart();
+        return await this.#list({ inPart: true });
       } catch (error) {
         // A proxy may pass only pages, and so may a limit on streams.
         const restMs = NodeError.of(error).status === 429 ? LISTING_REST_AT_A_LIMIT_MS : LISTING_REST_MS;
@@ -158,18 +158,6 @@ export class Follower {
     this.#hasBacklog = hasMore && (this.#hadMore || page.admissions.length >= BACKLOG_MIN);
     this.#hadMore = hasMore;
     return page;
-  }
-
-  /** The page before it may have used up the customer's allowance. */
-  async #listAPart(): Promise<Answer> {
-    try {
-      return await this.#list({ inPart: true });
-    } catch (error) {
-      const { status, retryAfterMs } = NodeError.of(error);
-      if (status !== 429) throw error;
-      await sleep(Math.min(retryAfterMs, LISTING_REST_AT_A_LIMIT_MS));
-    }
-    return this.#list({ inPart: true });
   }
 
   async #nextPage(waits: boolean): Promise<Answer> {
@@ -199,8 +187,20 @@ export class Follower {
     return this.#nodes.current.request(PATH, "next", request);
   }
 
+  /** The page before it may have used up the customer's allowance. */
+  async #list(manner: { inPart: boolean }): Promise<Answer> {
+    try {
+      return await this.#listOnce(manner);
+    } catch (error) {
+      const { status, retryAfterMs } = NodeError.of(error);
+      if (status !== 429) throw error;
+      await sleep(Math.min(retryAfterMs, LISTING_REST_AT_A_LIMIT_MS));
+    }
+    return this.#listOnce(manner);
+  }
+
   /** A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it. */
-  async #list({ inPart }: { inPart: boolean }): Promise<Answer> {
+  async #listOnce({ inPart }: { inPart: boolean }): Promise<Answer> {
     const query = {
       ...this.#filter,
       follow: false,

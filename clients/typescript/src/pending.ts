@@ -30,6 +30,8 @@ export class Pending {
   wasJudged = false;
   wasAccepted = false;
   hadAFreeTry = false;
+  /** What a node lacked at its last verdict, and could not be given. */
+  missing: string[] = [];
   dueAt = 0;
   #tries = 0;
   #refusals = 0;

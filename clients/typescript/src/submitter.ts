@@ -23,6 +23,7 @@ const GLANCE_TIMEOUT_MS = 700;
 /** A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up. */
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
+const ORPHANS_IN_TURN = 4;
 
 type DeadEnd = typeof Rejected | typeof Outdated;
 
@@ -47,6 +48,7 @@ export class Submitter {
   readonly #pending = new Map<string, Pending>();
   readonly #room = new Room();
   #isSending = false;
+  #orphansTurnAt = 0;
   #answering: Node | undefined;
   #serving: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
@@ -155,7 +157,7 @@ export class Submitter {
   /** Parents first. A child rests while its parent does, or each link would add a rest. At a limit, none overtakes another. */
   *#due(): Generator<Pending> {
     const [now, given, children] = [performance.now(), new Set<string>(), new Map<string, Pending[]>()];
-    for (const next of this.#pending.values()) {
+    for (const next of this.#inTurn(now)) {
       if (next.dueAt > now && next.isLimited) return;
       const ready = next.dueAt > now ? [] : [next];
       for (const pending of ready) {
@@ -169,6 +171,22 @@ export class Submitter {
         for (const child of children.get(pending.transaction.id) ?? []) ready.push(child);
       }
     }
+  }
+
+  /** Orphans may never get through, so all but a few a second take only the allowance that the others leave. */
+  *#inTurn(now: number): Generator<Pending> {
+    const orphans: Pending[] = [];
+    const places = now >= this.#orphansTurnAt ? ORPHANS_IN_TURN : 0;
+    for (const pending of this.#pending.values()) {
+      if (!this.#isOrphan(pending) || (pending.dueAt <= now && orphans.push(pending) <= places)) yield pending;
+    }
+    yield* orphans.slice(places);
+  }
+
+  /** A parent that has been submitted since no longer counts. */
+  #isOrphan(pending: Pending): boolean {
+    if (pending.missing.length > 0) pending.missing = pending.missing.filter((id) => !this.#pending.has(id));
+    return pending.missing.length > 0;
   }
 
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
@@ -232,6 +250,10 @@ export class Submitter {
       pending.deadline = Math.min(pending.deadline + resending.timeWellSpentMs, this.#newDeadline());
     }
     const unsettled = this.#settle(answered);
+    for (const [pending, { limit, missing = [] }] of unsettled) {
+      if (!limit && pending.missing.length > 0) this.#orphansTurnAt = performance.now() + 1000;
+      if (!limit) pending.missing = hasGained ? [] : missing;
+    }
     if (unsettled.every(([, it]) => it.limit || it.code === "missing_parents")) this.#serving = node;
     // A try counts only if the next is at another node, or a round could end with one untried.
     const mayGoOn = unsettled.every(([it, { code }]) => hasGained && code === "missing_parents" && !it.hadAFreeTry);
@@ -292,7 +314,7 @@ export class Submitter {
     const [jitter, nodes] = [1 + Math.random() / 2, new Set(this.#nodes.all).size];
     for (const [pending, setback] of failures) {
       // Parents go first, so what is ahead of it at a limit may have been submitted after it.
-      if (setback.obstacle === "limited")
+      if (setback.obstacle === "limited" && !this.#isOrphan(pending))
         pending.deadline = Math.max(pending.deadline, this.#servedAt + this.#patienceMs);
       const error = pending.note(node, setback, nodes, jitter);
       if (error) this.#finish(pending, error);

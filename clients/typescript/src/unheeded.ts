@@ -31,6 +31,7 @@ export function noteFinished(payment: Payment): void {
 
 export function nameAtExit(id: string, error: Error): void {
   if (failures.size < NAMED_MAX) failures.set(id, String(error));
+  else console.error(`tidewire: too many failures have not been looked at, and ${id} is ${error}`);
 }
 
 export function spareAtExit(id: string): void {

@@ -108,7 +108,10 @@ fn is_kept_elsewhere(path: &Path) -> bool {
 /// Whether it is no text, or what is left of the old key. Any other text is meant as a new key, and the old one may have
 /// been stolen, so that must not take its place even if it is malformed.
 fn is_damaged(text: &str, copy: &str) -> bool {
-    let is_text = text.bytes().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
+    let has_a_key = text
+        .split(|it: char| !it.is_ascii_hexdigit())
+        .any(|digits| parse(digits).is_ok() && !digits.eq_ignore_ascii_case(copy.trim()));
+    let is_text = has_a_key || text.bytes().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
     let differing = text.bytes().zip(copy.bytes()).filter(|(one, other)| !one.eq_ignore_ascii_case(other)).count();
     parse(text).ok() != parse(copy).ok() && (!is_text || 2 * differing <= text.len().min(copy.len()))
 }

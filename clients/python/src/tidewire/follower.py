@@ -119,7 +119,7 @@ class Follower:
         has_backlog, self._has_backlog = self._has_backlog, False
         if has_backlog and time.monotonic() >= self._may_list_at:
             try:
-                return self._list_a_part()
+                return self._list(in_part=True)
             except NodeError as error:
                 # A proxy may pass only pages, and so may a limit on streams.
                 self._may_list_at = time.monotonic() + (LISTING_REST_AT_A_LIMIT if error.status == 429 else LISTING_REST)
@@ -129,16 +129,6 @@ class Follower:
         self._has_backlog = has_more and (self._had_more or len(page["admissions"]) >= BACKLOG_MIN)
         self._had_more = has_more
         return page
-
-    def _list_a_part(self) -> Json:
-        """The page before it may have used up the customer's allowance."""
-        try:
-            return self._list(in_part=True)
-        except NodeError as error:
-            if error.status != 429:
-                raise
-            time.sleep(min(error.retry_after, LISTING_REST_AT_A_LIMIT))
-        return self._list(in_part=True)
 
     def _next_page(self, wait: bool) -> Json:
         if self._cursor:
@@ -166,6 +156,16 @@ class Follower:
         )
 
     def _list(self, in_part: bool) -> Json:
+        """The page before it may have used up the customer's allowance."""
+        try:
+            return self._list_once(in_part)
+        except NodeError as error:
+            if error.status != 429:
+                raise
+            time.sleep(min(error.retry_after, LISTING_REST_AT_A_LIMIT))
+        return self._list_once(in_part)
+
+    def _list_once(self, in_part: bool) -> Json:
         """A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it."""
         manner = {"follow": False, "partial": in_part, "bodies": True, "portable": True, "heartbeats": True}
         text = self._nodes[0].download(

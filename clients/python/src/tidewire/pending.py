@@ -5,7 +5,7 @@ from __future__ import annotations
 import enum
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
@@ -84,6 +84,8 @@ class Pending:
     was_judged: bool = False
     was_accepted: bool = False
     had_a_free_try: bool = False
+    # What a node lacked at its last verdict, and could not be given.
+    missing: Sequence[str] = ()
     due_at: float = 0
     tries: int = 0
     refusals: int = 0

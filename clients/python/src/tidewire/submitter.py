@@ -34,6 +34,7 @@ from .transaction import Transaction
 log = logging.getLogger("tidewire")
 
 DEAD_ENDS_MAX = 100_000
+ORPHANS_IN_TURN = 4
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
 # A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up.
@@ -94,7 +95,7 @@ class Submitter:
         self._dead_ends: Recent[str, type[TidewireError]] = Recent(DEAD_ENDS_MAX)
         self._answering: Node | None = self._nodes[0]
         self._serving: Node | None = None
-        self._served_at = float("-inf")
+        self._served_at = self._orphans_turn_at = float("-inf")
         self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
@@ -291,7 +292,7 @@ class Submitter:
         """Parents first. A child rests while its parent does, or each link would add a rest. At a limit, none overtakes another."""
         given: set[str] = set()
         children: defaultdict[str, list[Pending]] = defaultdict(list)
-        for first in list(self._pending.values()):
+        for first in self._in_turn(now):
             if first.due_at > now and first.is_limited:
                 return
             ready = deque([] if first.due_at > now else [first])
@@ -303,6 +304,23 @@ class Submitter:
                 yield pending
                 given.add(pending.submission.id)
                 ready += children.pop(pending.submission.id, ())
+
+    def _in_turn(self, now: float) -> Iterator[Pending]:
+        """Orphans may never get through, so all but a few a second take only the allowance that the others leave."""
+        orphans, places = [], ORPHANS_IN_TURN if now >= self._orphans_turn_at else 0
+        for pending in list(self._pending.values()):
+            if not self._is_orphan(pending):
+                yield pending
+            elif pending.due_at <= now:
+                orphans.append(pending)
+                if len(orphans) <= places:
+                    yield pending
+        yield from orphans[places:]
+
+    def _is_orphan(self, pending: Pending) -> bool:
+        """A parent that has been submitted since no longer counts."""
+        pending.missing = pending.missing and [id for id in pending.missing if id not in self._pending]
+        return bool(pending.missing)
 
     def _is_there(self, node: Node, batch: list[Pending]) -> bool:
         """A batch has long to be answered, so a node that has not answered the last one is first asked something short."""
@@ -359,6 +377,10 @@ class Submitter:
                 for pending in self._pending.values():
                     pending.deadline = min(pending.deadline + resending.time_well_spent, self._new_deadline())
         unsettled = self._settle(unsettled)
+        for pending, result in unsettled:
+            if "limit" not in result:
+                self._orphans_turn_at = time.monotonic() + 1 if pending.missing else self._orphans_turn_at
+                pending.missing = () if has_gained else result.get("missing", ())
         if all("limit" in it or it["code"] == "missing_parents" for _, it in unsettled):
             self._serving = node
         # A try counts only if the next is at another node, or a round could end with one untried.
@@ -415,7 +437,7 @@ class Submitter:
         jitter = random.uniform(1, 1.5)
         for pending, setback in failures:
             # Parents go first, so what is ahead of it at a limit may have been submitted after it.
-            if setback.obstacle is Obstacle.LIMITED:
+            if setback.obstacle is Obstacle.LIMITED and not self._is_orphan(pending):
                 pending.deadline = max(pending.deadline, self._served_at + self._patience)
             if error := pending.note(node, setback, len(self._nodes), jitter):
                 self._finish(pending, error)

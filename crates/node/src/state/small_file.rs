@@ -1,14 +1,20 @@
 //! The few lines that a node keeps beside its pool.
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// The file's text, if there is such a file.
+/// The file's text, if there is such a file. An editor may have given it a byte order mark.
 pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
-    insist(|| path.try_exists()?.then(|| Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())).transpose())
+    let read = || {
+        let mut bytes = Vec::new();
+        DecodeReaderBytesBuilder::new().strip_bom(true).build(fs::File::open(path)?).read_to_end(&mut bytes)?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    };
+    insist(|| path.try_exists()?.then(read).transpose())
 }
 
 /// Most readers go on without a file that they cannot read, and later overwrite it. One failure is too little for that.

@@ -352,6 +352,8 @@ fn a_key_outlasts_damage_and_can_still_be_replaced() {
     fs::copy(&other, &path).unwrap();
     assert_eq!(public_key(&path).unwrap(), new_key);
     fs::remove_file(&path).unwrap();
+    assert!(public_key(&path).is_err(), "the copy of a key that has gone is used, or lost");
+    fs::remove_file(path.with_extension("tidewire-copy")).unwrap();
     assert!(![key, new_key].contains(&public_key(&path).unwrap()));
 }
 
