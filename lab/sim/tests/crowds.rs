@@ -3,9 +3,8 @@
 use tidewire_scenario::{Override, Plan, Scenario};
 use tidewire_sim::Machines;
 
-/// A known issue: `journal/bugs/open/T180-starved-machines-stop-answers.md`. With 8 links, this keeps every promise.
+/// `journal/decisions/crowds.md`.
 #[test]
-#[should_panic(expected = "BROKEN  busy")]
 fn a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes() {
     let shrunk =
         "network.nodes=60 network.listening=0.6 network.cores=0.025 load.rate=1000 warm_up='10s' duration='18s'";

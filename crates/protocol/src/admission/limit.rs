@@ -22,6 +22,8 @@ const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
 /// Clients start with so many seconds of their usual rate, and can save so many of their limit.
 const FIRST_SECONDS: f64 = 0.5;
 const SAVED_SECONDS: f64 = 2.0;
+/// A crowd is late after any hiccup. There they start with all that they can save, up to so many bytes: a few batches.
+const FIRST_IN_CROWD_MAX: f64 = 32_000.0;
 /// The first fair rate divides what the usual flood leaves of the capacity among so many origins for each listener. The least one
 /// divides all of it among so many.
 const FIRST_ORIGINS: f64 = 2.0;
@@ -92,6 +94,7 @@ pub(super) struct Reading {
     /// It has to wait for a processor, and its clients have just submitted far more than usual, or than it can send.
     pub is_starved: bool,
     pub has_surged: bool,
+    pub is_in_crowd: bool,
     /// None of its outbound peers is heard, so it accepts everything.
     pub is_cut_off: bool,
     pub flood: f64,
@@ -114,6 +117,7 @@ impl Reading {
 impl Limit {
     pub fn new(it: &Reading) -> Self {
         let capacity = it.capacity().unwrap_or(CAPACITY_MIN).max(it.sustained);
+        let saved = if it.is_in_crowd { FIRST_IN_CROWD_MAX.min(SAVED_SECONDS * it.usual.own) } else { 0.0 };
         Self {
             fair_rate: (capacity - it.usual.all.min(UNMOVED[1] * capacity)) / (FIRST_ORIGINS * it.listeners),
             proven_rate: capacity,
@@ -125,7 +129,7 @@ impl Limit {
             calm_for: 0.0,
             hearsay_for: 0.0,
             mean_excess: 0.0,
-            balance: FIRST_SECONDS * it.usual.own,
+            balance: saved.max(FIRST_SECONDS * it.usual.own),
         }
     }
 

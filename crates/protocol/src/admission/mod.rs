@@ -61,6 +61,10 @@ const WARY_FOR: Duration = Duration::from_secs(30);
 /// A report is renewed after so long if its delay has moved by as much and a tenth, and otherwise after so long.
 const URGENT_INTERVAL: Duration = Duration::from_millis(150);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// In a crowd, news for every peer costs more than the flood does. So reports are so far apart for each link, up to their usual
+/// interval, and backpressure stands for so long for each before it is taken back.
+const REPORT_GAP_PER_LINK: Duration = Duration::from_millis(10);
+const BACKPRESSURE_LIFE_PER_LINK: Duration = Duration::from_millis(30);
 /// So many IDs a second are looked up for the samples of each kind of peer. Honest ones ask for a fifth of that.
 const LOOKUPS_MAX: f64 = 2000.0;
 
@@ -74,8 +78,9 @@ pub(crate) struct Admission {
     /// The IDs that have lately been looked up for inbound peers' samples, and for outbound ones'.
     looked_up: [Rate; 2],
     reports: BTreeMap<LinkId, Congestion>,
-    /// What the node last told its peers, and when it told the second.
+    /// What the node last told its peers, and when.
     backpressure: Backpressure,
+    backpressure_at: Instant,
     report: Congestion,
     reported_at: Instant,
     /// The least delay of the period that began then, and of the one before.
@@ -102,6 +107,8 @@ pub(crate) struct Signs {
     pub is_lagging: bool,
     /// It cannot keep up with the flood.
     pub is_behind: bool,
+    /// It has many links, and their answers queue.
+    pub is_in_crowd: bool,
     /// The share of the time for which it has lately been past its deadlines, waiting for a processor.
     pub lateness: f64,
     /// Its submissions since it was [cut off](Admission::cut_off_at) that await a receipt, and how many get one a second.
@@ -209,6 +216,7 @@ impl Admission {
                 excess: delay.as_secs_f64() - bearable.as_secs_f64(),
                 is_witnessed: self.is_witnessed(now),
                 is_starved,
+                is_in_crowd: signs.is_in_crowd,
                 has_surged: self.traffic.has_surged(),
                 is_cut_off: self.cut_off_at == now,
                 flood,
@@ -226,7 +234,7 @@ impl Admission {
             self.wary_until = now + WARY_FOR;
         }
         let backpressure = Backpressure { is_behind: signs.is_behind, sees_overload: sees_overload || signs.is_behind };
-        self.tell(context, links, backpressure, inbound + outbound);
+        self.tell(context, links, backpressure, inbound + outbound, signs.is_in_crowd);
     }
 
     /// Whether the network has been late, and has yet to show that it has room.
@@ -279,9 +287,21 @@ impl Admission {
     }
 
     /// Tells peers of what has changed. `lag` is that of the node's own.
-    fn tell(&mut self, context: &mut Context, links: &Links, backpressure: Backpressure, lag: Duration) {
-        let now = context.now;
+    fn tell(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        mut backpressure: Backpressure,
+        lag: Duration,
+        is_in_crowd: bool,
+    ) {
+        let (now, crowd) = (context.now, if is_in_crowd { links.iter().count() as u32 } else { 0 });
+        if now - self.backpressure_at < BACKPRESSURE_LIFE_PER_LINK * crowd {
+            backpressure.is_behind |= self.backpressure.is_behind;
+            backpressure.sees_overload |= self.backpressure.sees_overload;
+        }
         if std::mem::replace(&mut self.backpressure, backpressure) != backpressure {
+            self.backpressure_at = now;
             links.iter().for_each(|(link, _)| context.send(link, Message::Backpressure(backpressure)));
         }
         let lag = if now < self.wary_until && self.has_limit() { lag.max(self.lags.straggling(now)) } else { lag };
@@ -290,6 +310,7 @@ impl Admission {
         let moved_ms = delay_ms.abs_diff(self.report.delay_ms).saturating_sub(self.report.delay_ms / 10);
         let interval =
             if u128::from(moved_ms) > URGENT_INTERVAL.as_millis() { URGENT_INTERVAL } else { REPORT_INTERVAL };
+        let interval = interval.max(REPORT_INTERVAL.min(REPORT_GAP_PER_LINK * crowd));
         if [report, self.report] != [Congestion::default(); 2] && now - self.reported_at >= interval {
             (self.report, self.reported_at) = (report, now);
             let diallers = links.iter().filter(|(_, peer)| !peer.is_outbound() && peer.features.has(Features::GAUGE));

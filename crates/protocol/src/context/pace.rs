@@ -44,7 +44,7 @@ pub(crate) enum Pace {
 }
 
 /// How the node as a whole is doing.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Conditions {
     /// The node itself has to wait for a processor.
     pub is_short_of_time: bool,
@@ -52,6 +52,8 @@ pub(crate) struct Conditions {
     pub is_overloaded: bool,
     /// All its outbound peers report a delay, so most differences are still on their way.
     pub is_flood_slow: bool,
+    /// It has many links, and their answers queue.
+    pub is_in_crowd: bool,
     /// What the node asks for waits behind its own submissions, on a thin uplink.
     pub are_requests_delayed: bool,
     pub pace: Pace,

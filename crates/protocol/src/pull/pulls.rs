@@ -280,6 +280,14 @@ impl Pulls {
         self.stream.advance(context, links, holdings, &Surroundings { is_owed_in, ..*around }, pulls_of);
     }
 
+    /// Drops a peer's claims whose count has been met, unless something waits for them. A pass finds what that leaves.
+    /// Returns whether the others can wait.
+    pub fn put_off(&mut self, holdings: &mut Holdings<impl Pool>, link: LinkId) -> bool {
+        let Some(Source { claims, .. }) = self.sources.get_mut(&link) else { return true };
+        claims.retain(|&slice, it| it.is_owed || it.is_known || holdings.pool.count(slice) < it.theirs.whole.count);
+        !claims.values().any(|it| it.is_known)
+    }
+
     /// Drops the claims that nothing waits for. Comparisons will make them again, if the stream leaves anything.
     pub fn leave_history_to_stream(&mut self) {
         let is_awaited = |claim: &Claim| claim.is_urgent() || claim.is_known;

@@ -151,6 +151,6 @@ impl Witness {
     }
 }
 
-fn join(one: Caveat, other: Caveat) -> Caveat {
+pub(super) fn join(one: Caveat, other: Caveat) -> Caveat {
     Caveat(std::array::from_fn(|at| hull(one.0[at].into_iter().chain(other.0[at]))))
 }

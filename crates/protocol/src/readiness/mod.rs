@@ -66,6 +66,7 @@ use owing::Ledger;
 use prover::Prover;
 pub(crate) use snapshot::Snapshots;
 use telling::Grounds;
+pub(crate) use telling::Telling;
 use uncrossed::Uncrossed;
 use unpaid::Unpaid;
 use witness::Witness;

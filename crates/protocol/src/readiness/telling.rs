@@ -20,6 +20,18 @@ use crate::{Instant, LinkId, Message, NodeKey, SliceRange};
 const ROUNDED_TO: u64 = 256;
 /// Of a node that has been shown more after a pause. The most would have peers cover it anew after each hiccup.
 const DOUBT_PAUSED: u8 = 2;
+/// So many peers are told in one tick that the node is unfed by a little less. Each goes by the least that it hears, so that
+/// spreads all the same. After a common start, every step on every link would be more messages than the flood has.
+const FADINGS_MAX: usize = 8;
+
+/// Which changes a peer is told of now. What withholds more is always among them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Telling {
+    All,
+    /// All but the [fadings](FADINGS_MAX) that other peers are told.
+    Most,
+    Harsher,
+}
 
 /// What is the same for all peers.
 #[derive(Default)]
@@ -36,6 +48,8 @@ pub(super) struct Grounds {
     unproven: Vec<(NodeKey, SliceRange)>,
     /// All outbound peers are unfed by more than 1.
     is_still_unfed: bool,
+    /// For how many peers the only news has since been that the node is unfed by less.
+    fadings: usize,
 }
 
 /// The greatest value that any peer gives, and the greatest of the other peers. What the node gives itself counts for all.
@@ -89,13 +103,19 @@ impl Readiness {
     }
 
     /// Tells a peer what has changed. No echo may leave before this.
-    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId) {
+    pub fn tell_doubt(&mut self, context: &mut Context, link: LinkId, telling: Telling) {
         let (now, Some(witness)) = (context.now, self.witnesses.get(&link)) else { return };
         let (word, sources) = (self.word_for(witness), self.sources(now, witness));
         let is_owed = self.is_debtor(link);
         let Some(witness) = self.witnesses.get_mut(&link) else { return };
         if !witness.is_outbound && std::mem::replace(&mut witness.is_owed, is_owed) != is_owed {
             context.send(link, Message::Owed(is_owed.into()));
+        }
+        let told = witness.word.told;
+        let mut word = if telling == Telling::Harsher { word.on_top_of(told) } else { word };
+        if word.only_fades_from(told) && telling != Telling::All {
+            self.grounds.fadings += 1;
+            word = if self.grounds.fadings > FADINGS_MAX { told } else { word };
         }
         let news = witness.word.tell(now, word, word.unfed == 1 && self.grounds.is_still_unfed, self.unread);
         news.into_iter().for_each(|message| context.send(link, message));
@@ -159,6 +179,7 @@ impl Readiness {
             has_caveat: Worst::of(caveats.chain(self.hearsay.last_words(now).map(|it| (!it.caveat.is_empty(), None)))),
             passed_on: self.caveat_to_pass_on(),
             unproven: self.witnesses.values().filter_map(lasting).collect(),
+            fadings: 0,
             is_still_unfed: self.witnesses.values().all(|it| !it.is_outbound || it.word.heard.unfed > 1),
         }
     }

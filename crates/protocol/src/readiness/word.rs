@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::RETURN_TIME;
+use super::hearsay::join;
 use crate::wire::Caveat;
 use crate::{Instant, Message, SliceRange};
 
@@ -49,6 +50,24 @@ impl Word {
 
     pub fn own_caveat(&self) -> Option<SliceRange> {
         self.caveat.0[0]
+    }
+
+    /// The mildest word that says all that this does, and takes back nothing of an `old` one.
+    pub fn on_top_of(mut self, old: Self) -> Self {
+        // It is no news that stamps which were passed on now lie further off.
+        for (at, range) in self.caveat.0.iter_mut().enumerate().skip(2) {
+            range.take_if(|it| old.caveat.0[1..at].iter().flatten().any(|nearer| it.within(*nearer) == *it));
+        }
+        Self {
+            doubt: self.doubt.max(old.doubt),
+            unfed: self.unfed.max(old.unfed),
+            caveat: join(self.caveat, old.caveat),
+        }
+    }
+
+    /// Whether all that has changed is that the node which is behind lies further off.
+    pub fn only_fades_from(self, old: Self) -> bool {
+        (2..old.unfed).contains(&self.unfed) && !old.is_behind() && old == Self { unfed: old.unfed, ..self }
     }
 
     /// Whether its sender has yet to cover a peer, waits for one that has, or waits for nobody.

@@ -15,6 +15,7 @@
 //! | Part       | Decides                                                    |
 //! |------------|------------------------------------------------------------|
 //! | `prober`   | which peer is asked when                                   |
+//! | `crowd`    | which are left out while answers queue                     |
 //! | `zones`    | about which stamps, and by which method                    |
 //! | `describe` | what a peer's question is answered with                    |
 //! | `reading`  | what an answer shows                                       |
@@ -23,6 +24,7 @@
 //! | `pacing`   | when a pass begins, and when it waits                      |
 //! | `handover` | whether peers hold all that the node does, before it stops |
 
+mod crowd;
 mod describe;
 mod handover;
 mod pacing;
@@ -37,6 +39,7 @@ use crate::context::work::Work;
 use crate::holdings::Holdings;
 use crate::links::Peer;
 use crate::{Instant, LinkId, SliceRange};
+pub(crate) use crowd::Crowd;
 pub(crate) use describe::describe;
 pub(crate) use handover::Handover;
 pub(crate) use prober::{Phase, Prober, whose_turn};

@@ -34,7 +34,7 @@ impl Repair {
         else {
             return;
         };
-        if self.pulls.is_resting(now, link) {
+        if !self.crowd.may_go_on(link) && self.pulls.put_off(holdings, link) || self.pulls.is_resting(now, link) {
             return;
         }
         let is_catching_up = self.prober.phase.is_catching_up() && self.backlog.is_real(now);
@@ -51,6 +51,7 @@ impl Repair {
         let is_last_look = is_last_look && !(is_slow && peer.round_trip().has_standing_queue());
         let is_struggling = self.readiness.is_catching_up(link) && peer.round_trip().has_standing_queue();
         let is_struggling = is_struggling || self.pulls.stream.is_flowing(now) && may_queue(peer);
+        let is_struggling = is_struggling || self.crowd.is_on() && may_queue(peer);
         let is_only_peer = self.reconcilers.len() == 1;
         let terms =
             Terms { floor, is_catching_up, is_struggling, is_last_look, sharers, is_only_peer, pace, live, is_owed_in };

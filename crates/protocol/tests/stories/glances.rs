@@ -70,7 +70,29 @@ fn the_bound_under_siege_holds_while_the_honest_peers_answers_queue_too() {
     assert!(worst < 78 + 15, "one took {worst} tenths of a second");
 }
 
-/// The same in milliseconds, at a node that gets a processor only five times a second.
+#[test]
+fn the_bound_under_siege_holds_while_the_attackers_stage_a_crowd_by_answering_late() {
+    let ((mut network, victim, peers), mut turn, mut waiting) = (node_with_32_peers(), 0, Vec::new());
+    (0..30).for_each(|_| load_late(&mut network, &[victim], &mut turn));
+    let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
+    for &peer in &peers {
+        let interceptor = if peer == honest { never_announce } else { withhold_bodies };
+        network.intercept(peer, move |to, message| if to == victim { interceptor(to, message) } else { Some(message) });
+    }
+    for tenth in 0..250 {
+        // A lag that stood still would pass for a longer path.
+        peers.iter().filter(|&&it| it != honest).for_each(|&it| network.starve(it, milliseconds(100 + tenth)));
+        if tenth % 7 == 0 {
+            waiting.push((tenth, network.transaction()));
+            network.accept(honest, &waiting[waiting.len() - 1].1);
+        }
+        load_late(&mut network, &[victim], &mut turn);
+        waiting.retain(|(_, payment)| !network.holds(victim, payment));
+        assert!(waiting.first().is_none_or(|it| tenth - it.0 < 78), "one is late after {tenth} tenths of a second");
+    }
+}
+
+/// The most milliseconds that a payment takes under siege, at a node that gets a processor only five times a second.
 fn worst_under_siege_while_short_of_time() -> u64 {
     let ((mut network, victim, peers), mut made) = (node_with_32_peers(), 0);
     let honest = peers.iter().copied().rfind(|peer| !network.upstream(victim).contains(peer)).unwrap();
