@@ -57,6 +57,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [stream](decisions/stream.md) | A backlog comes as a stream, and comparisons yield to it |
 | [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
+| [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few |
 | [late-flood](decisions/late-flood.md) | Why a surge collapsed, and why the repair keeps behind a late flood |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [suppliers](decisions/suppliers.md) | How much of a backlog a comparison lists, and with which peer |

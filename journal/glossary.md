@@ -44,6 +44,7 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | **the repair** | The exact path, by set reconciliation: nodes compare fingerprints of their pools, and pull what they lack |
 | **probe** | The message that opens a comparison of pools. It is also the heartbeat |
 | **parity** | Two bits for each transaction in flight, from which a peer can tell which of them the sender held |
+| **crowd** | The state of a busy node with many links whose echoes queue. It then compares only on links that have a *permit* |
 | **pass** | A listing of every slice in which one peer differs, which leaves nothing out. What it finds is *owed* until it has been pulled |
 | **strained** | Said of a node that is admitting a backlog while its outbound peers' answers queue. It puts off sweeps, and afterwards *spares* peers that are still catching up |
 | **circuit** | A link that leads through full nodes, its *carriers*, which only copy its messages. Its two ends compare and pull along it, and believe nothing else |

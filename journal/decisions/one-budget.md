@@ -1,6 +1,6 @@
 # One budget for what a node sends of its own accord
 
-**Status:** not adopted. Its last form is `34da7cc9`, and `087605b8` removes it. What follows describes that form.
+**Status:** not adopted. Its last form is `34da7cc9`, and `087605b8` removes it. What follows describes that form. [Permits in a crowd](crowds.md) came after it.
 
 - **The problem.** A hundred nodes with 32 links on six cores collapsed at 2,000 tx/s, with no fault: 63 to 81% of answers were `busy`, and delivery took up to 24 s at p99. With 8 links nothing was refused.
   The [runs of 20,000 nodes](full-size.md#their-outcome) failed at 32 links and nearly passed at 8, so this is probably why ([T180](../bugs/open/T180-starved-machines-stop-answers.md)).

@@ -1,0 +1,63 @@
+# Comparing on few links while answers queue on many
+
+**Status:** adopted.
+
+- **The problem.** A hundred nodes with 32 links on six cores collapsed at 2,000 tx/s, with no fault, and stayed so. With 8 links they did not ([T180](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links)). [One budget](one-budget.md) had been tried, and taken back.
+- **The design.** A node whose echoes queue is *in a crowd*. It then compares only on links that have a permit, and a prompt echo earns one (`reconcile/crowd.rs`).
+- **The choice.** It is the only option tried that ends the collapse, keeps the bound under siege, and lets nodes become ready. A node with 16 outbound links or fewer, or a flood under 300 tx/s that is not slow, behaves as before.
+
+## What fed the collapse
+
+Each node counted its messages by kind, and `perf` sampled the six cores. A calm network sends 14,000 packets a second.
+
+1. **The trigger was a countdown.** After a common start, each node's Unfed falls from 16 to 0, and every step went to every link. That made 26,000 to 28,000 messages a second, just as the load began.
+2. **Comparisons kept it going.** Once the flood is late, every two nodes differ. One rotation of the probes, 2 s, leaves differences on all links, and offers leave them on the inbound ones too.
+3. **Most of what those cost is no message.** With packets rationed to 18,000 a second, the cores were as full as before. Trying parities took 7% of them, going through claims 10%, saving debts 6%, readiness 4% and names 2%.
+4. **Then came pulls in vain:** up to 13,000 a second, with 400 batches of bodies in answer.
+
+So the cure is to make no such differences. Rationing what follows from them comes too late.
+
+## The rule
+
+- Three echoes in a row from outbound peers that have each queued for 50 ms make a crowd, for 3 s. So does a pause of the node.
+- Probes on other links than those with a permit are pings, and proofs and passes wait. A prompt echo gives a permit to its link and to the next few inbound ones. The best supplier, a circuit and a peer that is stopping always have one. The rest share four a second.
+- Walks and pulls go on with those, with peers whose last echo was prompt, and with the last eight outbound links to have had a turn. So the node repairs as one with eight links does.
+- A doubt, an unfed or a caveat that grows leaves at once on every link. Taking one back waits for a permit or an echo. Questions, replies, checks, names, debts and handovers are not held back.
+
+**Peers can stage a crowd, and gain little.** A prompt honest peer gets a ping in its turn, and the comparison as soon as it has answered. Its pulls never wait.
+Unless every outbound peer reports a slow flood, a crowd lasts 20 s at most, and a quarter of the time.
+
+These go with it:
+
+| Change | Why |
+|---|---|
+| A busy node tells eight peers in a tick that its Unfed has fallen a little | Each goes by the least that it hears, so the countdown is as fast |
+| An upstream peer may owe 1.5 s of the flood, and announcements wait 2.5 s longer | The window shut once answers took half a second, and the node then gave up the flood |
+| Reports are 10 ms apart for each link, and backpressure stands for 30 ms for each | They had made up to 13,500 messages a second, and now make 3,000 to 5,600 |
+| Batches and ticks are as rare as beside a heavy stream | A fifth fewer ticks |
+| A new limit on clients starts with 2 s of their usual rate, up to 32 kB | After a pause, the limit refused 0.05 to 0.2% of a steady load |
+
+## What it costs
+
+- In a crowd, a miss that only a slow or an inbound peer holds is found later. An outbound link has its turn every 16 s, and one of 80 inbound links every 40 s, if no echo is prompt.
+- A node that has been paused under load covers its peers in one rotation of the probes, and not all at once.
+- A listener's alarm can be up to a second later, once it is in a crowd.
+
+## What lost
+
+These are single runs of `crowded.toml` on six quiet cores, shortened, with seed 1 and a development build. The variants were switches in a traced build, and were not committed.
+
+| Tried | `busy` | p99 | Why it lost |
+|---|---|---|---|
+| Fixed rations of 24 notices, 8 proofs, 8 pulls and 12 splits a second, with the wider window, rarer reports, and the repair kept behind any late flood | 15% | Never | The probes still made differences on every link |
+| That, and only pings while three echoes in a row queue | 0.04% | 3.1 s | Slow peers could stop all comparing. No paused node became ready |
+| The same without rations for pulls and splits, or the late flood | 0.10% | 4.0 s | The same |
+| Permits that one comparison uses up, with no limit on pulls | 0.30% | 9.3 s | 6,000 pulls a second raced the flood. Rations kept all nodes unready for over 14 s |
+| Only the wider window and rarer reports, twice | 85%, 79% | Never | |
+| **Permits for a time,** 2.2 s | 0.07% | 4.5 s | On seed 2, 0.20% and 4.0 s, against 0.05% and 3.4 s with the 0.7 s that was kept |
+
+## Wrong guesses
+
+- **That packets were the cost.** They are in the first two seconds. After that it is the state that comparisons leave.
+- **That a node can tell by its own deadlines.** At the worst of the collapse only four nodes in ten were short of processor time. The queues stood in the listeners and the harness's wires.
+- **That the shorter countdown was harmless everywhere.** It moved `children_that_set_out_late…` to 0.13% `busy`, and a sole holder's new payments to 10.19 s. It now applies only where a crowd is possible, and both pass.
