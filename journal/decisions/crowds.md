@@ -21,7 +21,7 @@ So the cure is to make no such differences. Rationing what follows from them com
 
 - Three echoes in a row from outbound peers that have each queued for 50 ms make a crowd, for 3 s. So does a pause of the node.
 - Probes on other links than those with a permit are pings, and proofs and passes wait. A prompt echo gives a permit to its link and to the next few inbound ones. The best supplier, a circuit and a peer that is stopping always have one. The rest share four a second.
-- Walks and pulls go on with those, with peers whose last echo was prompt, and with the last eight outbound links to have had a turn. So the node repairs as one with eight links does.
+- Walks and pulls go on with those, and with peers whose last echo was prompt. While every outbound peer reports a slow flood, they also do with the last eight to have had a turn. So the node repairs as one with eight links does.
 - A doubt, an unfed or a caveat that grows leaves at once on every link. Taking one back waits for a permit or an echo. Questions, replies, checks, names, debts and handovers are not held back.
 
 **Peers can stage a crowd, and gain little.** A prompt honest peer gets a ping in its turn, and the comparison as soon as it has answered. Its pulls never wait.

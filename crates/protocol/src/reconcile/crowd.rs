@@ -8,7 +8,8 @@
 //! 3. **A prompt echo earns a permit,** for its own link and for the next few inbound ones. So comparing resumes as fast as the
 //!    queues go, and stops when they are back.
 //! 4. The other links get four permits a second between them, in turn, however many they are. The best supplier always has one.
-//! 5. Walks and pulls go on with a permit, if the peer's last echo was prompt, and on the last eight outbound links to have a turn.
+//! 5. Walks and pulls go on with a permit, or if the peer's last echo was prompt. While all outbound peers report a slow
+//!    flood, they also do with the last eight of those to have had a turn.
 //!
 //! Peers can stage a crowd by answering late. That costs a prompt outbound peer one round trip for each comparison, and nothing
 //! else. What it costs other links is bounded by an allowance, which also ends the crowd on lines that always jitter.
@@ -160,7 +161,7 @@ impl Crowd {
 
     /// Whether it may split and pull there.
     pub fn may_go_on(&self, link: LinkId) -> bool {
-        self.may_begin(link) || self.prompt.contains(&link) || self.followed.contains(&link)
+        self.may_begin(link) || self.prompt.contains(&link) || self.is_borne_out && self.followed.contains(&link)
     }
 
     /// A probe is due on a link. Returns whether it may be more than a ping.
