@@ -6,20 +6,23 @@
 //!
 //! `journalctl` shows only the message unless it is asked for more, so a warning gives its cause there and not in a field.
 
+mod journal;
+mod queue;
+
 use anyhow::{Context as _, Result};
 use clap::{Args, ValueEnum};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use std::collections::HashMap;
 use std::fmt::{self, Debug};
+use std::io::Write;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 use tracing::callsite::Identifier;
 use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber, warn};
-use tracing_journald::{Priority, PriorityMappings};
 use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::format::{Writer, debug_fn};
@@ -27,11 +30,20 @@ use tracing_subscriber::layer::Context;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{Layer, Registry, reload};
 
+use journal::{Journal, Records};
+use queue::Queue;
+
 /// One place may write five lines at once, and then one a minute.
 const QUOTA: Quota = Quota::per_minute(NonZeroU32::MIN).allow_burst(NonZeroU32::new(5).unwrap());
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// The target of the lines that count what was left out, which are never left out themselves.
 const REPORT: &str = "suppressed";
+/// How long the end of the process waits for the log. After a signal, the stop's own limit comes first.
+const FINISH_SECONDS: u32 = 16;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Set once the log has started.
+static QUEUE: OnceLock<Queue> = OnceLock::new();
 
 #[derive(Args)]
 #[group(id = "logs")]
@@ -62,12 +74,22 @@ impl Flags {
         let limits = Limits::default();
         let are_lifted = limits.are_lifted.clone();
         are_lifted.store(self.log_level >= LevelFilter::DEBUG, Relaxed);
-        let output = self.log_format.layer(std::io::stderr);
+        let queue = QUEUE.get_or_init(Queue::default);
+        let journal = matches!(self.log_format, Format::Journal).then(Journal::open).and_then(Result::ok);
+        let output = if journal.is_some() { Records::new(queue).boxed() } else { self.log_format.layer(move || queue) };
+        let write = move || match journal {
+            Some(journal) => queue.serve(|record| journal.send(record)),
+            None => queue.serve(|line| std::io::stderr().write_all(line)),
+        };
+        std::thread::Builder::new().name("log-output".into()).spawn(write).context("cannot start the log's thread")?;
+        bound_panics(queue);
         tracing_subscriber::registry().with(output).with(limits.clone()).with(level).init();
         let report = move || {
             loop {
                 std::thread::sleep(REPORT_INTERVAL);
+                queue.renew_patience();
                 limits.report();
+                report_dropped(queue);
             }
         };
         std::thread::Builder::new().name("log".into()).spawn(report).context("cannot start the log's thread")?;
@@ -76,6 +98,55 @@ impl Flags {
             handle.reload(level).expect("the log lasts as long as the process");
         }))
     }
+}
+
+/// Waits until the log has taken all that has been said.
+pub fn is_written_within(time: Duration) -> bool {
+    QUEUE.get().is_none_or(|queue| {
+        queue.is_written_within(time) && {
+            report_dropped(queue);
+            queue.is_written_within(time)
+        }
+    })
+}
+
+/// Lets a slow log catch up before the process ends, and then has the `last_words` written to standard error. One that
+/// hangs must not keep a failed node from being restarted. It counts single seconds, so that a pause is only one.
+pub fn finish(last_words: Option<String>) {
+    if QUEUE.get().is_none() {
+        return last_words.into_iter().for_each(crate::tell);
+    }
+    let mut seconds = 0..FINISH_SECONDS;
+    _ = seconds.any(|_| is_written_within(SECOND));
+    let (Some(words), (told, telling)) = (last_words, mpsc::channel()) else { return };
+    let copy = words.clone();
+    let tell = move || {
+        crate::tell(copy);
+        told.send(())
+    };
+    match std::thread::Builder::new().spawn(tell) {
+        Ok(_) => _ = seconds.chain(0..1).any(|_| telling.recv_timeout(SECOND).is_ok()),
+        Err(_) => crate::tell(words),
+    }
+}
+
+fn report_dropped(queue: &Queue) {
+    if let dropped @ 1.. = queue.take_dropped() {
+        warn!(target: REPORT, dropped, "dropped {dropped} lines that the log did not take");
+    }
+}
+
+/// A panic ends the process once its message is written, and that must not wait for a log that hangs.
+fn bound_panics(queue: &'static Queue) {
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(FINISH_SECONDS * SECOND);
+            std::process::abort()
+        });
+        queue.is_written_within(SECOND);
+        print(panic);
+    }));
 }
 
 /// Sets how much the running log says.
@@ -91,11 +162,6 @@ impl Format {
         let lines = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false).with_target(false);
         match self {
             Self::Json => lines.json().flatten_event(true).boxed(),
-            Self::Journal if let Ok(journal) = tracing_journald::layer() => {
-                let priorities =
-                    PriorityMappings { info: Priority::Informational, debug: Priority::Debug, ..Default::default() };
-                journal.with_field_prefix(None).with_priority_mappings(priorities).boxed()
-            }
             Self::Text | Self::Journal => lines.fmt_fields(debug_fn(write_field).delimited(" ")).boxed(),
         }
     }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewire_node::{Address, ApiToken, Config, NetworkName, Node, Origin, PeerAddress, RelayConfig, Unsaved};
 use tidewire_transaction::Lifetime;
@@ -222,14 +222,9 @@ fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Recei
                 break;
             }
         }
-        // The log may be on the same disk.
-        let (warned, warning) = mpsc::channel();
-        let _ = std::thread::Builder::new().spawn(move || {
-            warn!("gave up waiting for the disk; start the node again before you remove its pool");
-            warned.send(())
-        });
+        warn!("gave up waiting for the disk; start the node again before you remove its pool");
         // A stop with no warning could pass for one that has handed everything on, so a slow log gets the time that is left.
-        let _ = overtime.chain(0..WARNING_STEPS).any(|_| warning.recv_timeout(OVERTIME_STEP).is_ok());
+        let _ = overtime.chain(0..WARNING_STEPS).any(|_| logs::is_written_within(OVERTIME_STEP));
         std::process::exit(0)
     };
     std::thread::Builder::new().name("stop".into()).spawn(watch).map(|_| told)
