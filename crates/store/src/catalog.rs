@@ -25,6 +25,7 @@ use crate::index::{Listing, Share};
 use crate::limits::Usage;
 use crate::locator::{Locator, Locators, SLICE_ROWS_MAX};
 use crate::lookups::{Edition, Elsewhere, OnDisk};
+use crate::lost::Lost;
 use crate::quarantine::Salvage;
 use crate::repairs::{Repairs, Spot};
 use crate::rows::Rows;
@@ -41,6 +42,7 @@ pub(crate) struct Catalog {
     /// Under this lock, so that nobody sees damage without its gap.
     pub ancestry: Ancestry,
     pub salvage: Salvage,
+    pub lost: Lost,
     pub cleared: Cleared,
     pub bygones: Bygones,
     quarantined_bytes: u64,
@@ -117,6 +119,7 @@ impl Catalog {
             edition: Edition::default(),
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
+            lost: Lost::default(),
             cleared: Cleared::default(),
             bygones: Bygones::default(),
             quarantined_bytes: 0,
@@ -237,6 +240,7 @@ impl Catalog {
     pub fn expire_before(&mut self, slice: Slice) {
         self.hide_before(self.floor.max(slice));
         self.keep_from(self.kept_from.max(slice));
+        self.lost.expire_before(slice);
     }
 
     /// Notes that a segment needs rewriting. False if that is known, or has been done since the caller took it.

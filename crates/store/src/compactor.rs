@@ -3,6 +3,7 @@
 //! Expired and damaged records are cleared away by one means: copying the rest of their segment to a new file, which
 //! then takes the old one's place. Records keep their positions, so the order of admission and every cursor survive.
 
+mod losses;
 mod rewrite;
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -178,7 +179,7 @@ impl Compactor {
             // A rewrite may have been left half done.
             return;
         }
-        if let Err(error) = self.restore_small_files(&folder) {
+        if let Err(error) = self.restore_small_files(&folder).and_then(|()| self.save_losses(&folder)) {
             self.shared.note_failure(error);
         }
         let catalog = self.shared.catalog();

@@ -5,6 +5,7 @@ mod draft;
 mod gaps;
 mod identity;
 pub(crate) mod label;
+mod lost;
 mod marks;
 mod names;
 

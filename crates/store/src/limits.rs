@@ -120,6 +120,12 @@ impl Config {
         self.max_size - self.segment_size() - OVERSHOOT * 5 / 8
     }
 
+    /// Whether all the room that is left is kept for so many bytes that damage has taken. Beyond a 16th of the pool none
+    /// is kept, since a node that has room fetches much faster.
+    pub(crate) fn is_kept_for_lost(&self, size: u64, lost: u64) -> bool {
+        matches!(self.room_on_disk(size + lost.min(self.max_size / RESERVE_DIVISOR), 0), Room::Full(_))
+    }
+
     /// The room left by the size of the pool, of which so much is only kept for peers.
     ///
     /// Any stranger can have that kept. So it takes the peers' reserve, up to half of it, before it takes the clients' room.

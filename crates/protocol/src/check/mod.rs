@@ -164,16 +164,27 @@ impl Checks {
         node.holdings.take_work();
     }
 
-    /// A full node compares nothing in detail. So it asks its peers in turn to name what damage has taken.
+    /// A full node compares nothing in detail. So it asks its peers in turn for what damage has taken.
     fn mend(&mut self, node: &mut Node<impl Pool, impl Standing>) {
-        let Some((turn, slices)) = node.holdings.take_turn_to_mend(node.context.now) else { return };
+        if !node.holdings.is_full() {
+            return;
+        }
         let able = Vec::from_iter(node.links.iter().filter(|(_, it)| it.features.has(Features::CHECK)));
-        if let Some(&peer) = able.get(turn % able.len().max(1)) {
+        let (now, peers @ 1..) = (node.context.now, able.len()) else { return };
+        if let Some((turn, ids)) = node.holdings.take_turn_to_fetch_lost(now, peers) {
+            self.fetch_lost(node.holdings, able[turn].0, &ids);
+        }
+        if let Some((turn, slices)) = node.holdings.take_turn_to_name_lost(now, peers) {
             let named = slices.iter().flat_map(|it| node.holdings.named.within(SliceRange::of_slice(it.0)));
-            self.awaited.extend(named.take(Inquiry::FETCHED_MAX).map(|&id| (peer.0, id)));
-            self.naming.ask(node.context, peer, node.holdings, slices, node.pulls);
+            let named = Vec::from_iter(named.take(Inquiry::FETCHED_MAX).copied());
+            self.fetch_lost(node.holdings, able[turn].0, &named);
+            self.naming.ask(node.context, able[turn], node.holdings, slices, node.pulls);
             node.holdings.take_work();
         }
+    }
+
+    fn fetch_lost(&mut self, holdings: &mut Holdings<impl Pool>, link: LinkId, ids: &[TransactionId]) {
+        self.awaited.extend(ids.iter().filter(|id| holdings.pool.can_mend(id)).map(|&id| (link, id)));
     }
 
     fn take_description(
@@ -208,11 +219,8 @@ impl Checks {
         let Some(peer) = node.links.get(link) else { return Ok(()) };
         let (asked_at, done) = self.naming.answered(node.context.now, (link, peer), node.holdings, (outcomes, ids))?;
         self.barrier.named(link, asked_at, &done);
-        for id in ids {
-            if node.holdings.is_mending(id.slice()) {
-                node.holdings.losses.note(id.slice());
-                self.awaited.push((link, *id));
-            }
+        if node.holdings.is_full() {
+            self.fetch_lost(node.holdings, link, ids);
         }
         for ids in ids.chunk_by(|one, next| one.slice() == next.slice()).filter(|_| !self.barrier.is_idle()) {
             let slice = ids[0].slice();

@@ -157,7 +157,7 @@ impl Intake {
     ) -> Result<Option<bool>, Violation> {
         let id = transaction.id();
         gate.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
-        let has_room = !gate.holdings.is_full() || source.is_fetched && gate.holdings.is_mending(id.slice());
+        let has_room = !gate.holdings.is_full() || source.is_fetched && gate.holdings.pool.can_mend(id);
         if !gate.is_alive(id) || !has_room || gate.holdings.pool.contains(id) != Ok(false) {
             return Ok(Some(false));
         }

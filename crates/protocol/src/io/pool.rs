@@ -83,9 +83,19 @@ pub trait Pool {
     /// Whom the pool can take more from.
     fn room(&self) -> Room;
 
-    /// Whether a full pool can still take back one transaction that it has lost to damage.
-    fn can_mend(&mut self) -> bool {
+    /// Whether a full pool can still take this transaction, since it may have lost it to damage.
+    fn can_mend(&mut self, _id: &TransactionId) -> bool {
         false
+    }
+
+    /// The first so many that damage has taken from this position on, as far as their IDs are known.
+    fn lost_from(&mut self, _position: u64, _most: usize) -> Vec<Entry> {
+        Vec::new()
+    }
+
+    /// The first so many slices from this one on that have lost others, and how many each.
+    fn lost_slices_from(&mut self, _slice: Slice, _most: usize) -> Vec<(Slice, u64)> {
+        Vec::new()
     }
 }
 

@@ -15,6 +15,12 @@ impl Catalog {
         self.kept_from = slice;
     }
 
+    /// What a segment holds of each slice from this one on.
+    pub fn shares_of(&self, number: u64, from: Slice) -> Vec<(Slice, Share)> {
+        let share = |it: &Contents| it.shares.iter().find(|(held, _)| *held == number).map(|(_, share)| *share);
+        self.slices.range(from..).filter_map(|(&slice, contents)| Some((slice, share(contents)?))).collect()
+    }
+
     /// Takes a segment off the books, and returns the shares that it had.
     pub(super) fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
         self.edition.advance();

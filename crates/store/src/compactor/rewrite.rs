@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tidewire_transaction::Slice;
 
+use super::losses::Loss;
 use super::{Compactor, POISONED};
 use crate::expired::Cleared;
 use crate::folder::{Folder, SegmentName};
@@ -42,6 +43,7 @@ impl Compactor {
             discard();
             return Ok(());
         };
+        let losses = self.losses(segment, (&draft.segment, &draft.listings), dead_before);
         let (entry, swapping) = (draft.segment.entry(), self.shared.swapping.lock().expect(POISONED));
         let kept = if draft.is_short { self.quarantine_original(folder, segment) } else { Ok(()) };
         let named = kept.and_then(|()| folder.name_draft(draft.name, entry.file));
@@ -57,13 +59,22 @@ impl Compactor {
             folder.sync().map_err(DiskError::failed)?;
         }
         folder.save_times(entry, draft.times);
-        let lost = self.shared.catalog().replace(draft.segment, &draft.listings, dead_before);
+        let mut catalog = self.shared.catalog();
+        let lost = catalog.replace(draft.segment, &draft.listings, dead_before);
+        for Loss { slice, entries, rest } in losses {
+            entries.into_iter().for_each(|entry| catalog.lost.add(entry));
+            if rest.count > 0 {
+                catalog.lost.add_share(slice, rest);
+            }
+        }
+        drop(catalog);
         self.shared.swaps.fetch_add(1, SeqCst);
         drop(swapping);
         if lost > 0 {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
             self.shared.tail().forget_through(number);
             tracing::error!(segment = number, lost, "dropped bad records; what is missing will be fetched");
+            self.save_losses(folder)?;
         }
         Ok(())
     }

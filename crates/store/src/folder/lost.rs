@@ -1,0 +1,24 @@
+//! The file that lists [what damage has taken](crate::lost). It is there only while something is lacking.
+
+use std::io;
+
+use super::identity::write_whole;
+use super::{Folder, open_if_there};
+use crate::lost::{LOST, Lost};
+use crate::record::Position;
+
+impl Folder {
+    /// It takes the draft's name, so only the compactor may call it, and not during a rewrite. The folder is not synced.
+    pub fn save_lost(&self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return self.remove(LOST);
+        }
+        write_whole(self.disk(), LOST, bytes).inspect_err(|_| self.remove_draft())
+    }
+
+    pub fn saved_lost(&self) -> Option<Lost> {
+        let file = open_if_there(self.disk(), LOST).ok()??;
+        let mut bytes = vec![0; file.size().ok()?.min(Position::ORIGIN_LIMIT) as usize];
+        file.read(0, &mut bytes).ok().map(|()| Lost::decode(self.checksum(0), &bytes))
+    }
+}
