@@ -3,6 +3,7 @@
 By default 256 KiB of a segment are zeroed: the backlog takes the room that this frees, and 96 KiB are all that is lent.
 With --restart one bit is flipped while the peer is down, and the node is restarted: the losses were only in memory.
 With --shared one bit is flipped, and the peer has other payments of that slice, which use up the 96 KiB.
+With --removed a segment is removed while the node is stopped, so that nothing says what it held.
 In the control one bit is flipped, and no more.
 """
 
@@ -32,6 +33,10 @@ if form == "--restart":
 if form == "--zeroed":
     with node.open_segment_with(first) as file:
         os.pwrite(file.fileno(), bytes(256 << 10), 0)
+elif form == "--removed":
+    node.stop()
+    node.segments()[0].unlink()
+    node.start()
 else:
     node.damage(first)
 node.get(first)

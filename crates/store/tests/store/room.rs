@@ -506,3 +506,34 @@ fn a_disk_with_less_room_than_one_segment_is_freed_by_expiry_too() {
         assert_eq!(open(&restarted, later_ms).reader().stats().damage_found, 0);
     }
 }
+
+/// N137
+#[test]
+fn a_full_pool_keeps_the_ids_and_the_room_of_what_it_has_lost_until_that_is_back_or_expires() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let held = fill_until(&mut store, Room::Full(Shortage::PoolFull));
+    store.tidy().unwrap();
+    drop(store);
+    disk.tamper(&disk.segments()[0], |bytes| bytes[..50_000].fill(0));
+    mend(&open(&disk, START_MS), 1);
+    let copy = SimulatedDisk::holding(disk.image());
+    let has_list = |disk: &SimulatedDisk| disk.list().unwrap().contains(&"lost".into());
+
+    let mut store = open(&disk, START_MS);
+    let lost = Vec::from_iter(held.iter().filter(|it| !store.contains(it.id()).unwrap()));
+    assert!(lost.len() > 1 && store.lost_from(0, usize::MAX).iter().map(|it| &it.id).eq(lost.iter().map(|it| it.id())));
+    assert!(!store.can_mend(transaction(lost[0].id().created_ms, held.len(), 400).id()));
+    for transaction in lost {
+        assert!(store.room() == Room::Full(Shortage::PoolFull) && store.can_mend(transaction.id()));
+        store.insert(transaction, START_MS);
+    }
+    store.tidy().unwrap();
+    assert!(!has_list(&disk) && disk.size_peak() as u64 <= CONFIG.max_size);
+
+    let mut store = open(&copy, START_MS);
+    assert!(has_list(&copy));
+    store.expire_before(held.last().unwrap().id().slice().next());
+    store.tidy().unwrap();
+    assert!(!has_list(&copy) && store.room() == Room::Plenty);
+}
