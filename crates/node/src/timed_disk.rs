@@ -7,6 +7,14 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use tidewire_store::{Disk, File};
 
+/// A single read that has lasted so long hangs. With two more polls, `busy` still comes within a second.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(800);
+/// After a pause of the whole process, any read looks like that at first. So it must still do so this much later.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(80);
+/// So that reads that hang one after another are one trouble.
+const LINGER: Duration = Duration::from_secs(2);
+pub(crate) const READS_HANG: &str = "the node's disk does not answer";
+
 /// The threads that have a call under way, and when each began. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct Calls(Arc<Mutex<Vec<(Thread, Instant)>>>);
@@ -34,6 +42,32 @@ impl Calls {
             .map(|(_, began)| began.elapsed())
             .max()
             .unwrap_or_default()
+    }
+}
+
+/// Whether reads hang, for one who looks now and then.
+#[derive(Default)]
+pub(crate) struct ReadWatch {
+    reads: Calls,
+    first_seen_at: Option<Instant>,
+    hung_at: Option<Instant>,
+}
+
+impl ReadWatch {
+    pub fn of(reads: Calls) -> Self {
+        Self { reads, ..Self::default() }
+    }
+
+    pub fn look(&mut self) {
+        let now = Instant::now();
+        self.first_seen_at = (self.reads.longest() > READ_TIMEOUT).then(|| self.first_seen_at.unwrap_or(now));
+        if self.first_seen_at.is_some_and(|at| now - at >= POLL_INTERVAL) {
+            self.hung_at = Some(now);
+        }
+    }
+
+    pub fn do_hang(&self) -> bool {
+        self.hung_at.is_some_and(|at| at.elapsed() < LINGER)
     }
 }
 

@@ -9,12 +9,10 @@ use tokio::time::sleep;
 
 use super::Api;
 use super::answer::Problem;
+use crate::timed_disk::{POLL_INTERVAL, READ_TIMEOUT, READS_HANG};
 
 /// Longer than the driver may wait for a parent or for receipts.
 const STALL_SECONDS: u32 = 15;
-/// A single read that has lasted so long hangs. With two more polls, `busy` still comes within a second.
-const READ_TIMEOUT: Duration = Duration::from_millis(800);
-const POLL_INTERVAL: Duration = Duration::from_millis(80);
 
 impl Api {
     /// [`unless_stalled`] for work that reads the pool. It is also given up once it is late while a read hangs.
@@ -31,7 +29,6 @@ impl Api {
 
     /// Waits until a read of the pool hangs on such a thread.
     pub(super) async fn hung_read(&self, is_of_concern: fn(&Thread) -> bool) -> Problem {
-        // After a pause of the whole process, any read looks like that at first.
         let mut sightings = 0;
         loop {
             let left = READ_TIMEOUT.checked_sub(self.disk_reads.longest_on(is_of_concern));
@@ -41,7 +38,7 @@ impl Api {
             }
             sleep(left.unwrap_or_default().max(POLL_INTERVAL)).await;
         }
-        Problem::busy("the node's disk does not answer")
+        Problem::busy(READS_HANG)
     }
 }
 

@@ -47,6 +47,7 @@ impl Driver {
 
     pub(super) fn check_vitals(&mut self) {
         self.relay.pool_mut().deliveries.tick(Instant::now());
+        self.vitals.reads.look();
         if self.vitals.is_due() {
             self.vitals.check(&self.relay.status(), self.relay.pool().shortage(), self.totals());
             self.vitals.check_pool(self.network.bodies.forecast());
