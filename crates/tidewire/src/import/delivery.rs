@@ -74,6 +74,10 @@ impl Destination {
         found.transaction.id().created_ms < self.oldest_alive_ms
     }
 
+    fn time_ms(&self) -> u64 {
+        self.status.time_ms.saturating_add(self.told_at.elapsed().as_millis() as u64)
+    }
+
     /// Whether the source's `ttl` and this machine's clock bear out a node that has refused a stamp as expired.
     fn has_expired(&self, transaction: &Transaction, node_ms: u64) -> bool {
         let time_ms = node_ms.min(SystemClock.unix_ms().saturating_add(self.status.max_clock_error_ms));
@@ -142,6 +146,13 @@ impl Destination {
                     }
                     Answer::Clock { time_ms } => tally.refuse(&found, self.why_untimely(&found.transaction, time_ms)),
                     Answer::Invalid { detail } => tally.refuse(&found, &detail),
+                    // Such a release gives no verdict on a stamp without a peer, and the source may have been its only one. The terms
+                    // see to it that something else bears its clock out.
+                    Answer::Busy { .. }
+                        if !self.has_imports && self.has_expired(&found.transaction, self.time_ms()) =>
+                    {
+                        tally.expire(&found);
+                    }
                     Answer::Busy { detail } => {
                         why_busy = Some(detail);
                         unsettled.push(found);
