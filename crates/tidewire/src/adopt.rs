@@ -3,13 +3,18 @@
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 use std::process::ExitCode;
-use tidewire_node::{Adoption, Config};
+use tidewire_node::{Adoption, Config, POOL_FOLDER};
 
 use crate::{print, tell};
 
 pub fn run(config: &Config) -> Result<ExitCode> {
     let folder = config.data_dir.display();
     ensure!(config.data_dir.try_exists()?, "there is no folder {folder}; name the node's with --data-dir");
+    // Opening would make one.
+    ensure!(
+        config.data_dir.join(POOL_FOLDER).try_exists()?,
+        "there is no `{POOL_FOLDER}` in {folder}; --data-dir must name the folder above the pool, which must have that name"
+    );
     let Adoption { changes, kept, expired, damage_found } = tidewire_node::adopt(config)?;
     if damage_found > 0 {
         tell(format_args!(
