@@ -85,7 +85,7 @@ impl Export {
 
     /// Whether a file's name says that it holds transactions.
     pub fn is_named_as_segment(name: &str) -> bool {
-        [".segment", ".quarantined"].iter().any(|suffix| name.contains(suffix))
+        [".segment", ".quarantined"].iter().any(|suffix| name.contains(suffix)) && !name.ends_with(folder::REACH_SUFFIX)
     }
 
     /// The bytes that there are to read.

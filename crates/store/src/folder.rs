@@ -35,7 +35,7 @@ const GAP_SUFFIX: &str = ".gap";
 const CLOSED_GAP: &str = "closed-gap";
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 /// Follows the whole name of a file in quarantine. If that could not be renamed, only this says that it is.
-const REACH_SUFFIX: &str = ".reach";
+pub(crate) const REACH_SUFFIX: &str = ".reach";
 
 pub(crate) struct Folder {
     disk: Box<dyn Disk>,
