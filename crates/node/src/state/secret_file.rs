@@ -6,10 +6,11 @@ use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use tidewire_protocol::wire::Folder;
-use tracing::warn;
+use tracing::{error, warn};
 
-use super::small_file;
+use super::{second_copy, small_file};
 
+pub(super) const NAME: &str = "secret";
 /// The last line of a secret that has taken the place of another.
 const RENEWED: &str = "renewed\n";
 
@@ -18,7 +19,7 @@ const RENEWED: &str = "renewed\n";
 /// It differs for each `proxy` and for none. Or a listener would learn the address of a node that hides behind one, if
 /// that had ever dialled it directly.
 pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32]> {
-    let path = data_dir.join("secret");
+    let path = data_dir.join(NAME);
     let read = || {
         let (text, _) = read_or_make(&path, "")?;
         // A copy of the folder is another node's.
@@ -33,7 +34,7 @@ pub(crate) fn load(data_dir: &Path, proxy: Option<SocketAddr>) -> Option<[u8; 32
 ///
 /// The age is the file's, so a backup that is copied back is new, and passes for whichever folder it has replaced.
 pub(crate) fn folder(data_dir: &Path, has_had_peers: bool) -> Option<Folder> {
-    let path = data_dir.join("secret");
+    let path = data_dir.join(NAME);
     let ending = if has_had_peers { RENEWED } else { "" };
     let ((text, is_new), metadata) = (read_or_make(&path, ending).ok()?, path.metadata().ok()?);
     let digest = Sha256::new().chain_update("tidewire folder").chain_update(text).finalize();
@@ -47,19 +48,40 @@ pub(crate) fn folder(data_dir: &Path, has_had_peers: bool) -> Option<Folder> {
 ///
 /// A folder that is wiped whole shows no such wish, and its peers must know it again, or they would wait for what it held.
 pub(crate) fn disguise(data_dir: &Path) -> String {
-    small_file::read(&data_dir.join("secret")).ok().flatten().filter(|text| text.ends_with(RENEWED)).unwrap_or_default()
+    small_file::read(&data_dir.join(NAME)).ok().flatten().filter(|text| text.ends_with(RENEWED)).unwrap_or_default()
 }
 
 /// The file's text, and whether that is new.
 fn read_or_make(path: &Path, ending: &str) -> io::Result<(String, bool)> {
-    match small_file::read(path)? {
-        Some(text) if !text.is_empty() => Ok((text, false)),
-        empty => {
-            empty.map(|_| std::fs::remove_file(path)).transpose()?;
-            let text = format!("{:032x}\n{ending}", rand::random::<u128>());
-            small_file::create_secret(path, &text).map(|()| (text, true))
-        }
+    let kept = second_copy::read(path, |text, copy| is_damaged(text, Some(copy)))?;
+    if kept.as_ref().is_some_and(|text| is_damaged(text, None)) {
+        error!(path = %path.display(), "a file is damaged, and has no second copy; the node is now new to its peers");
     }
+    let (text, is_new) = match kept.filter(|text| !is_damaged(text, None)) {
+        Some(text) => (text, false),
+        None => (format!("{:032x}\n{ending}", rand::random::<u128>()), true),
+    };
+    if small_file::read(path).ok().flatten().as_ref() != Some(&text) {
+        // A file that is gone would stand for the wish to be new, so the damaged one stays until the other is there.
+        let draft = path.with_extension("new");
+        let _ = std::fs::remove_file(&draft);
+        let placed = small_file::create_secret(&draft, &text).and_then(|()| std::fs::rename(&draft, path));
+        placed
+            .and_then(|()| small_file::sync_folder_of(path))
+            .or_else(|error| if is_new { Err(error) } else { Ok(()) })?;
+    }
+    second_copy::keep(path, &text);
+    Ok((text, is_new))
+}
+
+/// A secret that is quite unlike its copy has been restored, or made by a release that keeps no copy.
+pub(super) fn is_damaged(text: &str, copy: Option<&str>) -> bool {
+    let is_hex = |digits: &str| digits.len() == 32 && digits.bytes().all(|it| it.is_ascii_hexdigit());
+    let has_its_form =
+        text.split_once('\n').is_some_and(|(digits, rest)| is_hex(digits) && ["", RENEWED].contains(&rest));
+    let is_near =
+        |copy: &str| text != copy && text.bytes().zip(copy.bytes()).filter(|(one, other)| one != other).count() <= 4;
+    !has_its_form || copy.is_some_and(is_near)
 }
 
 #[cfg(test)]

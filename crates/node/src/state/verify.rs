@@ -6,7 +6,7 @@ use tidewire_protocol::Remembered;
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use super::copies::{self, Copies};
-use super::{address_file, ban_file, migrate, network_file, second_copy, small_file};
+use super::{address_file, ban_file, migrate, network_file, second_copy, secret_file, small_file};
 use crate::POOL_FOLDER;
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
@@ -62,6 +62,10 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
         verdicts.push((name.into(), is_sound || migrate::is_pending(data_dir, name)));
         verdicts.push((copy.clone(), passes(&copy, &second_copy::is_sealed)));
     }
+    let (name, kept) = (secret_file::NAME, second_copy::of(&data_dir.join(secret_file::NAME)));
+    let copy = format!("{name}{}", second_copy::SUFFIX);
+    verdicts.push((name.into(), passes(name, &|text| !secret_file::is_damaged(text, kept.as_deref()))));
+    verdicts.push((copy.clone(), passes(&copy, &second_copy::is_sealed)));
     verdicts.into_iter().filter(|(_, is_sound)| !is_sound).map(|(name, _)| name).collect()
 }
 
