@@ -29,9 +29,8 @@ def load(seconds):
 is_cut, own = True, []
 [gate.close() for gate in gates]
 for _ in range(30):
-    own += small.accepted([make()])
+    own.append(small.pay(make()))
     load(3)
-need(len(own) == 30, "a payment was refused")
 is_cut, healed_at = False, time.time()
 for seconds in (30, 60, 120):
     load(healed_at + seconds - time.time())

@@ -1,4 +1,4 @@
-"""N137: The same as `full_node_mends_only_a_little`, with a segment that is removed while the node is stopped."""
+"""N138: The same as `full_node_mends_only_a_little`, with a segment that is removed while the node is stopped."""
 
 import runpy
 import sys
