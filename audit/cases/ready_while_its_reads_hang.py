@@ -21,7 +21,9 @@ time.sleep(4)
 flag.touch()
 answers = []
 for _ in range(8):
-    answers.append((node.get(payment), time.sleep(0.5) or node.ask("/readyz")[0]))
+    answer: int | None = node.get(payment)
+    time.sleep(0.5)
+    answers.append((answer, node.ask("/readyz")[0]))
 gauges = [it for it in node.ask("/metrics")[1].splitlines() if it.startswith((b"tidewire_busy ", b"tidewire_ready "))]
 say(f"GET and /readyz: {answers}; {gauges}; the log's last line: {node.log.read_text().splitlines()[-1]}")
 flag.unlink()

@@ -16,5 +16,5 @@ node = Node("node")
 lines = [f'api = "{node.api}"', 'admin-token-file = "admin"', 'customers-file = "customers"']
 (settings := ROOT / "tidewire.toml").write_text("\n".join(lines + ['api-token-file = "token"'] * CONTROL))
 node.start("--config", settings)
-command = [BINARY, "watch", "--no-follow", "--partial", "--config", settings]
+command = [BINARY, "watch", "--no-follow", "--partial", "--config", str(settings)]
 sys.exit(int(subprocess.run(command, check=False).returncode != 0))

@@ -1,6 +1,6 @@
 # T200: a full node did not fetch a damaged payment again
 
-- **State:** fixed.
+- **State:** fixed. [N137](N137-full-node-mends-only-a-little.md) has since replaced this fix.
 - **Found by:** Checking a record of clients' requests against the promises.
 - **How it showed:** 45 s after the damage, a payment that the node had accepted gave 503 and its repeat `busy`, though a linked peer held it. Nothing was denied.
 - **Cause:** A full pool has overshot its limit, so the loss makes no room. And a full node took nothing at all, and compares nothing in detail.
