@@ -4,18 +4,23 @@ By default 256 KiB of a segment are zeroed: the backlog takes the room that this
 With --restart one bit is flipped while the peer is down, and the node is restarted: the losses were only in memory.
 With --shared one bit is flipped, and the peer has other payments of that slice, which use up the 96 KiB.
 With --removed a segment is removed while the node is stopped, so that nothing says what it held.
+With --sector the first sector of a segment can no longer be read, so its file goes into quarantine.
 In the control one bit is flipped, and no more.
 """
 
 import os
+import struct
 import sys
 import time
 
-from harness import CONTROL, NODES, Node, id_of, make, need, now, say, until
+from harness import CONTROL, NODES, Node, compile_library, id_of, make, need, now, say, until
 
 form: str = "" if CONTROL else (sys.argv[1:] or ["--zeroed"])[0]
 peer = Node("peer", "--no-discovery", listens=True).start()
-node = Node("node", "--no-discovery", "--max-pool-size", "16MiB", peer).start()
+node = Node("node", "--no-discovery", "--max-pool-size", "16MiB", peer)
+if form == "--sector":
+    node.environment.update(LD_PRELOAD=compile_library("bad_sector"), BAD_SECTOR=str(ROOT / "bad"))
+node.start()
 need(until(lambda: all(it.is_ready() for it in NODES)), "they are not ready")
 node.pay(first := make(created=(stamp := now())))
 own = [first, *node.accept([make() for _ in range(999)])]
@@ -33,6 +38,8 @@ if form == "--restart":
 if form == "--zeroed":
     with node.open_segment_with(first) as file:
         os.pwrite(file.fileno(), bytes(256 << 10), 0)
+elif form == "--sector":
+    (ROOT / "bad").write_bytes(struct.pack("qq", node.segments()[0].stat().st_ino, 0))
 elif form == "--removed":
     node.stop()
     node.segments()[0].unlink()

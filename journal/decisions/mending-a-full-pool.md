@@ -7,8 +7,8 @@ A full node must get back what damage has taken, while its peers offer far more 
 | Design | What happened |
 |---|---|
 | Take anything, up to the size before the loss (`c017696f`) | The one lost payment did not come |
-| Remember the slices, and lend them 96 KiB ([T200](../bugs/closed/T200-full-node-does-not-mend.md)) | That one came. It failed in [six other forms](../bugs/closed/N137-full-node-mends-only-a-little.md) |
-| Remember the IDs, and keep their room | All six pass |
+| Remember the slices, and lend them 96 KiB ([T200](../bugs/closed/T200-full-node-does-not-mend.md)) | That one came. It failed in [eight other forms](../bugs/closed/N137-full-node-mends-only-a-little.md) |
+| Remember the IDs, and keep their room | All eight pass |
 
 The wrong guess behind the second was that a large loss "has made room anyway". It has, and the backlog takes that. It also overlooked that a segment's index nearly always outlives its records, and has their IDs.
 
@@ -21,6 +21,7 @@ Each part answers one form. They were not measured apart.
 | The file `lost` | A restart before the peer is back |
 | Batches in the order of the log | A chain, since a fetch keeps only 16 early children |
 | Each slice's share, where the index is gone | A file that is cut short under a running node |
+| A file in quarantine does not count against mending | A bad sector |
 
 A batch is at most 64 transactions or 64 KiB, and waits 0.4 s like any fetch by name. So a full node mends at most 160 a second, which is far less than a node with room pulls. That is why no more than a 16th of the pool is kept: two whole segments at least.
 

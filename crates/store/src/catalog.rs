@@ -323,6 +323,10 @@ impl Catalog {
         self.has_damaged_segment() || self.salvage.is_under_way
     }
 
+    pub fn quarantined_bytes(&self) -> u64 {
+        self.quarantined_bytes
+    }
+
     pub fn has_quarantined_files(&self) -> bool {
         self.quarantined_bytes > 0
     }
