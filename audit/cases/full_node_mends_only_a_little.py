@@ -13,7 +13,7 @@ import struct
 import sys
 import time
 
-from harness import CONTROL, NODES, Node, compile_library, id_of, make, need, now, say, until
+from harness import CONTROL, NODES, ROOT, Node, compile_library, id_of, make, need, now, say, until
 
 form: str = "" if CONTROL else (sys.argv[1:] or ["--zeroed"])[0]
 peer = Node("peer", "--no-discovery", listens=True).start()
