@@ -11,7 +11,8 @@
 //!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
 //! 3. **Its answers are short** from then on, since all that it asks of its peers waits behind them.
 //!
-//! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink.
+//! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink, and none
+//! waits once first copies have run out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,13 +42,16 @@ const ANSWER_SIZE_MIN: usize = 2048;
 const SHARERS_MAX: usize = 6;
 /// All peers together may insist on one byte for so many of first copies.
 const FIRST_COPIES_PER_REPEAT: usize = 4;
+/// First copies have run out if none has been pulled for so long. A share of them would then be nothing.
+const RUN_OUT_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Spreading {
     /// When each slice was last sent, and to whom.
     sent: BTreeMap<Slice, (Instant, LinkId)>,
     takers: BTreeMap<LinkId, Taker>,
-    /// The bytes of all the first copies that have been sent.
+    /// The bytes of all the first copies that have been sent, and when the last was.
     first_copies: usize,
+    first_copy_at: Instant,
     /// The transactions that have been sent: just now, and lately.
     served: Rate,
     served_lately: Rate,
@@ -77,6 +81,7 @@ impl Default for Spreading {
             first_copies,
             served,
             served_lately,
+            first_copy_at: Instant::default(),
             congested_until,
             drained_until,
             sparing_until,
@@ -94,6 +99,7 @@ impl Spreading {
         }
         // Once first copies have nearly run out, a share of them would leave the line idle.
         let is_idle = !self.is_line_in_use && 2.0 * self.served.per_second(now) < self.served_lately.per_second(now);
+        let is_idle = is_idle || now - self.first_copy_at >= RUN_OUT_AFTER;
         let is_drained = self.is_drained(now);
         let taker = self.takers.entry(link).or_insert(Taker { pulled_at: now, may_insist_from: 0 });
         taker.pulled_at = now;
@@ -112,6 +118,7 @@ impl Spreading {
             self.takers.entry(link).and_modify(charge);
         } else {
             self.first_copies += bytes;
+            self.first_copy_at = if count > 0 { now } else { self.first_copy_at };
         }
         if count > 0 && self.sent.len() < SENT_MAX {
             self.sent.entry(slice).or_insert((now, link));
