@@ -203,7 +203,6 @@ impl Stream {
             self.aftermath_until = now + AFTERMATH_MAX;
         }
         self.take_back_stalled(context, links);
-        self.note_served(links, around);
         // Only claims can [race expiry](super::expiry), since that takes the orphanage.
         let is_racing = now < holdings.orphans.races_expiry_until;
         if self.ends_at.take_if(|at| now >= *at && self.busy.is_empty() || is_racing).is_some() {
@@ -255,16 +254,6 @@ impl Stream {
             let has_place = self.has_place(&self.suppliers[&link], &placed, places);
             while self.ask(context, holdings, (link, peer), (has_place, pulls_of(link)), around) {}
             placed.extend((has_place && self.suppliers[&link].is_in(Pass::First)).then_some(link));
-        }
-    }
-
-    /// Backlogs in both directions of a link wait in the same queues. Whichever began second would take the other's for the path.
-    fn note_served(&mut self, links: &Links, around: &Surroundings) {
-        for (&link, supplier) in &mut self.suppliers {
-            supplier.is_served = (around.is_served)(link);
-            if let Some(peer) = links.get(link).filter(|_| supplier.is_served) {
-                supplier.window.note_round_trip(peer.round_trip().shortest());
-            }
         }
     }
 

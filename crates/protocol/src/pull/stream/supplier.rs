@@ -47,8 +47,6 @@ const PARTS_RECOUNTED: usize = 32;
 const OWED_MAX: usize = 24_000;
 /// So many in about a second make a lead for a survey.
 const LEAD_FROM: f64 = 160.0;
-/// The same if it is being sent a backlog too. Pulls by claims wait behind that, so their window never opens.
-const LEAD_FROM_IF_SERVED: f64 = 8.0;
 /// The size of a transaction, until some have come.
 const USUAL_SIZE: usize = 512;
 /// While others deliver what a peer has refused at a slice in this time, the node does not insist. That outruns the present.
@@ -87,8 +85,6 @@ pub(super) struct Supplier {
     passes: [Yield; 2],
     /// It had nothing to add to what others have delivered, so it is not asked again behind them.
     pub is_alike: bool,
-    /// It is being sent a backlog itself.
-    pub is_served: bool,
     /// It has ended a chunk of this stream.
     has_answered: bool,
     /// Since when its surveys have shown a backlog.
@@ -194,8 +190,7 @@ impl Supplier {
     /// A pull by claims has brought so many, and all that it had in these slices.
     pub fn pulled(&mut self, now: Instant, runs: &[Range<Slice>], count: usize) {
         self.pulled.add(now, count);
-        let enough = if self.is_served { LEAD_FROM_IF_SERVED } else { LEAD_FROM };
-        if let Some(last) = runs.last().filter(|_| self.cursor().is_none() && self.pulled.count(now) > enough) {
+        if let Some(last) = runs.last().filter(|_| self.cursor().is_none() && self.pulled.count(now) > LEAD_FROM) {
             self.tried.remove(last.end..SliceRange::END_MAX.next());
             self.survey.lead_from(last.end);
             self.pulled = Rate::default();
