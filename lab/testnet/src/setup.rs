@@ -82,7 +82,8 @@ pub(crate) fn drive<T>(work: impl AsyncFnOnce(&Handle) -> Result<T>) -> Result<O
 }
 
 fn runtime(name: &str) -> std::io::Result<Runtime> {
-    let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 8);
+    // In a heal, following the nodes takes a sixth of the cores. With too few threads it would lag, and time itself.
+    let threads = (std::thread::available_parallelism()?.get() / 2).clamp(1, 8);
     Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
 }
 
