@@ -23,6 +23,14 @@ pub(super) struct Prover {
     pub listing: Listing,
     /// One at a time, for the sake of memory.
     search: Option<Search>,
+    is_put_off: bool,
+}
+
+impl super::Readiness {
+    /// Amid a heal a search would take the backlog's time, and use up a round on a range that is not complete yet.
+    pub fn put_off_searches(&mut self, is_healing: bool) {
+        self.prover.is_put_off = is_healing;
+    }
 }
 
 /// The searches that have failed for one range in this run.
@@ -48,7 +56,7 @@ impl Prover {
     }
 
     pub fn turn(&mut self, now: Instant, is_filled: bool) -> Turn<'_> {
-        Turn { prover: self, now, may_search: is_filled, budget: WORK_MAX }
+        Turn { may_search: is_filled && !self.is_put_off, prover: self, now, budget: WORK_MAX }
     }
 }
 
@@ -121,5 +129,21 @@ mod tests {
             turn.budget < WORK_MAX
         };
         assert_eq!(Vec::from_iter((0..1000).filter(has_searched)), [10, 25, 145]);
+    }
+
+    #[test]
+    fn no_round_is_used_up_amid_a_heal() {
+        let (mut holdings, slice) = (Bench::new(0).holdings, slice_before(1));
+        transactions(slice, 3).iter().for_each(|it| _ = holdings.admit(it, START_MS));
+        let query = Query { range: SliceRange::of_slice(slice), method: Method::Sum };
+        let (claim, mut prover) = ((query, Salt([1, 2]), Fingerprint { count: 2, hash: 0 }), Prover::default());
+        let mut attempts = Attempts::default();
+        let has_searched = |&second: &u64| {
+            prover.is_put_off = second < 30;
+            let mut turn = prover.turn(at(1000 * second), true);
+            assert!(!turn.proves(&mut holdings, claim, &mut attempts));
+            turn.budget < WORK_MAX
+        };
+        assert_eq!(Vec::from_iter((0..1000).filter(has_searched)), [30, 45, 165]);
     }
 }
