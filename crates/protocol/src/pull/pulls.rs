@@ -364,7 +364,7 @@ impl Pulls {
             self.stream.pulled(now, link, &slices, open.received());
         }
         source.learn(&open, outcomes);
-        source.last_answer = LastAnswer::new(now, peer, open.asked_at, open.bytes);
+        source.last_answer = LastAnswer::new(now, peer, open.asked_at, (open.received(), open.bytes));
         let (mut has_more, mut is_unmet) = (false, false);
         for ((slice, mut claim), &outcome) in open.claims.into_iter().zip(outcomes) {
             // A peer that cuts a pull short without sending anything would otherwise be asked for ever.

@@ -26,6 +26,9 @@ const BYTES_PER_TRANSACTION: usize = 1024;
 const WINDOW_MEMORY: Duration = Duration::from_millis(250);
 /// So many bytes of that hold up what is sent after them on a thin line.
 const BACKLOG_FROM: f64 = 2000.0;
+/// A peer may owe what it has been sent in about this time, up to so many bytes. Faster lines have no such queues.
+const RETURN_MEMORY: Duration = Duration::from_secs(1);
+const RETURN_MAX: usize = 128 << 10;
 /// A peer is reminded so often of so many slices, which takes a kilobyte a second.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
 const REMINDER_SLICES: usize = 200;
@@ -39,6 +42,8 @@ pub(crate) struct Responder {
     pub spreading: Spreading,
     /// The bytes that each peer has lately been sent.
     served: BTreeMap<LinkId, Rate>,
+    /// The same over a longer time.
+    served_lately: BTreeMap<LinkId, Rate>,
     /// When each was last [reminded](Self::remind), and of the slices before which.
     reminded: BTreeMap<LinkId, (Instant, Slice)>,
 }
@@ -141,12 +146,20 @@ impl Responder {
 
     pub fn link_down(&mut self, link: LinkId) {
         self.served.remove(&link);
+        self.served_lately.remove(&link);
         self.reminded.remove(&link);
     }
 
     /// Whether a peer is being sent a backlog.
     pub fn is_sending(&self, now: Instant, link: LinkId) -> bool {
         self.served.get(&link).is_some_and(|served| served.count(now) > BACKLOG_FROM)
+    }
+
+    /// The bytes that a peer may owe in return for a backlog. The node's pulls wait behind that, which passes for a queue on the
+    /// way down. So the window of whichever end began second would never open.
+    pub fn owed_in_return(&self, now: Instant, link: LinkId) -> usize {
+        let sent = self.served_lately.get(&link).map_or(0.0, |served| served.count(now));
+        if sent > BACKLOG_FROM { RETURN_MAX.min(sent as usize) } else { 0 }
     }
 
     /// An empty answer, for at most `limit` transactions.
@@ -165,6 +178,7 @@ impl Responder {
         let served = self.served.entry(link).or_default();
         served.memory = WINDOW_MEMORY + 2 * round_trip;
         served.add(now, answer.bytes);
+        self.served_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, answer.bytes);
     }
 
     /// Adds to an answer what a pull's sender lacks in one slice, until that is full.

@@ -79,6 +79,8 @@ pub(crate) struct Stream {
     /// Nor does a late flood then keep the stream to one of them.
     pub may_be_withheld: bool,
     early: Early,
+    /// Those have taken half of what may be outstanding, at some time in this stream.
+    has_been_held_up: bool,
     /// More of those might have been admitted than one step looks at.
     pub is_release_unfinished: bool,
     recent: Option<Recent>,
@@ -109,6 +111,8 @@ pub(crate) struct Surroundings<'a> {
     pub carries_flood: &'a dyn Fn(LinkId) -> bool,
     /// Whether a peer is being sent a backlog itself.
     pub is_served: &'a dyn Fn(LinkId) -> bool,
+    /// The bytes that it may owe for that.
+    pub owed_in_return: &'a dyn Fn(LinkId) -> usize,
     /// Whether something in a slice has been asked for in another way.
     pub is_owed_in: &'a dyn Fn(Slice) -> bool,
     /// Whether a peer has a survey to answer that is not the stream's.
@@ -207,7 +211,7 @@ impl Stream {
         let is_racing = now < holdings.orphans.races_expiry_until;
         if self.ends_at.take_if(|at| now >= *at && self.busy.is_empty() || is_racing).is_some() {
             self.suppliers.values_mut().for_each(Supplier::retire);
-            (self.fetched, self.nicked) = Default::default();
+            (self.fetched, self.nicked, self.has_been_held_up) = Default::default();
         }
         // A disk that falls behind turns clients away first, so the stream waits for it.
         if holdings.pool.room() != Room::Plenty || holdings.latecomers.is_some() || is_racing {
@@ -222,6 +226,7 @@ impl Stream {
             }
             self.surveyed_at = now;
         }
+        self.set_floors(links, around);
         let mut ranked = Vec::new();
         for (&link, supplier) in &self.suppliers {
             let Some(peer) = links.get(link) else { continue };
@@ -254,6 +259,16 @@ impl Stream {
             let has_place = self.has_place(&self.suppliers[&link], &placed, places);
             while self.ask(context, holdings, (link, peer), (has_place, pulls_of(link)), around) {}
             placed.extend((has_place && self.suppliers[&link].is_in(Pass::First)).then_some(link));
+        }
+    }
+
+    /// Backlogs in both directions of a link wait in the same queues. Whichever began second would take the other's for the path.
+    fn set_floors(&mut self, links: &Links, around: &Surroundings) {
+        for (&link, Supplier { window, .. }) in &mut self.suppliers {
+            window.floor = (around.owed_in_return)(link);
+            if let Some(peer) = links.get(link).filter(|_| window.floor > 0) {
+                window.note_round_trip(peer.round_trip().shortest());
+            }
         }
     }
 
@@ -413,6 +428,7 @@ impl Stream {
     /// Some of the others lack a parent.
     pub fn put_off(&mut self, now: Instant, link: LinkId, children: &[Transaction]) {
         self.early.add(now, link, children);
+        self.has_been_held_up |= self.early.size() > OUTSTANDING_MAX / 2;
     }
 
     /// So many have been admitted because of what the stream has brought.
@@ -440,6 +456,8 @@ impl Stream {
             supplier.ended(now, holdings, (outcomes, &empty), (&mut self.busy, &self.fetched)).ok_or(unasked)?;
         if now < self.short_until {
             supplier.window.spare_processor();
+        } else if self.has_been_held_up {
+            supplier.window.spare_children();
         }
         self.note_fetched(now, &delivered);
         Ok(delivered)

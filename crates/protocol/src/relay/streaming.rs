@@ -28,6 +28,11 @@ impl<P: Pool> Relay<P> {
         let is_flood_late = self.pace.pace == Pace::Lagging
             || self.repair.pulls.stream.is_congested(now)
                 && upstream().any(|(_, peer)| peer.round_trip().queue() > FLOOD_QUEUE_MAX);
+        if self.repair.pulls.stream.is_congested(now) {
+            self.holdings.orphans.note_congestion();
+        }
+        // A flood that waits for the backlog gains nothing if that comes more slowly.
+        let is_flood_late = is_flood_late && !self.holdings.orphans.are_many_ahead();
         let around = Surroundings {
             live: live_at(self.clock.unix_ms()),
             is_flood_late: is_flood_late && !self.repair.pulls.stream.may_be_withheld,
@@ -36,6 +41,7 @@ impl<P: Pool> Relay<P> {
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
             is_served: &|link| self.responder.is_sending(now, link),
+            owed_in_return: &|link| self.responder.owed_in_return(now, link),
             is_owed_in: &|slice| self.flood.is_owed_in(slice) || late_flood.is_some_and(|it| it.contains(slice)),
             is_surveyed: &|link| self.denial.awaits_survey(link),
         };

@@ -20,11 +20,11 @@ const FLOORS_MIN: usize = 256;
 const DELAYED_FLOOR: usize = 512;
 
 impl Repair {
-    /// Pulls from a peer as much as the rules allow.
+    /// Pulls from a peer as much as the rules allow. It may owe so many bytes `in_return` for what it is being sent.
     pub fn pull(
         &mut self,
         parties: &mut Parties<impl Pool>,
-        link: LinkId,
+        (link, in_return): (LinkId, usize),
         conditions: Conditions,
         is_owed_in: impl Fn(Slice) -> bool,
     ) {
@@ -41,6 +41,7 @@ impl Repair {
         let sharers = links.sharers(link);
         let floor = ((conditions.rate as usize / 6).max(FLOORS_MIN) / sharers).clamp(8, 64);
         let floor = if conditions.are_requests_delayed && peer.is_outbound() { DELAYED_FLOOR } else { floor };
+        let floor = floor.max(if self.prober.phase.is_catching_up() { self.pulls.fitting(link, in_return) } else { 0 });
         let (pace, live) = (conditions.pace, self.zones.live());
         let is_history = self.is_live_zone_history(&holdings.orphans, (link, peer));
         let live = if is_history { SliceRange { end: live.start, ..live } } else { live };

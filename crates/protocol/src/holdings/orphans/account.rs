@@ -25,6 +25,8 @@ pub(super) struct Account {
     /// If something new from it has ever been admitted, how long after such a run it gets another. Otherwise it is sampled.
     retry_pause: Option<Duration>,
     retry_at: Option<Instant>,
+    /// If it is ahead of a congested catch-up, its part of the samples.
+    pub ration: Option<usize>,
     /// Since when it has been over its share, and no catch-up has been under way that could bring those parents.
     stalled_since: Option<Instant>,
     /// That has lasted for [`PATIENCE`].
@@ -49,14 +51,16 @@ impl Account {
     /// Ahead of a catch-up, what counts is not what it has earned, but whether anything new from it has ever been admitted.
     pub fn limit(&self, is_crowded: bool) -> Option<Slice> {
         let is_over = match (self.is_ahead, self.retry_pause) {
-            (true, Some(_)) if !is_crowded => self.stubs > 0,
+            (true, Some(_)) if !is_crowded && self.ration.is_none() => self.stubs > 0,
             _ => self.is_over(is_crowded || self.is_ahead),
         };
         (!self.is_given_up && is_over).then_some(self.newest_awaited)
     }
 
-    pub fn new_admitted(&mut self) {
-        (self.unbroken_left, self.retry_pause, self.retry_at) = (UNBROKEN_MAX, Some(RETRY_PAUSE), None);
+    /// That has `paid` for so much memory of orphans.
+    pub fn new_admitted(&mut self, paid: usize) {
+        self.unbroken_left = (self.unbroken_left + paid).min(UNBROKEN_MAX);
+        (self.retry_pause, self.retry_at) = (Some(RETRY_PAUSE), None);
     }
 
     pub fn tick(&mut self, now: Instant, is_crowded: bool, catching_up_at: Option<Slice>) {
@@ -66,7 +70,8 @@ impl Account {
         self.is_given_up = self.stalled_since.is_some_and(|since| now - since >= PATIENCE);
         let pause = self.retry_pause.unwrap_or(SAMPLE_PAUSE);
         if is_coming && self.unbroken_left == 0 && now >= *self.retry_at.get_or_insert(now + pause) {
-            self.unbroken_left = if self.retry_pause.is_some() { UNBROKEN_MAX } else { SAMPLE_SIZE };
+            self.unbroken_left =
+                self.ration.unwrap_or(if self.retry_pause.is_some() { UNBROKEN_MAX } else { SAMPLE_SIZE });
             (self.retry_pause, self.retry_at) = (self.retry_pause.map(|pause| 2 * pause), None);
         }
         self.forgotten.take_if(|&mut (_, left)| self.stubs <= left / 2);

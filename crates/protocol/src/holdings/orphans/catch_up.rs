@@ -25,6 +25,7 @@ pub(super) struct CatchUp {
     last: Option<(Slice, Instant)>,
     /// The last slice that is near that, while it is under way.
     pub reach: Option<Slice>,
+    pub has_been_congested: bool,
 }
 
 impl CatchUp {
@@ -46,11 +47,16 @@ impl CatchUp {
             .or(self.last.filter(|&(_, at)| now - at < RECENT_FOR));
         self.reach = self.last.filter(|&(_, at)| now - at < PAUSE_MAX).map(|(slice, _)| Slice(slice.0 + NEAR));
         self.rate = rate as usize;
+        self.has_been_congested &= self.is_recent();
         position.filter(|_| rate > flood_rate)
     }
 
     pub fn is_far_behind(&self, slice: Slice) -> bool {
         self.reach.is_some_and(|reach| reach < slice)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.has_been_congested && self.reach.is_some()
     }
 
     pub fn is_recent(&self) -> bool {

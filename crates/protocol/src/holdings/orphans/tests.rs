@@ -76,3 +76,25 @@ fn only_so_many_peers_that_have_left_keep_their_orphans_and_the_smallest_go_firs
     }
     assert_eq!((orphans.accounts.len(), count_from(&orphans, 300)), (DEPARTED_MAX, 3));
 }
+
+/// T37. Each of 32 peers has sent orphans far ahead of the backlog, and the first also two that could be admitted.
+#[test]
+fn in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with_the_links() {
+    let (mut orphans, parent) = (Orphans::default(), TransactionId { created_ms: 90_000, hash: [0; 32] });
+    let links = || (1..=32).map(LinkId);
+    for (link, at) in links().flat_map(|link| (0..8).map(move |at| (link, at))) {
+        let child = Transaction::new(90_000 + 8 * link.0 + at, &[parent], &[0; CHILD_SIZE]).unwrap();
+        let source = Source { link, is_pulled: true, is_fetched: false, is_flooded: true, seen_index: None };
+        orphans.credit(link, SHARE_MAX);
+        orphans.add(&child, parent, source, Instant::default());
+    }
+    for now in (0..60).map(|tick| Instant::default() + Duration::from_millis(100) * tick) {
+        orphans.pull_admitted(now, Slice(1), 2000);
+        orphans.note_congestion();
+        orphans.tick(now, 7000.0);
+    }
+    assert_eq!(links().map(|link| orphans.sample_of(link)).sum::<usize>(), 32 * 21);
+    orphans.new_admitted(LinkId(1), 2);
+    assert_eq!(orphans.sample_of(LinkId(1)), 21 + 8);
+    assert!(orphans.pull_limit_of(LinkId(1), Duration::ZERO).is_some());
+}

@@ -34,6 +34,7 @@ pub(super) struct Downlink(Rate);
 /// A peer's last answer to a pull.
 #[derive(Default)]
 pub(super) struct LastAnswer {
+    count: usize,
     bytes: usize,
     at: Instant,
     /// For how long it queued, if it was slow.
@@ -47,12 +48,12 @@ impl Default for Downlink {
 }
 
 impl LastAnswer {
-    pub fn new(now: Instant, peer: &Peer, asked_at: Instant, bytes: usize) -> Self {
+    pub fn new(now: Instant, peer: &Peer, asked_at: Instant, (count, bytes): (usize, usize)) -> Self {
         // A thin line keeps bringing something. One that was cut for a moment says nothing of the next answer.
         let silence = peer.last_silence.end.max(asked_at) - peer.last_silence.start.max(asked_at);
         let queued = queued(peer, (now - asked_at).saturating_sub(silence));
         let queued = if queued >= SLOW_FROM { queued } else { Duration::ZERO };
-        Self { bytes, at: now, queued: queued.min(QUEUED_MAX) }
+        Self { count, bytes, at: now, queued: queued.min(QUEUED_MAX) }
     }
 
     fn rests_until(&self) -> Instant {
@@ -67,6 +68,11 @@ impl Pulls {
         if let Some(open) = self.sources.get_mut(&link).and_then(|source| source.open.front_mut()) {
             open.bytes += bytes;
         }
+    }
+
+    /// How many transactions like those of a peer's last answer fit in so many bytes. None do if that was empty.
+    pub fn fitting(&self, link: LinkId, bytes: usize) -> usize {
+        self.sources.get(&link).map_or(0, |it| bytes * it.last_answer.count / it.last_answer.bytes.max(1))
     }
 
     /// The slices that a peer is to leave to others, in order.

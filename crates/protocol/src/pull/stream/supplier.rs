@@ -584,7 +584,7 @@ impl Supplier {
 
     /// Its window, in transactions.
     pub fn capacity(&self) -> usize {
-        (self.window.bytes / self.mean_size()).clamp(1, OWED_MAX)
+        (self.window.bytes.max(self.window.floor) / self.mean_size()).clamp(1, OWED_MAX)
     }
 
     fn room(&self) -> usize {

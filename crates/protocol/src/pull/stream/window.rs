@@ -8,6 +8,8 @@ const FIRST: usize = 32 << 10;
 /// Added whenever a window shrinks. So two that wait in the same queues come to be equal, as those of both directions of a link do.
 const STEP: usize = 4 << 10;
 const MAX: usize = 4 << 20;
+/// The bytes a second that each supplier of chains can deliver on any path. Four fill a line of 130 Mbit/s.
+const RATE_WITH_CHAINS: f64 = 4e6;
 const GROWTH_MAX: f64 = 8.0;
 /// For how long a chunk may wait in queues. A busy processor gets to it late, however little has been asked for.
 const QUEUE: Duration = Duration::from_millis(400);
@@ -18,6 +20,8 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 
 pub(super) struct Window {
     pub bytes: usize,
+    /// It may owe so many, however long they take.
+    pub floor: usize,
     /// Every chunk so far has come in time.
     is_opening: bool,
     /// The quickest answer of this stream. The first came before the stream could make any queue.
@@ -31,7 +35,7 @@ pub(super) fn queue(carries_flood: bool, is_served: bool) -> Duration {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: FIRST, is_opening: true, round_trip: ROUND_TRIP_MAX }
+        Self { bytes: FIRST, floor: 0, is_opening: true, round_trip: ROUND_TRIP_MAX }
     }
 }
 
@@ -60,6 +64,11 @@ impl Window {
     /// A node that waits for a processor reads in bursts, which pass for a fast line. All that is newer may wait for one chunk.
     pub fn spare_processor(&mut self) {
         self.bytes = self.bytes.min(MAX / 8);
+    }
+
+    /// Suppliers that wait for a processor send in bursts too. With chains, the others then stand still behind a wide window.
+    pub fn spare_children(&mut self) {
+        self.bytes = self.bytes.min(MAX / 8 + (RATE_WITH_CHAINS * self.round_trip.as_secs_f64()) as usize);
     }
 
     /// By which suppliers are ranked. One that has not met its limit yet gets the benefit of the doubt.
