@@ -17,8 +17,8 @@
 //! 8. **While it is *heavy*, they are also [rare](crate::reconcile::Phase::Streaming),** and all peers are surveyed in turn. Each then
 //!    differs nearly everywhere, so comparisons would take all the time that the flood leaves. It is heavy while it brings 2,000 a
 //!    second, or while the node is *congested*: it waits for a processor, or the answers of half its outbound peers queue.
-//! 9. **A congested node does one thing at a time.** The stream has one supplier while the flood's answers queue. And for as long
-//!    as it delivers, it has history *to itself*: nothing there is compared or claimed.
+//! 9. **A congested node does one thing at a time.** The stream has one supplier while the flood's answers queue. And while it
+//!    delivers, it has history *to itself* for 20 s at a time: nothing there is compared or claimed.
 
 mod early;
 mod recent;
@@ -55,6 +55,9 @@ const HEAVY_FOR_EACH: Duration = Duration::from_micros(500);
 const HEAVY_FOR_MAX: Duration = Duration::from_secs(4);
 /// The same for a congested node, which it keeps from comparing history. A trickle does not.
 const EXCLUSIVE_FOR_EACH: Duration = Duration::from_millis(5);
+/// After so long it lets them in for the second time, or what only a pass finds would wait for the whole backlog.
+const EXCLUSIVE_MAX: Duration = Duration::from_secs(20);
+const INTERLUDE: Duration = Duration::from_secs(6);
 /// Queues alone count for so long. A stranger with a trickle of old stamps could otherwise make use of lines that are always jittery.
 const QUEUES_HEEDED_FOR: Duration = Duration::from_secs(20);
 /// So many of the oldest parents are looked at for a supplier that is held up.
@@ -90,6 +93,7 @@ pub(crate) struct Stream {
     flows_until: Instant,
     heavy_until: Instant,
     exclusive_until: Instant,
+    interlude_at: Instant,
     congested_until: Instant,
     /// Until then it is congested for want of a processor. Queues alone may be those of a line that the stream has filled.
     short_until: Instant,
@@ -205,6 +209,9 @@ impl Stream {
         }
         if self.is_heavy(now) {
             self.aftermath_until = now + AFTERMATH_MAX;
+        }
+        if !self.is_flowing(now) || now >= self.interlude_at + INTERLUDE {
+            self.interlude_at = now + EXCLUSIVE_MAX;
         }
         self.take_back_stalled(context, links);
         // Only claims can [race expiry](super::expiry), since that takes the orphanage.
@@ -554,7 +561,7 @@ impl Stream {
 
     /// Whether it has history to itself.
     pub fn is_exclusive(&self, now: Instant) -> bool {
-        self.exclusive_until - now > HEAVY_FOR_MAX / 8 && self.is_congested(now)
+        self.exclusive_until - now > HEAVY_FOR_MAX / 8 && self.is_congested(now) && now < self.interlude_at
     }
 
     /// Whether it was heavy a short while ago, and the node is still congested. Its peers are most likely still catching up.

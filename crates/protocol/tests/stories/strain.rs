@@ -124,10 +124,9 @@ fn a_node_that_was_short_of_time_and_stops_just_after_a_peer_has_shown_more_does
     run_without_404(&mut network, dialler, &hers, 60);
 }
 
-/// A known issue: `journal/bugs/open/T83-starved-node-does-not-sweep.md`. Carol fetches Alice's backlog for a minute, with a
+/// T83. Carol fetches Alice's backlog for a minute, with a
 /// processor five times a second. Meanwhile Bob gains one payment from before the cut.
 #[test]
-#[should_panic(expected = "it waits for the backlog")]
 fn a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog() {
     let mut network =
         Network::new(&[&[], &[], &[ALICE, BOB]], |node, it| (it.listens, it.discovers) = (node != CAROL, false));
