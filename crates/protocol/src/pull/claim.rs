@@ -87,8 +87,6 @@ pub(crate) struct Claim {
     pub paging: Option<(Page, Salt)>,
     /// The peer can send a slice in its own order, and has itself sent an orphan in this one.
     pub may_walk: bool,
-    /// How many orphans pulls from that peer have ever brought.
-    pub orphans_brought: u64,
     /// A catch-up has reached its slice, so the stubs there are about to be freed. Its first pull asks for them with the
     /// rest, or their children would come as orphans, and each step along a chain would take round trips.
     pub wants_stubs: bool,
@@ -152,7 +150,6 @@ impl Claim {
             is_proven,
             paging,
             may_walk: false,
-            orphans_brought: 0,
             wants_stubs: false,
             walk: None,
             walked: 0,
@@ -370,8 +367,7 @@ impl Claim {
     fn walk_on(&mut self, holdings: &mut Holdings<impl Pool>, slice: Slice) -> Option<u64> {
         let orphans = holdings.orphans.count(SliceRange::of_slice(slice));
         let are_orphans_small = orphans == 0 || holdings.orphans.size() <= walk::ORPHANS_SIZE_SMALL;
-        let has =
-            Has { admitted: holdings.pool.count(slice), orphans, brought: self.orphans_brought, are_orphans_small };
+        let has = Has { admitted: holdings.pool.count(slice), orphans, are_orphans_small };
         let begun = (self.may_walk && self.paging.is_some()).then(|| Walk::begin(has));
         let before = self.walk;
         self.walk = self.walk.map(|walk| walk.step(has)).or(begun);

@@ -334,14 +334,13 @@ impl Stream {
         let outstanding = self.early.size() + self.suppliers.values().map(Supplier::owed).sum::<usize>();
         let (start, last) = (edge(context, holdings, peer), last_to_pull(context, holdings, (link, peer)));
         let missed = self.ahead_of_history(holdings).filter(|&start| around.has_one_peer && supplier.wants_from(start));
-        let own = supplier.own_chunks_if_unlike();
         let bounds = Bounds {
             range: SliceRange { start, end: last.next() },
             first_from: missed.or(self.recent.as_ref().map(|recent| recent.start)).unwrap_or_default(),
             fetched: &self.fetched,
-            busy: own.as_ref().unwrap_or(&self.busy),
+            busy: &self.busy,
             early: &self.early,
-            is_owed_in: if own.is_some() { &|_| false } else { around.is_owed_in },
+            is_owed_in: around.is_owed_in,
             may_skip: outstanding < OUTSTANDING_MAX,
             has_place,
             insists: holders > SUPPLIERS_MAX || around.has_one_peer && supplier.was_insisted_with(),

@@ -67,13 +67,11 @@ impl Zones {
             let wide = Slice(live.end.0 + Query::SLICES_MAX + 1);
             end = arrivals.by_bucket(future).next_back().map_or(end, |(it, _)| it.end.max(wide));
         }
-        let is_calm = method == Method::Tree;
-        let end = if is_calm { future.end } else { end };
         let zones = [
             (SliceRange { end: start, ..span }.within(span), Method::Tree, Scope::All),
             (SliceRange { start, end: live.start }.within(span), method, Scope::Newest),
             (live, Method::Tree, Scope::Proof),
-            (SliceRange { start: live.end, end }.within(span), Method::Sum, Scope::All),
+            (SliceRange { start: live.end, end }.within(span), method, Scope::All),
             (SliceRange { start: end, ..span }.within(span), Method::Tree, Scope::All),
         ];
         let wanted = zones.into_iter().filter(|&(range, _, least)| scope >= least && range.width() > 0);

@@ -12,8 +12,6 @@ pub(super) struct Account {
     /// The memory that its orphans' bodies take.
     pub held: usize,
     pub stubs: usize,
-    /// How many of them have ever come by pulls.
-    pub pulled: u64,
     pub slices: Tally,
     /// The bytes from it that have been admitted, up to the greatest share.
     pub earned: usize,

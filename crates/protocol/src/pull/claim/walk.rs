@@ -20,8 +20,6 @@ pub(super) const ORPHANS_SIZE_SMALL: usize = 4 << 20;
 pub(crate) struct Has {
     pub admitted: u64,
     pub orphans: u64,
-    /// The orphans that pulls from this peer have ever brought. The flood's say nothing of the walk.
-    pub brought: u64,
     pub are_orphans_small: bool,
 }
 
@@ -66,8 +64,8 @@ impl Walk {
     pub fn step(self, has: Has) -> Self {
         let is_vain = |admitted, received| 2 * has.admitted.saturating_sub(admitted) < received;
         match self {
-            Self::Rest { had, received: 1.. } if has.brought > had.brought => Self::back_by(STEP_BACK, has),
-            Self::Near { back, had, .. } if has.brought > had.brought => {
+            Self::Rest { had, received: 1.. } if has.orphans > had.orphans => Self::back_by(STEP_BACK, has),
+            Self::Near { back, had, .. } if has.orphans > had.orphans => {
                 // The peer reads all of a slice for each answer, and would refuse many small ones.
                 Self::back_by(back * if has.admitted > STUFFED_FROM { 16 } else { 2 }, has)
             }

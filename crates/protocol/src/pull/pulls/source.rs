@@ -209,7 +209,6 @@ impl Source {
             }
             draft.salt = claim.paging.map_or(draft.salt, |(_, salt)| salt);
             claim.may_walk = holdings.orphans.has_sent_in(link, slice);
-            claim.orphans_brought = holdings.orphans.pulled_from(link);
             let Ok(description) = claim.describe(holdings, slice, &draft.salt, prospect) else {
                 // It may be half way through its pages.
                 self.claims.extend((claim.is_owed || claim.paging.is_some()).then_some((slice, claim)));

@@ -511,12 +511,6 @@ impl Supplier {
         self.survey.parts_from(slice).first().filter(|part| part.range.contains(slice)).map(|part| part.theirs)
     }
 
-    /// One that keeps adding to what others have delivered need not wait for them. It keeps out of its own chunks only.
-    pub fn own_chunks_if_unlike(&self) -> Option<RangeSet<Slice>> {
-        let own = self.open.iter().flat_map(|chunk| runs(chunk.slices.iter().map(|&(slice, _)| slice)));
-        self.passes[Pass::Again as usize].is_proven.then(|| own.collect())
-    }
-
     pub fn was_insisted_with(&self) -> bool {
         !self.insisted.is_empty()
     }
