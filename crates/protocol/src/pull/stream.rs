@@ -373,7 +373,8 @@ impl Stream {
         let is_free = holdings.orphans.size() > 0 && !self.suppliers.values().any(is_asked);
         let Some(supplier) = self.suppliers.get_mut(&link).filter(|it| is_free && it.is_proven()) else { return };
         let is_wanted = |slice| supplier.wants(slice) && !self.busy.contains(&slice);
-        let parents = recent.next_parents(context.now, &holdings.orphans, supplier.capacity(), is_wanted);
+        // Ancestors may never run out, and only history opens the window.
+        let parents = recent.next_parents(context.now, &holdings.orphans, supplier.capacity().div_ceil(2), is_wanted);
         supplier.ask_for(context, &parents, pulls).into_iter().for_each(|pull| self.send(context, link, pull));
     }
 
