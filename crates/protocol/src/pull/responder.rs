@@ -28,7 +28,7 @@ const WINDOW_MEMORY: Duration = Duration::from_millis(250);
 const BACKLOG_FROM: f64 = 2000.0;
 /// A peer may owe what it has been sent in about this time, up to so many bytes. Faster lines have no such queues.
 const RETURN_MEMORY: Duration = Duration::from_secs(1);
-const RETURN_MAX: usize = 128 << 10;
+const RETURN_MAX: usize = 256 << 10;
 /// A peer is reminded so often of so many slices, which takes a kilobyte a second.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
 const REMINDER_SLICES: usize = 200;
