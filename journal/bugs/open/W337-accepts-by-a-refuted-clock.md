@@ -7,4 +7,5 @@
 - **What it risks:** No loss is known: such a payment spreads, and is kept for longer. A node with a right clock takes no child of it from a client until its stamp has come.
 - **Fix:** None. To refuse whenever the clock is refuted would bring T13 back: one wrong peer of two would stop a node whose clock is right.
 - **Test:** The case `node_accepts_by_a_refuted_clock` is expected to fail.
-- **Failed attempts:** None was built.
+- **Failed attempt:** `08840396` refused whenever the clock is refuted, and the case passed. But three tests failed in which the node is right and must accept, such as `one_outbound_peer_and_a_stranger_do_not_outvote_three_in_one_netgroup`.
+  The node hears the same in both histories. One slow clock in a network of three would stop all payments, for up to a lifetime after it has gone. That is worse than a payment that is kept for too long, so `99314072` took it back.
