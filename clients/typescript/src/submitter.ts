@@ -24,6 +24,8 @@ const GLANCE_TIMEOUT_MS = 700;
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
 const ORPHANS_IN_TURN = 4;
+/** A chain that meets a limit tries each other node so often, since that may have none. */
+const CHAIN_MOVE_INTERVAL_MS = 600_000;
 
 type DeadEnd = typeof Rejected | typeof Outdated;
 
@@ -49,6 +51,7 @@ export class Submitter {
   readonly #room = new Room();
   #isSending = false;
   #orphansTurnAt = 0;
+  readonly #chainMayMoveAt = new Map<Node | undefined, number>();
   #answering: Node | undefined;
   #serving: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
@@ -195,9 +198,14 @@ export class Submitter {
     const idleMs = performance.now() - this.#servedAt;
     try {
       const isServed = (this.#serving ?? node) !== node && idleMs < SERVING_LIFE_MS;
+      const hasAParentOnItsWay = (it: Pending) => it.parents.some((id) => this.#pending.has(id));
       // Each link would be paid for up to three times.
-      if (isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some((it) => it.parents.length > 0)) {
-        throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
+      if (isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay)) {
+        if (performance.now() < (this.#chainMayMoveAt.get(node) ?? 0)) {
+          throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
+        }
+        for (const it of [node, this.#serving])
+          this.#chainMayMoveAt.set(it, performance.now() + CHAIN_MOVE_INTERVAL_MS);
       }
       const status = await node.status(idleMs < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS);
       if (this.#hasABetterThan(node) && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);

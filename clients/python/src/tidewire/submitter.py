@@ -35,6 +35,8 @@ log = logging.getLogger("tidewire")
 
 DEAD_ENDS_MAX = 100_000
 ORPHANS_IN_TURN = 4
+# A chain that meets a limit tries each other node so often, since that may have none.
+CHAIN_MOVE_INTERVAL = 600.0
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
 # A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up.
@@ -96,6 +98,7 @@ class Submitter:
         self._answering: Node | None = self._nodes[0]
         self._serving: Node | None = None
         self._served_at = self._orphans_turn_at = float("-inf")
+        self._chain_may_move_at: dict[Node | None, float] = {}
         self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
@@ -331,7 +334,10 @@ class Submitter:
             # Each link would be paid for up to three times.
             is_served = self._serving not in (None, node) and idle < SERVING_LIFE
             if is_served and not self._until_relayed and is_chain_at_a_limit(batch):
-                raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
+                if time.monotonic() < self._chain_may_move_at.get(node, 0):
+                    raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
+                self._chain_may_move_at[node] = time.monotonic() + CHAIN_MOVE_INTERVAL
+                self._chain_may_move_at[self._serving] = self._chain_may_move_at[node]
             status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
             if self._has_a_better_than(node) and not status["caught_up"]:
                 raise NodeError(f"{node.url} has not caught up")
@@ -466,7 +472,8 @@ class Submitter:
 
 
 def is_chain_at_a_limit(batch: list[Pending]) -> bool:
-    return batch[0].is_limited and any(it.parents for it in batch)
+    ids = {it.submission.id for it in batch}
+    return batch[0].is_limited and any(id in ids for it in batch for id in it.parents)
 
 
 def is_daemon(thread: threading.Thread) -> bool:

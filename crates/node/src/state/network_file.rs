@@ -245,7 +245,7 @@ fn tag_of(store: &Store) -> String {
     text_of_tag(store.tag())
 }
 
-fn text_of_tag(tag: u32) -> String {
+pub(super) fn text_of_tag(tag: u32) -> String {
     format!("{tag:08x}")
 }
 
@@ -253,10 +253,6 @@ fn text_of_tag(tag: u32) -> String {
 fn pools_of(data_dir: &Path) -> Vec<String> {
     let text = second_copy::read_sealed(&data_dir.join(NAME)).ok().flatten().unwrap_or_default();
     [POOL, FORMER_POOL].into_iter().filter_map(|key| value_of(key, &text).map(Into::into)).collect()
-}
-
-pub(super) fn has_had_another_pool(data_dir: &Path) -> bool {
-    pools_of(data_dir).len() > 1
 }
 
 /// Whether this folder's node has filled the pool with this tag. `None` if it does not record that.
@@ -280,8 +276,8 @@ fn record(config: &Config, store: &Store, changes: &Changes) -> io::Result<()> {
     if changes.0.iter().any(|change| change.was != UNKNOWN) {
         small_file::replace(&adopted_path(config, store), "")?;
     }
-    if pools_of(&config.data_dir).first().is_some_and(|last| *last != tag_of(store)) {
-        set_aside::note_replacement(&config.data_dir, store.tag())?;
+    if let Some(last) = pools_of(&config.data_dir).first().filter(|last| **last != tag_of(store)) {
+        set_aside::note_replacement(&config.data_dir, last)?;
     }
     // Before the file, since one that names a pool leaves the word to its label.
     store.set_labels(&[label])?;

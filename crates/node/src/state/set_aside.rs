@@ -27,16 +27,14 @@ pub(crate) struct SetAside {
 }
 
 impl SetAside {
-    /// `tag` is the present pool's.
-    pub fn find(data_dir: &Path, tag: u32, lifetime: &Lifetime, now_ms: u64) -> Self {
+    pub fn find(data_dir: &Path, lifetime: &Lifetime, now_ms: u64) -> Self {
         let with_bound = |path: PathBuf| {
             let moved_at_ms = 1000 * (u64::try_from(fs::symlink_metadata(&path).ok()?.ctime()).ok()? + 1);
             let before_ms = moved_at_ms + lifetime.max_clock_error_ms;
             (now_ms < lifetime.expires_at_ms(before_ms)).then_some((path, before_ms))
         };
-        let pools = if network_file::has_had_another_pool(data_dir) { other_pools(data_dir, tag) } else { Vec::new() };
-        let (paths, bounds): (Vec<_>, Vec<_>) =
-            pools.into_iter().chain([data_dir.join(MARK)]).filter_map(with_bound).unzip();
+        let pools = other_pools(data_dir).map(|(path, _)| path);
+        let (paths, bounds): (Vec<_>, Vec<_>) = pools.chain([data_dir.join(MARK)]).filter_map(with_bound).unzip();
         let Some(before_ms) = bounds.into_iter().max() else { return Self::default() };
         warn!("nothing that an earlier pool may hold is called absent until it expires, or you remove {paths:?}");
         let found = Self { before_ms: Arc::new(before_ms.into()), expires_at_ms: lifetime.expires_at_ms(before_ms) };
@@ -57,16 +55,22 @@ impl SetAside {
     }
 }
 
-/// The folder's last pool was not the one with this tag.
-pub(super) fn note_replacement(data_dir: &Path, tag: u32) -> io::Result<()> {
-    if !other_pools(data_dir, tag).is_empty() {
+/// The folder's last pool had this tag, and the present one has another.
+pub(super) fn note_replacement(data_dir: &Path, last_tag: &str) -> io::Result<()> {
+    let changed_at = |path: &Path| fs::symlink_metadata(path).ok().map(|it| (it.ctime(), it.ctime_nsec()));
+    let is_the_last = |(path, tag): (PathBuf, Option<u32>)| match tag {
+        Some(tag) => network_file::text_of_tag(tag) == last_tag,
+        None => changed_at(&path) >= changed_at(&data_dir.join(network_file::NAME)),
+    };
+    if other_pools(data_dir).any(is_the_last) {
         return Ok(());
     }
     error!("the pool that this node had has gone; if it is only elsewhere, import it, or what no peer holds is lost");
     small_file::replace(&data_dir.join(MARK), "")
 }
 
-fn other_pools(data_dir: &Path, tag: u32) -> Vec<PathBuf> {
-    let is_another = |path: &PathBuf| path.is_dir() && Export::open(path).is_ok_and(|it| it.tag() != Some(tag));
-    fs::read_dir(data_dir).into_iter().flatten().flatten().map(|it| it.path()).filter(is_another).collect()
+/// Each with its tag, unless its `format` is lost. The present pool is locked, and so does not open.
+fn other_pools(data_dir: &Path) -> impl Iterator<Item = (PathBuf, Option<u32>)> {
+    let paths = fs::read_dir(data_dir).into_iter().flatten().flatten().map(|it| it.path());
+    paths.filter(|it| it.is_dir()).filter_map(|path| Export::open(&path).ok().map(|it| (path, it.tag())))
 }
