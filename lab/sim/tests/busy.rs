@@ -111,7 +111,7 @@ fn broken_with_32_links(text: &str, nodes: usize, seed: u64) -> Vec<String> {
 /// T12.
 #[test]
 fn comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge() {
-    seeds(1..=4, [1]).into_par_iter().for_each(|seed| {
+    seeds(1..=4, [1, 3]).into_par_iter().for_each(|seed| {
         let broken = broken_with_32_links(include_str!("../../../scenarios/overload-cpu.toml"), 100, seed);
         assert!(broken.is_empty(), "seed {seed} broke {broken:?}");
     });

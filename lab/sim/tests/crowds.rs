@@ -1,4 +1,4 @@
-//! Processors that carry a network with 8 links must carry it with 32.
+//! Processors that carry a load must go on doing so with 32 links, and after a hiccup.
 
 use tidewire_scenario::{Override, Plan, Scenario};
 use tidewire_sim::Machines;
@@ -12,4 +12,17 @@ fn a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes() {
     let scenario = Scenario::parse(include_str!("../../../scenarios/crowded.toml"), &changes).unwrap();
     let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
     assert!(report.verdicts.iter().all(|it| it.kept), "{report}");
+}
+
+/// A known issue: `journal/bugs/open/T160-surge-short-of-processor-time.md`. Without the fault, nobody is turned away.
+#[test]
+#[should_panic(expected = "BROKEN  busy")]
+fn processors_that_carry_a_surge_should_get_over_a_shortage() {
+    let shrunk = "network.cores=0.09 load.warm_up_rate=2000 load.rate=10000 duration='20s' \
+        fault=[{kind='slow-cpu',at='6s',lasting='5s',share=1.0,degree=0.3}]";
+    let changes: Vec<Override> = shrunk.split(' ').map(|it| it.parse().unwrap()).collect();
+    let scenario = Scenario::parse(include_str!("../../../scenarios/surge.toml"), &changes).unwrap();
+    let report = tidewire_sim::run(Plan::new(scenario, 1), Machines::default(), None, |_| ());
+    assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "complete"), "something never arrived");
+    assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "busy"), "{report}");
 }
