@@ -1,6 +1,6 @@
 # W333: a backlog that was crossing a full node was denied 20 s after that node died
 
-- **State:** fixed for a node's own peer; [W344](../open/W344-backlog-beyond-two-full-nodes.md) is left. `16d6c9c3` has it.
+- **State:** fixed for a node's own peer. [W344](W344-backlog-beyond-two-full-nodes.md) was left. `16d6c9c3` has it.
 - **Found by:** Testing of the record of clients' requests.
 - **How it showed:** A node had pulled 2,150 of 10,000 payments along a circuit when its carrier was killed. After 21 s, or 10 s after a restart, it gave 404s and a digest without the rest.
 - **Cause:** A circuit's far end is no witness, so all that was kept of what it had shown was a timer.

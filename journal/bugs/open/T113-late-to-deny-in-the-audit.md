@@ -16,5 +16,6 @@
 - **Cause:** Not traced. They may have several. The time in `doubt` fits the 11.5 s for which a listener that has no whole outbound peer waits for its former diallers.
 - **Tried:** Refusals beside restarts were [traced and cut](../../decisions/which-doubts-bind.md). In the story of ordinary life, healthy nodes still refuse 2 to 8% of digests where no debt lasts.
   Most are for a restarted peer whose debtors have yet to link again. A sixth are for a link that ended during the comparison, which is not begun anew.
+  On real nodes most refusals beside restarts were [T278](../closed/T278-stop-under-load-leaves-debts.md). Two runs without a lasting debt now refuse 5.1 and 7.3% of digests, where two refused 13.5 and 16%.
   In one run each since then, `doubt` and `netgroups` passed, and `nicked` failed as before.
 - **Test:** `they_should_refuse_one_in_twenty_at_most_even_beside_deaths` is expected to fail. CI does not run the trials.

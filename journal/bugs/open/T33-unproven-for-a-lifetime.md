@@ -159,3 +159,17 @@ Snapshots are now saved in `state`, for peers that have gone and at a stop, as f
 The tests are `her_snapshot_outlasts_a_restart` and `a_snapshot_is_kept_with_its_own_debt`. Parities are still kept only in memory.
 
 **Taken back:** `dba08146` asked every known dialler for snapshots. In a slow network that cost 12% more exchanges, beyond a test's limit, so a node in its first run now asks only one that is stopping. The figures of ordinary life were measured before that.
+
+## What deaths still leave
+
+Clean stops [no longer leave one](../../decisions/covering-a-stopping-peer.md) in ordinary life. Deaths did in four runs of six, and all 24 nodes then refused digests to the end.
+
+| Held by | Of | Why nothing proved it | Left to try |
+|---|---|---|---|
+| A listener that had been cut off | A dialler that supplied it in the heal, and died | It was never probed, so all stamps are owed | Cover a dialler that has supplied much |
+| Two new listeners, in two runs | A listener that died 13 s after the heal | Slices with gaps, without a snapshot or shown after it | Parities for every slice in which the peer has far fewer |
+| Two diallers that had been cut off | A listener that fell silent after its first echo | Wide fingerprints of the other side's pool | |
+| A listener | A dialler that died | One fingerprint of all future stamps | Parities for wide ranges |
+
+An import was tried on four dead holders of a backlog: a dialler and a listener, with and without other payments among its stamps. It ended three debts within a second.
+The fourth had a range without a fingerprint, and stayed. Left to try: an import from the debtor's own place is as good a proof as its return, but the API would have to carry that place.

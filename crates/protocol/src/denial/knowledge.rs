@@ -7,7 +7,7 @@ use crate::{Instant, LinkId, SliceRange};
 
 pub(crate) trait Knowledge {
     /// What the node can say of itself to this peer. What it lacks only of that very peer is left out.
-    fn standing(&self, asker: LinkId) -> Standing;
+    fn standing(&self, now: Instant, asker: LinkId) -> Standing;
 
     /// Whether the node has a reason of its own to think that it may lack something with these stamps.
     fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool;

@@ -1,12 +1,14 @@
 //! What the node's own clients have submitted, where a question finds it at next to no cost.
 //!
 //! A listener passes over a stranger that cannot look. So a node that is out of budget, or cannot read its pool, still has to prove
-//! what it may be the only one to hold.
+//! what it may be the only one to hold. It does not know which of an earlier run's those are, so it takes the newest.
 
 use std::collections::{BTreeSet, VecDeque};
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Slice, TransactionId};
 
+use crate::holdings::Holdings;
 use crate::wire::{HalfId, Proof};
+use crate::{Pool, SliceRange};
 
 /// 4 MB. A node with more on one link has delivered some of them, and is no stranger.
 const KEPT_MAX: usize = 1 << 16;
@@ -18,6 +20,42 @@ pub(super) struct Own {
     /// The first so many of those. Most nodes never need it, so it grows only at a question.
     index: BTreeSet<(HalfId, Proof)>,
     indexed: usize,
+}
+
+/// The same for what the pool held at the start, or has got back by itself.
+pub(super) struct Earlier {
+    own: Own,
+    /// The stamps that have yet to be read. That is done only at a question.
+    unread: Option<SliceRange>,
+}
+
+impl Earlier {
+    /// No stamp of an earlier run lies beyond `end`.
+    pub fn new(end: Slice) -> Self {
+        Self { own: Own::default(), unread: Some(SliceRange { start: Slice(0), end }) }
+    }
+
+    pub fn changed(&mut self, slice: Slice) {
+        let SliceRange { start, end } = self.unread.unwrap_or(SliceRange::of_slice(slice));
+        self.unread = Some(SliceRange { start: start.min(slice), end: end.max(slice.next()) });
+    }
+
+    pub fn proof_of(&mut self, holdings: &mut Holdings<impl Pool>, id: HalfId) -> Option<Proof> {
+        if let Some(mut stamps) = self.unread.take().map(|it| it.within(holdings.span())) {
+            let mut step = stamps.width().next_power_of_two();
+            while step > 0 {
+                let newer = SliceRange { start: Slice(stamps.start.0 + step).min(stamps.end), ..stamps };
+                stamps = if holdings.count(newer) >= KEPT_MAX as u64 { newer } else { stamps };
+                step /= 2;
+            }
+            for slice in holdings.held_slices(stamps) {
+                if !holdings.is_stuffed(slice) {
+                    _ = holdings.pool.for_each_entry(slice, |entry| self.own.add(&entry.id));
+                }
+            }
+        }
+        self.own.proof_of(id)
+    }
 }
 
 impl Own {

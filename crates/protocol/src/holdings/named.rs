@@ -5,13 +5,13 @@
 //! Once its peer is back without it, it is *written off*, and stops only the 404.
 //!
 //! A peer can invent IDs. So each link has a quota, inbound links share a part of the table that outbound ones do not need,
-//! and what an inbound peer has named stops the digests of other nodes only while it stays. If that peer has never brought
-//! anything, it stops the node's own only for [`STRANGERS_TIME`] more, unless a client has asked for that very ID.
+//! and what a stranger has named stops no other node's digests. Once it has left, that stops the node's own only for
+//! [`STRANGERS_TIME`] more, unless a client has asked for that very ID.
 //!
 //! A name that finds no room is not dropped. Its slice [overflows](Named::take_overflow), and the peer owes all of that.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -81,6 +81,8 @@ struct Origin {
     is_inbound: bool,
     /// The peer has completed an ID that a client gave, so it has not invented that.
     is_proven: bool,
+    /// The peer is no stranger.
+    is_familiar: bool,
     overdue_at: Instant,
     /// If a stranger has named it, or it has been written off, until when it stops digests.
     lapses_at: Option<Instant>,
@@ -108,6 +110,7 @@ impl Named {
                         link: None,
                         is_inbound,
                         is_proven: false,
+                        is_familiar: !is_strangers,
                         overdue_at: Instant::default(),
                         lapses_at: is_strangers.then(Instant::default),
                     },
@@ -149,7 +152,17 @@ impl Named {
                 self.remove(&id);
             }
             let overdue_at = now + OVERDUE_AFTER;
-            self.add(id, Origin { link: Some(link), is_inbound, is_proven, overdue_at, lapses_at: None });
+            self.add(
+                id,
+                Origin {
+                    link: Some(link),
+                    is_inbound,
+                    is_proven,
+                    is_familiar: !is_inbound,
+                    overdue_at,
+                    lapses_at: None,
+                },
+            );
         }
         let Some(origin) = self.lacking.get_mut(&id) else {
             self.overflow.push(Overflow { link, slice: id.slice(), is_proven });
@@ -213,12 +226,21 @@ impl Named {
     pub fn note_strangers(&mut self, now: Instant, is_stranger: impl Fn(LinkId) -> Option<bool>) {
         if self.has_changed || now >= self.strangers_due_at {
             self.strangers_due_at = now + OVERDUE_AFTER / 4;
-            for origin in self.lacking.values_mut().filter(|it| !it.is_proven) {
-                if let Some(is_so) = origin.link.and_then(&is_stranger) {
+            for origin in self.lacking.values_mut() {
+                let Some(is_so) = origin.link.and_then(&is_stranger) else { continue };
+                origin.is_familiar |= !is_so;
+                if !origin.is_proven {
                     self.has_changed |= is_so != origin.lapses_at.is_some();
                     origin.lapses_at = is_so.then_some(now + STRANGERS_TIME);
                 }
             }
+        }
+    }
+
+    /// These peers were no strangers when they left. A fetch becomes a name only after that.
+    pub fn note_familiar(&mut self, links: &BTreeSet<LinkId>) {
+        for origin in self.lacking.values_mut().take_while(|_| !links.is_empty()) {
+            origin.is_familiar |= origin.link.is_some_and(|link| links.contains(&link));
         }
     }
 
@@ -241,7 +263,8 @@ impl Named {
         is_heeded: impl Fn(LinkId) -> bool,
     ) -> impl Iterator<Item = TransactionId> {
         let is_told = move |it: &Origin| {
-            if it.is_inbound { it.counts(now) && it.link.is_some_and(&is_heeded) } else { it.lapses_at.is_none() }
+            it.is_familiar && it.lapses_at.is_none()
+                || it.is_inbound && it.counts(now) && it.link.is_some_and(&is_heeded)
         };
         self.by_age
             .iter()
@@ -252,6 +275,12 @@ impl Named {
     /// What the next run is to have, as of the last review.
     pub fn saved(&self) -> Arc<[NamedId]> {
         self.saved.clone()
+    }
+
+    /// The same as of now, which takes longer.
+    pub fn saved_now(&self) -> Arc<[NamedId]> {
+        let lacking = self.lacking.iter().map(|(&id, origin)| origin.name(id));
+        if self.has_changed { lacking.chain(self.arrived.iter().map(|it| it.1)).collect() } else { self.saved() }
     }
 
     /// How many were overdue at the last review.

@@ -170,6 +170,11 @@ impl Links {
         self.circuits.ends.get(&link).map_or(link, |end| end.hop.0)
     }
 
+    /// The hash of the links that a circuit leads along.
+    pub fn path_of(&self, circuit: LinkId) -> u64 {
+        self.circuits.ends[&circuit].path
+    }
+
     /// Among how many a peer shares what is granted unearned. Outbound peers share one such allowance, and the circuits through
     /// them another, so one that is the only way is not held to a stranger's part.
     pub fn sharers(&self, link: LinkId) -> usize {

@@ -19,7 +19,7 @@ const IN_FLIGHT_FROM: u64 = 8;
 /// The parities reach so many flights' worth of arrivals, since children may wait for their parents at either end.
 const FLIGHTS: usize = 4;
 /// So an answer takes 4 kB at most.
-const GROUPS_MAX: usize = 256;
+pub(super) const GROUPS_MAX: usize = 256;
 /// For each peer.
 const KEPT_MAX: usize = 4;
 /// Between the readings. What the node lacks may still be in flight.
@@ -43,6 +43,20 @@ pub(super) struct BusySlice {
     parities: Vec<u128>,
     readings: usize,
     due_at: Instant,
+}
+
+impl BusySlices {
+    /// A question about a range in so many groups, unless one is open.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        link_salt: &Salt,
+        (range, groups): (SliceRange, usize),
+        is_behind_check: bool,
+    ) -> Option<ParityQuery> {
+        let salt = Salt([0, 1].map(|half| link_salt.hash(Key([now.since_start().as_micros() as u64, !half]))));
+        self.asked.is_none().then(|| self.asked.insert((ParityQuery { range, salt, groups }, is_behind_check)).0)
+    }
 }
 
 impl BusySlice {
@@ -85,10 +99,8 @@ impl Readiness {
         if slices(range).any(|it| holdings.is_stuffed(it)) {
             return None;
         }
-        let salt = Salt([0, 1].map(|half| it.salt.hash(Key([context.now.since_start().as_micros() as u64, !half]))));
-        let query = ParityQuery { range, salt, groups };
-        (it.busy_slices.asked, it.busy_slices.is_news) = (Some((query, is_behind_check)), true);
-        Some(query)
+        it.busy_slices.is_news = true;
+        it.busy_slices.ask(context.now, &it.salt, (range, groups), is_behind_check)
     }
 
     /// Takes the parities of a description, of which a refusal has none. Returns whether that answers such a question.
@@ -98,6 +110,9 @@ impl Readiness {
         let Some((query, _)) = asked.take_if(|(_, is_behind_check)| !std::mem::take(is_behind_check)) else {
             return false;
         };
+        if it.last_pool.take(query, parities) {
+            return true;
+        }
         // A link keeps the order of its messages, so they stand for all that it has shown there so far.
         it.differences.note_parities(query.range);
         kept.retain(|it| it.query.range != query.range);

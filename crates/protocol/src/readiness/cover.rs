@@ -31,6 +31,7 @@ pub(super) struct Cover {
     /// The time that has been proven, and when it was.
     as_of: Option<Instant>,
     pub proven_at: Instant,
+    is_news: bool,
     attempt: Option<Attempt>,
     /// When the peer was last asked for everything, and for the last few slices.
     probed_at: Option<Instant>,
@@ -60,6 +61,11 @@ struct Attempt {
 impl Cover {
     pub fn is_as_of(&self, time: Instant) -> bool {
         self.as_of >= Some(time)
+    }
+
+    /// Whether a time has been proven since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.is_news)
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -100,7 +106,7 @@ impl Cover {
             open.truncate(RANGES_MAX);
         }
         let as_of = self.attempt.take_if(|it| it.open.is_empty())?.first_asked_at;
-        (self.as_of, self.proven_at) = (as_of, now);
+        (self.as_of, self.proven_at, self.is_news) = (as_of, now, true);
         self.as_of
     }
 

@@ -13,6 +13,7 @@ use super::TIMEOUT;
 use super::busy_slices::BusySlice;
 use super::identity::{Identity, PLACE_WORD};
 use super::kept_snapshot::KeptSnapshot;
+use super::last_pool::LastPool;
 use super::outvoted::Lead;
 use super::prover::{Attempts, Turn};
 use super::unproven::{self, Unproven, hull, join};
@@ -20,7 +21,7 @@ use super::witness::Witness;
 use crate::holdings::Holdings;
 use crate::types::range::touches;
 use crate::wire::Pseudonym;
-use crate::{Address, NamedId, NodeKey, Pool, SliceRange};
+use crate::{Address, LinkId, NamedId, NodeKey, Pool, SliceRange};
 
 /// So many keep their fingerprints, those of outbound peers first.
 const DETAILED_MAX: usize = 64;
@@ -48,6 +49,9 @@ pub struct Debt {
     /// These are not part of the text.
     pub(super) snapshot: Option<KeptSnapshot>,
     pub(super) busy_slices: Vec<BusySlice>,
+    pub(super) last_pool: LastPool,
+    /// The [circuit](super::uncrossed) whose far end has shown it.
+    pub(super) circuit: Option<LinkId>,
     /// Its debtor is linked again, and can be asked.
     pub(super) is_back: bool,
     /// The hull of its stamps when they were last indexed.
@@ -106,6 +110,11 @@ impl Debt {
     /// One with nothing in it yet, of a peer that may hold stamps up to `end`.
     pub(super) fn of(witness: &Witness, end: Slice) -> Self {
         Self { debtor: witness.identity.clone(), end, ..Self::default() }
+    }
+
+    /// What the far end of a circuit has shown. Nothing proves who that is, so no peer settles it by coming back.
+    pub(super) fn of_circuit(circuit: LinkId, unproven: Vec<Unproven>, end: Slice) -> Self {
+        Self { debtor: Identity::new(STRANGERS, None, None), circuit: Some(circuit), unproven, end, ..Self::default() }
     }
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
@@ -289,11 +298,17 @@ impl Debts {
         }
     }
 
+    /// The far end of this circuit holds nothing more than the node.
+    pub fn settle_circuit(&mut self, circuit: LinkId) {
+        self.retain(|debt| debt.circuit != Some(circuit));
+    }
+
     /// Drops the ranges that have expired, or of which the node is found to hold all.
     pub fn prove(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) {
         // A search takes all of the budget, maybe for minutes, so what needs none comes first.
         self.list.iter_mut().for_each(|debt| debt.unproven.retain_mut(|it| !it.is_met(holdings, &mut turn.budget)));
-        for Debt { unproven, busy_slices, .. } in &mut self.list {
+        for Debt { unproven, busy_slices, last_pool, .. } in &mut self.list {
+            unproven.retain(|it| !last_pool.proves(it));
             busy_slices.iter_mut().for_each(|busy| unproven.retain(|it| !it.is_proven_by(turn.now, holdings, busy)));
         }
         // One snapshot at most, since that may take a tenth of a second.
@@ -345,6 +360,10 @@ impl Debts {
 
     pub fn iter(&self) -> impl Iterator<Item = &Debt> {
         self.list.iter()
+    }
+
+    pub fn last_pools(&mut self) -> impl Iterator<Item = &mut LastPool> {
+        self.list.iter_mut().map(|it| &mut it.last_pool)
     }
 
     pub fn into_iter(self) -> impl Iterator<Item = Debt> {

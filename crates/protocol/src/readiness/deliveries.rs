@@ -31,6 +31,8 @@ pub(super) struct Deliveries {
     pulled_at: Option<Instant>,
     flooded_at: Option<Instant>,
     earned_until: Instant,
+    /// The same, but for what a catch-up has [covered](Self::covered).
+    poured_until: Instant,
     has_earned_enough: bool,
     earned_by_bytes_until: Instant,
     supplied_at: Instant,
@@ -56,8 +58,14 @@ impl Deliveries {
     /// It has brought part of a backlog, in whichever way.
     pub fn supplied(&mut self, now: Instant, count: usize) {
         let earned = (self.earned_until - now + EARNED_BY_EACH * count as u32).min(TIMEOUT);
+        self.poured_until = now + (self.poured_until - now + EARNED_BY_EACH * count as u32).min(TIMEOUT);
         self.has_earned_enough = self.is_supplying(now) || earned >= SUPPLYING_FROM;
         (self.earned_until, self.supplied_at) = (now + earned, now);
+    }
+
+    /// All that it held has come. So it is pouring only if it goes on at that pace, and not with each straggler.
+    pub fn covered(&mut self, now: Instant) {
+        self.poured_until = self.poured_until.min(now + (POURING_FROM - SUPPLYING_FROM));
     }
 
     /// It has said that it has sent all, and sent nothing. That counts against it only if something is then overdue.
@@ -115,7 +123,7 @@ impl Deliveries {
     }
 
     pub fn is_pouring(&self, now: Instant) -> bool {
-        self.has_supplied_much(now) && now - self.supplied_at < POURING_GAP
+        self.poured_until - now >= POURING_FROM && now - self.supplied_at < POURING_GAP
     }
 }
 

@@ -25,6 +25,7 @@ mod identity;
 mod imported;
 mod inherited;
 mod kept_snapshot;
+mod last_pool;
 mod missed;
 mod namers;
 mod outvoted;
@@ -136,6 +137,7 @@ pub(crate) struct Readiness {
     namers: Namers,
     callbacks: Callbacks,
     prover: Prover,
+    last_pools_due_at: Instant,
     unpaid: Unpaid,
     outvoted: Outvoted,
     uncrossed: Uncrossed,
@@ -185,6 +187,7 @@ impl Readiness {
             namers: Namers::default(),
             callbacks: Callbacks::default(),
             prover: Prover::default(),
+            last_pools_due_at: now,
             unpaid: Unpaid::default(),
             outvoted,
             uncrossed: Uncrossed::default(),
@@ -199,10 +202,10 @@ impl Readiness {
     pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, signs: &Signs) {
         (self.present, self.unread) = (signs.present, holdings.pool.in_doubt());
         self.unadmitted_from = holdings.latecomers.as_ref().and_then(Latecomers::first_slice);
-        self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings));
+        self.review_last_pools(now, holdings);
+        self.witnesses.values_mut().for_each(|witness| witness.tick(now, holdings, self.absence.is_some()));
         self.callbacks.has_held |= holdings.pool.first_slice_from(Slice(0)).is_some();
-        let is_doubting = |key| self.witnesses.values().any(|it| it.identity.key == key && it.word.heard.doubt > 0);
-        self.uncrossed.tick(now, holdings.span().start, is_doubting);
+        self.review_circuits(now, holdings.span().start);
         self.find_bypasses(now);
         self.review_hearsay(now, holdings.span().start);
         self.review_peers(now, holdings, signs);
@@ -251,13 +254,14 @@ impl Readiness {
     }
 
     pub fn link_down(&mut self, now: Instant, link: LinkId) {
-        self.uncrossed.link_down(now, link);
+        self.circuit_down(link);
         self.rank_peers(now);
+        let was_familiar = self.is_unknown(link) == Some(false);
         let Some(mut witness) = self.witnesses.remove(&link) else { return };
         witness.record.is_silent = true;
         self.has_outbound = self.witnesses.values().any(|it| it.is_outbound);
         self.rank_peers(now);
-        self.namers.link_down(now, link, &witness.identity);
+        self.namers.link_down(now, link, &witness.identity, was_familiar);
         self.callbacks.link_down(now, &witness);
         self.keep_word(now, &witness);
         self.keep_debts(now, &witness);
@@ -276,6 +280,7 @@ impl Readiness {
             Message::Owed(is_owed) => {
                 self.with(link, |it| it.is_owed = if it.is_outbound { is_owed > 0 } else { it.is_owed })
             }
+            Message::Still(version) => self.with(link, |it| it.last_pool.stands_still(version)),
             Message::Inherited(runs) => self.with(link, |it| it.inherited.heard = runs),
             Message::Sources(sources) => self.with(link, |it| it.bypass.name(sources)),
             other => self.with(link, |it| it.word.receive(now, other)),

@@ -8,8 +8,8 @@ use std::time::Duration;
 use super::Readiness;
 use super::identity::Identity;
 use super::unproven::hull;
-use crate::holdings::Named;
-use crate::{Instant, LinkId, SliceRange};
+use crate::holdings::{Holdings, Named};
+use crate::{Instant, LinkId, Pool, SliceRange};
 
 /// As long as a heal may take to bring it back to that peer.
 const LOST_AFTER: Duration = Duration::from_secs(30);
@@ -26,14 +26,21 @@ pub(super) struct Namers {
 struct Namer {
     link: LinkId,
     identity: Identity,
+    was_familiar: bool,
     left_at: Instant,
     /// For how long it has been linked since it was last behind. One that only [calls back](super::callbacks) needs two visits.
     whole_for: Duration,
 }
 
 impl Namers {
-    pub fn link_down(&mut self, now: Instant, link: LinkId, identity: &Identity) {
-        self.departed.push(Namer { link, identity: identity.clone(), left_at: now, whole_for: Duration::ZERO });
+    pub fn link_down(&mut self, now: Instant, link: LinkId, identity: &Identity, was_familiar: bool) {
+        self.departed.push(Namer {
+            link,
+            identity: identity.clone(),
+            was_familiar,
+            left_at: now,
+            whole_for: Duration::ZERO,
+        });
     }
 
     /// Whether this peer has left names that still count. All others are gone within two reviews.
@@ -43,6 +50,17 @@ impl Namers {
 }
 
 impl Readiness {
+    /// A peer holds the orphans that it has sent, and their parents. A stranger may have made them up.
+    pub fn name_orphans(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, link: LinkId) {
+        let Some(it) = self.witnesses.get(&link).filter(|_| self.is_unknown(link) == Some(false)) else { return };
+        for id in holdings.orphans.flooded_by(link) {
+            if holdings.span().contains(id.slice()) && holdings.pool.contains(&id) != Ok(true) {
+                holdings.named.insert(now, (link, !it.is_outbound), id);
+            }
+        }
+        self.keep_overflow(now, &mut holdings.named);
+    }
+
     /// A peer owes the whole slice of each name that has found no room. Only what a stranger may have invented is no evidence.
     pub fn keep_overflow(&mut self, now: Instant, named: &mut Named) {
         for name in named.take_overflow() {
@@ -60,11 +78,15 @@ impl Readiness {
     /// Decides which names still stop digests.
     pub fn review_names(&mut self, now: Instant, named: &mut Named) {
         named.note_strangers(now, |link| self.is_unknown(link));
+        let just_left = self.namers.departed.iter().rev().take_while(|it| now - it.left_at < REVIEW_INTERVAL);
+        named.note_familiar(
+            &just_left.filter(|it| it.was_familiar && named.has_any_of(it.link)).map(|it| it.link).collect(),
+        );
         if now < self.namers.review_at {
             return;
         }
         self.namers.review_at = now + REVIEW_INTERVAL;
-        self.namers.departed.retain_mut(|Namer { link, identity, left_at, whole_for }| {
+        self.namers.departed.retain_mut(|Namer { link, identity, left_at, whole_for, .. }| {
             if !named.has_any_of(*link) {
                 return now - *left_at < REVIEW_INTERVAL;
             }

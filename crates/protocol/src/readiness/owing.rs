@@ -7,8 +7,8 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::differences::Weight;
-use super::identity::Identity;
 use super::kept_snapshot::KeptSnapshot;
+use super::last_pool::LastPool;
 use super::prover::Prover;
 use super::record::OVERDUE;
 use super::unproven::Unproven;
@@ -54,11 +54,11 @@ impl Readiness {
         let weight = if is_mere_claim { self.least_weight(now, it) } else { Some(Weight::Any) };
         let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due) };
         let mut debts = Vec::from_iter(it.was_out_of_sight.then(|| Debt::of_anything(it)));
-        debts.extend(it.unnamed.map(|(stamps, _)| Debt::of_stamps(it, stamps)));
-        let beyond = Some(self.uncrossed.beyond(it.identity.key)).filter(|it| !it.is_empty());
-        // No handover covers that.
-        let carrier = || Identity { run_name: None, ..it.identity.clone() };
-        debts.extend(beyond.map(|unproven| Debt { debtor: carrier(), unproven, ..Debt::of(it, self.latest_stamp()) }));
+        // A node that is stopping is sent more until its last moment.
+        let until = self.unadmitted_from.map_or(Slice(0), |_| self.latest_stamp());
+        debts.extend(
+            it.unnamed.map(|(so_far, _)| Debt::of_stamps(it, SliceRange { end: so_far.end.max(until), ..so_far })),
+        );
         let Some(least) = least.filter(|_| !it.has_handed_over || record.has_count_from(now)) else { return debts };
 
         let stamps = SliceRange { start: Slice(0), end: differences.end(self.latest_stamp()) };
@@ -105,7 +105,8 @@ impl Readiness {
                 self.behind.bereft_at = now;
             }
             let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
-            self.debts.add(Debt { snapshot, busy_slices: witness.busy_slices.kept.clone(), ..debt });
+            let (busy_slices, last_pool) = (witness.busy_slices.kept.clone(), witness.last_pool.clone());
+            self.debts.add(Debt { snapshot, busy_slices, last_pool, ..debt });
         }
         self.debts.share_snapshot(witness.identity.key);
         self.debts.index();
@@ -181,9 +182,11 @@ impl Readiness {
                 debts.add(Debt { snapshot: snapshot.filter(|_| debt.lapses.is_none()).cloned(), ..debt });
             }
         }
+        self.uncrossed.debts(self.latest_stamp()).for_each(|debt| debts.add(debt));
         let debts = debts.into_iter().map(|debt| {
             let snapshot = debt.snapshot.as_ref().map(KeptSnapshot::unread);
-            Debt { snapshot, busy_slices: Vec::new(), is_back: false, span: None, ..debt }
+            let (busy_slices, last_pool) = (Vec::new(), LastPool::default());
+            Debt { snapshot, busy_slices, last_pool, circuit: None, is_back: false, span: None, ..debt }
         });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };

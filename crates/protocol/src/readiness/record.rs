@@ -43,6 +43,7 @@ pub(super) struct Record {
     slow: Option<(Instant, Instant)>,
     /// The node has asked it for something that it has announced.
     pub owes_bodies: bool,
+    pub has_open_pull: bool,
     /// It has described its pool on this link.
     pub has_answered: bool,
     /// It has refused to, since it was last covered.
@@ -112,6 +113,7 @@ impl Record {
         self.is_mute =
             self.asked_at.is_some_and(|at| (self.is_mute || heard_at - at > patience) && now - at < lifetime);
         (self.is_silent, self.owes_bodies) = (now - peer.read_at > LEASE, peer.flood.owed > 0);
+        self.has_open_pull = waits.pull.is_some();
         self.is_stalled = waits.comparison.is_some_and(|(_, at)| heard_at - at > patience);
         let mut open = waits.comparison.map(|(began_at, _)| began_at).into_iter().chain(waits.pull);
         let still_queues =

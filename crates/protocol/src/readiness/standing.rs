@@ -4,6 +4,7 @@ use tidewire_transaction::Slice;
 
 use super::record::Record;
 use super::unproven::hull;
+use super::witness::Witness;
 use super::word::DOUBT_MAX;
 use super::{Debt, Readiness};
 use crate::denial::{Role, Standing};
@@ -98,15 +99,21 @@ impl Readiness {
         )
     }
 
-    pub fn standing(&self, asker: LinkId) -> Standing {
+    pub fn standing(&self, now: Instant, asker: LinkId) -> Standing {
         let (told, key) = (self.witnesses[&asker].word.told, self.witnesses[&asker].identity.key);
         let is_unheard = |it: &Record| it.is_silent || it.is_mute || it.is_stalled;
         let unheard = self.witnesses.iter().filter(|(_, it)| is_unheard(&it.record) && it.identity.key != key);
+        // Nobody can ask such a peer, and its backlog may lie anywhere.
+        let has_stopped_short = |it: &Witness| {
+            let is_owing = it.record.has_open_pull || it.record.has_count_from(now);
+            it.record.is_silent && is_owing && it.deliveries.is_supplying(now) && it.identity.key != key
+        };
+        let stranded = self.witnesses.values().any(has_stopped_short).then(|| self.all_stamps());
         Standing {
             word: if self.grounds.is_whole { Word::Sure } else { Word::Neutral },
             may_lack: self.has_lapsed() || self.hearsay.unfed > 0,
             is_behind: told.is_behind(),
-            caveat: self.grounds.unproven_but_by(key).filter(|_| !told.is_behind()),
+            caveat: stranded.or(self.grounds.unproven_but_by(key).filter(|_| !told.is_behind())),
             unheard: hull(unheard.filter_map(|(&link, _)| self.owed_by(link))),
         }
     }

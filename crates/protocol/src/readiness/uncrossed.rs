@@ -5,18 +5,18 @@
 //!
 //! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large backlog.
 //!
-//! While the carrier is linked, it forwards questions to the far end, or doubts what that has shown it. So what such a circuit has
-//! shown is kept, and is the carrier's [debt](super::debts) if that leaves.
+//! What such a circuit has shown is a [debt](super::debts) once it ends. Its carrier never held that, and cannot settle it. A later
+//! circuit along the same links can.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::differences::{Differences, Weight};
-use super::unproven::{Unproven, hull};
-use super::{Readiness, Shown};
+use super::differences::Differences;
+use super::unproven::Unproven;
+use super::{Debt, Readiness, Shown};
 use crate::measure::Rate;
-use crate::{Instant, LinkId, NodeKey, Salt, SliceRange};
+use crate::{Instant, LinkId, Salt, SliceRange};
 
 /// Longer than the pause between two deliveries along the longest row.
 const AWAITED_FOR: Duration = Duration::from_secs(20);
@@ -25,8 +25,6 @@ const BACKLOG_FROM: f64 = 500.0;
 const BACKLOG_MEMORY: Duration = Duration::from_secs(5);
 /// Fewer cross in a few round trips, and may be no more than a batch that the flood has missed.
 const SURPLUS_FROM: f64 = 32.0;
-/// The circuits that keep their fingerprints after their end, in 2 MB at most.
-const ENDED_MAX: usize = 32;
 
 pub(super) struct Uncrossed {
     until: Option<Instant>,
@@ -35,13 +33,14 @@ pub(super) struct Uncrossed {
 }
 
 struct Circuit {
-    carrier: NodeKey,
+    /// Its first link, and its path.
+    way: (LinkId, u64),
     salt: Salt,
     differences: Differences,
     /// It has begun to bring a backlog, so those are no mere claim.
     is_borne_out: bool,
-    /// It is kept after that while its carrier doubts, since that may leave too.
-    ended_at: Option<Instant>,
+    /// It is then kept for as long as its debt.
+    has_ended: bool,
 }
 
 impl Default for Uncrossed {
@@ -51,36 +50,7 @@ impl Default for Uncrossed {
 }
 
 impl Uncrossed {
-    pub fn tick(&mut self, now: Instant, alive_from: Slice, is_doubting: impl Fn(NodeKey) -> bool) {
-        self.until.take_if(|until| now >= *until);
-        self.circuits.retain(|_, it| {
-            it.ended_at.is_none_or(|at| {
-                it.is_borne_out
-                    && (now - at < AWAITED_FOR || is_doubting(it.carrier) && it.differences.unproven().next().is_some())
-            })
-        });
-        self.join_ended();
-        self.circuits.values_mut().for_each(|it| it.differences.tick(now, alive_from));
-    }
-
-    /// Beyond so many, the oldest circuit of some carrier is kept only as a range of its next.
-    fn join_ended(&mut self) {
-        let ended = || self.circuits.iter().filter_map(|(&link, it)| Some((link, it.carrier, it.ended_at?)));
-        let next_of = |(link, carrier, _)| Some((link, ended().find(|it| it.0 > link && it.1 == carrier)?));
-        if ended().count() > ENDED_MAX
-            && let Some((oldest, (next, _, at))) = ended().find_map(next_of)
-            && let Some((oldest, next)) = self.circuits.remove(&oldest).zip(self.circuits.get_mut(&next))
-            && let Some(stamps) = hull([&oldest, next].into_iter().filter_map(|it| it.differences.stamps(Weight::Any)))
-        {
-            next.differences.note(at, Unproven::all_of(stamps), true, false);
-        }
-    }
-
-    /// Like the next two, it does nothing for a link that is no circuit.
-    pub fn link_down(&mut self, now: Instant, link: LinkId) {
-        self.circuits.entry(link).and_modify(|it| it.ended_at = Some(now));
-    }
-
+    /// Like the next one, it does nothing for a link that is no circuit.
     pub fn shown(&mut self, now: Instant, link: LinkId, live: SliceRange, shown: &Shown) {
         let Some(Circuit { salt, differences, .. }) = self.circuits.get_mut(&link) else { return };
         let ranges = shown.ranges.iter().filter(|it| it.1.count > 0).map(|it| Unproven::of(*salt, it.0, it.1));
@@ -91,22 +61,53 @@ impl Uncrossed {
     }
 
     pub fn covered(&mut self, link: LinkId, as_of: Instant, ranges: &[SliceRange]) {
-        self.circuits.entry(link).and_modify(|it| ranges.iter().for_each(|&range| it.differences.close(as_of, range)));
+        let Some(way) = self.circuits.get(&link).map(|it| it.way) else { return };
+        for Circuit { differences, .. } in self.circuits.values_mut().filter(|it| it.way == way) {
+            ranges.iter().for_each(|&range| differences.close(as_of, range));
+        }
     }
 
-    /// What has yet to cross this peer.
-    pub fn beyond(&self, carrier: NodeKey) -> Vec<Unproven> {
-        let circuits = self.circuits.values().filter(|it| it.is_borne_out && it.carrier == carrier);
-        circuits.flat_map(|it| it.differences.unproven()).map(|(_, it)| it).collect()
+    /// What the open circuits would leave if they ended now. No stamp lies beyond `end`.
+    pub fn debts(&self, end: Slice) -> impl Iterator<Item = Debt> {
+        self.circuits.iter().filter(|(_, it)| !it.has_ended).filter_map(move |(&link, it)| it.debt(link, end))
+    }
+}
+
+impl Circuit {
+    fn debt(&self, link: LinkId, end: Slice) -> Option<Debt> {
+        let unproven = self.is_borne_out.then(|| Vec::from_iter(self.differences.unproven().map(|(_, it)| it)));
+        unproven.filter(|it| !it.is_empty()).map(|it| Debt::of_circuit(link, it, end))
     }
 }
 
 impl Readiness {
-    pub fn circuit_up(&mut self, circuit: LinkId, salt: Salt, first_link: LinkId) {
-        if let Some(carrier) = self.witnesses.get(&first_link).map(|it| it.identity.key) {
-            let (differences, is_borne_out, ended_at) = Default::default();
-            self.uncrossed.circuits.insert(circuit, Circuit { carrier, salt, differences, is_borne_out, ended_at });
+    /// Circuits that leave by one link and have the same `path` lead to the same run of one node.
+    pub fn circuit_up(&mut self, circuit: LinkId, salt: Salt, first_link: LinkId, path: u64) {
+        let (differences, is_borne_out, has_ended) = Default::default();
+        let way = (first_link, path);
+        self.uncrossed.circuits.insert(circuit, Circuit { way, salt, differences, is_borne_out, has_ended });
+    }
+
+    pub(super) fn circuit_down(&mut self, link: LinkId) {
+        let Some(circuit) = self.uncrossed.circuits.remove(&link) else { return };
+        if let Some(debt) = circuit.debt(link, self.latest_stamp()) {
+            self.uncrossed.circuits.insert(link, Circuit { has_ended: true, ..circuit });
+            self.debts.add(debt);
+            self.debts.index();
         }
+    }
+
+    pub(super) fn review_circuits(&mut self, now: Instant, alive_from: Slice) {
+        let Uncrossed { until, circuits, .. } = &mut self.uncrossed;
+        until.take_if(|until| now >= *until);
+        circuits.retain(|&link, it| {
+            it.differences.tick(now, alive_from);
+            if it.has_ended && it.differences.unproven().next().is_none() {
+                self.debts.settle_circuit(link);
+            }
+            // Only so many debts keep their detail, which bounds these too.
+            !it.has_ended || self.debts.iter().any(|debt| debt.circuit == Some(link))
+        });
     }
 
     /// Something has been admitted that came along a circuit through this full peer. Its far end has so many more, or it

@@ -103,6 +103,10 @@ impl Unproven {
         matches!(self.theirs, Some((Method::Count, ..)))
     }
 
+    pub(super) fn is_fingerprint(&self) -> bool {
+        self.theirs.is_some() && !self.is_count()
+    }
+
     /// Whether it is a count that no pool reaches, which stands for a peer that would not say what it held.
     pub(super) fn is_anything(&self) -> bool {
         *self == Self::of_count(self.range, u64::MAX)

@@ -9,6 +9,7 @@ use super::deliveries::Deliveries;
 use super::differences::Differences;
 use super::identity::Identity;
 use super::inherited::Inherited;
+use super::last_pool::LastPool;
 use super::record::Record;
 use super::unproven::join;
 use super::word::Exchange;
@@ -68,6 +69,7 @@ pub(super) struct Witness {
     pub unnamed: Option<(SliceRange, Instant)>,
     pub owes_snapshot: bool,
     pub busy_slices: BusySlices,
+    pub last_pool: LastPool,
     /// When the next run was first given a debt of it.
     pub recorded_at: Option<Instant>,
 
@@ -113,14 +115,20 @@ impl Witness {
         ranges.iter().for_each(|&range| self.differences.close(as_of, range));
     }
 
-    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>) {
+    pub fn tick(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, is_catching_up: bool) {
         self.cover.tick(now, holdings);
+        if self.cover.take_news() && is_catching_up {
+            self.deliveries.covered(now);
+        }
         self.paused_at.take_if(|at| self.cover.is_as_of(*at));
         self.unnamed.take_if(|(_, at)| self.cover.is_as_of(*at));
         self.record.tick(holdings);
         self.deliveries.tick(now, self.record.is_lacking(now));
         for busy in &mut self.busy_slices.kept {
             self.differences.prove(|it| it.is_proven_by(now, holdings, busy));
+        }
+        if self.is_leaving {
+            self.differences.prove(|it| self.last_pool.proves(it));
         }
         self.busy_slices.kept.retain(|it| self.differences.contains(it.query.range.start));
         self.differences.tick(now, holdings.span().start);

@@ -17,9 +17,11 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::View;
+use crate::context::Context;
 use crate::links::Links;
 use crate::types::range::{BUCKET, intersection};
-use crate::{HandoverProgress, Instant, LinkId, Pool, SliceRange};
+use crate::wire::HandoverStep;
+use crate::{HandoverProgress, Instant, LinkId, Message, Pool, SliceRange};
 
 /// Between two comparisons with one peer.
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -33,6 +35,9 @@ pub(crate) struct Handover {
     /// If the node is stopping. No comparison counts that began by then.
     began_at: Option<Instant>,
     courtesy_until: Instant,
+    /// It counts the beginnings. The links that have been told of the last follow.
+    version: u64,
+    told: BTreeSet<LinkId>,
     /// When the pool last lost something.
     damaged_at: Option<Instant>,
     /// A peer that is confirmed stays here even if its link ends.
@@ -54,6 +59,15 @@ impl Handover {
     pub fn begin(&mut self, now: Instant, has_gaps: bool) {
         if !self.has_begun() {
             (self.began_at, self.courtesy_until) = (Some(now), if has_gaps { now + COURTESY } else { now });
+            self.version = 1;
+        }
+    }
+
+    /// Tells a peer that the pool stands still, unless it has been told since that last changed.
+    pub fn tell(&mut self, context: &mut Context, link: LinkId) {
+        if self.told.insert(link) {
+            context.send(link, Message::Handover(HandoverStep::Leaving));
+            context.send(link, Message::Still(self.version));
         }
     }
 
@@ -65,6 +79,7 @@ impl Handover {
     pub fn begin_again(&mut self, now: Instant) {
         if self.has_begun() {
             (self.began_at, self.peers) = (Some(now), BTreeMap::new());
+            (self.version, self.told) = (self.version + 1, BTreeSet::new());
         }
     }
 
@@ -107,6 +122,16 @@ impl Handover {
         ranges.is_empty() && (*successor = Successor::Confirmed, true).1
     }
 
+    /// A peer says that it holds all that the node did in a range, at this version. That may come before its first
+    /// probe. Returns whether it was the last.
+    pub fn covered(&mut self, link: LinkId, now: Instant, version: u64, range: Option<SliceRange>) -> bool {
+        if !self.has_begun() || version != self.version {
+            return false;
+        }
+        self.peers.entry(link).or_insert(Successor::Lacking { ranges: vec![SliceRange::ALL], due_at: now });
+        self.confirmed(link, now, range.as_slice())
+    }
+
     /// A peer has said that it is stopping. If it was confirmed before that, its own handover covers what it was handed.
     pub fn leaving(&mut self, link: LinkId) {
         if self.has_begun() && self.peers.get(&link) != Some(&Successor::Confirmed) {
@@ -115,6 +140,7 @@ impl Handover {
     }
 
     pub fn link_down(&mut self, link: LinkId) {
+        self.told.remove(&link);
         self.peers.retain(|other, successor| *other != link || *successor == Successor::Confirmed);
     }
 

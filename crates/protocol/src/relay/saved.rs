@@ -35,13 +35,13 @@ pub struct Saved {
 impl<P: Pool> Relay<P> {
     /// What to start the next run with. See [`Output::Save`](crate::Output::Save).
     pub fn saved(&self) -> Saved {
-        let (readiness, now) = (&self.repair.readiness, self.context.now);
+        let (readiness, named, now) = (&self.repair.readiness, &self.holdings.named, self.context.now);
         Saved {
             time_ms: self.clock.reckoned_ms(),
             went_down_ms: self.clock.reckoned_ms(),
             evidence: self.clock.evidence(),
             debts: readiness.saved_debts(),
-            names: self.holdings.named.saved(),
+            names: if self.repair.handover.has_begun() { named.saved_now() } else { named.saved() },
             unpaid_before_ms: self.repair.unpaid_before().max(readiness.recalled_unpaid()).start_ms(),
             strays: self.recalled.saved(),
             diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),

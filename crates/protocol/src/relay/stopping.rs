@@ -2,7 +2,7 @@
 
 use super::Relay;
 use crate::wire::HandoverStep;
-use crate::{HandoverProgress, LinkId, Message, Pool};
+use crate::{HandoverProgress, LinkId, Message, Pool, SliceRange};
 
 impl<P: Pool> Relay<P> {
     /// Has the node see to it that its peers hold all that it does, and says how far that has come. Call it once the node
@@ -14,10 +14,25 @@ impl<P: Pool> Relay<P> {
             self.repair.handover.begin_again(self.context.now);
         }
         if !self.repair.handover.has_begun() {
-            self.links.iter().for_each(|(link, _)| self.context.send(link, Message::Handover(HandoverStep::Leaving)));
+            Vec::from_iter(self.links.iter().map(|(link, _)| link))
+                .into_iter()
+                .for_each(|link| self.name_orphans(link));
         }
         self.repair.handover.begin(self.context.now, self.repair.readiness.unverified_before().is_some());
+        self.say_leaving();
         self.repair.handover.progress(self.context.now, &self.links)
+    }
+
+    /// Peers take the pool to stand still from then on, so they are told again after each change.
+    pub(super) fn say_leaving(&mut self) {
+        if self.repair.handover.has_begun() {
+            self.links.iter().for_each(|(link, _)| self.repair.handover.tell(&mut self.context, link));
+        }
+    }
+
+    /// Orphans outlast neither their link nor the run, and names do.
+    pub(super) fn name_orphans(&mut self, link: LinkId) {
+        self.repair.readiness.name_orphans(self.context.now, &mut self.holdings, link);
     }
 
     pub(super) fn receive_handover(&mut self, link: LinkId, step: HandoverStep) {
@@ -34,6 +49,13 @@ impl<P: Pool> Relay<P> {
                 repair.readiness.leaving(link);
                 repair.handover.leaving(link);
             }
+        }
+    }
+
+    /// A peer holds all that the node did in a range, when it said that its pool stood still with this number.
+    pub(super) fn receive_covered(&mut self, link: LinkId, version: u64, range: Option<SliceRange>) {
+        if self.repair.handover.covered(link, self.context.now, version, range) {
+            self.context.send(link, Message::Handover(HandoverStep::Done));
         }
     }
 }

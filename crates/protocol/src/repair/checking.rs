@@ -65,17 +65,18 @@ impl Repair {
         }
     }
 
-    /// A node that is short of time has none to spare for that.
+    /// A node that is short of time has none to spare for busy slices. A peer that is stopping cannot be asked later.
     pub(super) fn ask_for_parities(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>) {
-        if self.is_strained || self.is_streaming() || self.prober.is_uplink_thin {
-            return;
-        }
+        let has_time = !self.is_strained && !self.is_streaming() && !self.prober.is_uplink_thin;
         let flooded = SliceRange { start: self.zones.young().start, end: self.zones.live().end };
-        for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK) && self.snapshots.may_ask())
-        {
-            if let parity @ Some(_) =
-                self.readiness.ask_for_parities(context, holdings, link, flooded, self.checks.has_asked(link))
-            {
+        let (readiness, may_ask) = (&mut self.readiness, has_time && self.snapshots.may_ask());
+        for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK)) {
+            let is_behind_check = self.checks.has_asked(link);
+            let mut parity = readiness.ask_for_last_pool(context.now, holdings, link, flooded, is_behind_check);
+            if parity.is_none() && may_ask {
+                parity = readiness.ask_for_parities(context, holdings, link, flooded, is_behind_check);
+            }
+            if parity.is_some() {
                 context
                     .send(link, Message::Check(Box::new(Check::Describe(Describe { parity, ..Describe::default() }))));
             }

@@ -67,6 +67,8 @@ layout! { Message, "type":
     [48] => [Self::Unread(range)] range;
     [49] => [Self::Owed(is_owed)] is_owed;
     [50] => [Self::Inherited(runs)] runs: Rest(SOURCES_MAX, Usual);
+    [51] => [Self::Still(version)] version: NUMBER;
+    [52] => [Self::Covered(version, range)] version: NUMBER, range;
     [] if is_check => [Self::Check(check)] check;
     [70] => [Self::Full(fullness)] fullness;
     [CIRCUIT] => [Self::Circuit(cell)] cell;

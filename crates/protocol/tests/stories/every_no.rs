@@ -253,10 +253,9 @@ fn what_a_stranger_has_no_budget_to_look_for_is_not_denied() {
     assert_undenied_without_a_budget(Network::accept);
 }
 
-/// A known issue: `journal/bugs/open/W342-strangers-older-payments.md`.
+/// W342.
 #[test]
-#[should_panic(expected = "it is denied")]
-fn nor_should_it_be_if_it_has_that_from_an_earlier_run() {
+fn nor_is_it_if_its_disk_has_given_that_back() {
     assert_undenied_without_a_budget(Network::salvage);
 }
 

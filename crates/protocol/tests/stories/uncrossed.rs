@@ -110,6 +110,44 @@ fn nor_by_a_peer_that_its_carrier_has_handed_over_to() {
     network.assert_undenied(ERIN, &his[1000..1100]);
 }
 
+/// W344. Erin is full too, and stands between Alice and Dave.
+#[test]
+fn nor_once_a_further_carrier_has_gone_until_that_is_back() {
+    let seeds: &[&[usize]] = &[&[], &[ALICE, CAROL], &[], &[ERIN], &[ALICE]];
+    let mut network = around_a_full_node(seeds, |node, config| {
+        config.discovers = false;
+        config.max_upload = (4000 * u64::from(node == ALICE)).try_into().ok();
+    });
+    network.pool(ERIN).room = Room::Full;
+    network.cut_off([DAVE]);
+    let his = network.load(&[DAVE], 100, seconds(20));
+    network.heal();
+    while !network.holds(BOB, &his[100]) {
+        network.run_for(milliseconds(10));
+    }
+    network.cut_off([ERIN, DAVE]);
+    for _ in 0..60 {
+        network.run_for(seconds(1));
+        network.assert_undenied(BOB, &his[1000..1100]);
+    }
+    network.heal();
+    network.run_for(seconds(200));
+    assert!(network.holds_all(BOB, &his) && denies_all(&network, BOB));
+}
+
+/// W344.
+#[test]
+fn nor_if_its_carrier_is_back_with_an_empty_folder() {
+    let (mut network, his) = amid_a_crossing(BESIDE_A_WHOLE_PEER);
+    network.cut_off([DAVE]);
+    *network.pool(ALICE) = Default::default();
+    network.restart(ALICE);
+    for _ in 0..60 {
+        network.run_for(seconds(1));
+        network.assert_undenied(BOB, &his[1000..1100]);
+    }
+}
+
 /// W334.
 #[test]
 fn nor_if_its_carrier_has_dialled_in() {

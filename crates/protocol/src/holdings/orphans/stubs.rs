@@ -20,6 +20,7 @@ pub(super) struct Stubs {
 pub(super) struct Stub {
     pub awaited: TransactionId,
     pub link: LinkId,
+    pub is_pulled: bool,
     pub since: Instant,
 }
 
