@@ -151,6 +151,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [every-peers-no](decisions/every-peers-no.md), [when-evidence-ends](decisions/when-evidence-ends.md) | What an absence takes, and what that costs in refusals |
 | [which-doubts-bind](decisions/which-doubts-bind.md) | Which of a node's doubts stop its peers' answers |
+| [crowded-heals](decisions/crowded-heals.md) | On crowded processors, a heal's time goes to the backlog |
 | [chains-in-a-heal](decisions/chains-in-a-heal.md) | In a heal with chains, the backlog gets the line and orphans are kept |
 | [one-budget](decisions/one-budget.md) | One budget for notices, comparisons and pulls, and why it was taken back |
 | [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |

@@ -49,7 +49,7 @@ From seed 100,000 on, the search draws a full peer in two worlds of five, and no
 
 | Rule | Worlds that break it |
 |---|---|
-| No peer lacks more at the end than after 90 s | 1, which is [N131](../bugs/open/N131-chains-stay-behind-a-very-thin-line.md) |
+| No peer lacks more at the end than after 90 s | 1, which is [N131](../bugs/closed/N131-chains-stay-behind-a-very-thin-line.md) |
 | A time comes when nothing has waited 20 s | 4. In the other three the backlog shrinks |
 | 10 s at p99, once the node has had 20 s to notice | 57 |
 | The same in [the first seconds](../bugs/open/T2-accepted-before-noticing.md) | 82 |

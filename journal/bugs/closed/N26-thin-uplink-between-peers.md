@@ -1,6 +1,6 @@
 # N26: a thin uplink that is the only way between peers accepts more than it delivers
 
-- **State.** Fixed, by [the last section](#diallers-set-the-pace). The others are the earlier steps. What strangers can cost clients is [T269](../open/T269-strangers-cost-clients-their-rate.md), and one world of the search is [N131](../open/N131-chains-stay-behind-a-very-thin-line.md).
+- **State.** Fixed, by [the last section](#diallers-set-the-pace). The others are the earlier steps. What strangers can cost clients is [T269](../open/T269-strangers-cost-clients-their-rate.md), and one world of the search is [N131](N131-chains-stay-behind-a-very-thin-line.md).
 - **What you may still see.** Peers that have no other way can be up to a minute behind at first ([T2](../open/T2-accepted-before-noticing.md)).
 - **How it showed.** A node on 100 kB/s was offered twice that, between two peers. After 140 s, one of them lacked a payment that was 114 s old. With four peers it was 127 s.
   All arrives once the clients stop. But the delay grows for as long as they go on, so after a `ttl` payments would expire on the way.

@@ -25,3 +25,7 @@ With [the stream](../../decisions/stream.md), the story of nine nodes passes, an
 [Later rules](../../decisions/one-thing-at-a-time.md#chains) keep the sides' floods apart until they can be admitted. The story of twenty nodes over long lines still fails.
 
 [The rules for chains](../../decisions/chains-in-a-heal.md) lift a peer's limit near the catch-up, which was one of the causes here. With them the case passed in its one run. The story of twenty nodes still fails: with their first form, each lacked 10,000 to 24,000 of 72,000 after 30 s.
+
+**Traced again.** Of twenty suppliers most owe nothing at any moment. They wait for each other's slices, or stand at the limit that their orphans set.
+`f305db6e` lets a supplier that keeps adding to what others have delivered pull the same slices at once. The nodes then lacked 11,000 to 16,000 after 30 s, in place of 18,000 to 38,000.
+It was removed, since the story is still late, and suppliers of one side would all send the same. The limits are the next thing to try.

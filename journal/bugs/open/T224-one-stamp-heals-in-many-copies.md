@@ -11,8 +11,9 @@
   1. While orphans are few, a walk that brings nothing new keeps its place and leaves the slice to the pages.
   2. A guess asks for 128, and in a stuffed slice goes 16 times as far back as the last.
   3. Other claims wait for a walk for 8 s, and a step has at most 8,192, or a sixteenth of the slice.
-- **What is left:** Only read. The flood's orphans pass for the walk's own, and send it back to the start. A peer of the node's own side then sends that side's whole chain first. Judging each answer by its own bodies would end that.
+- **What is left:** Only read. Once a walk has gone back to the start, a peer of the node's own side sends that side's whole chain first.
 - **Failed attempts:** Pausing only below 64 orphans: the flood keeps a few thousand there, and a node still got the slice twice. Limiting a guess only if its place was earlier than the last: the slice grows faster than the first steps go back.
+  Going back only for orphans that the peer's own pulls have brought, and not the flood's (`466122d5`, removed): 1.4 and 1.6 times in two runs, which is no change. So the flood is not what sends walks back.
 - **Not tried:** Walking by short IDs, which is exact but takes a new message.
 - **Test:** `chains_under_one_stamp_cross_a_heal_without_a_storm_of_duplicates`, with a cut of 25 s. The case `chains_under_one_stamp_heal_in_many_copies` is expected to fail.
 - **Cost:** A peer that walks a large slice slowly can hold up others' claims to it for 5 s more. Up to 4,096 orphans come by pages before a walk goes through everything.

@@ -177,3 +177,10 @@ One node on 100 Mbit/s took 40 to 50 s with chains, where `c1710f9c` took under 
 - **Test.** The five stories of `long_heals.rs`, which took 35 to over 60 s, and the case `heal_starved_by_newest_orphans`.
 - **Still open.** Eighty nodes on 16 cores take 33 to 44 s with chains, 38 s with three sides, and 57 s where a tenth of them hold all of the backlog.
 - **Next.** Nodes that are still catching up become first hops of busy origins, and then take all their new payments as orphans. Why they are chosen was not traced.
+
+## Less waste on crowded processors
+
+[A trace and a profile](../../decisions/crowded-heals.md) found four more faults, and one in the harness, which had timed its own lag on few cores. That page has the figures.
+
+- **Test.** `in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with_the_links` and `no_round_is_used_up_amid_a_heal` show two of the rules. Only real runs show the other two.
+- **Not looked into.** A node that joins empty on a slow line still gets new payments late.

@@ -25,3 +25,5 @@
 [Later rules](../../decisions/one-thing-at-a-time.md#results) have the present figures, and the simulated heal on an eighth of a core is in time. But [640 nodes on 16 machines](../../decisions/full-size.md) did not heal at the peak, so this stays open.
 
 [The rules for chains](../../decisions/chains-in-a-heal.md) were tried against this too. They save bytes, but the processors stay full, and the test still fails. A profile of real nodes showed no single cost to remove.
+
+[A profile by callers](../../decisions/crowded-heals.md) showed several, which are now smaller. The simulator charges nothing for most of them.

@@ -16,3 +16,9 @@ A congested node now [begins no pass at all](../../decisions/one-thing-at-a-time
 
 - **Test:** `a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog` is expected to fail. The payment has not come after 32 s, and does in the end.
 - **Tried:** Letting such a node compare history for 4 s in every 20 (`75e9f539`, removed by the next commit). That story then passes. It was left out because comparisons beside a congested stream caused T37's collapse, crowded heals are still late, and it has not been run on one.
+
+## After each 20 s
+
+- **Fix, in part.** The stream has history to itself for 20 s at a time. Then passes go on for 6 s, one every 2 s. So a heal that is in time pays for that once at most.
+- **Test.** That story now passes, and the simulated heals on crowded processors still do.
+- **Left.** With many links, a round still takes several of those pauses. `so_it_should_at_each_of_many_peers` is expected to fail.

@@ -146,3 +146,25 @@ fn a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog() {
     assert!(network.holds(CAROL, &old) && network.holds_all(CAROL, &missed));
     assert!(was_in_time, "it waits for the backlog");
 }
+
+/// A known issue: `journal/bugs/open/T83-starved-node-does-not-sweep.md`. Here each of twelve peers gains one.
+#[test]
+#[should_panic(expected = "some wait for the backlog")]
+fn so_it_should_at_each_of_many_peers() {
+    let (peers, node) = (Vec::from_iter(0..13), 13);
+    let mut dialled = vec![&[][..]; peers.len()];
+    dialled.push(&peers);
+    let mut network = Network::new(&dialled, |at, it| (it.listens, it.discovers) = (at != node, false));
+    let old = Vec::from_iter((1..node).map(|_| network.transaction()));
+    network.run_for(seconds(10));
+    network.cut_off([ALICE]);
+    let missed = network.load(&[ALICE], 1000, seconds(60));
+    network.limit_downlink(node, 80_000);
+    network.ration(node, milliseconds(200));
+    network.heal();
+    network.run_for(seconds(10));
+    (1..).zip(&old).for_each(|(peer, payment)| network.salvage(peer, payment));
+    network.run_for(seconds(32));
+    assert!(!network.holds_all(node, &missed));
+    assert!(network.holds_all(node, &old), "some wait for the backlog");
+}
