@@ -3,8 +3,10 @@
 Their nodes are cut apart by then. The old wraps the child without its parent, and the new with it. In the control both are new.
 """
 
+import os
 import sys
 import time
+from pathlib import Path
 
 from bridging import BRIDGE, BRIDGE_NODE, LOG, Legacy, carriers, payment
 from delay import Line
@@ -21,15 +23,16 @@ line.delay_s = 0.4
 second = start_node("--peer", start_node("--peer", line.address).address)
 start_node("--peer", first.address)
 need(until(lambda: all(it.is_ready() for it in NODES)))
-for program, node in (BRIDGE, first), (BRIDGE if CONTROL else Path(os.environ["TIDEWIRE_PREVIOUS"]).with_name("bridge"), second):
+old = Path(os.environ["TIDEWIRE_PREVIOUS"]).with_name("bridge")
+for program, node in (BRIDGE, first), (BRIDGE if CONTROL else old, second):
     spawn(program, "run", "--api", node.api, "--legacy", legacy.address, stderr=LOG.open("a"))
 legacy.pay(probe := payment(now()))
 need(until(lambda: carriers(first, probe)))
 time.sleep(16)
 parents = [payment(now() + 3_603_000) for _ in range(100)]
 legacy.pay(*parents)
-if is_cut := "--cut" in sys.argv:
-    line.close()
+is_cut = True
+line.close()
 time.sleep(5)
 children = []
 for parent in parents:

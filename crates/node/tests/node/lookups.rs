@@ -144,11 +144,11 @@ fn denials_beside_greed(node: &TestNode, pauses: &Pauses, created_ms: u64) -> (u
     };
     let denied = std::thread::scope(|scope| {
         (0..4).for_each(|_| _ = scope.spawn(greed));
-        // What is asked around a pause does not count, whatever its answer. A machine that keeps pausing leaves fewer to judge.
+        // What is asked around a pause does not count, whatever its answer.
         let (began, answers) = (Instant::now(), std::iter::repeat_with(|| (Instant::now(), is_denied())));
         let answers = answers.take_while(|_| began.elapsed().as_secs() < 120);
         let fair = answers.filter(|(asked_at, _)| !pauses.bear_on(*asked_at));
-        let denied = 40 - fair.take(40).filter(|(_, is_denied)| !is_denied).count();
+        let denied = fair.take(40).filter(|&(_, is_denied)| is_denied).count();
         is_done.store(true, SeqCst);
         denied
     });
