@@ -25,7 +25,7 @@ Unless they speak of real nodes, these were simulated, on networks shrunk by `ti
   If its peers have no other way to each other, [they can be a minute behind](bugs/closed/N26-thin-uplink-between-peers.md), or more if it has accepted a backlog. It is then `busy` until they have caught up.
 - **A heal or a catch-up on crowded processors** can [pass for an overload](bugs/open/T4-overload-cycle.md#what-that-rule-does-on-crowded-processors). Five real nodes at 1,250 tx/s were `busy` for 3% of requests.
 - **A burst on cold links**, in a small network, can [pass for an overload](bugs/open/T25-a-burst-on-cold-links.md), and make nodes `busy` without cause for up to half a minute.
-- **Under an overload**, `busy` can [outlast it by more than 10 s](bugs/open/T12-overload-cpu-is-later.md). What one starved node among sound ones accepted has taken 16.5 to 37.9 s at p99.
+- **Under an overload**, `busy` can [outlast it by more than 10 s](bugs/closed/T12-overload-cpu-is-later.md). What one starved node among sound ones accepted has taken 16.5 to 37.9 s at p99.
   Thirty real nodes on four cores, whose clients try for a minute, took 20 s at p99 before the last rule was added. Before [the fix of T4](bugs/open/T4-overload-cycle.md), and not measured at that size since, thirty real nodes that were offered 120,000 tx/s took 20 to 47 s, which is [worse than the first design](../results/archive/rig.md). Those runs ended before all had arrived. One that was left to finish was complete, with the slowest at 106 s.
 - **Nodes that are short of processor time** raise the others' p99 to 1.1 to 1.8 s in `slow-cpu.toml`, where a fifth more than usual is allowed.
 - **Faults that follow each other for minutes** took p99 to between 10 and 14 s during one of them, in 4 of 100 runs of [a much harsher `churn.toml`](decisions/readiness.md#the-last-two-causes).

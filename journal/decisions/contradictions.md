@@ -13,7 +13,7 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | A node is ready only with proof | It stays ready without | Broken: [W187](../bugs/open/W187-ready-though-behind.md) |
 | A stop takes 5 s | 15 or 16 s, as the rule | Broken: [T38](../bugs/open/T38-stop-on-a-hung-disk-is-late.md), wherever those times are given |
 | Starting afresh after a clean stop with no warning loses nothing | A log without a warning proves nothing | Both hold. A clean stop ends in a warning or the all-clear, and only a kill leaves neither. So does a log that hangs, which is [T38](../bugs/open/T38-stop-on-a-hung-disk-is-late.md) |
-| `busy` ends within about 15 s | It can take 45 s | Broken: [T12](../bugs/open/T12-overload-cpu-is-later.md). The 10 s are one scenario's stricter limit |
+| `busy` ends within about 15 s | It can take 45 s | Broken: [T12](../bugs/closed/T12-overload-cpu-is-later.md). The 10 s are one scenario's stricter limit |
 | `busy` comes within a second | After 15 s if a read hangs | Broken: [T102](../bugs/closed/T102-busy-is-late-while-reads-hang.md) |
 | `clock` comes before `missing_parents` | Not for a stamp that grew too old in its wait | Mended: [W165](../bugs/closed/W165-missing-parents-for-an-aged-stamp.md). A node that has not caught up may not say `clock`, and there the parent did not come in time |
 | A refuted node is `busy` where it could not keep the promise | The runbook: it accepts nothing. The API's page: it accepts in one case | Both now say what the contract does. In that case nothing can be lost |

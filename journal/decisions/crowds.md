@@ -4,7 +4,8 @@
 
 - **The problem.** A hundred nodes with 32 links on six cores collapsed at 2,000 tx/s, with no fault, and stayed so. With 8 links they did not ([T180](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links)). [One budget](one-budget.md) had been tried, and taken back.
 - **The design.** A node whose echoes queue is *in a crowd*. It then compares only on links that have a permit, and a prompt echo earns one (`reconcile/crowd.rs`).
-- **The choice.** It is the only option tried that ends the collapse, keeps the bound under siege, and lets nodes become ready. A node with 16 outbound links or fewer, or a flood under 300 tx/s that is not slow, behaves as before.
+- **The number.** With no fault, needless `busy` fell from about 90% to 0. **A pause of half the nodes still collapsed in one run of three.**
+- **The choice.** It is the only option tried that ends the collapse without a fault, keeps the bound under siege, and lets nodes become ready. A node with 16 outbound links or fewer, or a flood under 300 tx/s that is not slow, behaves as before.
 
 ## What fed the collapse
 
@@ -31,11 +32,44 @@ These go with it:
 
 | Change | Why |
 |---|---|
-| A busy node tells eight peers in a tick that its Unfed has fallen a little | Each goes by the least that it hears, so the countdown is as fast |
+| A busy node tells eight peers in a tick that its Unfed has fallen a little | Each goes by the least that it hears, so the countdown still spreads |
 | An upstream peer may owe 1.5 s of the flood, and announcements wait 2.5 s longer | The window shut once answers took half a second, and the node then gave up the flood |
 | Reports are 10 ms apart for each link, and backpressure stands for 30 ms for each | They had made up to 13,500 messages a second, and now make 3,000 to 5,600 |
 | Batches and ticks are as rare as beside a heavy stream | A fifth fewer ticks |
 | A new limit on clients starts with 2 s of their usual rate, up to 32 kB | After a pause, the limit refused 0.05 to 0.2% of a steady load |
+
+## Real nodes
+
+Five networks ran side by side on a VM of 32 AMD cores, each on six, in a development build and without reads. The faults are [those of the earlier attempt](one-budget.md#real-nodes). The harness shares those cores, and its own verdict on overload was not kept.
+
+    taskset -c 0-5 tidewire-lab testnet scenarios/peak.toml --nodes 100 --rate 2000 --duration 60s --data-dir /dev/shm --set 'drain="15s"' --seed 9201
+
+These are of `22eb5d76`. The host kept the VM waiting for 55, 3 and 20 core-seconds in the three rounds.
+
+| Seeds 9201, 9202, 9203 | Needless `busy`, % | p99, s | Overhead, B |
+|---|---|---|---|
+| No fault | 0, 0, 0 | 1.0, 1.1, 1.1 | 6.4, 6.6, 6.2 |
+| Half pause | **78**, 0.04, 0.07 | **Never**, 4.4, 7.7 | 51.0, 10.7, 13.3 |
+| The same with `--outbound 8` | **0.82**, 0.02, 0 | 3.3, 2.7, 2.6 | 8.8, 8.5, 8.6 |
+| A tenth restart | **0.74**, 0, 0 | **12.6**, 1.9, 2.0 | 11.1, 7.2, 7.8 |
+| The same with `--outbound 8` | 0, 0, 0 | 1.7, 1.2, 1.1 | 6.7, 6.6, 6.9 |
+
+**The first pause still collapsed:** 31% were never accepted, and 2.2 million deliveries were missing 15 s after the load had ended. That run was not traced.
+In the first restart with 8 links, where the rule is off, **a node was ready while it lacked something.** The details were not kept, and three more runs of that seed did not repeat it.
+
+An earlier form had neither the longer wait for announcements nor the eight links that are followed up. The host's waits were up to 9 core-seconds in its first three rounds, and 14 to 33 in the others.
+
+| Needless `busy`, %; p99, s | `5d1a3c28`, seeds 9101 to 9103 | The earlier form, on the same | On 9201 to 9203 |
+|---|---|---|---|
+| No fault | 95, not kept, 90 | 0, 0, 0; 0.9, 1.0, 1.0 | **56**, 0, 0; 7.2, 2.6, 1.1 |
+| Half pause | 94, 95, 85; never | **23, 2.7**, 0.01; **27.5, 20.3**, 4.1 | **74, 49, 0.15**; 8.5, **24.3**, 8.0 |
+| A tenth restart | 92, 95, 93; never | 0, 0, 0; 3.1, 2.8, 1.5 | **0.16**, 0, 0; 7.0, 2.0, 5.0 |
+| A tenfold surge | 89, 84, 79; 21.2, 8.6, 9.1 | 0, 0, **19**; **34.4, 22.2, never** | |
+
+After the surge, `5d1a3c28` never served everyone again, and the earlier form did after 12 s, 15 s and **never**. It accepted two to five times as much, and **delivered that later.** The last form was not run with a surge.
+
+On five cores a pause gave 3.3% and 17.8 s, and nodes gave up the flood seven times. With the two later changes that was 4.3%, 16.0 s and once.
+Those cores relay only about 2,500 tx/s. Saving debts still took 6% of them, and reports were a fifth of the packets. Those are what to try next.
 
 ## What it costs
 
@@ -60,4 +94,5 @@ These are single runs of `crowded.toml` on six quiet cores, shortened, with seed
 
 - **That packets were the cost.** They are in the first two seconds. After that it is the state that comparisons leave.
 - **That a node can tell by its own deadlines.** At the worst of the collapse only four nodes in ten were short of processor time. The queues stood in the listeners and the harness's wires.
+- **That following slow links up was harmless.** Attackers then held the honest peer's slices, and a payment took 8.1 s in place of 5.6. It now takes a crowd that they cannot stage.
 - **That the shorter countdown was harmless everywhere.** It moved `children_that_set_out_late…` to 0.13% `busy`, and a sole holder's new payments to 10.19 s. It now applies only where a crowd is possible, and both pass.

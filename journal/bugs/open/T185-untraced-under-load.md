@@ -12,7 +12,7 @@
   The starving itself was not reproduced. Such a listener still gets the questions of all its peers' peers, so `listeners_that_restart_are_forwarded_no_more_questions_with_32_links_than_with_8` is expected to fail.
 - **Traffic lingers after a heal.** Among [640 nodes](../../decisions/full-size.md), packets stayed at four times the earlier rate. The likely cause is cured: a question in a simulated heal was sent 3,555 times, and now 129 (`a_question_in_a_heal_costs_no_more_than_its_fuel`).
   Changes of caveats remain, and are over a third of a heal's extra messages.
-- **A common start on too few cores does not end.** Of 100 nodes with 32 links on six cores, under load, none was ready after 72 s.
+- **A common start on too few cores did not end.** Of 100 nodes with 32 links on six cores, under load, none was ready after 72 s. Since [a late node compares on few links](../../decisions/crowds.md), all were ready after about 12 s in three traced runs of nearly the final form.
 - **A gateway with one core is slow, and not `busy`.** Offered 60,000 submissions a second, it [took 26,000](../../decisions/edge-measured.md), with an OK in 10 s at p99.
   From its sending, the median answer takes only 0.25 s. The slow ones are probably new connections, of which a turn accepts 16. `8db8ae57` let that grow to 768: p99 went from 9.9 to 9.3 s, and a follower's from 0.5 to 4.5 s, in one run each. It was taken back.
   To refuse by the wait was not built: a refusal costs over half of what an OK does, so one core cannot answer 60,000 a second in any way. Without that change, the clients also counted 807 and 1,843 connections that were closed unanswered. That is not traced.

@@ -6,4 +6,4 @@
 - **Cause:** Not traced. The worst backlog was 13,400 transactions, which is nearly 10 s of a line, and most of it was there 2 s into the surge. It may share its cause with [T4](T4-overload-cycle.md).
 - **Fix:** None.
 - **Test:** The case `overloaded_lines_deliver_late` is expected to fail.
-- **Failed attempts:** None was built.
+- **Failed attempts:** With [comparisons on few links](../../decisions/crowds.md) and a wider window for the flood it takes 22.8 s. With 8 links it takes 19.1 s, so the links are not the main cause. Nothing was built that refuses sooner.

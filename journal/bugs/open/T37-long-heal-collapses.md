@@ -11,7 +11,7 @@
   | 32 nodes, 8 links, 0.13 | 29.2 s | 36.9 s | 34.6 s |
   | The same with 0.115 | 36.9 s | Not in 48 s | 47.7 s |
 
-  That was its first form. With [T12's fix](T12-overload-cpu-is-later.md) too, those heals took 28.9, 40.2 and 40.4 s without it, and 26.5, 37.2 and 38.3 s with it.
+  That was its first form. With [T12's fix](../closed/T12-overload-cpu-is-later.md) too, those heals took 28.9, 40.2 and 40.4 s without it, and 26.5, 37.2 and 38.3 s with it.
 
 - **Test:** `on_the_next_seed_they_do_not`, and `or_for_ninety_if_the_node_is_short_of_time`. Both fail without the fix.
   `nor_do_they_begin_to_in_the_middle_of_a_long_heal` did too. It failed for a while after [W56's fix](../closed/W56-backlog-behind-a-peer.md), and its margin is small.

@@ -91,3 +91,7 @@ A heal now costs a node its usual rate only if the delay of new payments keeps r
 
 With [one budget](../../decisions/one-budget.md) for the repair, the test of small origins still failed, and the fivefold surge on 32 links took 18.8 to 23.6 s in place of 16.9.
 A hundred real nodes on six cores, offered ten times their 2,000 tx/s for 20 s, then delivered what they accepted in 25 to 28 s at p99. The budget was taken back. Nothing was tried that aims at small origins.
+
+## A failed attempt: comparing on few links
+
+With [permits in a crowd](../../decisions/crowds.md), the fivefold surge on 32 links still takes 16.9 s. A hundred real nodes with an earlier form of that took 34 s, 22 s and longer than the run after a tenfold surge. Small origins have 8 links in their test, where the rule is off.

@@ -59,3 +59,12 @@ Each 404 and digest asks every peer, so reads cost in proportion to the links. I
 | Half pause for 3 s | 8.60, 8.25, 8.19 | 61.71, 27.58, 26.76 | **618, 234, 227** |
 
 After a pause, fingerprints grew from about 1 B to between 7 and 12. They include the [names](../../decisions/digests-and-names.md) of claims, which were left outside the budget, since they are evidence. The test without the flood failed with it too.
+
+## With permits in a crowd
+
+These are the same networks at `22eb5d76`, where [a late node compares on few links](../../decisions/crowds.md#real-nodes). The host took most time from the first seed's runs. The test without the flood still fails.
+
+| Seeds 9201 to 9203 | 8 links | 32 links | Growth, % |
+|---|---|---|---|
+| A tenth restart | 6.71, 6.59, 6.89 | 11.08, 7.24, 7.80 | **65**, 10, 13 |
+| Half pause for 3 s | 8.77, 8.47, 8.63 | 50.97, 10.67, 13.28 | **481**, 26, **54** |

@@ -1,7 +1,6 @@
 # T12: `overload-cpu.toml` missed limits that it used to keep
 
-- **State.** Nearly fixed. With 32 links, `busy` outlasts the surge by 14 s on one seed of four, where 10 are allowed. Delivery and throughput [keep their limits](#with-the-fair-rate).
-- **What you may still see.** It takes a usual load of half what the processors carry. If the load stays and it is the network that recovers, reopening can take 45 s, which no test shows. One test that runs only with `ALL_SEEDS=1` fails for that.
+- **State.** [Fixed](#with-permits-in-a-crowd).
 - **How it showed.** At 30 nodes and 8 links, seeds 1 to 4 passed at `4d7d72a`, with p99 at 13.0 to 14.1 s. Then it was 13.6 to 19.6 s, and two broke a limit.
   After T4's fixes, seed 15 resumed late, and seed 13 had too little throughput at some commits. With 32 links it did not resume at all.
 - **Cause.** First those of T4. Then one that a trace of each node's processor time showed: slow processors make stamps late, so every probe differs, and was answered by salting the same slices again, often twice.
@@ -11,7 +10,7 @@
   `comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge` runs only [if asked](../../../docs/simulator.md), since a seed takes five minutes. It expects just seed 2 to fail, and [now fails itself](#with-32-links).
 - **Cost.** See T4. The sums take up to 5 MB while peers differ. Strangers can use up that room with salts of their own, and the node then adds up as it did before.
 - **Failed attempts.** None of these passed both of seeds 1 and 2 with 8 links: a `FLOOD_GAIN` of 1.2, 1.3 or 2; shutting when a third or a quarter of the outbound peers are behind, or none is; undoing [N13](../closed/N13-stuck-behind.md).
-  Leaving out the speculative pulls of [N15](../closed/N15-late-stamps-hide-a-withheld-payment.md) after a node was shut raised the throughput at 45 nodes from 1.34 to 1.56. At 100 it gained little, one seed resumed later, and it would have widened [T29](T29-siege-while-short-of-time.md).
+  Leaving out the speculative pulls of [N15](../closed/N15-late-stamps-hide-a-withheld-payment.md) after a node was shut raised the throughput at 45 nodes from 1.34 to 1.56. At 100 it gained little, one seed resumed later, and it would have widened [T29](../open/T29-siege-while-short-of-time.md).
 - **Attacked.** A kept sum is of a slice's first so many keys, and is dropped with them, so it is stale only if they are. A temporary check compared sums with the pool's entries, and found no difference: in all the stories,
   the node's tests of disks and damage, 15 audit cases, and three real networks whose crowded slices grew amid flipped bits, removed and restored files, pauses and kills.
 - **What is left.** Assessing claims and serving pulls that bring nothing still take a fifth of the listeners' time. And listeners that have no symptom of their own stay open while diallers are shut, as H4 demands, so they take the diallers' clients too.
@@ -46,3 +45,8 @@ Seed 3 takes 10.8 s at p99, with a throughput of 1.54. It resumes after **14 s**
 ## With one budget
 
 Seed 1 also passed with [one budget](../../decisions/one-budget.md) for the repair, which was taken back. Seed 3 was not run with it. With it, 100 real nodes served everyone again 13, 13 and 16 s after a tenfold surge. No test that CI runs shows this bug.
+
+## With permits in a crowd
+
+Since [a late node compares on few links](../../decisions/crowds.md), seeds 1 to 4 keep every limit that their test asks for. Seeds 2, 3 and 4 resume after 7, 6 and 6 s, take 10.2, 10.2 and 13.3 s at p99, and have a throughput of 1.7.
+CI now runs seed 3 too, which failed before. The sixteen seeds with 8 links were not run again, since that rule is off there. Real nodes after a tenfold surge are part of [T180](../open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links).
