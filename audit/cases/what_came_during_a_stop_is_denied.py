@@ -8,7 +8,7 @@ import signal
 import sys
 import time
 
-from harness import CONTROL, Node, id_of, make, need, say, until
+from harness import CONTROL, Node, make, need, say, until
 
 IN = "--inbound" in sys.argv
 slow, other = (Node(name, "--no-discovery", listens=True).start() for name in ("slow", "other"))
