@@ -80,6 +80,70 @@ fn so_do_they_a_row_with_loops() {
     }
 }
 
+/// Joins sites of listeners in a row behind node 0, each linked in itself. Returns one more listener behind the last.
+fn join_sites(network: &mut Network, sites: usize, each: usize) -> usize {
+    let mut last = 0;
+    for _ in 0..sites {
+        let mut site = vec![join_listener(network, &[last])];
+        for _ in 1..each {
+            last = join_listener(network, &site);
+            site.push(last);
+        }
+    }
+    join_listener(network, &[last])
+}
+
+/// N132. The shortest way has the 32 full nodes that are promised, and nearly every other has more.
+#[test]
+fn so_do_they_the_longest_row_with_loops() {
+    for each in [3, 4] {
+        let mut network = Network::line_with(1, |_, config| config.discovers = false);
+        let far = join_sites(&mut network, 16, each);
+        network.run_for(seconds(15));
+        (1..far).for_each(|node| network.pool(node).room = Room::Full);
+        network.run_for(seconds(5));
+        let accepted = network.offer(0, 10, seconds(1));
+        network.run_for(seconds(30));
+        assert!(accepted.len() == 10 && network.holds_all(far, &accepted), "it has not crossed sites of {each}");
+    }
+}
+
+/// Node 0 accepts payments and fills up while a node is cut off. Returns the seconds from the heal until they have crossed.
+fn time_from_a_full_holder(sites: usize, cut: usize) -> u32 {
+    let mut network = Network::line_with(1, |_, config| config.discovers = false);
+    let far = join_sites(&mut network, sites, 3);
+    network.run_for(seconds(15));
+    (1..far).for_each(|node| network.pool(node).room = Room::Full);
+    network.cut_off([cut]);
+    network.run_for(seconds(15));
+    let accepted = network.offer(0, 10, seconds(1));
+    assert_eq!(accepted.len(), 10);
+    network.pool(0).room = Room::Full;
+    network.run_for(seconds(15));
+    network.heal();
+    let has_crossed = |_: &u32| {
+        network.run_for(seconds(1));
+        network.holds_all(far, &accepted)
+    };
+    (1..=60).find(has_crossed).expect("they have not crossed")
+}
+
+/// N132.
+#[test]
+fn a_full_holder_finds_room_beyond_a_row_with_loops() {
+    for cut in [0, 19] {
+        assert!(time_from_a_full_holder(6, cut) <= 30, "with node {cut} cut off");
+    }
+}
+
+/// A known issue: `journal/bugs/open/T286-heal-across-the-longest-row.md`.
+#[test]
+#[should_panic(expected = "the heal took")]
+fn and_should_heal_in_time_across_the_longest() {
+    let took = time_from_a_full_holder(16, 25);
+    assert!(took <= 30, "the heal took {took} s");
+}
+
 /// N123.
 #[test]
 fn a_full_holder_is_found_beyond_a_row_in_which_each_has_full_diallers() {

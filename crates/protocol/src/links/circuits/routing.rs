@@ -1,6 +1,6 @@
 //! When circuits are opened, and where they lead.
 //!
-//! 1. **Only a node with room opens them,** at one pace however many of its peers are full. So they cost nothing where all are.
+//! 1. **A node with room opens them,** at one pace however many of its peers are full. So they cost nothing where all are.
 //! 2. **A carrier extends each link's circuits to all its other peers in turn.** Nothing tells it which of those are honest or
 //!    have no other way, so every two of them meet: within half a second for each peer that it has, or a fifth among many, if it is their only full one.
 //! 3. **Every other circuit stops short,** one carrier further each time, since a full node may be the only holder of something.
@@ -9,9 +9,11 @@
 //!    Loops make those distances ambiguous, so a carrier tries its next way if a full peer refuses one. Where no way has room,
 //!    each gets a turn for each node that lies beyond it.
 //! 5. **A node refuses one** that comes from a peer of its own, by a path that it has a circuit on, or round a loop.
+//! 6. **A full node now and then opens one to the nearest node with room,** if that is no peer. It may be the only holder of
+//!    something, and among loops nothing guides a circuit to it.
 
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use sha2::{Digest, Sha256};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -36,8 +38,13 @@ const OPEN_INTERVAL_IN_CROWD: Duration = Duration::from_millis(200);
 const CROWD_FROM: usize = 2 * KEPT;
 /// What a link may ask for in a second, and save up for four.
 const OPENS_PER_SECOND: f64 = 8.0;
-/// The most carriers on one circuit.
+/// The most carriers on the shortest way between two ends.
 const HOPS_MAX: u8 = 32;
+/// A guided circuit searches in depth, so among loops it finds a far longer way than the shortest.
+const GUIDED_HOPS_MAX: u8 = u8::MAX;
+/// The pause between a full node's openings doubles from the first to the second.
+const SEEK_PAUSE_MIN: Duration = Duration::from_secs(4);
+const SEEK_PAUSE_MAX: Duration = Duration::from_secs(512);
 /// A carrier can state any round trip, which would stretch all that waits for the far end.
 const ROUND_TRIP_MAX_MS: u16 = 10_000;
 /// The circuits on one link, and those that end at the node, each of which costs as much as an inbound peer. The oldest makes way.
@@ -61,6 +68,8 @@ pub(super) struct Routing {
     /// When it last opened circuits, and through which inbound and outbound peer.
     opened_at: Instant,
     opened_through: [Option<LinkId>; 2],
+    /// When it next opens one though it is full, and the pause before that, while it knows of a way to room.
+    next_seek: Option<(Instant, Duration)>,
     /// The last openings that it has extended.
     seen: VecDeque<Extension>,
     /// Numbers labels and circuits.
@@ -111,10 +120,10 @@ impl Routing {
         self.route(context, link).distance = distance;
     }
 
-    /// How many carriers a circuit by this link needs to reach a node with room. It is [`HOPS_MAX`] for a dead end.
+    /// How many carriers a circuit by this link needs to reach a node with room. It is over [`HOPS_MAX`] for a dead end.
     fn distance_by(&self, link: LinkId, peer: &Peer) -> u8 {
         let beyond = self.routes.get(&link).map_or(0, |route| route.distance);
-        if peer.is_full() { beyond.saturating_add(1).min(HOPS_MAX) } else { 0 }
+        if peer.is_full() { beyond.min(HOPS_MAX) + 1 } else { 0 }
     }
 
     /// How many full nodes a dead end has.
@@ -240,6 +249,28 @@ impl Links {
         if !is_full && now - self.circuits.routing.opened_at >= interval {
             [false, true].into_iter().for_each(|is_outbound| self.open_next(context, is_outbound));
         }
+        self.seek_room(context, is_full && is_carrier);
+    }
+
+    /// Opens a circuit with just the hops that the shortest way needs, so that carriers take no other.
+    fn seek_room(&mut self, context: &mut Context, is_full: bool) -> Option<()> {
+        let routing = &mut self.circuits.routing;
+        let planned = routing.next_seek.take();
+        let able = is_full.then_some(&self.peers)?.iter().filter(|(_, peer)| peer.features.has(Features::CIRCUITS));
+        let ways = able.map(|(&link, peer)| (routing.distance_by(link, peer), link));
+        let hops = ways.clone().map(|(hops, _)| hops).min().filter(|hops| (1..=HOPS_MAX).contains(hops))?;
+        if planned.is_some_and(|(at, _)| context.now < at) {
+            routing.next_seek = planned;
+            return None;
+        }
+        let (_, link) = ways.filter(|way| way.0 == hops).choose(&mut context.random)?;
+        // Nodes fill up together, and all learn of a way at once.
+        let pause = planned.map_or(SEEK_PAUSE_MIN, |(_, pause)| SEEK_PAUSE_MAX.min(2 * pause));
+        routing.next_seek = Some((context.now + pause.mul_f64(context.random.random_range(0.5..1.5)), pause));
+        planned?;
+        let setup = Setup { hops, ..own_setup(context, self.key, true) };
+        self.circuits.open(context, (link, self.peers.get(&link)?), Role::Opening(setup.salt), setup);
+        Some(())
     }
 
     /// The number falls with each full node in a row, or a ring of them could keep it alive.
@@ -262,7 +293,7 @@ impl Links {
         let mut ways = Vec::from_iter(able().map(|(&link, peer)| (routing.distance_by(link, peer), peer.link.key)));
         ways.sort_unstable();
         for (&link, peer) in able().filter(|(_, peer)| peer.is_full()) {
-            let hops = ways.iter().find(|(_, key)| *key != peer.link.key).map_or(HOPS_MAX, |&(distance, _)| distance);
+            let hops = ways.iter().find(|(_, key)| *key != peer.link.key).map_or(HOPS_MAX, |way| way.0.min(HOPS_MAX));
             let others = able().filter(|(_, it)| hops == HOPS_MAX && it.link.key != peer.link.key);
             let hops = others.map(|(&other, _)| routing.size_of(other)).fold(hops, u8::saturating_add);
             if std::mem::replace(&mut routing.route(context, link).told_distance, hops) != hops {
@@ -284,7 +315,9 @@ impl Links {
             let route = self.circuits.routing.route(context, link);
             let hops = route.next_hops();
             route.was_guided ^= hops == HOPS_MAX;
-            let setup = Setup { hops, ..own_setup(context, self.key, route.was_guided && hops == HOPS_MAX) };
+            let is_guided = route.was_guided && hops == HOPS_MAX;
+            let hops = if is_guided { GUIDED_HOPS_MAX } else { hops };
+            let setup = Setup { hops, ..own_setup(context, self.key, is_guided) };
             self.circuits.open(context, (link, peer), Role::Opening(setup.salt), setup);
         }
     }
@@ -327,7 +360,8 @@ impl Links {
         let (key, routing) = (self.peers.get(&hop.0)?.link.key, &mut self.circuits.routing);
         let others = || self.peers.iter().filter(|(_, it)| it.link.key != key && it.features.has(Features::CIRCUITS));
         let all = Vec::from_iter(others().map(|(&link, _)| link));
-        let to_room = others().filter(|&(&link, peer)| is_guided(&setup) && routing.distance_by(link, peer) < HOPS_MAX);
+        let reach = setup.hops.min(HOPS_MAX - 1);
+        let to_room = others().filter(|&(&link, peer)| is_guided(&setup) && routing.distance_by(link, peer) <= reach);
         let mut detours = Vec::from_iter(to_room.map(|(&link, _)| link));
         let weight = |link| if is_guided(&setup) && detours.is_empty() { routing.size_of(link).into() } else { 1 };
         let ways = Vec::from_iter(if detours.is_empty() { &all } else { &detours }.iter().map(|&it| (it, weight(it))));
