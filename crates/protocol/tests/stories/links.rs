@@ -117,6 +117,13 @@ fn listeners_behind_a_load_balancer_meet_whichever_way_it_chooses() {
     }
 }
 
+/// T255.
+#[test]
+fn and_their_first_payments_take_ten_seconds_at_most() {
+    let times = Vec::from_iter((0..60).map(|seed| time_to_meet(&mut behind_a_balancer(4, seed, |_| {}), 4)));
+    assert!(times.iter().all(|&took| took <= 10), "they took {times:?} s");
+}
+
 /// Discovery is of no help if all advertise the balancer's address.
 #[test]
 fn so_do_those_that_have_no_other_address() {
@@ -166,10 +173,8 @@ fn and_within_ten_seconds() {
     assert_none_is_late_once_they_have_met(1);
 }
 
-/// A known issue: `journal/bugs/open/T32-one-link-behind-a-balancer.md`.
 #[test]
-#[should_panic(expected = "the first payments are late")]
-fn so_should_the_first_payments_after_a_common_start() {
+fn so_do_the_first_payments_after_a_common_start() {
     for seed in 0..40 {
         let mut network = behind_a_balancer(10, seed, |config| config.outbound = 1);
         assert!(time_to_meet(&mut network, 10) <= 10, "the first payments are late");
