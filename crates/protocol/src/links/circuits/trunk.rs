@@ -13,6 +13,8 @@ use crate::{BodyBatch, Instant, LinkId, Message, Output, Salt};
 
 /// The bytes that a circuit may have outstanding on a link. It carries 7,000 tx/s over a round trip of 250 ms.
 const WINDOW: usize = 832 << 10;
+/// Under the operator's cap, a carrier grants less. The origin cannot see what waits here, and the ends' comparisons wait behind it.
+const CAPPED_WINDOWS_PER_SECOND: u64 = 2;
 /// The driver is given another cell while it has less than this.
 const HANDED_MAX: usize = 64 << 10;
 /// What may wait for one link, here and with the driver: a window, and the largest body batch beyond the driver's part.
@@ -155,6 +157,8 @@ impl Trunk {
             // The link's circuits share its queue, so each is to leave room for what the others have there.
             let others = self.legs.iter().filter(|(other, _)| **other != self.last_turn);
             let taken: usize = others.map(|(_, leg)| leg.queued_size).sum();
+            let window =
+                context.config.max_upload.map_or(window, |cap| window.min(cap.get() / CAPPED_WINDOWS_PER_SECOND));
             let step = Step::Credit { passed, window: window.saturating_sub(2 * taken as u64) };
             context.send(from, Cell { label, step }.into());
         }

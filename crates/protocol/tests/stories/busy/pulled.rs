@@ -69,10 +69,9 @@ fn so_does_one_whose_full_peer_has_the_cap() {
     assert_paced(|| around_a_full_node(ENDS, cap(ALICE)), 300);
 }
 
-/// A known issue: `journal/bugs/open/T270-late-across-a-capped-full-node.md`.
+/// T270.
 #[test]
-#[should_panic(expected = "they took up to")]
-fn what_crosses_its_cap_should_take_ten_seconds() {
+fn what_crosses_its_cap_takes_under_ten_seconds() {
     let (_, longest) = offer(&mut around_a_full_node(ENDS, cap(ALICE)), 1000, |_, _| {});
     assert!(longest < seconds(10), "they took up to {longest:?}");
 }
