@@ -72,6 +72,24 @@ fn so_does_a_listener_that_is_linked_both_ways() {
     assert_busy_in_time(Network::mesh(7, |_, _| {}), (ALICE, BOB), 1000, 125_000);
 }
 
+/// The three are linked with each other, so one copy would do. That takes the line 26 s.
+/// A known issue: `journal/bugs/open/T98-burst-leaves-in-several-copies.md`.
+#[test]
+#[should_panic(expected = "it took Some")]
+fn a_burst_should_leave_a_listener_that_dials_nobody_in_little_more_than_one_copy() {
+    let mut network = Network::new(&[&[], &[ALICE, 2, 3], &[ALICE, 1, 3], &[ALICE, 1, 2]], |_, _| {});
+    network.limit_uplink(ALICE, 125_000);
+    network.run_for(seconds(5));
+    let burst = Vec::from_iter((0..8000).map(|_| payment(&mut network)));
+    burst.iter().for_each(|payment| network.accept(ALICE, payment));
+    let has_arrived = |_: &u32| {
+        network.run_for(seconds(1));
+        (1..4).all(|node| network.holds_all(node, &burst))
+    };
+    let took = (1..120).find(has_arrived);
+    assert!(took.is_some_and(|took| took <= 39), "it took {took:?} s");
+}
+
 /// The node's requests wait in that queue too, so a long one keeps the others' payments from it.
 #[test]
 fn the_queue_that_the_window_keeps_does_not_pass_for_a_longer_path() {
