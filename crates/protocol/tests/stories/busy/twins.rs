@@ -120,6 +120,21 @@ fn but_strangers_that_only_pose_should_leave_clients_most_of_their_usual_rate() 
     }
 }
 
+/// Both copies of the load fit the cap, and the history can have the rest.
+/// A known issue: `journal/bugs/open/T272-slow-or-new-peer-costs-clients.md`.
+#[test]
+#[should_panic(expected = "she has cost")]
+fn a_new_dialler_should_leave_a_capped_listeners_clients_their_usual_rate() {
+    let mut network = Network::new(&[&[BOB], &[]], |node, config| {
+        config.max_upload = 230_000.try_into().ok().filter(|_| node == ALICE);
+    });
+    assert_eq!(accept(&mut network, 100, seconds(70)).len(), 7000);
+    network.join(Config { discovers: false, ..Config::default() }, &[ALICE]);
+    let Outcome { accepted, behind } = offer(&mut network, 100, seconds(70));
+    assert!(behind < seconds(10), "Carol is behind by {behind:?}");
+    assert!(accepted > 0.96, "she has cost {:.2} of the load", 1.0 - accepted);
+}
+
 /// T273. When a burst begins, nothing has a receipt yet, and Carol is the peer that has lately been sent most.
 #[test]
 fn a_slow_dialler_does_not_pass_for_the_best_way_out_between_bursts() {
