@@ -152,12 +152,12 @@ impl Limit {
 
     /// Whether the lateness was more than a hiccup.
     pub fn is_confirmed(&self) -> bool {
-        self.late_for > HICCUP_SECONDS * if crate::x("hic") { 2.0 } else { 1.0 }
+        self.late_for > HICCUP_SECONDS
     }
 
     /// The fair rate is being divided by `cut`.
     fn reserve(&self, it: &Reading, cut: f64) -> f64 {
-        let usual = HEADROOM * it.usual.own * if crate::x("res") && !self.is_confirmed() { 2.0 } else { 1.0 };
+        let usual = HEADROOM * it.usual.own;
         if !it.is_witnessed {
             return usual
                 * ((self.hearsay_for - HEARSAY_SECONDS) / HEARSAY_DOUBLES_IN).clamp(0.0, DOUBLINGS_MAX).exp2();

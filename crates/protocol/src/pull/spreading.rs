@@ -145,13 +145,9 @@ impl Spreading {
         };
         // A node that is pulling too has its queue in its downlink, and is one of many holders.
         if served > served_min.max(10.0 * pulled) {
-            let takers = || {
-                links
-                    .trusted()
-                    .filter(|(link, p)| (crate::x("tr") || p.is_outbound()) && self.takers.contains_key(link))
-            };
+            let takers = || links.outbound().filter(|(link, _)| self.takers.contains_key(link));
             let queueing = takers().filter(|&(link, peer)| is_queueing(link, peer)).count();
-            if 2 * takers().count() >= links.trusted().count() && queueing >= 2 {
+            if 2 * takers().count() >= links.outbound_count() && queueing >= 2 {
                 (self.drained_until, self.sparing_until) = (now + DRAINED_FOR, now + SPREADING_TIME_DRAINED);
             }
         }

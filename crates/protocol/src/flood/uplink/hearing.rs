@@ -99,9 +99,6 @@ impl Hearing {
         let ((base, round_trips), searched) = match self.is_trickling(now) {
             true if is_known_load => (PATIENCE_WITH_KNOWN_LOAD, 0),
             true => (PATIENCE_WITH_NEW_LOAD, 0),
-            false if is_known_load && crate::x("e") => {
-                ((Duration::from_millis(800), 10), self.witnesses.min(SEARCHED_MAX))
-            }
             false => (PATIENCE_WITH_NO_RECEIPT, self.witnesses.min(SEARCHED_MAX)),
         };
         (base + round_trips * self.path() + SEARCH_STEP * searched as u32).max(ROUND_TRIPS_MIN * self.path())

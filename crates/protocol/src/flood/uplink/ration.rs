@@ -45,8 +45,6 @@ pub(in crate::flood) struct Ration {
     pulled_most: f64,
     /// The operator's cap is holding back such a pull, which would take all of the line if it could.
     pub is_pull_capped: bool,
-    /// That cap, in bytes a second.
-    pub cap: Option<f64>,
     /// The bytes a second that the line carries when it is full.
     line: f64,
     /// How many copies leave of each submission.
@@ -104,10 +102,6 @@ impl Ration {
 
         let is_light = self.usual.per_second() < LIGHT_SHARE * self.pulled_most;
         let usual = if self.is_for_witness(now) && !is_light { 0.0 } else { self.usual.per_second() };
-        // Clients pay for each copy. If the cap has room for all of those, followers keep up with the usual rate.
-        let fits = !self.is_for_witness(now) && self.cap.is_some_and(|cap| usual * self.copies < cap);
-        let fits = fits && crate::x("u");
-        let usual = if fits { usual * self.copies } else { usual };
         let rate = (self.line - YIELDED * pulled).clamp(SHARE_MIN * self.line, SHARE_MAX * self.line).max(usual);
         // A false alarm is over before the line has been measured.
         let applies = self.spell.is_some() && window_age.is_some_and(|age| age >= STEP_LIFE);
