@@ -58,4 +58,4 @@ From seed 100,000 on, the search draws a full peer in two worlds of five, and no
 ## Not covered
 
 - A node that gets receipts from one peer is not held back by a slow full node that alone leads to others.
-- With the cap at the full node, payments take [up to 15 s](../bugs/open/T270-late-across-a-capped-full-node.md), since its queue is out of sight.
+- A full node's queue is out of sight. Only one with a cap [keeps it short](../bugs/closed/T270-late-across-a-capped-full-node.md).

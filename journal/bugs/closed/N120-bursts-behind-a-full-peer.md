@@ -7,4 +7,4 @@
 - **Fix:** Once the wait is over 10 s, the load also counts as the backlog divided by its age. A limit lasts while clients reach it, for up to 90 s. In the case 54% are accepted, and none is missing.
 - **Test:** `busy::pulled::so_does_one_that_is_offered_bursts`, and the case `bursts_behind_a_full_peer_are_never_busy`.
 - **Failed attempt:** That alone left clients 72 payments a second of the line's 500, since the first pull of each burst showed a tiny pace. With [T236](T236-pacing-outlasts-an-overload.md)'s fix they get 210.
-- **Cost:** Paced clients can save only a second of their rate, so bursts that are not retried use under half of the line. What is accepted can still be [late](../open/T270-late-across-a-capped-full-node.md).
+- **Cost:** Paced clients can save only a second of their rate, so bursts that are not retried use under half of the line. What is accepted can still be [late](T270-late-across-a-capped-full-node.md).

@@ -7,4 +7,4 @@
 - **Fix:** If a full peer refuses a guided circuit, the carrier tries up to eight other ways. A carrier takes each opening once, so that is a search in depth. p99 is 3.3 s.
 - **Test:** `rows::so_do_they_a_row_with_loops`, with five and eight sites, and the case `loops_of_full_nodes_cut_a_row`.
 - **Not tried:** Following the least distance leads back to the opener in the first half of a row. Distances to named nodes would need a new message.
-- **Cost:** One opening may visit many full nodes, one after another, for up to 20 s. The way that it finds need not be the shortest, and still has at most 32 carriers. So [very long rows](../open/N132-long-rows-of-full-loops.md) still fail.
+- **Cost:** One opening may visit many full nodes, one after another, for up to 20 s. The way that it finds need not be the shortest, and had at most 32 carriers. So [very long rows](N132-long-rows-of-full-loops.md) still failed.
