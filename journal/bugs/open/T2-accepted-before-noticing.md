@@ -47,3 +47,22 @@ A queue was given half as long before it told against the line (`0d2d4472`). In 
 Of the search's seeds 0 to 299, 31 were late at first against 33, and 13 later against 11. It was removed.
 
 Without it, on 16 fresh seeds in the dev profile and on crowded cores, 14 took 7.7 to 9.9 s, and two took **10.2 s**.
+
+## Where the time goes
+
+In three traces of the real `thin-listener`, 1,500 payments were queued when the window came, which are 4.7 s of the line. The line then stayed nearly full, and carried about 2,000.
+Peers whose links had been closed came back and each pulled one slice, 8 to 40 payments every half second. The first hop asked for some of the same, and paused for up to 3 s.
+
+Five rules were tried against that, by the switches of `d824da75`, and removed. All ran in the dev profile on four cores, which were more crowded for these than for the first row.
+
+| Switch | Rule | Seconds at p99 |
+|---|---|---|
+| | None | 8.2 to 9.5, in six runs |
+| `e` | The window comes 0.3 s sooner for a known load, and links are closed 0.5 s sooner | 8.7, 8.7, 9.6 |
+| `h` | A late first hop is kept for 3 s | **10.9, 11.7, 12.0** |
+| `k` | A first hop keeps announcements while it pulls | 9.0, 9.2, 9.3, **11.1** |
+| `q`, a draft | Pulls of queued slices are refused | **11.2, 11.6, 12.2** |
+| That and `h` | | 8.4, 9.4, **10.6** |
+| `q,h,k` | Only those that are due to the first hop are refused | 7.4, 9.6, **10.6, 11.2** |
+
+With `q` and `h`, most of the queue left in 4.5 to 6 s. But 100 to 280 kB then had to be pulled after all. Why the first hop did not take those was not found.

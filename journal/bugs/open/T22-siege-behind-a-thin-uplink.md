@@ -12,3 +12,7 @@
 ## With no attacker
 
 In a story, the only holder of a backlog behind 25 kB/s gets some new payments after 15 s, since its requests wait behind the history. That is what [T183](../closed/T183-requests-wait-behind-history.md) has left.
+
+## Probing at the full pace
+
+With the switch `pp` of `d824da75`, a node whose uplink is limited compares as often as any other. The test still failed at its first payment, so that was removed. The slower probes are not the only cause.

@@ -34,3 +34,13 @@ So it is still expected to fail. Those two have not been traced again.
 ## At `1cf242ba`
 
 Seed 18223 passes. Seeds 19429 and 3350 have 3.7 and 3.3% of `busy` without cause.
+
+## A longer hiccup
+
+In traces of seeds 19429 and 3350, admission's limit refuses clients for over 5 s, and the uplink does not. Two rules were tried, by the switches of `d824da75`. Neither reached 0.1%, so they were removed.
+
+| Switch | Rule | `busy` on 19429 | On 3350 |
+|---|---|---|---|
+| | None | 3.71% | 2.04% |
+| `hic` | Lateness of under 4 s leaves no limit behind, in place of 2 s | 3.15% | 0.75% |
+| `res` | The reserve is doubled for the first 2 s | 3.71% | 2.04% |

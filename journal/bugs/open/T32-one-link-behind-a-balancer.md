@@ -11,3 +11,8 @@
 - **Cost.** Such a node has two outbound links for those seconds. A peer that passes everything on keeps its link for good.
 - **Failed attempts.** The first form did this for any number of slots, and so exceeded `--outbound 3` for no gain. It also heeded only the node's own pulls, so a peer that swallowed its payments would have stayed.
   A wrong guess had kept it from being built: that an attacker would never lose a link that he had drawn. He loses it at the next trial after he withholds anything.
+
+## Early dials
+
+A listener whose few links fill all its slots made its first three dials 2 to 4 s apart (`ba6a1c3e`). The test that is expected to fail then passed on all 40 seeds.
+But `repair::an_even_split_heals_with_each_body_sent_once`, whose nodes have three slots, had duplicates. All other stories passed. The rule was removed. Confining it to nodes with one slot has not been tried.

@@ -22,3 +22,19 @@ One run on crowded cores took 73 s, and sent 1.9 copies.
 
 While the line was the bottleneck, other peers' pulls were put off until the first hop had taken the backlog, as under a cap (`0d2d4472`). The case took 65, 70 and 71 s, with 2.5 to 2.7 copies. Without that it took 70 s, with 2.7.
 It was removed. Whether the rule ever applied in those runs was not checked. The fix of [T243](../closed/T243-lone-listener-sends-copies-again.md) did not help either.
+
+## Traced
+
+`thin_uplinks::a_burst_should_leave_a_listener_that_dials_nobody_in_little_more_than_one_copy` is expected to fail, with 67 s. There are two causes.
+For the first 6 s all three diallers are first hops, and each asks for a copy. Then each insists on pulling the same slices. Only a node that counts as drained puts that off, and that takes outbound peers.
+
+Two rules were tried, by the switches of `d824da75`. Neither kept the 39 s that are promised, or gained in every run, so they were removed.
+
+| Switch | Rule | The case, on crowded cores | The story |
+|---|---|---|---|
+| | None | 58 s, 2.2 copies | 67 s |
+| `tr` | Diallers can show that a node is drained, if it dials nobody | 47 s, 1.5 | 64 s |
+| `ni` | While all answers queue, only the first peer that pulls gets the backlog | 41 s, 1.5; 61 s, 2.4 | 60 s |
+| Both | | 49 s, 1.8; 82 s, 2.0 | 76 s |
+
+With `tr`, bodies took only about half of the line in the story, whose payments all have one stamp.
