@@ -9,6 +9,7 @@ import socket
 import sys
 import threading
 import time
+from typing import cast
 
 from delay import Line
 from harness import CONTROL, Node, framed, id_of, make, need, now, say, until
@@ -36,7 +37,7 @@ class SlowLine(Line):
     delay_s = 0.15
 
     def copy(self, source: socket.socket, sink: socket.socket) -> None:
-        super().copy(SlowReader(source), sink)
+        super().copy(cast(socket.socket, SlowReader(source)), sink)
 
 
 apart = Node("apart", "--no-discovery", listens=True).start()
@@ -64,7 +65,7 @@ end = now()
 for node, count in ((holder, COUNT), (apart, 300)):
     for first in range(0, count, 1000):
         batch = [payment(node, end - (count - at) * SPAN_MS // count) for at in range(first, min(first + 1000, count))]
-        need(until(lambda: node.ask("/v1/imports", framed(batch))[1].count(b"accepted") == len(batch), 20, 0.2))
+        need(until(lambda node=node, batch=batch: node.ask("/v1/imports", framed(batch))[1].count(b"accepted") == len(batch), 20, 0.2))
 time.sleep(6)
 for node in ids:
     threading.Thread(target=pay, args=(node,), daemon=True).start()

@@ -60,8 +60,10 @@ impl Denial {
             let is_cleared = match part {
                 Parts::Slices(theirs) if theirs.len() == 1 && self.work.allows(link, now) => {
                     let theirs = theirs[0].whole;
-                    theirs.count == 0
-                        || node.holdings.hashes(slice, &peer.salt).is_ok_and(|own| is_subset(theirs, &own))
+                    // An orphan may be the very one that is sought, and be dropped before the wave ends.
+                    let admitted = node.holdings.pool.count(slice) as usize;
+                    let is_held = |own: Vec<u64>| is_subset(theirs, &own[..admitted.min(own.len())]);
+                    theirs.count == 0 || node.holdings.hashes(slice, &peer.salt).is_ok_and(is_held)
                 }
                 _ => {
                     leg.word = Some(Word::Unable);

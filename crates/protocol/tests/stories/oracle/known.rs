@@ -73,6 +73,18 @@ fn a_late_stranger_is_waited_for_from_its_first_delivery_on() {
     assert_eq!(super::run(&world, None, false), Failures::new());
 }
 
+/// W359.
+#[test]
+fn an_orphan_whose_body_was_dropped_is_not_denied_beside_an_older_peer() {
+    let tangle = Load { node: 3, count: 1000, stamps: Stamps::Oldest, parents: Parents::Graph(64), size: 16 };
+    let single = Load { node: 5, count: 1, stamps: Stamps::Oldest, parents: Parents::None, size: 400 };
+    let mut ingredients = vec![Dials(2, 0), RoundTrip(100), Ingredient::AllListen];
+    ingredients.extend([Ingredient::Load(12_970..23_970, tangle), Dials(5, 2), Dials(5, 3)]);
+    ingredients.extend([fault(0..21_848, Fault::Kill(5)), Ingredient::Load(22_848..22_848, single)]);
+    ingredients.extend([Ingredient::Payees(23_048..26_048), Ingredient::Older(2)]);
+    assert_eq!(super::run(&World { seed: 20_310_000, size: 6, ingredients }, None, false), Failures::new());
+}
+
 /// A known issue: `journal/bugs/open/T175-late-in-four-worlds.md`. About a third of the seeds are late.
 #[test]
 #[should_panic(expected = "Late")]
