@@ -1065,3 +1065,13 @@ A second reader saw the changes up to `b38e910a`. It found one eased test, `deni
 | The oracle | Rules `Linked` and `Stranger` for all seeds; strains from seed 20,000,000 | Stricter |
 
 `stop_drops_the_window_of_a_steady_pipeline` once ended with an error, since its client wrote to a connection that the node had closed. It now reads on, and counts what is unanswered as before.
+
+A second reading of the changes since `b38e910a` found two weaker. `denials_beside_greed` passed with no fair sample, and now demands forty.
+And `healthy_nodes_refuse_little_beside_restarts_and_deaths` was not new: it had passed with deaths, and now no passing test bounds refusals beside those. That stays so while T33 is open.
+
+## With the fixes after `5d1a3c28`
+
+| Test | Change | Second reading |
+|---|---|---|
+| `restarted_bridge_doubles_an_early_child_of_a_payment_passed_over` | Its parent is 15 s beyond the hour in place of 5, with a `max-clock-error` of 10 s. Since W341's fix, the children of a nearer parent wait for it | Needed, and as strict: it still fails on `685ff5d1` and `16d6c9c3` |
+| `a_key_outlasts_damage_and_can_still_be_replaced` | A new key takes removing the copy too, and it demands an error before that (L103) | Needed, and stricter |

@@ -721,3 +721,108 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | Nine narrower rules, against that test and `healthy_nodes_refuse_little_beside_restarts` | Eight failed one or both, `0aad1b47` among them. Asking only after a restart, or a dialler that is stopping, passes both. **It was chosen by these two single seeds,** and a network of restarted nodes still pays the 12% |
 | `.ci/run` on `62c65cd4` | All 2,382 tests passed. **Two cases failed by chance:** H117's, whose fix was incomplete, and one of T185, whose client broke on a closed connection. Both were mended, and run again alone |
 | Ordinary life on `62c65cd4`, 24 nodes, seeds 1 to 3, beside that run | **Failed:** 58, 59 and 80% of digests were refused. Each run ended with all nodes refusing listings. Not traced |
+
+## After `5d1a3c28`
+
+### New testing of `5d1a3c28`
+
+| Part | Finds | What held |
+|---|---|---|
+| A record of clients' requests | 7: W350, W351, W354, W356, N137, T287, T288 | Five runs of 15 nodes, with 217,896 OKs under 157 faults, had no loss or wrong absence that the promises do not allow. Of the promises, 57 held, 13 were broken and 59 were not tested |
+| Clients and connectors | 13: W346, W347, W355, N133, N134, N136, H125, H126, T274 to T276, T284, T285 | Followers over 103,000 payments and bridges over 14,370, under faults. 621 SIGTERMs of `submit`. TLS was not tried |
+| The operator's tools | 16: L103, W348, W349, W352, W353, N135, N137, N139, H127, H128, T277, T279 to T283 | Upgrades node by node under load, and the way back, from `16d6c9c3` and `c1710f9c`. Folders of all three releases. Full disks and hung syncs. HTTPS, traces, systemd and containers were not tried |
+
+Leads that nobody has traced: with two full nodes, all 13 others ended refusing digests. A heal of sparse chains once took 41 s. A keyed pin that a restart removes is dialled again, with any key.
+On a full disk, a failed `unban` comes back after a restart. Forked Python workers may give equal payloads one stamp. Beyond 64 MiB of early payments, a bridge may read the legacy pool again and again.
+
+### Clients, bridges and replaced pools
+
+| Check | Result |
+|---|---|
+| Each find's case, with its fix | Passed. T266's and T285's **failed** with their first fixes |
+| `clients/tests/run` on `cc85c081` | Passed |
+| 715 tests outside the protocol and the store | **One failed,** which demanded what L103 forbids |
+| The 177 cases of CI on `c09ba77b` | 170 passed, and 7 failed as expected |
+| 217 tests of clocks with `08840396` | **Three failed,** so it was taken back |
+| An attack on these fixes, for half an hour | 5 finds, of which the fixes made two: T289, W358, and three forms of W357. Half of the fixes were only read. The repairs have not been attacked |
+
+### Crowded networks
+
+| Commit | Check | Result |
+|---|---|---|
+| `5d1a3c28` | 100 real nodes, 32 links, six cores: no fault, half pause, tenth restart, surge; seeds 9101-3 | **All twelve collapsed** (79 to 95% `busy` in the eleven figures kept) |
+| Between | 14 traced or shortened runs of variants | See decisions/crowds.md |
+| First form | Protocol's tests and 10 simulations | **2 failed:** `children_that_set_out_late…` (0.13% busy), `a_sole_holder_spreads…` (10.19 s, twice). Both passed once the shorter countdown was confined to busy nodes with many links |
+| First form | The real runs, seeds 9101-3 and 9201-3 | No fault 5 of 6 kept `busy`, pause **1 of 6**, restart 5 of 6, surge **late in 3 of 3** |
+| Just before `22eb5d76` | Protocol's tests and 6 simulations | **1 failed:** the new siege story (8.1 s). Fixed by `22eb5d76` |
+| `22eb5d76` | 293 tests (unit, siege and overload stories, 5 simulations), then 24 more simulations | Passed. The other stories were not rerun after that one-line change |
+| `22eb5d76` | The real runs, seeds 9201-3 | No fault 3 of 3. Pause 2 of 3, **one collapse**. Restart 2 of 3, **one 0.74% and 12.6 s** |
+| `22eb5d76` | A tenth restart with 8 links, seed 9201 | **`ready` broken once** (ready while lacking). Three reruns passed |
+| `22eb5d76` | overload-cpu.toml, 100 nodes, seeds 1-4 (T12) | Passed |
+| `22eb5d76` | overload.toml (T256); fivefold surge (T4) | **22.8 s** (19.1 with 8 links); **16.9 s** |
+
+### Heals
+
+| Check | Result |
+|---|---|
+| `wallets-partition.toml`, 35 real nodes with 14 links on 7 shared cores, seed 1, `5d1a3c28` | **Failed:** 35.1, 39.1 and 37.4 s, and 45.0 s with more threads in the harness |
+| The same with the rules for crowded heals | **Failed:** 39.8 and 41.3 s, and 33.9 s with those threads |
+| `fleet-partition.toml` in the same way, `16d6c9c3` | **Failed:** 34.0 s |
+| All stories and unit tests of the protocol, the 11 simulated heals and the tricklers, with the changes up to T83's on `5d1a3c28`'s protocol | Passed |
+| Unit tests, 94 nearby stories and 4 marginal simulations, with all changes to heals and the rules for crowds | Passed |
+| T93's two cases | **Failed** before (37, 40 s), with the first attempt (44, 36 s), and one with the second (38 s). Then passed twice: 29, 26 s and 30, 27 s |
+| T93's nine stories | 29 to 36 s without the fix. One **failed** with its first form (33 s). Then 24 to 28 s |
+| `new_children_make_a_catch_up_crawl` | **Failed** on `5d1a3c28`, and takes 16 s now |
+| T224's case with `466122d5` | **Failed** twice: 1.4 and 1.6 times |
+| T106's story of twenty with `f305db6e` | **Failed,** with half as many lacking |
+| T175's four seeds | Passed. Its shrunk test still fails |
+
+### Denials and refusals
+
+| Check | Result |
+|---|---|
+| Ordinary life, 24 nodes, 13 runs | All miss 5%; see `decisions/covering-a-stopping-peer.md`. In the 11 whose 404s were read, the only ones for older OKs came within 10 s of a heal |
+| All protocol tests, on an earlier form of aeaba78d | 1,284 of 1,286. `healthy_nodes_refuse_little_beside_restarts` failed (12.2%), so a wider range was taken back. A new story that was expected to fail passed, and was removed |
+| Stories, final code before its last rebase | 722 of 919 selected passed, none failed, and the rest were cut off for time. `a_far_node_heals…` and `busy::pulled` pass |
+| Heal on an eighth of a core | Failed (30.75 s) while orphans of dropped links were named. Passes as landed, before the last two rebases |
+| `children_that_set_out_late…`, `tricklers_cannot_make…`, `a_sole_holder_spreads…` | Pass, before that narrowing |
+| Oracle, 20310000..20310300, before that narrowing | 4 fail. 20310000 (Linked), 20310121 and 20310214 (LatePastFull) fail on 5d1a3c28 too. 20310010 (Unsure) is new |
+| The search of `busy` worlds, same seeds, run by accident | Dozens fail. Not compared with 5d1a3c28 |
+| Each fix switched off | The stories of T278, W342, W350, W351, W354 and T253 fail. W344's and W345's stories were not run without their fixes; their cases were known to fail |
+| Cases on real nodes, on intermediate builds | Those of W344, W345, W350, W351, W354 and T253 pass. T288's fails, as expected |
+| Import of a dead holder's folder | Ends the debt in 3 of 4 set-ups |
+| The shrunk world of seed 20310000 (W359) | **Failed** with the first fix, and passes with the second |
+
+### Full nodes and thin uplinks
+
+| Check | Result |
+|---|---|
+| N132's two stories, before the fix | Both failed. The holder's was later split: its row of 32 takes 38 s, and is T286 |
+| N132's two cases, with the fix | Passed, once each |
+| All stories, with the fixes of N132 and T270 and T32's early dials, before the last rebase | 1,038 passed. **`repair::an_even_split_heals_with_each_body_sent_once` failed**, so the dials were taken back. Not run again |
+| The protocol's other tests, clippy, and the two simulations of full pools, on that code | Passed |
+| The first 588 stories, with T255's early dials | **4 failed.** Taken back |
+| `thin-listener`, six seeds, uplink's rules unchanged | Passed: 8.2 to 9.5 s at p99 |
+| The same with five trial rules | **10 of 20 failed.** Removed |
+| T98's case, without and with two trial rules | **Failed** six times: 41 to 82 s |
+| T272's three cases | One passed, two failed as expected |
+| T25's seeds 19429 and 3350; T3's 11101 | **3.71, 2.04 and 10.64%** of `busy` |
+| The simulations of `busy` and heals, the six cases of leaving, T270 on real nodes, fresh worlds of the search | Not run |
+
+### Disks and the log
+
+| Code | Check | Result |
+|---|---|---|
+| `5d1a3c28` | The 6 cases of H128, and those of W352, W353 and T279 to T282 | All failed |
+| `5d1a3c28` | The 9 cases of N137 | 8 failed. `full_node_mends_nothing_that_a_start_finds_missing` passes without the fix too |
+| The runbook of `5d1a3c28` | The cases of N139 and T283 | 70,000 payments lacking; the node down |
+| With the fixes | All of those, one to three times | Passed. A further form failed, and is N138 |
+| Before `3d86f80e` | 2,008 tests of store, protocol, node and tidewire | 2 failed: `nor_does_their_salvage`, by N137's fix (mended in `3d86f80e`, test unchanged), and `a_key_outlasts_damage…`, by L103's |
+| `3d86f80e` | 249 tests of the store | Passed |
+| `3d86f80e` | 95 cases on damage, import, adopt, verify and folders | 91 passed, 3 failed as expected. One new case lacked an import, and passed once that was added |
+| `c8e5ac3c` | The four marginal simulations; clippy | Passed |
+| With the fixes | `runbook_as_written`; `full_node_keeps_its_payments`, whose set-up now waits out T242's 3.5 s | Passed, once each |
+| With the fixes | Lead: events give a real 503 in a stop | Not found: 24,383 answers around 6 stops, all 200. 15 connections ended without a reply |
+| With the fixes | Lead: a fast chain over many connections stays `busy` | Not found: 150,001 in 151 batches at once, last first, were all accepted in 18 s. One run |
+| Read only | The other leads of Keeping and Serving | The journal or the code speaks of each (T185, T211, T212, H109, W264, own-files, import, import-by-balance, `Flaw::Spare`, the scrub's pace). Not run again |
+| Not done | A panic beside a stalled log; a real journald (a stand-in socket was used); an attack on these fixes; the operator tester's leads, but for the key in the way back | |

@@ -43,3 +43,4 @@ The wait after a holder's death is [30 s again](../closed/H35-claim-passes-for-a
 
 With the allowance of 30 s taken out, the first form's story passes, and `but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most` fails. They are the same history.
 It was not kept: one listener with a valid old payment every 30 s could take all its diallers out of their load balancers for good. The third form cannot be fixed without [H35](../closed/H35-claim-passes-for-a-delivery.md).
+- **An untraced report,** which may be this: in one of six runs of `peak.toml` with 100 nodes, 8 links and a restart of a tenth (seed 9201, `22eb5d76`), a node was ready while it lacked payments. The details were not kept, and three more runs of that seed passed.
