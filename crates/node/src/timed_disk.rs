@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use tidewire_store::{Disk, File};
+use tidewire_store::{COMPACTOR_THREAD, Disk, File};
 
 /// A single read that has lasted so long hangs. With two more polls, `busy` still comes within a second.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(800);
@@ -60,7 +60,8 @@ impl ReadWatch {
 
     pub fn look(&mut self) {
         let now = Instant::now();
-        self.first_seen_at = (self.reads.longest() > READ_TIMEOUT).then(|| self.first_seen_at.unwrap_or(now));
+        let longest = self.reads.longest_on(|thread| thread.name() != Some(COMPACTOR_THREAD));
+        self.first_seen_at = (longest > READ_TIMEOUT).then(|| self.first_seen_at.unwrap_or(now));
         if self.first_seen_at.is_some_and(|at| now - at >= POLL_INTERVAL) {
             self.hung_at = Some(now);
         }

@@ -4,11 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-use tidewire_client::{Client, Error};
-
-/// How long a node gets to say that it wants a token.
-const PROBE_TIME: Duration = Duration::from_secs(2);
+use tidewire_client::Client;
 
 #[derive(Args)]
 #[group(id = "connect")]
@@ -32,25 +28,6 @@ pub fn read_text(path: &Path) -> std::io::Result<String> {
 impl Flags {
     pub fn addresses(&self) -> &[String] {
         &self.api
-    }
-
-    /// An operator whose clients are all customers has only the admin token. It goes only to a single node that asks for one.
-    /// One that refuses connections may still be starting, and gets so much `patience`.
-    pub fn fall_back_on(&mut self, admin_token_file: PathBuf, patience: Duration) -> Result<()> {
-        let ([address], None) = (&self.api[..], &self.api_token_file) else { return Ok(()) };
-        let (client, began) = (Client::new(address)?, Instant::now());
-        let is_wanted = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            loop {
-                match tokio::time::timeout(PROBE_TIME, client.status_json()).await {
-                    Ok(Err(Error::Connection(_))) if began.elapsed() < patience => {
-                        tokio::time::sleep(PROBE_TIME / 20).await
-                    }
-                    answer => return matches!(answer, Ok(Err(Error::Refused { status: 401, .. }))),
-                }
-            }
-        });
-        self.api_token_file = is_wanted.then_some(admin_token_file);
-        Ok(())
     }
 
     /// A client for each node, in the order named. There is at least one.

@@ -32,3 +32,8 @@ These have no test.
 | Overhead at 70 tx/s | It compares two designs on real nodes, and breaks no limit |
 
 - **Cost.** None.
+
+## Staged crowds
+
+Since [the rule for crowds](../../decisions/crowds.md), peers that answer late can make a busy node with over 16 outbound links compare on fewer. That adds a round trip for a prompt honest peer, and 20 s or more for a slow or inbound one.
+The threat model first gave that as an exception. It is known by reading, and has no test that is expected to fail.

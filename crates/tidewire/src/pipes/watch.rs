@@ -9,7 +9,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidewire_client::{Arrival, FollowOptions, Follower, Position, Shard, Start};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
@@ -47,9 +47,6 @@ pub struct Flags {
     /// Show one transaction in about N. Every node shows the same ones
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     sample: Option<u32>,
-    /// A file that holds the node's admin token, for a node that has no API token but its customers'
-    #[arg(long, value_name = "FILE")]
-    admin_token_file: Option<PathBuf>,
     #[command(flatten)]
     output: OutputFlags,
     #[command(flatten)]
@@ -61,12 +58,7 @@ pub fn run(flags: Flags) -> ExitCode {
 }
 
 fn watch(flags: Flags) -> Result<Outcome> {
-    let Flags { after, from, key, keys, shard, by_key, no_follow, partial, sample, output, mut network, .. } = flags;
-    if let Some(path) = flags.admin_token_file {
-        let began = Instant::now();
-        network.connect.fall_back_on(path, network.patience)?;
-        network.patience = network.patience.saturating_sub(Duration::from_secs(began.elapsed().as_secs()));
-    }
+    let Flags { after, from, key, keys, shard, by_key, no_follow, partial, sample, output, network } = flags;
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
     let (from, key) = (from.unwrap_or_default(), key.map(Vec::from));
