@@ -64,7 +64,7 @@ In the runs marked †, the host also held the cores up, for 68 to 104 s in all,
 | `few-holders`, with its own 70 nodes | Row 4 | 1 | 22.4 | | Nothing |
 
 With chains, **behind** was as late as the heal. They had cost 1.3 to 1.9 bytes for each gained, so most of that waste has gone. The harness found the cores full in all but four of these runs, and the time has hardly changed.
-A profile of 12 nodes in such a heal is flat: no function has over 2.5%. Whether the two late runs of `fleet-partition` are the machine's doing is not known.
+A profile of 12 nodes in such a heal is flat: no function has over 2.5%. The two late runs of `fleet-partition` [were no regression](crowded-heals.md#eighty-nodes).
 
 ## Wrong guesses
 

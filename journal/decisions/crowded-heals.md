@@ -4,7 +4,7 @@
 
 - **The problem.** With a fifth of a core for each node, chains took 33 to 47 s to heal ([T37](../bugs/open/T37-long-heal-collapses.md)).
 - **The choice.** In a congested catch-up, new orphans are rationed, proofs wait, and windows are no wider than their paths need.
-- **The numbers.** Orphans and hashing fell by a third or more. On seven shared cores the heal is still late.
+- **The numbers.** Orphans and hashing fell by a third or more. [Eighty nodes](#eighty-nodes) of the dev profile heal chains in 39 to 42 s, where `16d6c9c3` takes 55 to 57. That is still late.
 
 ## How it was traced
 
@@ -35,6 +35,26 @@ One run each. The machine's speed varied by more than any step gains, so only th
 | All four | 41,000 | 4.1 | 41.3 |
 | The same, with the harness's threads | 45,000 | 4.3 | 33.9 |
 | The unchanged nodes with those threads, half an hour later and beside a build | | | 45.0 |
+
+## Eighty nodes
+
+`16d6c9c3` and `f6350b23` ran in turn under the newer harness, on a virtual AMD EPYC that did nothing else. Both scenarios ran at once, on 16 cores each. The harness called every run overloaded.
+**These are builds of the dev profile,** which are slower than releases, so compare them only with each other. The newer has all changes since, not only those of this page.
+
+    taskset -c 0-15 tidewire-lab testnet scenarios/wallets-partition.toml --nodes 80 --set network.listening=0.45 --data-dir /dev/shm --seed 1
+
+| Seeds 1, 2, 3 | `16d6c9c3` | `f6350b23` | Limit |
+|---|---|---|---|
+| `wallets-partition`: heal, s | 54.9, 56.8, 57.5 | 40.3, 39.0, 41.6 | **30** |
+| **delivery** at p99, s | 27.3, 34.1, 31.3 | 13.6, 14.8, 13.3 | **10** |
+| Bytes for each gained | 1.56, 1.53, 1.55 | 1.24, 1.20, 1.22 | 1.5 |
+| `busy`, % | 0.12, 0, 1.21 | 0.01, 0.04, 0.13 | **0.1** |
+| `fleet-partition`: heal, s | Not in 48, not in 48, 44.5 | 37.0, 36.1, 40.1 | **30** |
+| **fresh** at p99, s | 39.1, 27.8, 6.9 | 6.1, 6.1, 7.0 | 10 |
+
+Limits in bold are missed. The late runs of `fleet-partition` are no regression, since the older build is later on every seed. The scenarios with three sides and with few holders were not run again.
+
+**Next.** Listeners still take thousands of new orphans a second from the flood. In the last seconds, many suppliers each fill a few holes, and the nodes that have finished compare with those that have not.
 
 ## Wrong guesses
 
