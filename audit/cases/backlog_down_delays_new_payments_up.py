@@ -9,8 +9,8 @@ Control: only the dialler has a backlog.
 import socket
 import sys
 import time
-from typing import cast
 from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 
 from delay import Line
 from harness import CONTROL, Node, make, need, now, say, until
@@ -36,7 +36,8 @@ class UnevenLine(Line):
     delay_s = 0.01
 
     def copy(self, source: socket.socket, sink: socket.socket) -> None:
-        super().copy(cast(socket.socket, SlowReader(source, UP if source.getsockname()) == self.server.getsockname() else DOWN), sink)
+        rate = UP if source.getsockname() == self.server.getsockname() else DOWN
+        super().copy(cast(socket.socket, SlowReader(source, rate)), sink)
 
 
 is_cut = False

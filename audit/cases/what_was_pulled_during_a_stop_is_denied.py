@@ -18,6 +18,7 @@ upstream = [it["dialled"] for it in node.status()["links"] if it["upstream"]]
 holder, slow, _ = sorted(peers, key=lambda it: it.address in upstream)
 origin = Node("origin", "--no-discovery", holder).start()
 need(until(origin.is_ready))
+peers[0].pay(make())
 time.sleep(3)
 payment = make(size=50_000)
 if CONTROL:

@@ -89,6 +89,11 @@ struct Origin {
 }
 
 impl Origin {
+    fn new(now: Instant, link: LinkId, is_inbound: bool, is_proven: bool) -> Self {
+        let overdue_at = now + OVERDUE_AFTER;
+        Self { link: Some(link), is_inbound, is_proven, is_familiar: !is_inbound, overdue_at, lapses_at: None }
+    }
+
     fn counts(&self, now: Instant) -> bool {
         self.lapses_at.is_none_or(|at| now < at)
     }
@@ -123,12 +128,20 @@ impl Named {
     /// How many more a peer may name.
     pub fn room(&self, link: LinkId, is_inbound: bool) -> usize {
         let (side, own) = (usize::from(is_inbound), self.quotas.get(&link).unwrap_or(&0));
-        (SHARES[side] - self.shares[side]).min(QUOTAS[side].saturating_sub(*own))
+        SHARES[side].saturating_sub(self.shares[side]).min(QUOTAS[side].saturating_sub(*own))
     }
 
     /// A peer holds a transaction that the node lacks. Returns whether there was room for its name.
     pub fn insert(&mut self, now: Instant, peer: (LinkId, bool), id: TransactionId) -> bool {
         self.enter(now, peer, id, false)
+    }
+
+    /// The same, if the peer has sent it, and the node is stopping and leaves it out. That may take any room in the table.
+    pub fn leave_out(&mut self, now: Instant, (link, is_inbound): (LinkId, bool), id: TransactionId) {
+        if self.lacking.len() < SHARES[0] + SHARES[1] {
+            self.add(id, Origin::new(now, link, is_inbound, false));
+        }
+        self.insert(now, (link, is_inbound), id);
     }
 
     /// The same, if the peer has proven that in reply to a client's question.
@@ -151,18 +164,7 @@ impl Named {
             if self.lacking.get(&id).is_some_and(is_weaker) {
                 self.remove(&id);
             }
-            let overdue_at = now + OVERDUE_AFTER;
-            self.add(
-                id,
-                Origin {
-                    link: Some(link),
-                    is_inbound,
-                    is_proven,
-                    is_familiar: !is_inbound,
-                    overdue_at,
-                    lapses_at: None,
-                },
-            );
+            self.add(id, Origin::new(now, link, is_inbound, is_proven));
         }
         let Some(origin) = self.lacking.get_mut(&id) else {
             self.overflow.push(Overflow { link, slice: id.slice(), is_proven });
