@@ -1075,3 +1075,7 @@ And `healthy_nodes_refuse_little_beside_restarts_and_deaths` was not new: it had
 |---|---|---|
 | `restarted_bridge_doubles_an_early_child_of_a_payment_passed_over` | Its parent is 15 s beyond the hour in place of 5, with a `max-clock-error` of 10 s. Since W341's fix, the children of a nearer parent wait for it | Needed, and as strict: it still fails on `685ff5d1` and `16d6c9c3` |
 | `a_key_outlasts_damage_and_can_still_be_replaced` | A new key takes removing the copy too, and it demands an error before that (L103) | Needed, and stricter |
+| `full_node_keeps_its_payments` | Its set-up waits out T242's `busy` | As strict for N5: both forms fail on `4d7d72a` |
+| The harness of `testnet` | A thread for every two cores, in place of four. It had timed its own lag | As strict. Below 32 cores, figures compare only under the same harness |
+| The tests of T12, T83, T180, T253, N131 and W342 | No longer expected to fail. T12's gains a seed | As strict |
+| `what_crosses_its_cap_takes_under_ten_seconds` (renamed) | No longer expected to fail (T270) | None |

@@ -826,3 +826,24 @@ On a full disk, a failed `unban` comes back after a restart. Forked Python worke
 | With the fixes | Lead: a fast chain over many connections stays `busy` | Not found: 150,001 in 151 batches at once, last first, were all accepted in 18 s. One run |
 | Read only | The other leads of Keeping and Serving | The journal or the code speaks of each (T185, T211, T212, H109, W264, own-files, import, import-by-balance, `Flaw::Spare`, the scrub's pace). Not run again |
 | Not done | A panic beside a stalled log; a real journald (a stand-in socket was used); an attack on these fixes; the operator tester's leads, but for the key in the way back | |
+
+### Attacks on these fixes
+
+Each took under half an hour, on `12cb5548`.
+
+| Fixes of | Finds | What held |
+|---|---|---|
+| Denials | W361, W362, and two that the fixes made: T291, T292 | |
+| The log and mending | T282 again, and five that the fixes made: two forms of W360, N140, N141, T290 | A real journald. Upgrades from all three releases, and the way back. Damaged secrets |
+| Heals and crowds | T296, and three that the fixes made: T293 to T295. Three sentences in the documents had become exceptions to promises, and now point to open bugs | All nodes converged under kills, pauses, cuts and jitter, also with mixed releases |
+
+Nobody has attacked the fixes of N132, T270 and W359, or the repairs of these finds.
+
+### Whole runs
+
+| Check | Result |
+|---|---|
+| `.ci/run` on `12cb5548`, ended after its build | **Failed:** a broken link |
+| `.ci/run` on `28bcd1c0` | **Failed:** the linter, on one case. All else passed, with 2,408 tests, in 1,185 s |
+| The protocol's 1,300 tests on `2775c3d8` | Passed |
+| Heals of 80 real nodes, `16d6c9c3` and `f6350b23` in turn | **All late,** and the earlier commit later on every seed: see [the figures](decisions/crowded-heals.md) |

@@ -7,3 +7,4 @@
 - **Attempt:** [N137](../closed/N137-full-node-mends-only-a-little.md) covers each loss that a running node can name. Here the ordinary repair takes the oldest slices first, which was enough in `full_node_mends_nothing_that_a_start_finds_missing`, and not in this case.
 - **Not tried:** A second copy of each segment's directory in its `.count`, which would give the slices. Only a second copy of every ID would be exact, at 40 B for each transaction.
 - **Test:** The case `full_node_never_gets_a_removed_segment_back` is expected to fail.
+- **Another form,** by reading: no more than a 16th of the pool is kept, so a backlog can take the room of a larger loss.
