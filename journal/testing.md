@@ -833,7 +833,7 @@ Each took under half an hour, on `12cb5548`.
 
 | Fixes of | Finds | What held |
 |---|---|---|
-| Denials | W361, W362, and two that the fixes made: T291, T292 | |
+| Denials | W361, W362, and two that the fixes made: T291, T292 | Two rolling restarts across four releases ended with equal digests. They had seven 404s just after restarts: the five that were traced had been accepted by the restarted node, probably before it had a link. A lead: with no fault, a listener without outbound peers, two links from a full node, refused digests |
 | The log and mending | T282 again, and five that the fixes made: two forms of W360, N140, N141, T290 | A real journald. Upgrades from all three releases, and the way back. Damaged secrets |
 | Heals and crowds | T296, and three that the fixes made: T293 to T295. Three sentences in the documents had become exceptions to promises, and now point to open bugs | All nodes converged under kills, pauses, cuts and jitter, also with mixed releases |
 

@@ -100,3 +100,18 @@ The same two loads, alternately on 32 quiet cores, with seeds 140501 to 140503. 
 
 The median p99 is about 10% higher under both loads, though the ranges overlap. Memory is 2% higher in all six pairs. The host held up the first run of `16d6c9c3`.
 A comparison of the heal in `fleet-partition.toml` gave no figures, since its builds were given too little time. Whether that has become slower is unknown.
+
+## From `16d6c9c3` to `fc46c1d6`
+
+The same again, with seeds 172501 to 172503. All twelve runs passed, and the host held up the first of each commit.
+
+| Load | Figure | `16d6c9c3` | `fc46c1d6` |
+|---|---|---|---|
+| Steady | Overhead, B | 4.94, 4.67, 5.01 | **5.20, 5.11, 5.06** |
+| | p99, s | 1.02, 1.13, 1.17 | 0.98, 0.99, 1.08 |
+| | Processor, µs | 8.82, 5.80, 6.73 | 7.00, 6.43, 6.64 |
+| Uneven | Overhead, B | 10.51, 7.89, 10.02 | 7.94, 9.39, 9.08 |
+| | p99, s | 4.12, 2.18, 4.22 | 3.92, 2.50, 4.01 |
+| | Processor, µs | 11.14, 8.35, 10.58 | 10.26, 10.04, 9.66 |
+
+Steady overhead is 3% higher at the median, and beyond the earlier range. Memory is 2% higher in all six pairs. The rest overlaps. [The heal](crowded-heals.md) has not become slower.
