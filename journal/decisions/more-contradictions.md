@@ -13,7 +13,7 @@ A review of `16d6c9c3` found these. [As before](contradictions.md), the stronger
 | X17 | A network upgrades node by node | Versions do not link; 0.1.0 needs a full stop | "Version" is the protocol's. 0.1.0 upgrades node by node through `c1710f9c`, which the changelog now gives first |
 | X18 | The API only gains members and endpoints | The changelog lists breaks for clients | It holds: `/openapi.json` has every path, parameter and member of `4d7d72a`, `c1710f9c` and `16d6c9c3`. The breaks are refusals, waits and changes of libraries, as the changelog now says |
 | X19 | No payment gets a second ID unawares | Wrap it anew once it is too old; an unbooked `expired` payment is never booked | The clients and the advice on `expired` were mended already. The guide now gives the clients' rule |
-| X20 | A second node has the payment | A receipt proves no sync, and a peer can lie | [Peers now sync first](synced-before-said.md). **Not settled for liars:** a forged receipt [is believed](../undefended.md), and has no bug file of its own |
+| X20 | A second node has the payment | A receipt proves no sync, and a peer can lie | [Peers now sync first](synced-before-said.md). Broken by liars: [W363](../bugs/open/W363-forged-receipt.md) |
 | X21 | A move repeats seconds; silence is 2 to 2.7 s | Minutes; 2 to 3 s | The promises now say seconds too, beside what older differences add. `LEASE_MAX` is 2.7 s |
 | X22 | A refuted clock means `busy` | Not if most outbound peers agree with it | Broken, and half are enough: [W337](../bugs/open/W337-accepts-by-a-refuted-clock.md) |
 | X23 | A restart cures a failed sync | The unit said to start afresh | The unit and the runbook agree, also on a moved folder |
