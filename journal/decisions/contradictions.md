@@ -22,7 +22,7 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | A full node catches up as expiry makes room | It keeps what has expired for a stranger, or after a reboot | The first is broken: [N16](../bugs/closed/N16-newcomer-among-full-pools.md). The second ends once peers confirm the time, and without them there is nothing to catch up on |
 | `wait=` answers once its time is up | `busy` after 15 s for a client that has closed its side | Mended: [T103](../bugs/closed/T103-wait-of-a-half-closed-client.md) |
 | Every payment arrives within 30 s of a heal | If the line can carry it; minutes beside a peer that has long been full | No relay can beat its line. The minutes are broken: [T9](../bugs/open/T9-other-broken-promises.md) |
-| It reconciles with each peer every second or so | Every 2 to 12 s | That is the brief's outline of a design, and not among its promises. [ARCHITECTURE.md](../../ARCHITECTURE.md#the-idea) says how ours differs |
+| It reconciles with each peer every second or so | Every 2 to 12 s | That is Kestrel's outline of a design, and not among its promises. [ARCHITECTURE.md](../../ARCHITECTURE.md#the-idea) says how ours differs |
 | One honest link is enough, and nobody is `busy` | It must be outbound, and peers can bring about `busy` | Broken: [T9](../bugs/open/T9-other-broken-promises.md), [T22](../bugs/open/T22-siege-behind-a-thin-uplink.md), [T29](../bugs/open/T29-siege-while-short-of-time.md) |
 | It takes most outbound peers to make a node `busy` by the time | One liar can | Broken: [T13](../bugs/closed/T13-one-netgroup-is-outvoted.md) |
 | A lie costs time, and never correctness | Lies revive what has expired, and lose an only copy | The first is broken: [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md). The second takes an operator who removes the pool on the word of hostile peers alone, which no relay can prevent |
@@ -34,9 +34,9 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | The README's figures are of this release | They were of 0.1.0 | The README says which release each is of |
 | No child comes before its parent | It does in a `partial` listing | Broken: [W51](../bugs/closed/W51-partial-listing-gives-an-orphan.md) |
 | Overhead grows by at most 30% | Only under normal traffic | The condition is gone. Broken: [T8](../bugs/open/T8-growth-from-8-links-to-32.md) |
-| The API only gains, and each release reads the other's folder | New messages, 503s in place of 404s, refused settings, no way back beside a file in quarantine | No member or endpoint has gone. Those 404s were wrong, those settings could end the node or were misread, and 0.1.0 does open that folder. [The changelog](../../CHANGELOG.md#upgrading) begins with them. Cursors are broken: [H80](../bugs/closed/H80-cursor-refused-after-going-back.md) |
+| The API only gains, and each release reads the other's folder | New messages, 503s in place of 404s, refused settings, no way back beside a file in quarantine | No member or endpoint has gone. Those 404s were wrong, those settings could end the node or were misread, and 0.1.0 does open that folder. [The changelog](../../CHANGELOG.md#upgrading-to-020) begins with them. Cursors are broken: [H80](../bugs/closed/H80-cursor-refused-after-going-back.md) |
 | `--max-pool-size` is the most that the pool takes | It can be exceeded | Broken: [N33](../bugs/closed/N33-repair-on-a-full-disk.md), [T41](../bugs/open/T41-debts-beside-a-full-pool.md) |
 | Change nothing in the folder while the node runs | Files may be put back meanwhile | Both hold: the rule now excepts what the runbook allows |
 | A healthy node logs four lines | Its stop warns beside peers of 0.1.0 | That warning is the third of those lines. Beside large pools it is broken: [T77](../bugs/closed/T77-large-pool-gets-no-all-clear.md) |
 
-In the last two of the 33 the contract refines the brief: a parent that has expired is not waited for, and a payment lives for `max-clock-error` beyond its two hours.
+In the last two of the 33 the contract refines Kestrel's requirements: a parent that has expired is not waited for, and a payment lives for `max-clock-error` beyond its two hours.
