@@ -56,7 +56,7 @@ class History:
         return max((fault.ended + HEAL_S for fault in self.faults), default=0)
 
     def judge_doubts(self, node):
-        """A node that has been ready since its start may say `not_ready` only when the contract makes it catch up."""
+        """A node that has been ready since its start may say `not_ready` only when docs/promises.md makes it catch up."""
         causes = [(fault.began, fault.ended + fault.settles_s) for fault in self.faults if node in fault.unsettled]
         causes += [(began, ended + (RESUMING_S if ended - began < SHORT_STALL_S else DELIVERY_S)) for began, ended in node.stalls()]
         needless = [doubt for doubt in node.doubts if not any(began < doubt[1] and doubt[0] < end for began, end in causes)]

@@ -1,4 +1,4 @@
-"""W189: No fault. A wallet on Tidewire whose clock is 90 s ahead, which the contract allows, has its payments come back as second transactions.
+"""W189: No fault. A wallet on Tidewire whose clock is 90 s ahead, which the API allows, has its payments come back as second transactions.
 
 It wraps by the guide's rule, so the stamp is the payment's own time. A bridge lets such a payment spread first only if another would
 give it a *later* stamp. With --control the wallet's clock is 90 s behind. The guide allows "now and then", or one in a hundred;

@@ -7,7 +7,7 @@ use tidewire_transaction::TransactionId;
 use super::{CLOCK_SLACK_MS, Checker};
 use crate::Submission;
 
-/// How long after its expiry a transaction may still be seen to arrive. The contract says "within seconds".
+/// How long after its expiry a transaction may still be seen to arrive. The promise is "within seconds".
 const EXPIRY_GRACE_MS: u64 = 5000;
 /// So much of a clock's error is within [`CLOCK_SLACK_MS`] already.
 const ERROR_IN_SLACK_MS: u64 = 1500;
