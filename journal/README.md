@@ -23,7 +23,10 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 ## Bugs
 
-Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../README.md#known-issues), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes. [Together the fixes cost](decisions/cost-of-the-fixes.md) up to a sixth more processor time under a steady load, and nearly half more in a run with a heal.
+Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../README.md#known-issues), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
+
+[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-fc46c1d6) cost 3% of overhead and 2% of memory under a steady load, and no processor time that three runs can show. Their real price is [refused digests and 404s](bugs/open/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
+Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
 
 Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
 
@@ -158,7 +161,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |
 | [synced-before-said](decisions/synced-before-said.md) | A peer syncs before it says what a payer relies on |
 | [six-rules-for-clients](decisions/six-rules-for-clients.md), [equal-bytes-from-two-clients](decisions/equal-bytes-from-two-clients.md) | What all three clients do |
-| [pacing-by-pulls](decisions/pacing-by-pulls.md) | `busy` for what leaves along circuits, and why not yet for what linked peers pull |
+| [pacing-by-pulls](decisions/pacing-by-pulls.md) | `busy` for what leaves by pulls, along circuits and links |
 | [bridging-old-payments](decisions/bridging-old-payments.md) | How bridges agree, whenever each reads a payment |
 
 | Testing | |
@@ -168,7 +171,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
 | [contradictions](decisions/contradictions.md), [more-contradictions](decisions/more-contradictions.md) | Where the documents contradicted each other, and how each was settled |
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
-| [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 cost together |
+| [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 and after `16d6c9c3` cost together |
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |

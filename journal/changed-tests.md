@@ -5,7 +5,7 @@
 - **The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
 - **The lesson.** Reviewers who attacked a change found more than those who read its tests: three rules were withdrawn on their evidence.
 
-Changes that only add tests or reword code are left out. The sections before [the second design](#the-second-design) are of the first (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
+Every verdict here is a model's. Changes that only add tests or reword code are left out. The sections before [the second design](#the-second-design) are of the first (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
 
 ## A scenario that was bent to fit
 
@@ -918,7 +918,7 @@ Up to `a0269a96`, commit by commit, and by reading alone. Each was read by someb
 | `ledger_copes_with_what_earlier_releases_say`, `no_hole_is_punched...` and `a_file_that_cannot_be_opened...` gained checks, and the simulated disk can forbid a file | Stricter |
 | Unit tests of the address book, the bans, the lists, the caveats and the descriptions, and the search of `copying.rs`, follow changed helpers | As strict: the same numbers, seeds and assertions |
 | `audit/cases/run` counts expected failures apart from skipped cases | The verdicts and its exit status are the same |
-| 35 cases came from testers | Each is the tester's own but for the first line of its docstring. None was left out |
+| 35 cases came from testing on real nodes | Each is as it was written there but for the first line of its docstring. None was left out |
 
 Since then, that wait of 17 s is timed too, and the three tests of `Paused::struck` were run once with a sealed segment, and passed.
 W192's new story failed its bound of 10 s before it was committed, since a dial hung across the restart, and allows 17 s. Nobody else has checked that.
@@ -1078,4 +1078,5 @@ And `healthy_nodes_refuse_little_beside_restarts_and_deaths` was not new: it had
 | `full_node_keeps_its_payments` | Its set-up waits out T242's `busy` | As strict for N5: both forms fail on `4d7d72a` |
 | The harness of `testnet` | A thread for every two cores, in place of four. It had timed its own lag | As strict. Below 32 cores, figures compare only under the same harness |
 | The tests of T12, T83, T180, T253, N131 and W342 | No longer expected to fail. T12's gains a seed | As strict |
-| `what_crosses_its_cap_takes_under_ten_seconds` (renamed) | No longer expected to fail (T270) | None |
+| `what_crosses_its_cap_takes_under_ten_seconds` (renamed) | No longer expected to fail (T270) | As strict: its network, load and 10 s are unchanged. By itself it would pass if all were refused, but `so_does_one_whose_full_peer_has_the_cap` demands over 300 a second of the same run. It judges only an overload's third minute, as it did |
+| `denials_beside_greed`, at `8c72cd7b` | It counts the 404s among 40 fair GETs, and a GET that 120 s had no room for counts as refused | Stricter than its form before, and as strict as `16d6c9c3` for the budgets that it guards: 36 of 40, in one round. **Weaker in one way:** a pause is any 250 ms between a node's inputs, so a stall that the greed itself causes is left out too. That fails it only if it leaves fewer than 36 fair GETs in 120 s. Judged by reading |

@@ -83,6 +83,7 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | Term | Means |
 |---|---|
 | **Kestrel** | The payments network for which Tidewire was made, of 60,000 nodes |
+| **the contract** | The rules of the API and of time that were agreed before the code was written. [The API's page](../docs/api.md) and [the promises](../docs/promises.md) now have them |
 | **the peak** | 7,000 transactions a second of about 400 B: the load that Tidewire is built for |
 | **overhead** | The bytes that a node receives beyond one copy of each transaction, per transaction, without TCP/IP headers. A cost in B or µs is per transaction and node, unless it says otherwise |
 | **delivery time** | From the client's OK until the *last* node holds the transaction. A bare *p99* is of this |

@@ -52,7 +52,7 @@ An independent check on real nodes found three more faults, which no story had s
 
 Readiness went from 5,164 lines to 4,147. The aim was 3,000 fewer. Snapshots, names, the conduit and visits stay, since each cures a bug that has a test.
 
-**Ordinary life missed its target** of 99% of 404s. These are the percentages refused of fresh 404s, old 404s and digests, one run each, by `shared/life/ordinary_life.py BIN --seed N`.
+**Ordinary life missed its target** of 99% of 404s. These are the percentages refused of fresh 404s, old 404s and digests, one run each, by a script of ordinary faults on real nodes, which is not in this repository.
 "After" still had the first two losing designs, and was not run again without them. "Before" is from [an earlier build](catching-up-sooner.md).
 
 | Options | Seed | Before | After |

@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-- **The problem.** The brief's stand-in is 10,000 to 20,000 nodes at 7,000 tx/s, and a 90 s partition healed in 30 s. The first design [had carried 3,000 tx/s](fleet-runs.md). We could afford one try, on 256 rented machines of 8 cores.
+- **The problem.** Kestrel's stand-in is 10,000 to 20,000 nodes at 7,000 tx/s, and a 90 s partition healed in 30 s. The first design [had carried 3,000 tx/s](fleet-runs.md). We could afford one try, on 256 rented machines of 8 cores.
 - **The choice.** Run [with no proxy](fleet-real-network.md), 40 nodes to a machine, leave out the six machines that were slowest in a trial beforehand, and judge by the last node.
 - **The number.** 10,000 nodes carried 7,000 tx/s, and lost nothing. The last node had a transaction after 4.4 s at p99 with 8 links, and 7.0 s with 32 and faults, where the aim was 3 s.
   **Their heal took 44 s at half that rate, which breaks the promise.** One or two machines set each of these figures, and the trial had not found them.

@@ -7,4 +7,4 @@
 - **Fix:** It waits for up to a week. A write-ahead log would spare it the wait, but a copy of the books alone would then lack the latest payments.
 - **Test:** The case `ledger_crashes_when_its_books_are_read`, which CI runs.
 - **Cost:** It books nothing meanwhile, and warns if that takes a `ttl`.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

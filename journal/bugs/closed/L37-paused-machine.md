@@ -1,7 +1,7 @@
 # L37: after a pause of its machine, a node accepted by a clock that its peer called far behind
 
 - **State:** fixed.
-- **Found by:** the outside tester. It was reproduced on `9969ad98` without a virtual machine: the case stops the process, and `halted_clocks.c` halts all its clocks meanwhile.
+- **Found by:** testing from outside. It was reproduced on `9969ad98` without a virtual machine: the case stops the process, and `halted_clocks.c` halts all its clocks meanwhile.
 - **How it showed:** 15 s after it had linked again, a node that had been paused for longer than a lifetime was ready, and accepted. With its clock put right, those payments were at no node.
 - **Cause:** Votes that had once confirmed a clock counted for a lifetime, unless it was stepped. So a peer's old vote outweighed its own present one. A pause of the machine shows no step.
 - **Fix:** [The one rule](../../decisions/trusting-the-clock.md#one-range-of-times). A vote for a clock counts only while that peer still says so, and one against it counts at once.

@@ -7,4 +7,4 @@
 - **Fix:** Such a file is hollowed only if its `.rest` is known to be empty.
 - **Test:** `nor_is_its_start_hollowed_in_a_full_pool_while_its_rest_cannot_be_read`.
 - **Cost:** None.
-- **Attacked:** A tester only read it. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** It was only read. [The list of tests](../../testing.md) has the finds.

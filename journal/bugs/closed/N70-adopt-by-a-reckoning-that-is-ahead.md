@@ -7,4 +7,4 @@
 - **Fix:** It goes by the earliest of that, the time by which the node has deleted, and the last word of its outbound peers or of most.
 - **Test:** The case `adopt_by_a_reckoning_that_is_ahead`; `what_has_surely_expired_goes_by_the_peers_word_if_the_reckoning_is_ahead`.
 - **Cost:** Beside peers whose clocks are behind, it may refuse for a payment that has expired.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

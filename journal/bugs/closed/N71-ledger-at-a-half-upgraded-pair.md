@@ -7,4 +7,4 @@
 - **Fix:** It keeps the place that it has left whenever an earlier release answers for another node. A node that was not shown its own place is given that back.
 - **Test:** The cases `ledger_stands_still_at_a_half_upgraded_pair`, `ledger_stands_still_at_a_random_balancer` and `ledger_copes_with_what_earlier_releases_say`. CI runs the last.
 - **Cost:** After a move to an old node, two requests for each page until the end is reached.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

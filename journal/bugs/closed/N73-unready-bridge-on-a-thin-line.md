@@ -7,4 +7,4 @@
 - **Fix:** A stream that is amid a line is kept for the next round, and only silence ends a listing.
 - **Test:** The case `unready_bridge_on_a_thin_line_stops_at_a_large_payment`, which CI runs.
 - **Cost:** None.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

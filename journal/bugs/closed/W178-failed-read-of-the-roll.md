@@ -7,4 +7,4 @@
 - **Fix:** The entries stand in for a roll that cannot be read or is damaged, even if there are none.
 - **Test:** The case `failed_read_of_the_roll_hides_a_segment_from_followers`. CI runs it.
 - **Cost:** None.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

@@ -7,4 +7,4 @@
 - **Fix:** A payment gets its time to spread whenever another bridge would give it any other stamp.
 - **Test:** The case `wallet_ahead_doubles_at_bridges`; `bridge: a_payment_that_is_stamped_over_a_minute_ahead_needs_time_to_spread_too_unless_that_stamp_is_its_parents`.
 - **Cost:** Such a wallet's payments reach the legacy network 15 s later.
-- **Attacked:** A tester only ran its case again. [The list of tests](../../testing.md) has the finds.
+- **Attacked:** Only its case was run again. [The list of tests](../../testing.md) has the finds.

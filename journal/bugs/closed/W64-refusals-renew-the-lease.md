@@ -1,7 +1,7 @@
 # W64: a capped listener's refusals renewed its diallers' proof
 
 - **State:** fixed.
-- **Found by:** the outside tester. It was reproduced on `9969ad98` by the case, with four diallers behind a listener with `--max-upload 200kB`, which is offered 1,000 payments a second.
+- **Found by:** testing from outside. It was reproduced on `9969ad98` by the case, with four diallers behind a listener with `--max-upload 200kB`, which is offered 1,000 payments a second.
 - **How it showed:** With no fault, a dialler was ready and gave 404 for payments that its only peer had held for up to 24 s.
 - **Cause:** Any echo renewed the lease, even one that refused every part, or answered a ping. With nothing shown, nothing was overdue.
 - **Fix:** A peer's record has the oldest probe that it has not answered in full. If the peer is heard 2 s after that, it counts as having shown anything. It is part of [one rule](../../decisions/one-record-for-each-peer.md).

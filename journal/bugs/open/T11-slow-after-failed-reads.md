@@ -6,8 +6,7 @@
   though its peers had held it all along.
 - **Fix.** A node that fell behind only for want of room, while all its outbound peers stayed whole, covers its peers and takes no last look. One that was absent too still takes it,
   but the 2 s for what lay waiting at whole peers run from its return. The two outages of one run of `disks` then took 1.4 and 2.3 s. What must be covered, and what is owed, are unchanged.
-- **Test.** `recovery::a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three`, `what_has_waited_for_room_at_peers_that_are_whole_does_not_delay_the_last_look`,
-  `a_want_of_room_needs_no_last_look_unless_an_outbound_peer_has_doubted`, and the audit's `disks`.
+- **Test.** `recovery::a_node_that_had_no_room_for_a_few_seconds_is_whole_within_three`, and the audit's `disks`. Two tests of the last look went with later rules (`47106c42`, `c60c78a5`).
 - **Cost.** At the end of such a catch-up, a peer that is still open is compared with every 0.2 s in place of every second.
 - **Failed attempts.** The first half alone left the outage at a heal at 3.7 s.
 - **Attacked:** Real nodes whose reads or writes failed beside cuts, pauses and crashes denied nothing. One whose only source then left did, as before this fix: [W23](../closed/W23-full-node-forgets.md).

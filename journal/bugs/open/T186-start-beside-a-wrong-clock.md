@@ -5,7 +5,7 @@
 - **How it showed:** Six listeners started together, one of them an hour behind. The other five turned ready after 30 s, and never gave a 404 or a digest.
 - **Cause:** A node with a refuted clock began its catch-up anew at each tick, so it told its peers for ever that it had yet to cover another. While no node is whole, each waits for such a peer.
 - **Fix:** It begins anew only when the refutation begins or ends, so long as it takes all living stamps (`read_clocks` in `relay/mod.rs`). It still never counts as caught up, and vouches for nobody.
-- **Test:** The case `start_beside_one_wrong_clock_never_ends`, and `protocol: nodes_that_start_together_beside_any_other_wrong_clock_come_to_answer`. The story before that is expected to fail.
+- **Test:** The case `start_beside_one_wrong_clock_never_ends`, and `protocol: nodes_that_start_together_beside_any_other_wrong_clock_come_to_answer`. `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_should_come_to_answer` is expected to fail.
 - **Failed attempt:** The same for every wrong clock. One that is a `ttl` behind can take nothing that is new, so it passes for having covered all its peers at once. `and_deny_nothing_that_lies_at_or_behind_that_node` then showed
   four wiped nodes that called themselves complete, without the 1,000 payments of a holder that only that node knew. They did so 4 s after their start.
   Both before this fix and with it they do so after 20 s, for a reason that was not traced. That holder is as if beyond a partition, since such a node carries nothing.

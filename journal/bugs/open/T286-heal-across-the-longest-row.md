@@ -4,5 +4,6 @@
 - **Found by:** The stories for that fix.
 - **How it shows:** In a story, a full node holds ten payments, and the nearest node with room is 32 full nodes away. They arrived 38 s after a heal. Real nodes were not tried.
 - **Cause:** The circuit was opened after 9 s. Opening, comparing and pulling then took over eight round trips of 3.3 s.
+- **Fix:** None.
 - **Not tried:** Comparing in fewer and larger steps along a slow circuit. The first pull also asks for only eight payments, which costs a round trip here.
 - **Test:** `rows::and_should_heal_in_time_across_the_longest` is expected to fail.

@@ -1,6 +1,7 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
 - **State:** open on crowded processors, and [fixed for a single node](#one-node-is-in-time-again). One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
+- **Test:** None of its own is expected to fail, since only real nodes show what is left. [T7](T7-heal-short-of-processor-time.md) has a simulated one. Several tests that this page names went with the rules that they showed.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **One cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
 - **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).
@@ -58,7 +59,7 @@ Traces of 30 to 80 nodes on 8 cores, with most of the bookkeeping or without, sh
 Admission was left as it is, since [real overloads](T4-overload-cycle.md) need those rules. In the simulator, most of what is left comes from sweeps and readiness. With both switched off, the case below took 31.4 and 31.8 s on two seeds,
 against 36.1 and 33.0 s, and 29.2 and 29.9 s for 0.1.0. Switching off the newer rules for pulls as well gained one more second.
 
-`nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds` is expected to fail. It shows a heal that 0.1.0 made in time, but not the `busy`.
+`nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds` was expected to fail, and now passes. It shows a heal that 0.1.0 made in time, but not the `busy`.
 
 ## The cliff
 

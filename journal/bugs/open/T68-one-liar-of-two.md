@@ -10,7 +10,7 @@
 - **Test:** `protocol: one_of_two_that_refuses_for_good_should_not_stop_404s_for_good`. It checks too that the node is ready meanwhile.
 - **Cost:** None.
 - **Left:** One that has begun to deliver, and withholds the rest. To give up on it after 30 s is just W79. A ban ends it, but for what it has shown.
-  `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` is expected to fail.
+  `nor_should_a_liar_that_has_delivered_one_old_payment_stop_404s_for_as_long_as_it_stays` was expected to fail. It passes since `92f2aafb`, which renamed it. [What is open](#its-digests) has its own test.
 - **Not tried:** Dialling another in its place. A node with only two outbound peers mostly knows of no third, and with more, a mute one is outvoted.
 - **Wider since [W48's fix](../closed/W48-backlog-that-comes-by-other-peers.md),** as its cost. Any one outbound peer's claim leaves older stamps unproven for 30 s, or until they expire if it leaves meanwhile. The node hears the same from the only holder of a backlog.
 - **Since [the question decides](../../decisions/every-difference.md#leaving-linked-peers-to-the-question),** such a peer stops no 404 while it stays and answers, and both stories that were expected to fail pass. It still stops digests, and 404s once it has left.

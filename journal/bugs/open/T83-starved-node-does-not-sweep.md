@@ -6,7 +6,7 @@
   Probes and pulls go on, but what only a sweep would find waits, where a round of 4 to 12 s is promised, and 20 s more in a heal.
 - **Cause:** Such a wait counts as severe strain, since a standing queue passes for the path after 10 s.
 - **Tried:** Nothing yet. To undo it would bring back T37's collapse, which is the worse bug. One sweep every 20 s, of one peer at a time, might keep both.
-- **Test:** `and_no_longer_for_a_few_slow_peers_though_the_node_is_short_of_time` has the old limit, and is expected to fail.
+- **Test:** `and_no_longer_for_a_few_slow_peers_though_the_node_is_short_of_time` had the old limit, and was expected to fail. [The present one](#after-each-20-s) is last.
 
 ## Since the stream
 
@@ -14,7 +14,7 @@ The wait of 90 s went with `strain.rs`, and so did its test. Beside [the stream]
 
 A congested node now [begins no pass at all](../../decisions/one-thing-at-a-time.md) while its stream has 200 transactions a second admitted. What only a pass would find waits until that ends.
 
-- **Test:** `a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog` is expected to fail. The payment has not come after 32 s, and does in the end.
+- **Test:** `a_node_that_is_short_of_time_finds_an_old_payment_beside_a_long_backlog` was expected to fail. The payment had not come after 32 s, and did in the end.
 - **Tried:** Letting such a node compare history for 4 s in every 20 (`75e9f539`, removed by the next commit). That story then passes. It was left out because comparisons beside a congested stream caused T37's collapse, crowded heals are still late, and it has not been run on one.
 
 ## After each 20 s

@@ -13,7 +13,7 @@
 Twelve real nodes healed over thin lines, and one side was killed 8 s later, for 36 s. In three runs, one, three and one of the other six became ready without the backlog, about 30 s after the deaths. Each said `partial`.
 
 That was the allowance of [W262](../closed/W262-ready-once-a-holder-has-died.md)'s fix, which a node in a catch-up does not have. Now neither is ready until an outbound peer is sure, if the holder was an outbound peer.
-The test is `nodes_stay_unready_without_a_dead_holders_backlog_while_no_peer_is_sure`, and in two more such runs none was ready. The cost: a listener that all nodes dial, and that leaves for good in the middle of a backlog, can keep them all unready until that expires. So can a liar.
+In two more such runs none was ready. Since that wait is bounded again, its test is `nodes_are_unready_without_a_dead_holders_backlog_for_half_a_minute_and_never_deny_it`. The cost: a listener that all nodes dial, and that leaves for good in the middle of a backlog, can keep them all unready until that expires. So can a liar.
 
 ## Left
 

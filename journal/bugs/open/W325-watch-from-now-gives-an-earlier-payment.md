@@ -7,7 +7,7 @@
 - **Fix:** Pages and streams say what time it is at the node. The client knows how long before that answer's arrival it was made, and leaves out the admissions that are certainly earlier. The packages' margin no longer grows with the time that the follower lay unused.
   - *On the way:* the driver read its clock once for a whole turn of submissions, so one could be dated before it had come. The margin had hidden that. It now reads the clock for each.
   - *Rejected:* a second request with `from=MS`, since behind a load balancer another clock would answer it. And only a tighter margin, which takes more requests and leaves three times the doubt.
-  - *It made three bugs,* which testers found: N126, N127 and N130.
+  - *It made three bugs,* which testing of the fix found: N126, N127 and N130.
 - **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page, and the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
 - **Test:** The case `watch_from_now_gives_an_earlier_payment`; `what_the_answer_shows_to_be_earlier_is_left_out_but_nothing_after_the_start`; `nor_is_it_earlier_though_the_first_request_is_slow` in `clients/tests/reading.py`. The case `distant_watch_from_now_gives_an_earlier_payment` is expected to fail.
 - **Cost:** 24 bytes for each page, and a reading of the clock for each group of submissions.
