@@ -10,6 +10,7 @@ import { Clock, STATUS_TIMEOUT_MS, sleep } from "./clock.js";
 import { NodeError, Outdated, Rejected } from "./errors.js";
 import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
+import { Paces } from "./paces.js";
 import { Pending, type Setback, type Submission } from "./pending.js";
 import { Recent } from "./recent.js";
 import { AGE_MAX, Room } from "./room.js";
@@ -24,8 +25,6 @@ const GLANCE_TIMEOUT_MS = 700;
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
 const ORPHANS_IN_TURN = 4;
-/** A chain that meets a limit tries each other node so often, since that may have none. */
-const CHAIN_MOVE_INTERVAL_MS = 600_000;
 
 type DeadEnd = typeof Rejected | typeof Outdated;
 
@@ -51,9 +50,11 @@ export class Submitter {
   readonly #room = new Room();
   #isSending = false;
   #orphansTurnAt = 0;
-  readonly #chainMayMoveAt = new Map<Node | undefined, number>();
+  readonly #paces = new Paces();
   #answering: Node | undefined;
   #serving: Node | undefined;
+  /** The last to have accepted something. */
+  #taker: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
 
   constructor(nodes: readonly (Node | string)[], { until = "relayed", patienceMs = 60_000 }: SubmitterOptions = {}) {
@@ -197,15 +198,11 @@ export class Submitter {
     if (node === this.#answering) return true;
     const idleMs = performance.now() - this.#servedAt;
     try {
-      const isServed = (this.#serving ?? node) !== node && idleMs < SERVING_LIFE_MS;
+      const isServed = this.#serving === this.#taker && this.#taker !== node && idleMs < SERVING_LIFE_MS;
       const hasAParentOnItsWay = (it: Pending) => it.parents.some((id) => this.#pending.has(id));
-      // Each link would be paid for up to three times.
-      if (isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay)) {
-        if (performance.now() < (this.#chainMayMoveAt.get(node) ?? 0)) {
-          throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
-        }
-        for (const it of [node, this.#serving])
-          this.#chainMayMoveAt.set(it, performance.now() + CHAIN_MOVE_INTERVAL_MS);
+      const isHeld = isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay);
+      if (isHeld && !this.#paces.isWorthAMove(this.#serving, node)) {
+        throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
       }
       const status = await node.status(idleMs < GLANCE_TIMEOUT_MS ? GLANCE_TIMEOUT_MS : STATUS_TIMEOUT_MS);
       if (this.#hasABetterThan(node) && !status.caught_up) throw new NodeError(`${node.url} has not caught up`);
@@ -238,6 +235,9 @@ export class Submitter {
     for (const [pending, { limit }] of verdicts) {
       if (limit) pending.wasJudged = !unjudged.has(pending);
     }
+    if (verdicts.some(([, it]) => it.code === "accepted")) this.#taker = node;
+    const reached = verdicts.find(([, it]) => it.limit)?.[1].limit;
+    if (reached) this.#paces.note(node, reached.retry_after_ms);
     const answered = this.#settle(verdicts);
     const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
     const judged = new Set(answered.flatMap(([it, { limit }]) => (limit ? [] : it.transaction.id)));

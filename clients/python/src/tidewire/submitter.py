@@ -25,6 +25,7 @@ from .errors import NodeError, Outdated, Rejected, TidewireError, Unconfirmed
 from .locks import Condition
 from .node import Json, Node, as_nodes
 from .outbox import Outbox
+from .paces import Paces
 from .pending import Obstacle, Pending, Setback, Submission
 from .recent import Recent
 from .room import AGE_MAX, Room
@@ -35,8 +36,6 @@ log = logging.getLogger("tidewire")
 
 DEAD_ENDS_MAX = 100_000
 ORPHANS_IN_TURN = 4
-# A chain that meets a limit tries each other node so often, since that may have none.
-CHAIN_MOVE_INTERVAL = 600.0
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
 # A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up.
@@ -97,8 +96,10 @@ class Submitter:
         self._dead_ends: Recent[str, type[TidewireError]] = Recent(DEAD_ENDS_MAX)
         self._answering: Node | None = self._nodes[0]
         self._serving: Node | None = None
+        # The last to have accepted something.
+        self._taker: Node | None = None
         self._served_at = self._orphans_turn_at = float("-inf")
-        self._chain_may_move_at: dict[Node | None, float] = {}
+        self._paces = Paces()
         self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
         forks.watch(self)
@@ -331,13 +332,10 @@ class Submitter:
             return True
         idle = time.monotonic() - self._served_at
         try:
-            # Each link would be paid for up to three times.
-            is_served = self._serving not in (None, node) and idle < SERVING_LIFE
-            if is_served and not self._until_relayed and is_chain_at_a_limit(batch):
-                if time.monotonic() < self._chain_may_move_at.get(node, 0):
-                    raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
-                self._chain_may_move_at[node] = time.monotonic() + CHAIN_MOVE_INTERVAL
-                self._chain_may_move_at[self._serving] = self._chain_may_move_at[node]
+            is_served = self._serving is self._taker is not node and idle < SERVING_LIFE
+            is_held = is_served and not self._until_relayed and is_chain_at_a_limit(batch)
+            if is_held and not self._paces.is_worth_a_move(self._serving, node):
+                raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
             status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
             if self._has_a_better_than(node) and not status["caught_up"]:
                 raise NodeError(f"{node.url} has not caught up")
@@ -367,6 +365,10 @@ class Submitter:
         for pending, was_judged, result in zip(batch, were_judged, results, strict=True):
             if "limit" in result:
                 pending.was_judged = was_judged
+        if any(it["code"] == "accepted" for it in results):
+            self._taker = node
+        if limit := next((it["limit"] for it in results if "limit" in it), None):
+            self._paces.note(node, limit["retry_after_ms"] / 1000)
         resending = Resending(node, self._uplink, self._outbox, self._patience)
         unsettled = self._settle(list(zip(batch, results, strict=True)))
         missing = {id for _, result in unsettled for id in result.get("missing", ())}
