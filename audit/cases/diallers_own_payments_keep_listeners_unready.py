@@ -1,4 +1,4 @@
-"""T79: With no fault, all nodes are ready. T79 in a new form.
+"""T300: With no fault, all nodes are ready.
 
 A node that only dials is all that joins five listeners. Its own clients pay 300 a second, with clocks that are 1.5 s ahead.
 Three listeners are its first hops. The other two are fed by pulls alone, and are never ready. With --control the clocks are right.

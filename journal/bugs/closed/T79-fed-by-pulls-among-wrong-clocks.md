@@ -1,6 +1,6 @@
 # T79: a listener that is fed by pulls alone is hardly ever ready while clients' clocks are off
 
-- **State:** closed. Its case was expected to fail, and passed both runs on two later builds. Which change cured it was not traced. No answer was wrong, and all arrived in 2 to 6 s. So it was on `9969ad98` too.
+- **State:** closed, but for [a dialler's own payments](../open/T300-listener-fed-by-a-diallers-pulls.md). No answer was wrong, and all arrived in 2 to 6 s. So it was on `9969ad98` too.
 - **Found by:** the testing of the core.
 - **How it showed:** With no fault. Two listeners were joined only by a node that dials both, and the first took 1,000 tx/s. With all stamps 1.5 s ahead, the second was ready in none of 600 looks. With a tenth up to 100 s off, it was in 45.
   Thirty payments a second will do, if their stamps are up to 2.8 s off either way.
@@ -12,7 +12,7 @@
 - **Cost:** Such a node is announced to in place of being pushed to, which takes a round trip more. It begins about 4 s after the traffic does, and not below 1.3 payments a second.
 - **Left:** A node whose `--max-upload` is less than twice the traffic does not do that. At first it did, and with a cap below the traffic it then turned two thirds of its own clients away.
   Nor does one whose line is full ([T94](T94-conduit-on-a-thin-line.md)). And its own clients' payments still go only to its `--first-hops`, so a fourth listener that has no other way to them is fed by pulls.
-  The case `diallers_own_payments_keep_listeners_unready` used to fail. Raise that setting there. To count those too was not tried: after each burst that peers pull, the node would upload to all of them.
+  Raise that setting there. To count those too was not tried: after each burst that peers pull, the node would upload to all of them.
 - **Failed attempt:** Pulling a slice while the present passes through it, if it was claimed before that. At 30 tx/s with stamps up to 2.8 s off, the listener was then ready in 181 of 400 looks in place of 3.
   At 100 tx/s it was in 25, and at 1,000 in one. That was not worth racing the flood for.
 - **Attacked:** on real nodes; [the list of tests](../../testing.md) has the finds.
