@@ -12,6 +12,7 @@ mod listing;
 
 use anyhow::Result;
 use clap::error::{ContextKind, ContextValue};
+use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, Parser};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -37,17 +38,29 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
     let declared = A::command();
     let full_set = find(&declared, FULL_SET);
     let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
-    let mut matches = command.clone().try_get_matches_from(&words).map_err(blame_variable)?;
+    let matches = command.clone().try_get_matches_from(&words).map_err(blame_variable)?;
     let (name, chosen) = subcommand(&matches);
     let name = name.to_owned();
     let mut file = File::default();
     if let Ok(Some(path)) = chosen.try_get_one::<PathBuf>("config") {
         file = File::read(path, full_set)?;
         command = command.mut_subcommand(&name, |subcommand| file.apply(subcommand));
-        matches = command.clone().try_get_matches_from(&words)?;
     }
+    if name != FULL_SET && is_typed(chosen, "api_token_file") {
+        command = command.mut_subcommand(&name, without_inherited_admin_token);
+    }
+    let matches = command.try_get_matches_from(&words)?;
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches)?, listing))
+}
+
+fn is_typed(matches: &ArgMatches, id: &str) -> bool {
+    matches.try_contains_id(id).is_ok() && matches.value_source(id) == Some(ValueSource::CommandLine)
+}
+
+/// A token that is typed may be for another node than the one of the settings, which must not be sent that one's.
+fn without_inherited_admin_token(command: Command) -> Command {
+    command.mut_args(|flag| if flag.get_id() == "admin_token_file" { flag.env(None).default_value(None) } else { flag })
 }
 
 /// Clap names the flag even when the bad value came from the environment.

@@ -15,6 +15,9 @@ use super::terms::Terms;
 
 /// How long the node may be silent, or `busy` for all that is left of a batch.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A request waits longer while the node answers others, since its line may be thin: enough for all batches in flight at 64 kbit/s.
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(450);
+const GLANCE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 const TOO_OLD_TO_SUBMIT: &str = "the node's release has no imports, and takes nothing so old from a client; \
@@ -38,7 +41,7 @@ pub struct Destination {
 impl Destination {
     /// Fails at once if the node cannot be reached, will not take an import from here, or is of another network.
     pub async fn open(client: Client, terms: &Terms) -> Result<Self> {
-        let has_imports = match patiently(|| client.lacking(&[])).await {
+        let has_imports = match patiently(&client, || client.lacking(&[])).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. })) => false,
             outcome => outcome.map(|_| true)?,
         };
@@ -128,12 +131,16 @@ impl Destination {
         }
         let ids = Vec::from_iter(batch.iter().map(|found| *found.transaction.id()));
         let mut batch = Vec::from_iter(batch.into_iter().map(Some));
-        Ok(patiently(|| self.client.lacking(&ids)).await?.into_iter().filter_map(|place| batch[place].take()).collect())
+        Ok(patiently(&self.client, || self.client.lacking(&ids))
+            .await?
+            .into_iter()
+            .filter_map(|place| batch[place].take())
+            .collect())
     }
 
     /// Goes on until each has an answer other than `busy`.
     async fn send(&self, mut unsettled: Vec<Exported>, waits: bool) -> Result<Tally> {
-        let (mut tally, mut deadline) = (Tally::default(), Instant::now() + PATIENCE);
+        let (mut tally, mut deadline) = (Tally::default(), None);
         while !unsettled.is_empty() {
             let (answers, mut why_busy, imported) = (self.answers_to(&unsettled, waits).await?, None, tally.imported);
             for (found, answer) in std::mem::take(&mut unsettled).into_iter().zip(answers) {
@@ -161,8 +168,10 @@ impl Destination {
             }
             match why_busy {
                 // Expiry is no progress, or a node that stays busy would be waited for until all had expired.
-                Some(_) if tally.imported > imported => deadline = Instant::now() + PATIENCE,
-                Some(why) if Instant::now() >= deadline => bail!("the node stays busy: {why}"),
+                Some(_) if tally.imported > imported => deadline = None,
+                Some(why) if Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE) => {
+                    bail!("the node stays busy: {why}")
+                }
                 Some(_) => sleep(RETRY_PAUSE).await,
                 None => {}
             }
@@ -173,8 +182,8 @@ impl Destination {
     async fn answers_to(&self, batch: &[Exported], waits: bool) -> Result<Vec<Answer>> {
         let transactions = Vec::from_iter(batch.iter().map(|found| found.transaction.clone()));
         match self.has_imports {
-            true => patiently(|| self.client.import(&transactions, waits)).await,
-            false => patiently(|| self.client.submit_batch(&transactions)).await,
+            true => patiently(&self.client, || self.client.import(&transactions, waits)).await,
+            false => patiently(&self.client, || self.client.submit_batch(&transactions)).await,
         }
     }
 
@@ -188,16 +197,30 @@ impl Destination {
 }
 
 async fn status_of(client: &Client) -> Result<Report> {
-    Ok(serde_json::from_value(patiently(|| client.status_json()).await?)?)
+    Ok(serde_json::from_value(patiently(client, || client.status_json()).await?)?)
 }
 
 /// Asks again while the node says that it cannot answer for now.
-async fn patiently<T, F: Future<Output = Result<T, Error>>>(request: impl Fn() -> F) -> Result<T> {
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(client: &Client, request: impl Fn() -> F) -> Result<T> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        match timeout(PATIENCE, request()).await.ok().context("the node does not answer")? {
+        let answer = tokio::select! {
+            answer = timeout(UPLOAD_TIME_MAX, request()) => answer.ok(),
+            () = falls_silent(client) => None,
+        };
+        match answer.context("the node does not answer")? {
             Err(Error::Refused { status: 503, .. }) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
             outcome => return outcome.map_err(|error| anyhow!(error)),
         }
     }
+}
+
+async fn falls_silent(client: &Client) {
+    let answers_a_glance = || async {
+        sleep(GLANCE_INTERVAL).await;
+        while client.readiness().await.is_err() {
+            sleep(GLANCE_INTERVAL).await;
+        }
+    };
+    while timeout(PATIENCE, answers_a_glance()).await.is_ok() {}
 }
