@@ -8,6 +8,7 @@
 //! |-----------|----------------------------------------------------------------|
 //! | `routing` | when circuits are opened, and where they lead                  |
 //! | `trunk`   | when cells leave, and how much may wait                        |
+//! | `ways`    | by what a circuit is known again                               |
 //! | this file | what becomes of each cell, and when a circuit is probed or ends |
 //!
 //! **A carrier can read and forge all that passes, and anyone can claim to be one.** So a circuit has no vote and never vouches.
@@ -16,6 +17,7 @@
 
 mod routing;
 mod trunk;
+mod ways;
 
 use rand::seq::SliceRandom;
 use std::cmp::Reverse;
@@ -29,6 +31,7 @@ use crate::wire::{Cell, Step};
 use crate::{BodyBatch, Instant, LinkId, Message, Output};
 use routing::{DISTANCE_LABEL, Routing};
 use trunk::{Hop, Leg, Role, Trunk, WAITING_MAX};
+pub(crate) use ways::Ways;
 
 /// What may wait for all links together. Beyond this or a link's own limit, the circuit with the longest queue is closed.
 const ALL_WAITING_MAX: usize = 16 << 20;
@@ -170,9 +173,9 @@ impl Links {
         self.circuits.ends.get(&link).map_or(link, |end| end.hop.0)
     }
 
-    /// The hash of the links that a circuit leads along.
-    pub fn path_of(&self, circuit: LinkId) -> u64 {
-        self.circuits.ends[&circuit].path
+    /// Circuits with the same [way](ways) lead to the same node.
+    pub fn way_of(&self, circuit: LinkId) -> u64 {
+        ways::way_of(self.circuits.ends[&circuit].path)
     }
 
     /// Among how many a peer shares what is granted unearned. Outbound peers share one such allowance, and the circuits through

@@ -21,7 +21,7 @@ use super::witness::Witness;
 use crate::holdings::Holdings;
 use crate::types::range::touches;
 use crate::wire::Pseudonym;
-use crate::{Address, LinkId, NamedId, NodeKey, Pool, SliceRange};
+use crate::{Address, NamedId, NodeKey, Pool, SliceRange};
 
 /// So many keep their fingerprints, those of outbound peers first.
 const DETAILED_MAX: usize = 64;
@@ -50,8 +50,6 @@ pub struct Debt {
     pub(super) snapshot: Option<KeptSnapshot>,
     pub(super) busy_slices: Vec<BusySlice>,
     pub(super) last_pool: LastPool,
-    /// The [circuit](super::uncrossed) whose far end has shown it.
-    pub(super) circuit: Option<LinkId>,
     /// Its debtor is linked again, and can be asked.
     pub(super) is_back: bool,
     /// The hull of its stamps when they were last indexed.
@@ -112,9 +110,14 @@ impl Debt {
         Self { debtor: witness.identity.clone(), end, ..Self::default() }
     }
 
-    /// What the far end of a circuit has shown. Nothing proves who that is, so no peer settles it by coming back.
-    pub(super) fn of_circuit(circuit: LinkId, unproven: Vec<Unproven>, end: Slice) -> Self {
-        Self { debtor: Identity::new(STRANGERS, None, None), circuit: Some(circuit), unproven, end, ..Self::default() }
+    /// What the far end of a circuit has shown. It is known only by the way there, so no peer settles it by coming back.
+    pub(super) fn of_circuit(way: u64, unproven: Vec<Unproven>, end: Slice) -> Self {
+        Self {
+            debtor: Identity { way: Some(way), ..Identity::new(STRANGERS, None, None) },
+            unproven,
+            end,
+            ..Self::default()
+        }
     }
 
     fn of_unknown(key: NodeKey, range: SliceRange) -> Self {
@@ -198,6 +201,7 @@ impl Debts {
                     it.debtor.key,
                     it.debtor.dialled.clone(),
                     it.debtor.pseudonym,
+                    it.debtor.way,
                     it.lead,
                     it.lapses.is_some(),
                     it.is_blind(),
@@ -298,9 +302,9 @@ impl Debts {
         }
     }
 
-    /// The far end of this circuit holds nothing more than the node.
-    pub fn settle_circuit(&mut self, circuit: LinkId) {
-        self.retain(|debt| debt.circuit != Some(circuit));
+    /// The far end of this way holds nothing more than the node.
+    pub fn settle_way(&mut self, way: u64) {
+        self.retain(|debt| debt.debtor.way != Some(way));
     }
 
     /// Drops the ranges that have expired, or of which the node is found to hold all.
@@ -519,6 +523,7 @@ mod tests {
         for rest in [
             "192.0.2.1:7400 delivered 900 100:116:25 0:900:18446744073709551615",
             "- claimed 900 1:2:3",
+            "- claimed 900 16?32 0/0/77/10",
             "- until:700 900 16?32",
             "- claimed 900 16?32 32?48?3?0?5?6?7 48?49?3?1?5?6?7",
             "~000102030405060708090a0b0c0d0e0f claimed 900 16:32:3",

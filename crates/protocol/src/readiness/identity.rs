@@ -39,6 +39,8 @@ pub(super) struct Identity {
     pub run: Option<Run>,
     /// Its key under the salt of its short IDs. That is the same at all its peers, and of no other run, even with that key.
     pub run_name: Option<Source>,
+    /// All that is known of the far end of a [circuit](super::uncrossed).
+    pub way: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,7 +107,7 @@ impl Identity {
         self.pseudonym.get_or_insert_with(|| derive(&pseudonym.0, &ip.map_or_else(String::new, |ip| ip.to_string())));
     }
 
-    /// As ` 0/0/number/index` for each number of the two that is known, and of its run.
+    /// As ` 0/0/number/index` for each number of the two that is known, and of its run and its way.
     pub fn places_as_text(&self) -> String {
         let places = [self.place_dialled, self.place_dialling].into_iter().zip([0, 3]);
         let numbers = places.filter_map(|(it, first)| Some([it?.host, it?.boot, it?.path].into_iter().zip(first..)));
@@ -114,6 +116,7 @@ impl Identity {
             .chain(run)
             .flatten()
             .chain(self.run_name.map(|it| (it.0, 9)))
+            .chain(self.way.map(|it| (it, 10)))
             .map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}"))
             .collect()
     }
@@ -126,7 +129,7 @@ impl Identity {
         };
         let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
         (self.place_dialled, self.place_dialling) = (place(0), place(3));
-        self.run_name = number(9).map(Source);
+        (self.run_name, self.way) = (number(9).map(Source), number(10));
         let times = number(7).map(Slice).zip(number(8).map(Slice));
         self.run = number(6).zip(times).map(|(folder, (began_by, lasted_to))| Run { folder, began_by, lasted_to });
     }

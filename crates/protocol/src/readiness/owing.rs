@@ -186,7 +186,7 @@ impl Readiness {
         let debts = debts.into_iter().map(|debt| {
             let snapshot = debt.snapshot.as_ref().map(KeptSnapshot::unread);
             let (busy_slices, last_pool) = (Vec::new(), LastPool::default());
-            Debt { snapshot, busy_slices, last_pool, circuit: None, is_back: false, span: None, ..debt }
+            Debt { snapshot, busy_slices, last_pool, is_back: false, span: None, ..debt }
         });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };
@@ -208,6 +208,7 @@ impl Readiness {
         if !self.ledger.recalled.is_empty() {
             self.debts.restore(&self.ledger.recalled);
             self.debts.index();
+            self.uncrossed.uncovered.clear();
             self.lapse(now, present, Lapse::Absence);
         }
     }

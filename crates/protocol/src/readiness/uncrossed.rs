@@ -6,9 +6,9 @@
 //! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large backlog.
 //!
 //! What such a circuit has shown is a [debt](super::debts) once it ends. Its carrier never held that, and cannot settle it. A later
-//! circuit along the same links can.
+//! circuit along the same way can, whichever of its nodes have restarted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
@@ -30,22 +30,21 @@ pub(super) struct Uncrossed {
     until: Option<Instant>,
     crossed: Rate,
     circuits: BTreeMap<LinkId, Circuit>,
+    /// For each way that has debts, those of their stamps in which its far end has not been covered since.
+    pub uncovered: BTreeMap<u64, Differences>,
 }
 
 struct Circuit {
-    /// Its first link, and its path.
-    way: (LinkId, u64),
+    way: u64,
     salt: Salt,
     differences: Differences,
     /// It has begun to bring a backlog, so those are no mere claim.
     is_borne_out: bool,
-    /// It is then kept for as long as its debt.
-    has_ended: bool,
 }
 
 impl Default for Uncrossed {
     fn default() -> Self {
-        Self { until: None, crossed: Rate::new(BACKLOG_MEMORY), circuits: BTreeMap::new() }
+        Self { until: None, crossed: Rate::new(BACKLOG_MEMORY), circuits: BTreeMap::new(), uncovered: BTreeMap::new() }
     }
 }
 
@@ -62,52 +61,59 @@ impl Uncrossed {
 
     pub fn covered(&mut self, link: LinkId, as_of: Instant, ranges: &[SliceRange]) {
         let Some(way) = self.circuits.get(&link).map(|it| it.way) else { return };
-        for Circuit { differences, .. } in self.circuits.values_mut().filter(|it| it.way == way) {
+        let open = self.circuits.values_mut().filter(|it| it.way == way).map(|it| &mut it.differences);
+        for differences in open.chain(self.uncovered.get_mut(&way)) {
             ranges.iter().for_each(|&range| differences.close(as_of, range));
         }
     }
 
     /// What the open circuits would leave if they ended now. No stamp lies beyond `end`.
     pub fn debts(&self, end: Slice) -> impl Iterator<Item = Debt> {
-        self.circuits.iter().filter(|(_, it)| !it.has_ended).filter_map(move |(&link, it)| it.debt(link, end))
+        self.circuits.values().filter_map(move |it| it.debt(end))
     }
 }
 
 impl Circuit {
-    fn debt(&self, link: LinkId, end: Slice) -> Option<Debt> {
+    fn debt(&self, end: Slice) -> Option<Debt> {
         let unproven = self.is_borne_out.then(|| Vec::from_iter(self.differences.unproven().map(|(_, it)| it)));
-        unproven.filter(|it| !it.is_empty()).map(|it| Debt::of_circuit(link, it, end))
+        unproven.filter(|it| !it.is_empty()).map(|it| Debt::of_circuit(self.way, it, end))
     }
 }
 
 impl Readiness {
-    /// Circuits that leave by one link and have the same `path` lead to the same run of one node.
-    pub fn circuit_up(&mut self, circuit: LinkId, salt: Salt, first_link: LinkId, path: u64) {
-        let (differences, is_borne_out, has_ended) = Default::default();
-        let way = (first_link, path);
-        self.uncrossed.circuits.insert(circuit, Circuit { way, salt, differences, is_borne_out, has_ended });
+    /// Circuits with the same `way` lead to the same node.
+    pub fn circuit_up(&mut self, circuit: LinkId, salt: Salt, way: u64) {
+        let (differences, is_borne_out) = Default::default();
+        self.uncrossed.circuits.insert(circuit, Circuit { way, salt, differences, is_borne_out });
     }
 
     pub(super) fn circuit_down(&mut self, link: LinkId) {
         let Some(circuit) = self.uncrossed.circuits.remove(&link) else { return };
-        if let Some(debt) = circuit.debt(link, self.latest_stamp()) {
-            self.uncrossed.circuits.insert(link, Circuit { has_ended: true, ..circuit });
+        if let Some(debt) = circuit.debt(self.latest_stamp()) {
+            self.uncrossed.uncovered.remove(&circuit.way);
             self.debts.add(debt);
             self.debts.index();
         }
     }
 
     pub(super) fn review_circuits(&mut self, now: Instant, alive_from: Slice) {
-        let Uncrossed { until, circuits, .. } = &mut self.uncrossed;
+        let Uncrossed { until, circuits, uncovered, .. } = &mut self.uncrossed;
         until.take_if(|until| now >= *until);
-        circuits.retain(|&link, it| {
-            it.differences.tick(now, alive_from);
-            if it.has_ended && it.differences.unproven().next().is_none() {
-                self.debts.settle_circuit(link);
+        circuits.values_mut().for_each(|it| it.differences.tick(now, alive_from));
+        let ways = BTreeSet::from_iter(self.debts.iter().filter_map(|debt| debt.debtor.way));
+        uncovered.retain(|way, _| ways.contains(way));
+        for way in ways {
+            let left = uncovered.entry(way).or_insert_with(|| {
+                let mut all = Differences::default();
+                let stamps = self.debts.iter().filter(|debt| debt.debtor.way == Some(way)).flat_map(Debt::ranges);
+                stamps.for_each(|range| all.note(now, Unproven::all_of(range), true, false));
+                all
+            });
+            left.tick(now, alive_from);
+            if left.unproven().next().is_none() {
+                self.debts.settle_way(way);
             }
-            // Only so many debts keep their detail, which bounds these too.
-            !it.has_ended || self.debts.iter().any(|debt| debt.circuit == Some(link))
-        });
+        }
     }
 
     /// Something has been admitted that came along a circuit through this full peer. Its far end has so many more, or it

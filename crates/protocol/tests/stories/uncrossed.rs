@@ -3,12 +3,12 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewire_protocol::wire::Source;
-use tidewire_protocol::{Message, Room};
-use tidewire_transaction::Transaction;
+use tidewire_protocol::{Message, Room, SliceRange};
+use tidewire_transaction::{Slice, Transaction};
 
 use crate::bypass::around_a_full_node;
 use crate::interceptors::never_announce;
-use crate::network::Network;
+use crate::network::{Network, machine_of};
 use crate::*;
 
 const DAVE: usize = 3;
@@ -145,6 +145,54 @@ fn nor_if_its_carrier_is_back_with_an_empty_folder() {
     for _ in 0..60 {
         network.run_for(seconds(1));
         network.assert_undenied(BOB, &his[1000..1100]);
+    }
+}
+
+/// Each node has a place. Bob has payments of his own among Dave's, so no guess proves what Dave has shown.
+fn amid_a_crossing_both_ways() -> (Network, Vec<Transaction>) {
+    let mut network = around_a_full_node(BESIDE_A_WHOLE_PEER, |node, config| {
+        (config.discovers, config.place) = (false, machine_of(node));
+        config.max_upload = (8000 * u64::from(node == ALICE)).try_into().ok();
+    });
+    network.cut_off([DAVE]);
+    let mut his = network.load(&[DAVE, BOB], 100, seconds(20));
+    his.retain(|it| network.holds(DAVE, it));
+    network.heal();
+    while !network.holds(BOB, &his[100]) {
+        network.run_for(milliseconds(10));
+    }
+    network.run_for(seconds(1));
+    assert!(!network.holds(BOB, &his[800]));
+    (network, his)
+}
+
+/// T292.
+#[test]
+fn denials_come_back_whichever_node_of_the_way_restarts() {
+    for node in [DAVE, BOB, ALICE] {
+        let (mut network, his) = amid_a_crossing_both_ways();
+        network.restart_with_new_key(node);
+        for _ in 0..150 {
+            network.run_for(seconds(1));
+            network.assert_undenied(BOB, &his[800..900]);
+        }
+        assert!(network.holds_all(BOB, &his), "{node}");
+        assert!([BOB, ERIN, DAVE].iter().all(|&it| denies_all(&network, it)), "{node}");
+    }
+}
+
+#[test]
+fn but_not_by_a_clone_of_the_holder_nor_while_that_cannot_read_its_pool() {
+    for is_clone in [true, false] {
+        let (mut network, his) = amid_a_crossing_both_ways();
+        let saved = network.pool(DAVE).saved.clone();
+        *network.pool(DAVE) = Default::default();
+        (network.pool(DAVE).saved, network.pool(DAVE).in_doubt) =
+            (saved, (!is_clone).then_some(SliceRange { start: Slice(0), end: SliceRange::END_MAX }));
+        network.restart_with(DAVE, |config| config.place = machine_of(if is_clone { 9 } else { DAVE }));
+        network.run_for(seconds(150));
+        assert!(network.is_partial(BOB) && !network.pool(BOB).saved.debts.is_empty(), "{is_clone}");
+        network.assert_undenied(BOB, &his[800..900]);
     }
 }
 

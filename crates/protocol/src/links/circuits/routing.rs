@@ -14,13 +14,12 @@
 
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
-use sha2::{Digest, Sha256};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::trunk::{Hop, Leg, Role};
-use super::{Arrival, Circuits, End, KEPT, tell};
+use super::{Arrival, Circuits, End, KEPT, Ways, tell};
 use crate::context::{Context, Violation};
 use crate::links::{Link, Links, Peer};
 use crate::measure::TokenBucket;
@@ -87,7 +86,7 @@ struct Extension {
 
 /// What is kept for one link.
 struct Route {
-    /// Keys the hash of a path, so that no other peer can have its circuits pass for this one's.
+    /// Keys the hash of a [path](super::ways).
     secret: [u8; 16],
     opens: TokenBucket,
     /// The links that its circuits have yet to be extended to in this round, and the same for those that are guided.
@@ -167,12 +166,11 @@ impl Route {
     }
 
     /// Adds this link to what has come over it.
-    fn extend(&self, setup: Setup, peer: &Peer) -> Setup {
-        let hash = Sha256::new().chain_update(self.secret).chain_update(setup.path.to_le_bytes()).finalize();
+    fn extend(&self, setup: Setup, peer: &Peer, ways: &Ways) -> Setup {
         let round_trip_ms = u128::from(setup.round_trip_ms) + peer.round_trip().least().as_millis();
         Setup {
             features: setup.features.common(peer.features),
-            path: u64::from_le_bytes(std::array::from_fn(|at| hash[at])),
+            path: ways.extend(setup.path, peer, &self.secret),
             round_trip_ms: round_trip_ms.min(ROUND_TRIP_MAX_MS.into()) as u16,
             ..setup
         }
@@ -268,7 +266,7 @@ impl Links {
         let pause = planned.map_or(SEEK_PAUSE_MIN, |(_, pause)| SEEK_PAUSE_MAX.min(2 * pause));
         routing.next_seek = Some((context.now + pause.mul_f64(context.random.random_range(0.5..1.5)), pause));
         planned?;
-        let setup = Setup { hops, ..own_setup(context, self.key, true) };
+        let setup = Setup { hops, ..own_setup(context, self.key, &self.ways, true) };
         self.circuits.open(context, (link, self.peers.get(&link)?), Role::Opening(setup.salt), setup);
         Some(())
     }
@@ -317,7 +315,7 @@ impl Links {
             route.was_guided ^= hops == HOPS_MAX;
             let is_guided = route.was_guided && hops == HOPS_MAX;
             let hops = if is_guided { GUIDED_HOPS_MAX } else { hops };
-            let setup = Setup { hops, ..own_setup(context, self.key, is_guided) };
+            let setup = Setup { hops, ..own_setup(context, self.key, &self.ways, is_guided) };
             self.circuits.open(context, (link, peer), Role::Opening(setup.salt), setup);
         }
     }
@@ -335,7 +333,7 @@ impl Links {
             return Err(Violation("a circuit with a label that is not free"));
         }
         let route = self.circuits.routing.route(context, link);
-        let (setup, is_within_rate) = (route.extend(setup, peer), route.opens.balance(context.now) >= 1.0);
+        let (setup, is_within_rate) = (route.extend(setup, peer, &self.ways), route.opens.balance(context.now) >= 1.0);
         route.opens.spend(is_within_rate.into());
         let is_opener = |key| Source::of(key, &setup.salt) == setup.name;
         let is_neighbour = is_opener(self.key) || self.iter().any(|(_, it)| is_opener(it.link.key));
@@ -349,7 +347,7 @@ impl Links {
             tell(context, hop, Step::Close { hops: 0 });
             return Ok(None);
         }
-        let own = own_setup(context, self.key, false);
+        let own = own_setup(context, self.key, &self.ways, false);
         tell(context, hop, Step::Opened(own));
         let end = End { probed_at: Some(context.now), ..self.new_end(context, hop, own.salt, setup) };
         Ok(Some(self.circuits.add_end(context, end)))
@@ -404,7 +402,7 @@ impl Links {
 
     pub(super) fn opened(&mut self, context: &mut Context, hop: Hop, setup: Setup) -> Option<Arrival> {
         let role = self.circuits.leg(hop)?.role;
-        let setup = self.circuits.routing.route(context, hop.0).extend(setup, self.peers.get(&hop.0)?);
+        let setup = self.circuits.routing.route(context, hop.0).extend(setup, self.peers.get(&hop.0)?, &self.ways);
         match role {
             Role::Carrier { onward, is_opening: true } => {
                 self.circuits.leg(hop)?.role = Role::Carrier { onward, is_opening: false };
@@ -443,8 +441,8 @@ fn is_guided(setup: &Setup) -> bool {
     setup.salt.0[0] & 1 == 1
 }
 
-fn own_setup(context: &mut Context, key: NodeKey, is_guided: bool) -> Setup {
+fn own_setup(context: &mut Context, key: NodeKey, ways: &Ways, is_guided: bool) -> Setup {
     let (features, mut salt) = (context.config.features, context.new_salt());
     salt.0[0] = salt.0[0] & !1 | u64::from(is_guided);
-    Setup { hops: 0, features, salt, name: Source::of(key, &salt), path: 0, round_trip_ms: 0 }
+    Setup { hops: 0, features, salt, name: Source::of(key, &salt), path: ways.start(), round_trip_ms: 0 }
 }
