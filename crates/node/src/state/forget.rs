@@ -15,7 +15,7 @@ use crate::POOL_FOLDER;
 pub enum Memory {
     /// What peers have shown and not sent.
     Debts,
-    /// The IDs that peers have named and not sent.
+    /// The IDs that peers have named and not sent, and the submissions that have gone with a pool.
     Missing,
     /// All that it knows of the time.
     Clock,
@@ -41,7 +41,7 @@ pub fn forget(data_dir: &Path, memory: Memory) -> Result<(), OpenError> {
     let saved = &mut record.saved;
     match memory {
         Memory::Debts => saved.debts = [].into(),
-        Memory::Missing => saved.names = [].into(),
+        Memory::Missing => (saved.names, saved.vanished) = Default::default(),
         // The diallers are dated by the time.
         Memory::Clock => (saved.time_ms, saved.went_down_ms, saved.evidence, saved.diallers) = Default::default(),
         Memory::Peers => {

@@ -2,7 +2,8 @@
 //! vanished, as when its volume is not mounted, and an empty file stands for it.
 //!
 //! Peers would show what the new pool lacks. A network of one has none, so it denies no stamp that the old pool may hold
-//! until that has been removed, or all in it has expired.
+//! until that has been removed, or all in it has expired. Nor does any other node while it lacks a submission that no peer had
+//! confirmed, since it may have accepted more than it had recorded.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

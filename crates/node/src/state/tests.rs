@@ -127,6 +127,7 @@ fn sample() -> Saved {
         debts: [debt(1, 2)].into(),
         names: [format!("{} outbound", "07".repeat(40)).parse().unwrap()].into(),
         strays: ["5 6".parse().unwrap()].into(),
+        vanished: ["7 8".parse().unwrap()].into(),
         diallers: "linked".parse().ok(),
         ..at(NOW_MS)
     }
@@ -507,7 +508,10 @@ fn forgetting_one_thing_leaves_the_rest() {
     for memory in [Memory::Missing, Memory::Debts, Memory::Clock, Memory::Peers] {
         forget(folder.path(), memory).unwrap();
         match memory {
-            Memory::Missing => (expected.names, expected.debts) = ([].into(), [debt(1, 2), Debt::forgotten()].into()),
+            Memory::Missing => {
+                (expected.names, expected.vanished) = Default::default();
+                expected.debts = [debt(1, 2), Debt::forgotten()].into();
+            }
             Memory::Debts => expected.debts = [].into(),
             Memory::Clock | Memory::Peers => expected = Saved { strays: expected.strays, ..Saved::default() },
         }

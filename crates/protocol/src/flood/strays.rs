@@ -1,40 +1,25 @@
 //! The submissions that no peer had confirmed when the last run ended.
 //!
-//! A full node cannot come to agree with anybody, so it has to know which of its transactions are its own. It is only a
-//! short cut: the passes find whatever a crash has kept from being recorded.
+//! A full node cannot come to agree with anybody, so it has to know which of its transactions are its own. That is only a
+//! short cut: the passes find whatever a crash has kept from being recorded. They are also all that is known of a pool that has vanished.
 
-use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_transaction::{Entry, Slice, TransactionId};
+use tidewire_transaction::{Entry, Slice};
 
 use super::first_hop::{FirstHop, STRAYS_MAX};
-use crate::holdings::Holdings;
+use crate::holdings::{Holdings, Stray};
 use crate::{Instant, Pool};
 
-/// How often they are recorded, and how much less often for each, since a long list takes longer to write.
+/// How often they are recorded while there are any, and how much less often for each, since a long list takes longer to write.
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 const RECORD_INTERVAL_EACH: Duration = Duration::from_micros(250);
-
-/// One of them, in brief. As text it is its slice and the first four bytes of its hash, as two numbers.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stray {
-    slice: Slice,
-    prefix: u32,
-}
 
 pub(crate) struct Recalled {
     /// In order.
     strays: Vec<Stray>,
     record_at: Instant,
     saved: Arc<[Stray]>,
-}
-
-impl Stray {
-    fn of(id: &TransactionId) -> Self {
-        Self { slice: id.slice(), prefix: u32::from_be_bytes(std::array::from_fn(|at| id.hash[at])) }
-    }
 }
 
 impl Recalled {
@@ -58,12 +43,19 @@ impl Recalled {
         self.saved.clone()
     }
 
-    /// Brings that up to date: those of this run, and those of the last that are still left.
+    /// The same as of now, with the newest submissions too.
+    pub fn saved_now(&self, first_hop: &FirstHop) -> Arc<[Stray]> {
+        self.strays.iter().copied().chain(first_hop.unconfirmed().map(Stray::of)).take(STRAYS_MAX).collect()
+    }
+
+    /// Brings the former up to date: those of this run, and those of the last that are still left.
     pub fn record(&mut self, now: Instant, alive_from: Slice, first_hop: &FirstHop) {
         if now >= self.record_at {
             let all = self.strays.iter().copied().chain(first_hop.overdue(now).map(Stray::of));
             self.saved = all.filter(|it| it.slice >= alive_from).take(STRAYS_MAX).collect();
-            self.record_at = now + RECORD_INTERVAL + RECORD_INTERVAL_EACH * self.saved.len() as u32;
+            if !self.saved.is_empty() {
+                self.record_at = now + RECORD_INTERVAL + RECORD_INTERVAL_EACH * self.saved.len() as u32;
+            }
         }
     }
 
@@ -82,28 +74,5 @@ impl Recalled {
         self.strays.drain(..taken);
         entries.sort_unstable_by_key(|entry| entry.position);
         entries
-    }
-}
-
-/// A line that is no [`Stray`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("a stray is written as two numbers")]
-pub struct MalformedStray;
-
-impl fmt::Display for Stray {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{} {}", self.slice.0, self.prefix)
-    }
-}
-
-impl FromStr for Stray {
-    type Err = MalformedStray;
-
-    fn from_str(line: &str) -> Result<Self, MalformedStray> {
-        let read = |(slice, prefix): (&str, &str)| {
-            let slice = Some(Slice(slice.parse().ok()?)).filter(|&slice| slice < crate::SliceRange::END_MAX)?;
-            Some(Self { slice, prefix: prefix.parse().ok()? })
-        };
-        line.split_once(' ').and_then(read).ok_or(MalformedStray)
     }
 }

@@ -16,6 +16,15 @@ pub struct Completeness {
 }
 
 impl Status {
+    /// The same of a node whose earlier pool may hold stamps before this. That counts only while it surely lacks some.
+    pub fn beside_an_earlier_pool(mut self, before_ms: u64) -> Self {
+        if self.lacks_submissions && before_ms > 0 {
+            self.unproven_ms = 0..self.unproven_ms.end.max(before_ms);
+            self.undeniable_ms = 0..self.undeniable_ms.end.max(before_ms);
+        }
+        self
+    }
+
     /// What follows from it for readiness, 404s and digests.
     pub fn completeness(&self) -> Completeness {
         Completeness {

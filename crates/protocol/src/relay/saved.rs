@@ -22,6 +22,8 @@ pub struct Saved {
     pub unpaid_before_ms: u64,
     /// The submissions that no peer had confirmed.
     pub strays: Arc<[Stray]>,
+    /// Those of earlier runs that have gone with the whole pool.
+    pub vanished: Arc<[Stray]>,
     /// Who had dialled it, if it listened.
     pub diallers: Option<Diallers>,
     /// The listeners that it had dialled, and that may be waiting for what it had shown them.
@@ -36,14 +38,16 @@ impl<P: Pool> Relay<P> {
     /// What to start the next run with. See [`Output::Save`](crate::Output::Save).
     pub fn saved(&self) -> Saved {
         let (readiness, named, now) = (&self.repair.readiness, &self.holdings.named, self.context.now);
+        let is_stopping = self.repair.handover.has_begun();
         Saved {
             time_ms: self.clock.reckoned_ms(),
             went_down_ms: self.clock.reckoned_ms(),
             evidence: self.clock.evidence(),
             debts: readiness.saved_debts(),
-            names: if self.repair.handover.has_begun() { named.saved_now() } else { named.saved() },
+            names: if is_stopping { named.saved_now() } else { named.saved() },
             unpaid_before_ms: self.repair.unpaid_before().max(readiness.recalled_unpaid()).start_ms(),
-            strays: self.recalled.saved(),
+            strays: if is_stopping { self.recalled.saved_now(self.flood.first_hop()) } else { self.recalled.saved() },
+            vanished: self.holdings.vanished.saved(),
             diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),
             callbacks: readiness.saved_callbacks(),
             secret: Some(self.secret),
