@@ -1,7 +1,7 @@
-"""T292: A backlog is crossing a full node, and both sides take 60 payments a second. Its holder is restarted cleanly. Everything crosses.
-With all nodes up and equal pools, the node that pulled and its peer go on refusing. With --puller the node that pulls is restarted.
+"""T301: A backlog is crossing a full node, and both sides take 60 payments a second. Its holder is restarted cleanly. Everything crosses.
+With all nodes up and equal pools, a listener that only the puller dials goes on refusing. With --puller that is restarted, and refuses too.
 
-With --control nobody is restarted.
+With --control nobody is restarted, and the listener refuses only digests.
 """
 
 import sys

@@ -15,7 +15,7 @@ use tidewire_store::Export;
 use tidewire_transaction::Lifetime;
 use tracing::{error, warn};
 
-use super::{network_file, small_file};
+use super::{copies, network_file, small_file};
 
 const MARK: &str = "pool-has-vanished";
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,9 +40,16 @@ impl SetAside {
         warn!("nothing that an earlier pool may hold is called absent until it expires, or you remove {paths:?}");
         let found = Self { before_ms: Arc::new(before_ms.into()), expires_at_ms: lifetime.expires_at_ms(before_ms) };
         let before_ms = Arc::downgrade(&found.before_ms);
+        let (data_dir, folders) = (data_dir.to_owned(), Vec::from_iter(paths.iter().filter_map(|it| folder_at(it))));
+        let is_there = move || {
+            let is_renamed = |entry: fs::DirEntry| folder_at(&entry.path()).is_some_and(|it| folders.contains(&it));
+            paths.iter().any(|it| it.try_exists().unwrap_or(true))
+                || fs::read_dir(&data_dir).map_or(true, |entries| entries.flatten().any(is_renamed))
+        };
         // The relay's thread never waits for the disk.
         std::thread::spawn(move || {
-            while before_ms.strong_count() > 0 && paths.iter().any(|it| it.try_exists().unwrap_or(true)) {
+            // One look may miss a folder that is being renamed.
+            while before_ms.strong_count() > 0 && (is_there() || is_there()) {
                 std::thread::sleep(LOOK_INTERVAL);
             }
             before_ms.upgrade().inspect(|it| it.store(0, Relaxed));
@@ -59,15 +66,22 @@ impl SetAside {
 /// The folder's last pool had this tag, and the present one has another.
 pub(super) fn note_replacement(data_dir: &Path, last_tag: &str) -> io::Result<()> {
     let changed_at = |path: &Path| fs::symlink_metadata(path).ok().map(|it| (it.ctime(), it.ctime_nsec()));
+    // A copy has the same tag. One that was made before the node last ran lacks what has been accepted since.
+    let ran_until = fs::metadata(data_dir.join(copies::NAMES[0])).ok().map(|it| (it.mtime(), it.mtime_nsec()));
     let is_the_last = |(path, tag): (PathBuf, Option<u32>)| match tag {
-        Some(tag) => network_file::text_of_tag(tag) == last_tag,
-        None => changed_at(&path) >= changed_at(&data_dir.join(network_file::NAME)),
+        Some(tag) => network_file::text_of_tag(tag) == last_tag && changed_at(&path) >= ran_until,
+        None => changed_at(&path) >= changed_at(&data_dir.join(network_file::NAME)).max(ran_until),
     };
     if other_pools(data_dir).any(is_the_last) {
         return Ok(());
     }
     error!("the pool that this node had has gone; if it is only elsewhere, import it, or what no peer holds is lost");
     small_file::replace(&data_dir.join(MARK), "")
+}
+
+/// What a folder is known by under any name.
+fn folder_at(path: &Path) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().filter(|it| it.is_dir()).map(|it| (it.dev(), it.ino()))
 }
 
 /// Each with its tag, unless its `format` is lost. The present pool is locked, and so does not open.

@@ -149,8 +149,9 @@ fn nor_if_its_carrier_is_back_with_an_empty_folder() {
 }
 
 /// Each node has a place. Bob has payments of his own among Dave's, so no guess proves what Dave has shown.
+/// Carol has Erin, and so stays whole while Bob restarts.
 fn amid_a_crossing_both_ways() -> (Network, Vec<Transaction>) {
-    let mut network = around_a_full_node(BESIDE_A_WHOLE_PEER, |node, config| {
+    let mut network = around_a_full_node(&[&[], &[ALICE, CAROL], &[ERIN], &[ALICE], &[]], |node, config| {
         (config.discovers, config.place) = (false, machine_of(node));
         config.max_upload = (8000 * u64::from(node == ALICE)).try_into().ok();
     });
@@ -177,7 +178,8 @@ fn denials_come_back_whichever_node_of_the_way_restarts() {
             network.assert_undenied(BOB, &his[800..900]);
         }
         assert!(network.holds_all(BOB, &his), "{node}");
-        assert!([BOB, ERIN, DAVE].iter().all(|&it| denies_all(&network, it)), "{node}");
+        assert!(denies_all(&network, BOB) && denies_all(&network, CAROL), "{node}");
+        assert!(network.pool(DAVE).saved.debts.is_empty(), "{node}");
     }
 }
 
