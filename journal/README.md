@@ -56,6 +56,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [fair-rate](decisions/fair-rate.md), which supersedes [saying-busy](decisions/saying-busy.md); [overloaded-processors](decisions/overloaded-processors.md), [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md); [one-queue](decisions/one-queue.md), which supersedes [arrears](decisions/arrears.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair. Superseded |
 | [circuits](decisions/circuits.md) | Linking round a full node, or through it |
+| [ways-of-circuits](decisions/ways-of-circuits.md) | Knowing a circuit's far end again after a restart |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [stream](decisions/stream.md) | A backlog comes as a stream, and comparisons yield to it |
 | [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |

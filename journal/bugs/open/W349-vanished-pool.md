@@ -1,11 +1,29 @@
 # W349: a node whose pool has vanished denies what only that held
 
-- **State:** fixed for a network of one. Open for a node with peers, which now logs an error.
+- **State:** fixed, but for a node with peers that is killed within about a second of its first unconfirmed submission.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** A node accepted a payment while its peer was down. At its next start `pool` was empty, as when its volume is not mounted. It logged nothing, and gave 404.
 - **Cause:** An empty pool took the place of any other without a word.
 - **Fix:** The node logs an error, and leaves the file `pool-has-vanished`. A network of one treats that as a pool that is [set aside](../closed/W348-lone-node-denies-while-starting-afresh.md).
-- **Test:** The case `vanished_pool_goes_unnoticed`. `vanished_pool_is_denied_beside_a_peer` is expected to fail.
-- **Not built:** The same doubt at a node with peers, which would stop its 404s for a lifetime after every lost disk. To refuse to start, since a node is promised to come back from an empty disk.
-- **What is left:** `state` has the slice and four bytes of each submission that no peer had confirmed half a second earlier. Those that the pool lacks could stop just their own 404s.
-- **Cost:** A network of one whose pool is wiped on purpose refuses those stamps until that file is removed.
+
+## With peers
+
+`state` has the slice and four bytes of each submission that no peer had confirmed. If the pool is empty at a start, those are kept as *vanished* (`holdings/vanished.rs`).
+
+| Change | Gains by itself |
+|---|---|
+| The node says "no" to none of them | Neither it nor its peers give a 404 for those IDs, until they are admitted again or expire |
+| While it lacks one, the file counts as at a network of one | It gives no digest without them, nor a 404 for what it had accepted and not yet recorded |
+| A node without a peer records them at its next tick, and so does any node for the first | They were recorded after 1 to 1.5 s, so the case's payment was mostly missed |
+| A clean stop records all | The same for a node that is stopped at once |
+
+- **Test:** `neither_the_node_nor_its_peer_denies_a_submission_that_has_gone_with_the_pool_and_all_else_is_denied`, and the cases `vanished_pool_goes_unnoticed`, `vanished_pool_is_denied_beside_a_peer` and `vanished_pool_is_denied_after_a_clean_stop`.
+- **Not built:** The whole doubt at every node with peers, which would stop its 404s for a lifetime after every lost disk. To refuse to start, since a node is promised to come back from an empty disk.
+  To keep the list as names, which takes whole IDs and three times the room. To do so after every start, since a kill can take a submission that was never accepted, whose 404 is right.
+- **Cost:** A network of one whose pool is wiped on purpose refuses those stamps until that file is removed. So does any node that has lost unconfirmed submissions with its pool. Its peers still give digests.
+
+## Left
+
+A kill can come before the first such submission is recorded: within 0.2 s if the node has no peer, or 1.2 s if its peers only seem to be there. If the pool then vanishes too, nothing shows that it held more.
+To close that, each OK would have to wait for a receipt or for a second sync, of `state`. That would slow every submission, and stop them all while `state` cannot be written.
+The case `pool_vanishes_just_after_a_submission` is expected to fail.
