@@ -1080,3 +1080,15 @@ And `healthy_nodes_refuse_little_beside_restarts_and_deaths` was not new: it had
 | The tests of T12, T83, T180, T253, N131 and W342 | No longer expected to fail. T12's gains a seed | As strict |
 | `what_crosses_its_cap_takes_under_ten_seconds` (renamed) | No longer expected to fail (T270) | As strict: its network, load and 10 s are unchanged. By itself it would pass if all were refused, but `so_does_one_whose_full_peer_has_the_cap` demands over 300 a second of the same run. It judges only an overload's third minute, as it did |
 | `denials_beside_greed`, at `8c72cd7b` | It counts the 404s among 40 fair GETs, and a GET that 120 s had no room for counts as refused | Stricter than its form before, and as strict as `16d6c9c3` for the budgets that it guards: 36 of 40, in one round. **Weaker in one way:** a pause is any 250 ms between a node's inputs, so a stall that the greed itself causes is left out too. That fails it only if it leaves fewer than 36 fair GETs in 120 s. Judged by reading |
+
+## With the fixes after `58c51d32`
+
+The second reader wrote none of these changes, and judged them by reading.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `diallers_own_payments_keep_listeners_unready` | It had to pass, and is now expected to fail (T300) | **Weaker:** its checks are the same, but no verdict of it fails a run. It failed by chance, and its margin was as thin on `16d6c9c3` |
+| `restart_beyond_a_full_node_ends_denials` | It showed T292, and now stands for T301. It is still expected to fail | As strict. So the case that first showed T292 does not show its fix: two new cases and a story do |
+| `so_do_the_first_payments_after_a_common_start` (renamed), `vanished_pool_is_denied_beside_a_peer` | No longer expected to fail (T32, W349) | As strict: the same seeds, steps and limits |
+| The audit's `operator` | Its impostor also removes the key's copy, as a new key has needed since L103 | Needed, and as strict: no check has changed |
+| `forgetting_one_thing_leaves_the_rest` | The record has one more list, which `forget missing` clears | Stricter |
