@@ -10,7 +10,7 @@ pub(crate) trait Knowledge {
     fn standing(&self, now: Instant, asker: LinkId) -> Standing;
 
     /// Whether the node has a reason of its own to think that it may lack something with these stamps.
-    fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool;
+    fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_peers_been_asked: bool) -> bool;
 
     /// Whether that must stop this peer's denials too.
     fn doubts_for(&self, now: Instant, asker: LinkId, stamps: SliceRange, is_of_id: bool) -> bool;

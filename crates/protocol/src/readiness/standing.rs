@@ -64,8 +64,9 @@ impl Readiness {
     }
 
     /// Whether the node has a reason of its own to think that it may lack something with these stamps.
-    pub fn may_lack_in(&self, now: Instant, stamps: SliceRange) -> bool {
-        self.debts.touch(stamps) || self.is_unaskable(now, stamps)
+    /// A full node can never cover a debtor that is back, so it is enough that those `have_been_asked` for the very ID.
+    pub fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_been_asked: bool) -> bool {
+        self.debts.touch(stamps) && !(have_been_asked && self.was_full()) || self.is_unaskable(now, stamps)
     }
 
     /// Whether its own question could miss that.
