@@ -317,10 +317,18 @@ impl Clock {
 
     /// Whether by that evidence some living stamps lie beyond those that the node takes from its peers.
     pub fn misses_living_stamps(&self) -> bool {
+        self.refutation().is_some() && (self.hides_living_stamps() || self.is_a_lifetime_behind())
+    }
+
+    /// Whether that is only since it is behind. It then shows its peers all that it holds.
+    pub fn is_a_lifetime_behind(&self) -> bool {
         let Lifetime { ttl_ms, max_clock_error_ms } = self.lifetime;
-        let hides_living = self.bounds.earliest_ms.saturating_add(max_clock_error_ms) < self.bounds.expiry_ms;
-        self.refuted_lag_ms()
-            .is_some_and(|lag_ms| hides_living || lag_ms >= ttl_ms.saturating_sub(max_clock_error_ms.saturating_mul(2)))
+        let from_ms = ttl_ms.saturating_sub(max_clock_error_ms.saturating_mul(2));
+        self.refuted_lag_ms().is_some_and(|lag_ms| lag_ms >= from_ms && !self.hides_living_stamps())
+    }
+
+    fn hides_living_stamps(&self) -> bool {
+        self.bounds.earliest_ms.saturating_add(self.lifetime.max_clock_error_ms) < self.bounds.expiry_ms
     }
 
     /// Why nothing may be accepted by it: that evidence, unless the promise would be kept even if the evidence is right, and

@@ -3,6 +3,8 @@
 //! A full node doubts until it has room, since its other peers may hold what cannot pass it. So it names those peers, its
 //! *sources*. A node that hears from all of them itself *bypasses* it: it takes their word in place of that doubt, and
 //! still has to cover what the full one holds.
+//!
+//! A node whose clock is a lifetime behind can take nothing new either, and does the same.
 
 use super::witness::Witness;
 use super::word::UNFED_MAX;
@@ -62,7 +64,8 @@ impl Readiness {
         // There may be two links to each.
         let has_too_many = self.witnesses.len() > 2 * (SOURCES_MAX + 1);
         let awaits_links = self.awaits_dials || now - self.started_at < RETURN_TIME;
-        if !self.was_full() || awaits_links || has_too_many || self.hearsay.last_words(now).any(|it| it.doubt > 0) {
+        let passes_nothing_on = self.was_full() || self.is_a_lifetime_behind;
+        if !passes_nothing_on || awaits_links || has_too_many || self.hearsay.last_words(now).any(|it| it.doubt > 0) {
             return None;
         }
         let linked = || self.witnesses.values().map(|witness| &witness.identity);

@@ -117,6 +117,8 @@ pub(crate) struct Readiness {
     lifetime: Duration,
     /// While the node's clock is refuted, how many slices it is behind.
     pub refuted_lag: Option<u64>,
+    /// That is so far that it turns down living stamps.
+    pub is_a_lifetime_behind: bool,
 
     absence: Option<Absence>,
     /// Whether its folder is from an earlier run.
@@ -172,6 +174,7 @@ impl Readiness {
             lead_max,
             lifetime: Duration::from_millis(lifetime.ttl_ms.saturating_add(lead_max * Slice::MS)),
             refuted_lag: None,
+            is_a_lifetime_behind: false,
             absence: Some(Absence::new(now, Slice(present.0 + lead_max))),
             pause: None,
             returned: (now, present),
