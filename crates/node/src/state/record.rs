@@ -69,6 +69,7 @@ impl Record {
             unpaid_before_ms: items(text, "unpaid-before").next().unwrap_or(0),
             strays: items(text, "unbroadcast").collect(),
             vanished: items(text, "vanished").collect(),
+            is_carrier: items(text, "carrier").any(|it: bool| it),
             diallers: items(text, "diallers").next(),
             callbacks: items(text, "call-back").collect(),
             ..Saved::default()
@@ -156,6 +157,7 @@ fn head_of(Record { saved, has_had_peers }: &Record, uptime: Option<Uptime>) -> 
     text += &lines("reckoned", saved.time_ms);
     text += &lines("went-down", saved.went_down_ms.filter(|_| saved.went_down_ms != saved.time_ms));
     text += &lines("unpaid-before", Some(saved.unpaid_before_ms).filter(|&it| it > 0));
+    text += &lines("carrier", saved.is_carrier.then_some(true));
     text += &lines("uptime", uptime);
     for Testimony { source, time_ms, lasts_ms } in testimonies {
         let _ = writeln!(text, "testimony {} {time_ms} {lasts_ms}", source_text(*source));

@@ -125,6 +125,7 @@ impl Saver {
             || age >= INTERVAL
                 && (is_failing
                     || has_superseded
+                    || now.saved.is_carrier != then.saved.is_carrier
                     || (&now.saved.diallers, &now.saved.callbacks) != (&then.saved.diallers, &then.saved.callbacks))
             || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
             || age > Duration::from_millis(Evidence::lag_max_ms(&self.lifetime));

@@ -5,14 +5,14 @@
 //!
 //! Anyone may dial in and bring a valid transaction now and then. So it is only for a peer that the node trusts, or for a large backlog.
 //!
-//! What such a circuit has shown is a [debt](super::debts) once it ends. Its carrier never held that, and cannot settle it. A later
+//! What such a circuit has shown is a [debt](super::debts) if it ends too soon. Its carrier never held that, and cannot settle it. A later
 //! circuit along the same way can, whichever of its nodes have restarted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewire_transaction::Slice;
 
-use super::differences::Differences;
+use super::differences::{Differences, Weight};
 use super::unproven::Unproven;
 use super::{Debt, Readiness, Shown};
 use crate::measure::Rate;
@@ -37,8 +37,9 @@ pub(super) struct Uncrossed {
 struct Circuit {
     way: u64,
     salt: Salt,
+    /// Those are firm that it had shown when it last brought some of a backlog. Once none is left, that has crossed.
     differences: Differences,
-    /// It has begun to bring a backlog, so those are no mere claim.
+    /// It has brought a backlog.
     is_borne_out: bool,
 }
 
@@ -75,8 +76,8 @@ impl Uncrossed {
 
 impl Circuit {
     fn debt(&self, end: Slice) -> Option<Debt> {
-        let unproven = self.is_borne_out.then(|| Vec::from_iter(self.differences.unproven().map(|(_, it)| it)));
-        unproven.filter(|it| !it.is_empty()).map(|it| Debt::of_circuit(self.way, it, end))
+        self.differences.stamps(Weight::Firm)?;
+        Some(Debt::of_circuit(self.way, self.differences.unproven().map(|(_, it)| it).collect(), end))
     }
 }
 
@@ -127,6 +128,7 @@ impl Readiness {
         let is_backlog = surplus >= SURPLUS_FROM || is_tardy && (carrier.is_trusted || circuit.is_borne_out);
         if self.uncrossed.crossed.count(now) > BACKLOG_FROM || is_backlog && !carrier.is_bypassed() {
             (self.uncrossed.until, circuit.is_borne_out) = (Some(now + AWAITED_FOR), true);
+            circuit.differences.make_firm(now);
         }
     }
 

@@ -24,6 +24,8 @@ pub struct Saved {
     pub strays: Arc<[Stray]>,
     /// Those of earlier runs that have gone with the whole pool.
     pub vanished: Arc<[Stray]>,
+    /// It carried circuits.
+    pub is_carrier: bool,
     /// Who had dialled it, if it listened.
     pub diallers: Option<Diallers>,
     /// The listeners that it had dialled, and that may be waiting for what it had shown them.
@@ -48,6 +50,7 @@ impl<P: Pool> Relay<P> {
             unpaid_before_ms: self.repair.unpaid_before().max(readiness.recalled_unpaid()).start_ms(),
             strays: if is_stopping { self.recalled.saved_now(self.flood.first_hop()) } else { self.recalled.saved() },
             vanished: self.holdings.vanished.saved(),
+            is_carrier: self.links.is_carrier(),
             diallers: self.context.config.listens.then(|| readiness.diallers(now, self.links.foreign_dial_at)),
             callbacks: readiness.saved_callbacks(),
             secret: Some(self.secret),

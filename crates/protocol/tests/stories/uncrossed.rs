@@ -183,6 +183,33 @@ fn denials_come_back_whichever_node_of_the_way_restarts() {
     }
 }
 
+/// T304. Both sides take payments throughout, some with late stamps, so each circuit differs somewhere when it ends.
+#[test]
+fn and_when_the_carrier_gets_room_with_a_restart_or_without() {
+    for restarts in [false, true] {
+        let mut network =
+            around_a_full_node(&[&[], &[ALICE, CAROL], &[ERIN], &[ALICE, 5], &[], &[]], |node, config| {
+                (config.discovers, config.place) = (false, machine_of(node));
+            });
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for step in 0..7000 {
+            for node in [BOB, DAVE] {
+                let payment = network.stamped(network.now_ms() - random.random_range(0..20_000) * (step % 2), &[]);
+                network.submit(node, &payment);
+            }
+            network.run_for(milliseconds(10));
+            if step == 2000 {
+                network.pool(ALICE).room = Room::Plenty;
+                if restarts {
+                    network.restart_with_new_key(ALICE);
+                }
+            }
+        }
+        network.run_for(seconds(30));
+        assert!(denies_all(&network, BOB) && denies_all(&network, DAVE), "{restarts}");
+    }
+}
+
 #[test]
 fn but_not_by_a_clone_of_the_holder_nor_while_that_cannot_read_its_pool() {
     for is_clone in [true, false] {
