@@ -1,7 +1,7 @@
 """T301: A backlog is crossing a full node, and both sides take 60 payments a second. Its holder is restarted cleanly. Everything crosses.
-With all nodes up and equal pools, a listener that only the puller dials goes on refusing. With --puller that is restarted, and refuses too.
+With all nodes up and equal pools, a listener that only the puller dials gives no digest. With --puller that is restarted, and both refuse 404s too.
 
-With --control nobody is restarted, and the listener refuses only digests.
+With --control nobody is restarted, which does not help the listener.
 """
 
 import sys

@@ -8,8 +8,9 @@
 |---|---|
 | A listener with no outbound peer is dialled by a node whose only other peer is full | It gives no digest. Its dialler does, since the listener is that one's sure peer. But the dialler has nobody to vouch for it to the listener |
 | One of those two restarts | Both have to catch up, and neither can vouch for the other. They are ready after 30 s, and deny no stamp from before the restart |
-| A peer of the full node restarts | The full node can never settle that peer's debt, and stays unsure of those stamps. A node with no other sure peer refuses their 404s |
 
+- **A third form is fixed:** After a peer of the full node had restarted, a node with no other sure peer refused 404s too. The full node can never settle that peer's debt, and stayed unsure of those stamps.
+  Now the debtor's own "no" to the forwarded question is enough (`may_lack_in` in `readiness/standing.rs`). The test is `a_node_whose_only_peer_is_full_gives_404s_again_once_a_debtor_of_that_is_back`.
 - **Test:** The cases `seed_beyond_a_full_nodes_peer_gives_no_digest` and `restart_beyond_a_full_node_ends_denials` are expected to fail.
 - **Way out:** Give the listener an outbound peer that has room, or raise the full node's `max-pool-size`.
 - **Not built:** To let circuits vouch. A node cannot know that it has met all the far ends, so a digest could leave out what one of them has accepted.
