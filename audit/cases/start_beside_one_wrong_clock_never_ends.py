@@ -12,7 +12,7 @@ from harness import CONTROL, Node, make, need, until
 for node in sound:
     node.launch(*nodes)
 need(not CONTROL or until(lambda: all(it.is_ready() for it in sound), 40), "the five are not ready")
-wrong.set_clock_error(-3_600_000).start(*nodes)
+wrong.set_clock_error(-3_600_000 * (8 if "--lifetime" in sys.argv else 1)).start(*nodes)
 time.sleep(5)
 refusing = lambda: sum(it.get(make()) != 404 or it.ask("/v1/digest")[0] != 200 for it in sound)
 is_kept = until(lambda: not refusing(), 115, 1)
