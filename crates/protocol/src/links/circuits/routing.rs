@@ -30,8 +30,8 @@ use crate::{Instant, LinkId, Message, NodeKey, Salt};
 const FULL_AFTER: Duration = Duration::from_secs(1);
 /// One that has just got room may soon have used it up.
 const FULL_FOR: Duration = Duration::from_secs(10);
-/// It goes on carrying until it has caught up, since only circuits settle what circuits have shown. But not for longer than this.
-const CATCH_UP_MAX: Duration = Duration::from_secs(60);
+/// After a restart it carries until it has caught up, since only circuits settle what circuits have shown. But not for longer than this.
+const CATCH_UP_MAX: Duration = Duration::from_secs(30);
 /// Between two openings through outbound peers, and again through inbound ones, so that strangers cannot make the former rare.
 const OPEN_INTERVAL: Duration = Duration::from_millis(500);
 /// The same while more than so many circuits are open, which shows that there are many ends to meet.
@@ -66,8 +66,8 @@ pub(super) struct Routing {
     /// Since when the pool has been full, and until when the node tells its peers that it is.
     full_since: Option<Instant>,
     carries_until: Option<Instant>,
-    /// When it was last full, if it has not caught up since.
-    filled_at: Option<Instant>,
+    /// When it started, if its last run was a carrier and it has not caught up since.
+    resumed_at: Option<Instant>,
     /// When it last opened circuits, and through which inbound and outbound peer.
     opened_at: Instant,
     opened_through: [Option<LinkId>; 2],
@@ -225,16 +225,15 @@ impl Links {
 
     /// The last run ended as one.
     pub fn go_on_carrying(&mut self, now: Instant) {
-        (self.circuits.routing.filled_at, self.circuits.routing.carries_until) = (Some(now), Some(now + FULL_FOR));
+        (self.circuits.routing.resumed_at, self.circuits.routing.carries_until) = (Some(now), Some(now + FULL_FOR));
     }
 
     pub fn tick_circuits(&mut self, context: &mut Context, is_full: bool, has_caught_up: bool) {
         let (now, routing) = (context.now, &mut self.circuits.routing);
         routing.full_since = routing.full_since.or(Some(now)).filter(|_| is_full);
         let is_lasting = |since: &Instant| now - *since >= FULL_AFTER || routing.carries_until.is_some();
-        let earlier = routing.filled_at.filter(|&at| !has_caught_up && now - at < CATCH_UP_MAX);
-        routing.filled_at = routing.full_since.filter(is_lasting).map(|_| now).or(earlier);
-        let renewed = routing.filled_at.map(|_| now + FULL_FOR);
+        routing.resumed_at.take_if(|at| has_caught_up || now - *at >= CATCH_UP_MAX);
+        let renewed = routing.full_since.filter(is_lasting).or(routing.resumed_at).map(|_| now + FULL_FOR);
         routing.carries_until = renewed.or(routing.carries_until).filter(|&until| now < until);
         let is_carrier = self.is_carrier();
         self.tell_fullness(context);
