@@ -17,7 +17,7 @@
 Such a node can take nothing new, just like a full one. So it now names its other peers as that does (`readiness/bypass.rs`). A node that is linked to all of those does not wait for its doubt, and still covers what it holds.
 The holder of the failed attempt is not among the others' peers, so they go on waiting there.
 
-- **Test:** `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_should_come_to_answer`, which was expected to fail, and `and_deny_nothing_that_only_that_node_holds`.
+- **Test:** `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_should_come_to_answer`, which was expected to fail, `and_deny_nothing_that_only_that_node_holds`, and the case `start_beside_a_clock_a_lifetime_behind_never_ends`.
   `so_should_they_if_that_node_has_a_peer_of_its_own` is expected to fail.
 - **Not built:** The same for a clock that is ahead and hides living stamps. Its peers would cover it without what it hides.
 - **Cost:** One Sources on each of that node's links.
