@@ -98,6 +98,8 @@ pub(crate) struct Admission {
     ticked_at: Instant,
     /// When it last heard none of its outbound peers.
     pub cut_off_at: Instant,
+    /// A third of its outbound peers report some delay.
+    pub is_delay_reported: bool,
 }
 
 /// What the node can tell of an overload by itself.
@@ -194,8 +196,9 @@ impl Admission {
         }
         let is_unanimous = reports().all(|it| it.delay_ms > 0);
         let agreed = middle_third(reports().map(|it| it.fair_rate).filter(|&rate| rate > 0));
-        let reported =
-            Duration::from_millis(middle_third(reports().map(|it| it.delay_ms)).unwrap_or_default()[0].into());
+        let [by_most, by_many] = middle_third(reports().map(|it| it.delay_ms)).unwrap_or_default();
+        self.is_delay_reported = by_many > 0;
+        let reported = Duration::from_millis(by_most.into());
         let delay = if is_starved { reported.max(outbound) } else { reported };
         self.is_late_from_the_start = self.traffic.is_new() && delay > FIRST_USUAL_DELAY;
         let bearable = self.usual_delay(now, delay) + patience;

@@ -52,6 +52,8 @@ pub(crate) struct Conditions {
     pub is_overloaded: bool,
     /// All its outbound peers report a delay, so most differences are still on their way.
     pub is_flood_slow: bool,
+    /// A third of them or more report one, however short.
+    pub is_delay_reported: bool,
     /// It has many links, and their answers queue.
     pub is_in_crowd: bool,
     /// What the node asks for waits behind its own submissions, on a thin uplink.

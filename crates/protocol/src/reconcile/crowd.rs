@@ -10,12 +10,16 @@
 //! 4. The other links get four permits a second between them, in turn, however many they are. The best supplier always has one.
 //! 5. Walks and pulls go on with a permit, or if the peer's last echo was prompt. While all outbound peers report a slow
 //!    flood, they also do with the last eight of those to have had a turn.
+//! 6. A new link may have a backlog behind it. New links get two longer permits a second, in the order in which they came, and
+//!    each keeps its own while it brings what is older than itself.
+//! 7. Lines that jitter make a crowd too. So a node that is unready has its proofs once nothing else has shown a delay for a second.
 //!
 //! Peers can stage a crowd by answering late. That costs a prompt outbound peer one round trip for each comparison, and nothing
 //! else. What it costs other links is bounded by an allowance, which also ends the crowd on lines that always jitter.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
+use tidewire_transaction::Slice;
 
 use crate::context::pace::Conditions;
 use crate::links::Links;
@@ -33,6 +37,10 @@ const QUEUED_FROM: Duration = Duration::from_millis(50);
 const CROWD_LIFE: Duration = Duration::from_secs(3);
 /// Enough for a probe, and for the split or the pull that follows it.
 const PERMIT_LIFE: Duration = Duration::from_millis(700);
+/// Enough for a pass and its first pull, on a long path or a thin line.
+const BACKLOG_PERMIT_LIFE: Duration = Duration::from_secs(3);
+/// Within this time, peers report the delay that a pause of many nodes has caused.
+const CALM_AFTER: Duration = Duration::from_secs(1);
 /// Between two turns of the outbound peers, and of the inbound ones.
 const TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// Their turns take as long as it does for what was in flight to land, and for what has not to be split and pulled.
@@ -60,6 +68,12 @@ pub(crate) struct Crowd {
     turn_at: Instant,
     /// The outbound links that have had the last few.
     followed: VecDeque<LinkId>,
+    /// The links that have come up in this crowd, and wait for their first permit.
+    newcomers: VecDeque<LinkId>,
+    /// For each link, the first slice that the flood had not left when it came up.
+    backlog_ends: BTreeMap<LinkId, Slice>,
+    /// When something other than an echo last showed a delay.
+    delayed_at: Instant,
 }
 
 impl Crowd {
@@ -78,6 +92,9 @@ impl Crowd {
             turns: [None; 2],
             turn_at: now,
             followed: VecDeque::new(),
+            newcomers: VecDeque::new(),
+            backlog_ends: BTreeMap::new(),
+            delayed_at: now,
         }
     }
 
@@ -112,6 +129,10 @@ impl Crowd {
         let has_allowance = self.allowance.level(now) > if self.is_on() { 0.0 } else { 0.5 } || self.is_borne_out;
         // All that has come during a pause has queued.
         let has_queues = self.queued_in_a_row >= ECHOES_IN_A_ROW || elapsed > FLOOD_TIME;
+        if conditions.is_delay_reported || conditions.is_strained() || conditions.is_recovering || elapsed > FLOOD_TIME
+        {
+            self.delayed_at = now;
+        }
         if has_queues && has_allowance && self.is_possible() {
             self.until = Some(now + CROWD_LIFE);
         }
@@ -122,6 +143,7 @@ impl Crowd {
         if self.is_on() && now - self.turn_at >= TURN_INTERVAL {
             self.turn_at = now;
             [false, true].into_iter().for_each(|is_outbound| self.give_turn(now, links, is_outbound));
+            self.newcomers.pop_front().into_iter().for_each(|link| self.permit_backlog(now, link));
             self.followed.extend(self.turns[1]);
             self.followed.drain(..self.followed.len().saturating_sub(FOLLOWED_MAX));
         }
@@ -130,10 +152,32 @@ impl Crowd {
     pub fn end(&mut self) {
         self.until = None;
         self.passed_over.clear();
+        self.newcomers.clear();
     }
 
     pub fn permit(&mut self, now: Instant, link: LinkId) {
-        self.permits.insert(link, now + PERMIT_LIFE);
+        self.permit_until(now + PERMIT_LIFE, link);
+    }
+
+    /// A pull has brought something in this slice.
+    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice) {
+        if self.is_on() && self.backlog_ends.get(&link).is_some_and(|&end| slice < end) {
+            self.permit_backlog(now, link);
+        }
+    }
+
+    fn permit_backlog(&mut self, now: Instant, link: LinkId) {
+        self.permit_until(now + BACKLOG_PERMIT_LIFE, link);
+    }
+
+    fn permit_until(&mut self, end: Instant, link: LinkId) {
+        let until = self.permits.entry(link).or_insert(end);
+        *until = end.max(*until);
+    }
+
+    /// Whether only its echoes hold the node back, as they do on lines that jitter.
+    pub fn is_only_of_echoes(&self) -> bool {
+        self.is_on() && self.ticked_at - self.delayed_at >= CALM_AFTER
     }
 
     fn give_turn(&mut self, now: Instant, links: &Links, is_outbound: bool) {
@@ -176,7 +220,18 @@ impl Crowd {
         self.passed_over.iter().copied().filter(|&link| self.may_begin(link))
     }
 
+    /// The flood has left the slices before `live`.
+    pub fn link_up(&mut self, now: Instant, link: LinkId, live: Slice) {
+        self.backlog_ends.insert(link, live);
+        match self.is_on() && !link.is_circuit() {
+            true => self.newcomers.push_back(link),
+            false => self.permit_backlog(now, link),
+        }
+    }
+
     pub fn link_down(&mut self, link: LinkId) {
+        self.backlog_ends.remove(&link);
+        self.newcomers.retain(|&it| it != link);
         self.prompt.remove(&link);
         self.passed_over.remove(&link);
     }

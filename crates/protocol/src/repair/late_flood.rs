@@ -57,6 +57,7 @@ mod tests {
         let ([is_overloaded, is_flood_slow, are_requests_delayed, is_recovering], pace) = ([false; 4], Pace::Prompt);
         let conditions = Conditions {
             is_short_of_time,
+            is_delay_reported: false,
             is_in_crowd: false,
             is_overloaded,
             is_flood_slow,
