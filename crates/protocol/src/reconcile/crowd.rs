@@ -10,9 +10,8 @@
 //! 4. The other links get four permits a second between them, in turn, however many they are. The best supplier always has one.
 //! 5. Walks and pulls go on with a permit, or if the peer's last echo was prompt. While all outbound peers report a slow
 //!    flood, they also do with the last eight of those to have had a turn.
-//! 6. A new link may have a backlog behind it. New links get two longer permits a second, in the order in which they came, and
-//!    each keeps its own while it brings what is older than itself.
-//! 7. Lines that jitter make a crowd too. So a node that is unready has its proofs once nothing else has shown a delay for a second.
+//! 6. Lines that jitter make a crowd too. While nothing but echoes has shown a delay, two things need no turn: the proofs of a node
+//!    that is unready, and a link that is new or still brings what is older than itself.
 //!
 //! Peers can stage a crowd by answering late. That costs a prompt outbound peer one round trip for each comparison, and nothing
 //! else. What it costs other links is bounded by an allowance, which also ends the crowd on lines that always jitter.
@@ -25,7 +24,7 @@ use crate::context::pace::Conditions;
 use crate::links::Links;
 use crate::measure::TokenBucket;
 use crate::types::range::FLOOD_TIME;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, STATUS_LIFE};
 
 /// Using all links is cheap enough with so few outbound ones, or once the flood has brought fewer a second for so long.
 const FEW_OUTBOUND: usize = 16;
@@ -37,14 +36,16 @@ const QUEUED_FROM: Duration = Duration::from_millis(50);
 const CROWD_LIFE: Duration = Duration::from_secs(3);
 /// Enough for a probe, and for the split or the pull that follows it.
 const PERMIT_LIFE: Duration = Duration::from_millis(700);
-/// Enough for a pass and its first pull, on a long path or a thin line.
-const BACKLOG_PERMIT_LIFE: Duration = Duration::from_secs(3);
-/// Within this time, peers report the delay that a pause of many nodes has caused.
-const CALM_AFTER: Duration = Duration::from_secs(1);
 /// Between two turns of the outbound peers, and of the inbound ones.
 const TURN_INTERVAL: Duration = Duration::from_millis(500);
 /// Their turns take as long as it does for what was in flight to land, and for what has not to be split and pulled.
 const FOLLOWED_MAX: usize = 8;
+/// Enough for a pass and its first pull, on a long path or a thin line.
+const BACKLOG_WAIT: Duration = Duration::from_secs(3);
+/// Within this time, peers report the delay that a pause of many nodes has caused.
+const REPORTED_WITHIN: Duration = Duration::from_secs(1);
+/// For so long after a delay, a burst of comparisons could bring it back.
+const DELAY_LIFE: Duration = Duration::from_secs(20);
 /// The seconds in a crowd that a node can save up, and the share of the time that it earns.
 const ALLOWANCE: (f64, f64) = (15.0, 0.25);
 
@@ -68,12 +69,10 @@ pub(crate) struct Crowd {
     turn_at: Instant,
     /// The outbound links that have had the last few.
     followed: VecDeque<LinkId>,
-    /// The links that have come up in this crowd, and wait for their first permit.
-    newcomers: VecDeque<LinkId>,
-    /// For each link, the first slice that the flood had not left when it came up.
-    backlog_ends: BTreeMap<LinkId, Slice>,
-    /// When something other than an echo last showed a delay.
-    delayed_at: Instant,
+    /// Until then, the queues may be more than jitter.
+    delayed_until: Instant,
+    /// For each link, the end of the slices that the flood had left when it came up, and until when it may have more of those.
+    backlogs: BTreeMap<LinkId, (Slice, Instant)>,
 }
 
 impl Crowd {
@@ -92,9 +91,8 @@ impl Crowd {
             turns: [None; 2],
             turn_at: now,
             followed: VecDeque::new(),
-            newcomers: VecDeque::new(),
-            backlog_ends: BTreeMap::new(),
-            delayed_at: now,
+            delayed_until: now,
+            backlogs: BTreeMap::new(),
         }
     }
 
@@ -127,12 +125,13 @@ impl Crowd {
             self.allowance.spend(elapsed.as_secs_f64());
         }
         let has_allowance = self.allowance.level(now) > if self.is_on() { 0.0 } else { 0.5 } || self.is_borne_out;
+        if conditions.is_delay_reported || conditions.is_strained() || conditions.is_recovering {
+            self.delayed_until = now + DELAY_LIFE;
+        } else if elapsed > STATUS_LIFE {
+            self.delayed_until = self.delayed_until.max(now + REPORTED_WITHIN);
+        }
         // All that has come during a pause has queued.
         let has_queues = self.queued_in_a_row >= ECHOES_IN_A_ROW || elapsed > FLOOD_TIME;
-        if conditions.is_delay_reported || conditions.is_strained() || conditions.is_recovering || elapsed > FLOOD_TIME
-        {
-            self.delayed_at = now;
-        }
         if has_queues && has_allowance && self.is_possible() {
             self.until = Some(now + CROWD_LIFE);
         }
@@ -143,7 +142,6 @@ impl Crowd {
         if self.is_on() && now - self.turn_at >= TURN_INTERVAL {
             self.turn_at = now;
             [false, true].into_iter().for_each(|is_outbound| self.give_turn(now, links, is_outbound));
-            self.newcomers.pop_front().into_iter().for_each(|link| self.permit_backlog(now, link));
             self.followed.extend(self.turns[1]);
             self.followed.drain(..self.followed.len().saturating_sub(FOLLOWED_MAX));
         }
@@ -152,32 +150,10 @@ impl Crowd {
     pub fn end(&mut self) {
         self.until = None;
         self.passed_over.clear();
-        self.newcomers.clear();
     }
 
     pub fn permit(&mut self, now: Instant, link: LinkId) {
-        self.permit_until(now + PERMIT_LIFE, link);
-    }
-
-    /// A pull has brought something in this slice.
-    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice) {
-        if self.is_on() && self.backlog_ends.get(&link).is_some_and(|&end| slice < end) {
-            self.permit_backlog(now, link);
-        }
-    }
-
-    fn permit_backlog(&mut self, now: Instant, link: LinkId) {
-        self.permit_until(now + BACKLOG_PERMIT_LIFE, link);
-    }
-
-    fn permit_until(&mut self, end: Instant, link: LinkId) {
-        let until = self.permits.entry(link).or_insert(end);
-        *until = end.max(*until);
-    }
-
-    /// Whether only its echoes hold the node back, as they do on lines that jitter.
-    pub fn is_only_of_echoes(&self) -> bool {
-        self.is_on() && self.ticked_at - self.delayed_at >= CALM_AFTER
+        self.permits.insert(link, now + PERMIT_LIFE);
     }
 
     fn give_turn(&mut self, now: Instant, links: &Links, is_outbound: bool) {
@@ -198,9 +174,16 @@ impl Crowd {
         self.until.is_some()
     }
 
+    /// Whether nothing but echoes has lately shown a delay.
+    pub fn may_be_jitter(&self) -> bool {
+        self.is_on() && self.ticked_at >= self.delayed_until
+    }
+
     /// Whether the node may begin a comparison on a link, or send anything else there that can wait.
     pub fn may_begin(&self, link: LinkId) -> bool {
-        !self.is_on() || self.permits.contains_key(&link) || self.supplier == Some(link) || link.is_circuit()
+        let may_have_backlog = || self.backlogs.get(&link).is_some_and(|&(_, until)| self.ticked_at < until);
+        let has_permit = self.permits.contains_key(&link) || self.supplier == Some(link) || link.is_circuit();
+        !self.is_on() || has_permit || self.may_be_jitter() && may_have_backlog()
     }
 
     /// Whether it may split and pull there.
@@ -222,16 +205,18 @@ impl Crowd {
 
     /// The flood has left the slices before `live`.
     pub fn link_up(&mut self, now: Instant, link: LinkId, live: Slice) {
-        self.backlog_ends.insert(link, live);
-        match self.is_on() && !link.is_circuit() {
-            true => self.newcomers.push_back(link),
-            false => self.permit_backlog(now, link),
+        self.backlogs.insert(link, (live, now + BACKLOG_WAIT));
+    }
+
+    /// A pull has brought something in this slice.
+    pub fn pulled(&mut self, now: Instant, link: LinkId, slice: Slice) {
+        if let Some((_, until)) = self.backlogs.get_mut(&link).filter(|(end, _)| slice < *end) {
+            *until = now + BACKLOG_WAIT;
         }
     }
 
     pub fn link_down(&mut self, link: LinkId) {
-        self.backlog_ends.remove(&link);
-        self.newcomers.retain(|&it| it != link);
+        self.backlogs.remove(&link);
         self.prompt.remove(&link);
         self.passed_over.remove(&link);
     }
@@ -269,6 +254,35 @@ mod tests {
     fn late_peers_take_turns_and_hold_up_no_prompt_one() {
         let [all, alice, bob] = tenths(32, 20, busy());
         assert!(all > 190 && alice > bob && bob > 0, "{all} {alice} {bob}");
+    }
+
+    /// For how many tenths of 15 s a new link needs no turn, while it brings this slice for the first 5 s.
+    fn tenths_of_a_new_link(brought: Slice, is_delay_reported: bool) -> usize {
+        let (mut bench, new) = (Bench::new(32), LinkId(99));
+        let mut crowd = Crowd::new(bench.now());
+        (1..=3).map(LinkId).for_each(|link| {
+            bench.peer(link).echo_took = ms(1000);
+            crowd.echoed(bench.now(), &bench.links, link);
+        });
+        crowd.link_up(bench.now(), new, Slice(100));
+        let needs_no_turn = |&tenth: &u32| {
+            bench.pass(ms(100));
+            let conditions = Conditions { is_delay_reported: is_delay_reported && tenth == 0, ..busy() };
+            crowd.tick(bench.now(), &bench.links, conditions, None);
+            if tenth < 50 {
+                crowd.pulled(bench.now(), new, brought);
+            }
+            crowd.may_begin(new)
+        };
+        (0..150).filter(needs_no_turn).count()
+    }
+
+    /// T294.
+    #[test]
+    fn a_new_link_needs_no_turn_while_it_brings_a_backlog_unless_peers_have_reported_a_delay() {
+        assert_eq!(tenths_of_a_new_link(Slice(99), false), 79);
+        assert_eq!(tenths_of_a_new_link(Slice(100), false), 29);
+        assert_eq!(tenths_of_a_new_link(Slice(99), true), 0);
     }
 
     #[test]
