@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewire_transaction::{Entry, Slice};
+use tidewire_transaction::{Entry, Slice, Transaction};
 
 use super::claim::MEMBERS_PER_SYNDROME_MIN;
 use super::sketcher::Sketcher;
@@ -29,6 +29,12 @@ const BACKLOG_FROM: f64 = 2000.0;
 /// A peer may owe what it has been sent in about this time, up to so many bytes. Faster lines have no such queues.
 const RETURN_MEMORY: Duration = Duration::from_secs(1);
 const RETURN_MAX: usize = 256 << 10;
+/// Once it is known how long pulls wait on their way out, it may owe what it delivers in that time and so much longer, and so
+/// many bytes more. That may be so many times what it is sent, up to so many bytes.
+const TIMED_RETURN: (Duration, f64) = (Duration::from_millis(200), 16_000.0);
+const TIMED_RETURN_MAX: (f64, usize) = (4.0, 512 << 10);
+/// So often is that timed on one link, and on any.
+const TIMING_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
 /// A peer is reminded so often of so many slices, which takes a kilobyte a second.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
 const REMINDER_SLICES: usize = 200;
@@ -44,6 +50,9 @@ pub(crate) struct Responder {
     served: BTreeMap<LinkId, Rate>,
     /// The same over a longer time.
     served_lately: BTreeMap<LinkId, Rate>,
+    /// The bytes that the node's own pulls have brought from each in that time.
+    returned_lately: BTreeMap<LinkId, Rate>,
+    timed_at: Instant,
     /// When each was last [reminded](Self::remind), and of the slices before which.
     reminded: BTreeMap<LinkId, (Instant, Slice)>,
 }
@@ -147,7 +156,14 @@ impl Responder {
     pub fn link_down(&mut self, link: LinkId) {
         self.served.remove(&link);
         self.served_lately.remove(&link);
+        self.returned_lately.remove(&link);
         self.reminded.remove(&link);
+    }
+
+    /// A peer has sent these bodies for the node's own pulls.
+    pub fn returned(&mut self, now: Instant, link: LinkId, bodies: &[Transaction]) {
+        let bytes = bodies.iter().map(Transaction::size).sum();
+        self.returned_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, bytes);
     }
 
     /// Whether a peer is being sent a backlog.
@@ -157,9 +173,34 @@ impl Responder {
 
     /// The bytes that a peer may owe in return for a backlog. The node's pulls wait behind that, which passes for a queue on the
     /// way down. So the window of whichever end began second would never open.
-    pub fn owed_in_return(&self, now: Instant, link: LinkId) -> usize {
-        let sent = self.served_lately.get(&link).map_or(0.0, |served| served.count(now));
-        if sent > BACKLOG_FROM { RETURN_MAX.min(sent as usize) } else { 0 }
+    pub fn owed_in_return(&self, now: Instant, links: &Links, link: LinkId) -> usize {
+        let [sent, returned] = self.exchanged(now, link);
+        match links.get(link).and_then(|peer| peer.way_out(now)) {
+            _ if sent <= BACKLOG_FROM => 0,
+            // What it is sent says nothing of its own uplink, which may be much thinner.
+            Some(waited) => {
+                let fitting = TIMED_RETURN.1 + returned * (waited + TIMED_RETURN.0).div_duration_f64(RETURN_MEMORY);
+                TIMED_RETURN_MAX.1.min(fitting.min(TIMED_RETURN_MAX.0 * sent) as usize)
+            }
+            None => RETURN_MAX.min(sent as usize),
+        }
+    }
+
+    /// A link on which backlogs cross, and that is due a ping to time its queues. Inbound peers get none otherwise.
+    pub fn next_to_time(&mut self, now: Instant, links: &Links) -> Option<LinkId> {
+        if now - self.timed_at < TIMING_INTERVALS[1] {
+            return None;
+        }
+        self.timed_at = now;
+        let is_crossed = |&link: &LinkId| self.exchanged(now, link).iter().all(|&bytes| bytes > TIMED_RETURN.1);
+        let crossed = self.returned_lately.keys().copied().filter(is_crossed);
+        let (answered_at, link) = crossed.filter_map(|link| Some((links.get(link)?.answered_at, link))).min()?;
+        (now - answered_at >= TIMING_INTERVALS[0]).then_some(link)
+    }
+
+    /// The bytes that a peer has lately been sent for its pulls, and has sent for the node's.
+    fn exchanged(&self, now: Instant, link: LinkId) -> [f64; 2] {
+        [&self.served_lately, &self.returned_lately].map(|all| all.get(&link).map_or(0.0, |it| it.count(now)))
     }
 
     /// An empty answer, for at most `limit` transactions.

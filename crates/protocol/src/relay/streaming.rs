@@ -41,7 +41,7 @@ impl<P: Pool> Relay<P> {
             has_one_peer: self.links.iter().nth(1).is_none(),
             carries_flood: &|link| self.flood.is_upstream(link) || self.flood.is_downstream(link),
             is_served: &|link| self.responder.is_sending(now, link),
-            owed_in_return: &|link| self.responder.owed_in_return(now, link),
+            owed_in_return: &|link| self.responder.owed_in_return(now, &self.links, link),
             is_owed_in: &|slice| self.flood.is_owed_in(slice) || late_flood.is_some_and(|it| it.contains(slice)),
             is_surveyed: &|link| self.denial.awaits_survey(link),
         };
@@ -58,6 +58,7 @@ impl<P: Pool> Relay<P> {
     pub(super) fn receive_streamed(&mut self, link: LinkId, bodies: &[Transaction]) -> Result<(), Violation> {
         let (now, mut early) = (self.context.now, Vec::new());
         let asked_at = self.repair.pulls.stream.received(link, bodies)?;
+        self.responder.returned(now, link, bodies);
         // Their parents may be among those that wait.
         self.release_children();
         let edge = self.links.get(link).map(|peer| expiring_end(&self.context, &self.holdings, peer));
