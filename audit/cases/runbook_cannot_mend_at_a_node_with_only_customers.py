@@ -4,8 +4,10 @@ damage is not met. `status` and `peers` use the admin token there, and `watch` d
 In the control the node has an API token too.
 """
 
+import os
 import subprocess
 import sys
+from pathlib import Path
 
 from harness import BINARY, CONTROL, ROOT, Node
 
@@ -16,5 +18,7 @@ node = Node("node")
 lines = [f'api = "{node.api}"', 'admin-token-file = "admin"', 'customers-file = "customers"']
 (settings := ROOT / "tidewire.toml").write_text("\n".join(lines + ['api-token-file = "token"'] * CONTROL))
 node.start("--config", settings)
-command = [BINARY, "watch", "--no-follow", "--partial", "--config", str(settings)]
-sys.exit(int(subprocess.run(command, check=False).returncode != 0))
+page: str = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+script: str = page.split("## Damage")[1].split("systemctl start tidewire\n")[1].split("```")[0]
+environment = {**os.environ, "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}", "TIDEWIRE_CONFIG": str(settings)}
+sys.exit(int(subprocess.run(["bash", "-c", script], env=environment, check=False).returncode != 0))

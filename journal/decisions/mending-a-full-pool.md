@@ -25,4 +25,18 @@ Each part answers one form. They were not measured apart.
 
 A batch is at most 64 transactions or 64 KiB, and waits 0.4 s like any fetch by name. So a full node mends at most 160 a second, which is far less than a node with room pulls. That is why no more than a 16th of the pool is kept: two whole segments at least.
 
-No answer rests on the file. It is written after the rewrite, and a crash between the two, or damage to it, leaves [N138](../bugs/open/N138-full-node-and-a-loss-without-a-trace.md).
+## Where only the slices are known
+
+| Design | What happened |
+|---|---|
+| Ask a peer for the names, and fetch those (`58c51d32`) | Of a chain of 982, none came in 60 s. Of 981 in fifty chains, 219 came in 30 s ([N140](../bugs/closed/N140-full-node-and-a-cut-chain.md)) |
+| Keep no room, and leave it to the ordinary repair (`5d1a3c28`) | All but 40 came in a second, but only since that node had next to no backlog |
+| Have the peer name its earliest first | Not built. It needs a new message, older peers would not help, and fetches bring 160 a second |
+| Let the ordinary pulls run for those slices | Not built. Their ends count as proofs, and a full node drops much of what comes |
+| A pull of its own, which proves nothing | All fifty chains are back in a second |
+
+Such a pull asks for 256 at most, and 64 more in case the peer has others there. Of those others it takes 64 KiB, since nothing tells them from what was lost.
+
+## The file
+
+No answer rests on it. It is written after the rewrite, and a crash between the two, or damage to it, leaves [N138](../bugs/open/N138-full-node-and-a-loss-without-a-trace.md).

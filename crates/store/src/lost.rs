@@ -87,11 +87,13 @@ impl Lost {
     }
 
     /// The file's new bytes, if it is out of date. There are none if nothing is lost.
-    pub fn take_unsaved(&mut self, checksum: Checksum) -> Option<Vec<u8>> {
+    ///
+    /// Each share goes with how many its slice would hold without it, so that a start can tell what has come since.
+    pub fn take_unsaved(&mut self, checksum: Checksum, held_in: impl Fn(Slice) -> u64) -> Option<Vec<u8>> {
         std::mem::take(&mut self.is_unsaved).then_some(())?;
-        let as_row = |(slice, share): (&Slice, &Share)| Entry {
+        let as_row = |(&slice, share): (&Slice, &Share)| Entry {
             id: TransactionId { created_ms: slice.start_ms(), hash: NO_HASH },
-            position: share.count.into(),
+            position: (held_in(slice) + self.known_in(slice)) << u32::BITS | u64::from(share.count),
             size: share.body_bytes,
         };
         let rows = self.entries_from(0).chain(self.shares.iter().filter(|(_, share)| share.count > 0).map(as_row));
@@ -109,18 +111,29 @@ impl Lost {
         Some(file)
     }
 
+    fn known_in(&self, slice: Slice) -> u64 {
+        let first_of = |slice: Slice| TransactionId { created_ms: slice.start_ms(), hash: NO_HASH };
+        self.positions.range(first_of(slice)..first_of(slice.next())).count() as u64
+    }
+
     pub fn note_unsaved(&mut self) {
         self.is_unsaved = true;
     }
 
     /// No answer rests on the file, so a damaged one is only removed.
-    pub fn decode(checksum: Checksum, file: &[u8]) -> Self {
+    pub fn decode(checksum: Checksum, file: &[u8], held_in: impl Fn(Slice) -> u64) -> Self {
         let mut lost = Self { is_unsaved: true, ..Self::default() };
         for mut row in checksum.verify(0, file).unwrap_or_default().as_chunks::<ROW_SIZE>().0.iter().map(|it| &it[..]) {
             let id = TransactionId { created_ms: row.get_u64(), hash: std::array::from_fn(|_| row.get_u8()) };
             let (position, size) = (row.get_u64(), row.get_u32());
             match id.hash {
-                NO_HASH => lost.add_share(id.slice(), Share { count: position as u32, body_bytes: size }),
+                NO_HASH => {
+                    let (count, come) = (position as u32, held_in(id.slice()).saturating_sub(position >> u32::BITS));
+                    if let left @ 1.. = u64::from(count).saturating_sub(come) {
+                        let body_bytes = (u64::from(size) * left / u64::from(count)) as u32;
+                        lost.add_share(id.slice(), Share { count: left as u32, body_bytes });
+                    }
+                }
                 _ => lost.add(Entry { id, position, size }),
             }
         }

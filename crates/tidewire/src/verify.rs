@@ -14,7 +14,8 @@ const DAMAGED: u8 = 3;
 const ADVICE: &str = "\
 Nothing has been changed. A node never serves what is damaged, and fetches it from its peers once it has met it.
 It mends an index within half a `ttl`. To mend all records at once, start the node and have it read its pool:
-    curl --silent '127.0.0.1:7401/v1/admissions?follow=false&partial=true' > /dev/null
+    tidewire watch --no-follow --partial > /dev/null
+If the node has only its customers' tokens, add `--api-token-file` with its admin token.
 If a file that holds no transactions keeps the node from starting, the error says what to do.
 ";
 

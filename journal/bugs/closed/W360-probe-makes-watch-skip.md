@@ -1,6 +1,6 @@
 # W360: with an admin token in its settings, `watch --from now` skipped payments
 
-- **State:** fixed. The fix of [T282](../open/T282-watch-lacks-the-admin-token.md) caused it, and has been undone.
+- **State:** fixed. The fix of [T282](T282-watch-lacks-the-admin-token.md) caused it, and has been undone.
 - **Found by:** testing of the fixes for the log and for mending.
 - **How it showed:** After a proxy's outage of 3 s, 20 of 20 payments were skipped without a word. A slow start also shortened the patience for good.
 - **Cause:** It asked whether the node wants a token before it made the follower.

@@ -20,7 +20,7 @@ use crate::holdings::Holdings;
 use crate::links::Links;
 use crate::pull::pulls::Pulls;
 use crate::reconcile::{Pair, Zones};
-use crate::wire::{Check, Described, Features, Inquiry, Outcome, SliceFingerprint};
+use crate::wire::{Check, Described, Features, Outcome, SliceFingerprint};
 use crate::{Instant, LinkId, Message, NodeKey, Pool, SliceRange, Ticket};
 use barrier::Barrier;
 use naming::Naming;
@@ -164,7 +164,7 @@ impl Checks {
         node.holdings.take_work();
     }
 
-    /// A full node compares nothing in detail. So it asks its peers in turn for what damage has taken.
+    /// A full node compares nothing in detail. So it asks its peers in turn for what damage has taken, where it knows the IDs.
     fn mend(&mut self, node: &mut Node<impl Pool, impl Standing>) {
         if !node.holdings.is_full() {
             return;
@@ -172,19 +172,9 @@ impl Checks {
         let able = Vec::from_iter(node.links.iter().filter(|(_, it)| it.features.has(Features::CHECK)));
         let (now, peers @ 1..) = (node.context.now, able.len()) else { return };
         if let Some((turn, ids)) = node.holdings.take_turn_to_fetch_lost(now, peers) {
-            self.fetch_lost(node.holdings, able[turn].0, &ids);
+            let fitting = ids.into_iter().filter(|id| node.holdings.pool.can_mend(id));
+            self.awaited.extend(fitting.map(|id| (able[turn].0, id)));
         }
-        if let Some((turn, slices)) = node.holdings.take_turn_to_name_lost(now, peers) {
-            let named = slices.iter().flat_map(|it| node.holdings.named.within(SliceRange::of_slice(it.0)));
-            let named = Vec::from_iter(named.take(Inquiry::FETCHED_MAX).copied());
-            self.fetch_lost(node.holdings, able[turn].0, &named);
-            self.naming.ask(node.context, able[turn], node.holdings, slices, node.pulls);
-            node.holdings.take_work();
-        }
-    }
-
-    fn fetch_lost(&mut self, holdings: &mut Holdings<impl Pool>, link: LinkId, ids: &[TransactionId]) {
-        self.awaited.extend(ids.iter().filter(|id| holdings.pool.can_mend(id)).map(|&id| (link, id)));
     }
 
     fn take_description(
@@ -219,9 +209,6 @@ impl Checks {
         let Some(peer) = node.links.get(link) else { return Ok(()) };
         let (asked_at, done) = self.naming.answered(node.context.now, (link, peer), node.holdings, (outcomes, ids))?;
         self.barrier.named(link, asked_at, &done);
-        if node.holdings.is_full() {
-            self.fetch_lost(node.holdings, link, ids);
-        }
         for ids in ids.chunk_by(|one, next| one.slice() == next.slice()).filter(|_| !self.barrier.is_idle()) {
             let slice = ids[0].slice();
             let lacking = node.holdings.named.within(SliceRange::of_slice(slice)).count().min(ids.len());

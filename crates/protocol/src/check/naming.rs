@@ -19,7 +19,7 @@ use crate::measure::TokenBucket;
 use crate::pull::pulls::{self, Pulls};
 use crate::types::link_map::LinkMap;
 use crate::types::range::FLIGHT_TIME;
-use crate::wire::{Check, Description, Fingerprint, Held, Inquiry, Outcome, Page, Pull, SliceFingerprint};
+use crate::wire::{Check, Description, Fingerprint, Held, Outcome, Page, Pull, SliceFingerprint};
 use crate::{Instant, Key, LinkId, Message, NodeKey, Pool, Salt, SliceRange};
 
 /// A claim that is met sooner needs no names. One that is in flight gets the flood's time on top.
@@ -145,9 +145,7 @@ impl Naming {
         let ration = 2 * usize::from(!awaited.is_empty()) + usize::from(is_inbound);
         let is_on_credit = awaited.is_empty() && peer.repair.earned(now) > 0;
         let affordable = usize::try_from(namer.credit).map_or(0, |credit| LIMIT_MIN + credit / ID_SIZE);
-        // A full node has long used up its quotas.
-        let least = if awaited.iter().any(|it| holdings.is_mending(it.0)) { Inquiry::FETCHED_MAX } else { 0 };
-        let limit = namer.limit.max(LIMIT_MIN).min(holdings.named.room(link, is_inbound)).max(least);
+        let limit = namer.limit.max(LIMIT_MIN).min(holdings.named.room(link, is_inbound));
         let limit = if is_on_credit { limit.min(affordable) } else { limit };
         if limit == 0 || self.rations[ration].balance(now) <= 0.0 {
             return;

@@ -7,11 +7,15 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::Holdings;
-use crate::wire::Inquiry;
-use crate::{Instant, Pool};
+use crate::wire::{Inquiry, Pull};
+use crate::{Instant, Pool, SliceRange};
 
 /// A peer answers a fetch with no more.
 const BATCH_BYTES_MAX: u32 = 64 * 1024;
+/// What one pull is to bring back: about 100 kB.
+pub(crate) const PULLED_LOSSES_MAX: u64 = 256;
+/// What the node may still hold in the slices of one pull, unless that is only one. Each takes 4 bytes to describe.
+const DESCRIBED_MAX: u64 = 2048;
 /// A little longer than a fetch is waited for.
 const TRY_TIME: Duration = Duration::from_millis(1200);
 /// For a batch, however few the peers.
@@ -65,11 +69,6 @@ impl Pass {
 }
 
 impl<P: Pool> Holdings<P> {
-    /// Whether the node is full, and is asking for the names of what it lacks in this slice.
-    pub fn is_mending(&self, slice: Slice) -> bool {
-        self.losses.slices.asked.iter().any(|&(asked, _)| asked == slice.0) && self.is_full()
-    }
-
     /// If it is time: which of so many peers to ask, of which there is at least one, and for which IDs.
     pub fn take_turn_to_fetch_lost(&mut self, now: Instant, peers: usize) -> Option<(usize, Vec<TransactionId>)> {
         let (mut lost, mut bytes) = (self.pool.lost_from(self.losses.ids.from, Inquiry::FETCHED_MAX), 0);
@@ -82,16 +81,20 @@ impl<P: Pool> Holdings<P> {
         Some((turn, lost.iter().map(|entry| entry.id).collect()))
     }
 
-    /// The same for slices whose lost IDs a peer has to name, each with the count that it had.
-    pub fn take_turn_to_name_lost(&mut self, now: Instant, peers: usize) -> Option<(usize, Vec<(Slice, u64)>)> {
-        let (mut lost, mut count) =
-            (self.pool.lost_slices_from(Slice(self.losses.slices.from), Inquiry::FETCHED_MAX), 0);
-        let fitting = lost.iter().take_while(|(_, lacking)| {
-            count += lacking;
-            count <= Inquiry::FETCHED_MAX as u64
+    /// The same for slices that have lost others, and how many each. Call it only once the last batch has been answered.
+    pub fn take_turn_to_pull_lost(&mut self, now: Instant, peers: usize) -> Option<(usize, Vec<(Slice, u64)>)> {
+        let mut lost = self.pool.lost_slices_from(Slice(self.losses.slices.from), Pull::SLICES_MAX);
+        let (mut lacking, mut held) = (0, 0);
+        let fitting = lost.iter().take_while(|&&(slice, count)| {
+            lacking += count;
+            held += self.pool.count(slice) + self.orphans.count(SliceRange::of_slice(slice));
+            lacking <= PULLED_LOSSES_MAX && held <= DESCRIBED_MAX
         });
         lost.truncate(fitting.count().max(1));
-        let turn = self.losses.slices.turn(now, lost.iter().map(|&(slice, it)| (slice.0, it)).collect(), peers)?;
-        Some((turn, lost.iter().map(|&(slice, lacking)| (slice, self.pool.count(slice) + lacking)).collect()))
+        let (pass, batch) = (&mut self.losses.slices, Vec::from_iter(lost.iter().map(|&(slice, it)| (slice.0, it))));
+        if !pass.asked.is_empty() && batch != pass.asked {
+            pass.due_at = now;
+        }
+        Some((pass.turn(now, batch, peers)?, lost))
     }
 }

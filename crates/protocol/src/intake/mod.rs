@@ -157,8 +157,7 @@ impl Intake {
     ) -> Result<Option<bool>, Violation> {
         let id = transaction.id();
         gate.context.config.lifetime.check(transaction).map_err(|_| Violation("an invalid transaction"))?;
-        let has_room = !gate.holdings.is_full() || source.is_fetched && gate.holdings.pool.can_mend(id);
-        if !gate.is_alive(id) || !has_room || gate.holdings.pool.contains(id) != Ok(false) {
+        if !gate.is_alive(id) || !gate.has_room_for(id, source) || gate.holdings.pool.contains(id) != Ok(false) {
             return Ok(Some(false));
         }
         if let Some(latecomers) = &mut gate.holdings.latecomers {
@@ -336,7 +335,7 @@ impl Intake {
         let awaited = gate.awaited_parent(&child.transaction, gate.oldest_awaited_ms(), &mut self.orphan_lookups);
         if let Ok(Some(other)) = awaited {
             gate.holdings.orphans.add(&child.transaction, other, child.note, child.since);
-        } else if awaited.is_err() || !gate.is_alive(&id) || gate.holdings.is_full() {
+        } else if awaited.is_err() || !gate.is_alive(&id) || !gate.has_room_for(&id, child.note) {
             gate.context.count(Event::OrphanDropped, 1);
         } else if gate.holdings.pool.contains(&id) == Ok(false) {
             // Once the flood has moved on, peers might no longer know it by its short ID.
@@ -439,6 +438,11 @@ impl<P: Pool> Gate<'_, P> {
         } else {
             self.oldest_alive_ms()
         }
+    }
+
+    /// A full pool takes only what it has asked for since damage may have taken it.
+    fn has_room_for(&mut self, id: &TransactionId, source: Source) -> bool {
+        !self.holdings.is_full() || source.is_fetched && self.holdings.pool.can_mend(id)
     }
 
     fn is_alive(&self, id: &TransactionId) -> bool {

@@ -6,6 +6,7 @@
 //! | `pulls`     | which of those are pulled when, and from whom            |
 //! | `stream`    | which ranges of a backlog are fetched from whom          |
 //! | `expiry`    | how close to expiry the node compares and pulls          |
+//! | `mending`   | how a full node pulls the slices that damage has hit     |
 //! | `responder` | what a peer's pulls are answered with                    |
 //! | `spreading` | which peer is sent a slice that many want                |
 //! | `backlog`   | nothing: it knows how much is lacking                    |
@@ -13,6 +14,7 @@
 pub(crate) mod backlog;
 pub(crate) mod claim;
 pub(crate) mod expiry;
+pub(crate) mod mending;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;

@@ -497,6 +497,11 @@ impl Pulls {
         Some((SliceRange { start: ends.clone().min()?, end: ends.max()?.next() }, open.front()?.asked_at))
     }
 
+    /// Whether a peer has yet to end a pull or a chunk.
+    pub fn has_open(&self, link: LinkId) -> bool {
+        self.stream.has_open(link) || self.sources.get(&link).is_some_and(|source| !source.open.is_empty())
+    }
+
     /// How many slices a peer has claimed and not been asked for.
     pub fn claims_of(&self, link: LinkId) -> usize {
         self.sources.get(&link).map_or(0, |source| source.claims.len())

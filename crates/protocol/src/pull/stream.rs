@@ -415,6 +415,10 @@ impl Stream {
         self.suppliers.get(&link).is_some_and(Supplier::is_next)
     }
 
+    pub fn has_open(&self, link: LinkId) -> bool {
+        self.suppliers.get(&link).is_some_and(Supplier::has_open)
+    }
+
     /// A pull of a peer has ended that was no chunk.
     pub fn other_pull_ended(&mut self, link: LinkId) {
         self.suppliers.entry(link).and_modify(Supplier::move_up);

@@ -1,7 +1,7 @@
 //! How soon a node says again what is absent, once a disk that could not be read is sound.
 
-use tidewire_protocol::wire::Parts;
-use tidewire_protocol::{Config, MemoryPool, Message, Room};
+use tidewire_protocol::wire::{Parts, Reason};
+use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
 use tidewire_transaction::Transaction;
 
 use crate::interceptors::behave;
@@ -160,4 +160,61 @@ fn a_full_node_fetches_what_damage_has_taken_and_nothing_else() {
     network.load(&[ALICE], 200, seconds(15));
     assert!(network.holds_all(BOB, &held));
     assert_eq!(network.pool(BOB).admitted().len(), held.len());
+}
+
+/// Bob accepts a chain whose stamps are so far apart, fills up, and loses the last thousand with their IDs.
+fn lose_a_chain(network: &mut Network, kept: usize, step_ms: u64) -> Vec<Transaction> {
+    let (start_ms, mut chain) = (network.now_ms() - 30_000, Vec::<Transaction>::new());
+    for at in 0..kept + 1000 {
+        chain.push(network.stamped(start_ms + step_ms * at as u64, &Vec::from_iter(chain.last())));
+        network.accept(BOB, &chain[at]);
+        network.run_for(milliseconds(2));
+    }
+    network.run_for(seconds(5));
+    network.assert_everywhere(&chain);
+    let pool = network.pool(BOB);
+    (pool.room, pool.can_mend, pool.knows_lost_ids) = (Room::Full, true, false);
+    network.load(&[ALICE], 200, seconds(10));
+    chain[kept..].iter().for_each(|lost| network.damage(BOB, lost));
+    chain
+}
+
+/// N140. In the last form, what is left of the slice is too much for one filter.
+#[test]
+fn a_full_node_gets_a_chain_back_though_it_knows_only_its_slices() {
+    for (kept, step_ms, within) in [(100, 0, 3), (100, 20, 3), (17_000, 0, 60)] {
+        let mut network = Network::mesh(3, |_, _| {});
+        let chain = lose_a_chain(&mut network, kept, step_ms);
+        network.load(&[ALICE], 200, seconds(within));
+        assert_eq!(network.pool(BOB).admitted().len(), chain.len());
+        assert!(network.holds_all(BOB, &chain));
+        assert_eq!(network.close_reasons(BOB).iter().find(|it| matches!(it, CloseReason::Violation(_))), None);
+    }
+}
+
+#[test]
+fn nor_does_a_peer_that_never_answers_keep_it_from_that() {
+    for silent in [ALICE, CAROL] {
+        let mut network = Network::mesh(3, |_, _| {});
+        let chain = lose_a_chain(&mut network, 100, 0);
+        network.intercept(silent, |to, message| {
+            let is_answer = matches!(message, Message::Bodies { reason: Reason::Pulled, .. } | Message::PullEnd(_));
+            (to != BOB || !is_answer).then_some(message)
+        });
+        network.run_for(seconds(25));
+        assert!(network.holds_all(BOB, &chain));
+    }
+}
+
+/// Ordinary pulls then follow the one for what is lost on the same links, and each answer must find its own.
+#[test]
+fn a_node_whose_room_comes_and_goes_meanwhile_keeps_its_links() {
+    let mut network = Network::mesh(3, |_, _| {});
+    let chain = lose_a_chain(&mut network, 100, 20);
+    for turn in 0..200 {
+        network.pool(BOB).room = if turn % 2 == 0 { Room::Full } else { Room::Plenty };
+        network.run_for(milliseconds(10 + turn * 37 % 150));
+    }
+    assert!(network.holds_all(BOB, &chain));
+    assert_eq!(network.close_reasons(BOB).iter().find(|it| matches!(it, CloseReason::Violation(_))), None);
 }

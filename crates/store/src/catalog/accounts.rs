@@ -3,7 +3,9 @@
 use tidewire_transaction::Slice;
 
 use super::{Catalog, Contents};
+use crate::folder::Folder;
 use crate::index::{Listing, Share};
+use crate::record::Checksum;
 
 impl Catalog {
     pub(super) fn keep_from(&mut self, slice: Slice) {
@@ -19,6 +21,16 @@ impl Catalog {
     pub fn shares_of(&self, number: u64, from: Slice) -> Vec<(Slice, Share)> {
         let share = |it: &Contents| it.shares.iter().find(|(held, _)| *held == number).map(|(_, share)| *share);
         self.slices.range(from..).filter_map(|(&slice, contents)| Some((slice, share(contents)?))).collect()
+    }
+
+    /// The new bytes of the list of [what is lost](crate::lost), if that is out of date.
+    pub fn take_unsaved_lost(&mut self, checksum: Checksum) -> Option<Vec<u8>> {
+        self.lost.take_unsaved(checksum, |slice| self.slices.get(&slice).map_or(0, Contents::count))
+    }
+
+    /// Call it once every segment is listed.
+    pub fn recall_lost(&mut self, folder: &Folder) {
+        self.lost = folder.saved_lost(|slice| self.slices.get(&slice).map_or(0, Contents::count)).unwrap_or_default();
     }
 
     /// Takes a segment off the books, and returns the shares that it had.

@@ -47,7 +47,7 @@ impl Compactor {
 
     /// On a full disk it is tried again at each check of the files.
     pub(super) fn save_losses(&self, folder: &Folder) -> Result<(), DiskError> {
-        let Some(bytes) = self.shared.catalog().lost.take_unsaved(folder.checksum(0)) else { return Ok(()) };
+        let Some(bytes) = self.shared.catalog().take_unsaved_lost(folder.checksum(0)) else { return Ok(()) };
         if folder.save_lost(&bytes).is_err() {
             self.shared.catalog().lost.note_unsaved();
             return Ok(());

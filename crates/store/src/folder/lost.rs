@@ -2,6 +2,8 @@
 
 use std::io;
 
+use tidewire_transaction::Slice;
+
 use super::identity::write_whole;
 use super::{Folder, open_if_there};
 use crate::lost::{LOST, Lost};
@@ -16,9 +18,10 @@ impl Folder {
         write_whole(self.disk(), LOST, bytes).inspect_err(|_| self.remove_draft())
     }
 
-    pub fn saved_lost(&self) -> Option<Lost> {
+    /// Less what has come since it was saved, as far as the counts of the slices show that.
+    pub fn saved_lost(&self, held_in: impl Fn(Slice) -> u64) -> Option<Lost> {
         let file = open_if_there(self.disk(), LOST).ok()??;
         let mut bytes = vec![0; file.size().ok()?.min(Position::ORIGIN_LIMIT) as usize];
-        file.read(0, &mut bytes).ok().map(|()| Lost::decode(self.checksum(0), &bytes))
+        file.read(0, &mut bytes).ok().map(|()| Lost::decode(self.checksum(0), &bytes, held_in))
     }
 }

@@ -537,3 +537,24 @@ fn a_full_pool_keeps_the_ids_and_the_room_of_what_it_has_lost_until_that_is_back
     store.tidy().unwrap();
     assert!(!has_list(&copy) && store.room() == Room::Plenty);
 }
+
+/// N141. The list is saved only every few seconds, so a start may find it out of date.
+#[test]
+fn a_start_keeps_no_room_for_what_has_come_back_since_the_list_was_saved() {
+    let disk = SimulatedDisk::default();
+    let held = fill(&mut open(&disk, START_MS), START_MS, 200, 400);
+    let mut store = open(&disk, START_MS);
+    store.tidy().unwrap();
+    disk.tamper(&disk.segments()[0], |bytes| bytes.truncate(20_000));
+    store.tidy().unwrap();
+    let lost = Vec::from_iter(held.iter().filter(|it| !store.contains(it.id()).unwrap()));
+    let lacking = |store: &Store| store.lost_slices_from(Slice(0), usize::MAX).iter().map(|it| it.1).sum::<u64>();
+    assert!(lost.len() > 100 && lacking(&store) == lost.len() as u64);
+
+    let list = disk.bytes("lost");
+    lost[7..].iter().for_each(|transaction| _ = store.insert(transaction, START_MS));
+    sync(&store).unwrap();
+    drop(store);
+    disk.tamper("lost", |bytes| *bytes = list.clone());
+    assert_eq!(lacking(&open(&disk, START_MS)), 7);
+}

@@ -371,6 +371,10 @@ impl Supplier {
         self.open.front().is_some_and(|chunk| chunk.behind == 0)
     }
 
+    pub fn has_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     pub fn is_sending_parents(&self) -> bool {
         self.open.front().is_some_and(|chunk| chunk.pass == Pass::Parents)
     }
