@@ -3,7 +3,7 @@
 By default 256 KiB of a segment are zeroed: the backlog takes the room that this frees, and 96 KiB are all that is lent.
 With --restart one bit is flipped while the peer is down, and the node is restarted: the losses were only in memory.
 With --shared one bit is flipped, and the peer has other payments of that slice, which use up the 96 KiB.
-With --removed a segment is removed while the node is stopped, so that nothing says what it held.
+With --removed a segment is removed while the node is stopped. With --traceless its `.count` goes too, so nothing says what it held.
 With --sector the first sector of a segment can no longer be read, so its file goes into quarantine.
 In the control one bit is flipped, and no more.
 """
@@ -40,9 +40,11 @@ if form == "--zeroed":
         os.pwrite(file.fileno(), bytes(256 << 10), 0)
 elif form == "--sector":
     (ROOT / "bad").write_bytes(struct.pack("qq", node.segments()[0].stat().st_ino, 0))
-elif form == "--removed":
+elif form in ("--removed", "--traceless"):
     node.stop()
-    node.segments()[0].unlink()
+    (segment := node.segments()[0]).unlink()
+    if form == "--traceless":
+        next(node.pool.glob(f"{segment.stem}-*.count")).unlink()
     node.start()
 else:
     node.damage(first)

@@ -37,6 +37,8 @@ A batch is at most 64 transactions or 64 KiB, and waits 0.4 s like any fetch by 
 
 Such a pull asks for 256 at most, and 64 more in case the peer has others there. Of those others it takes 64 KiB, since nothing tells them from what was lost.
 
+A start learns the slices of a segment that has gone from a copy in its `.count`, at 16 B each. With it all 1,000 came back, and without it none.
+
 ## The file
 
 No answer rests on it. It is written after the rewrite, and a crash between the two, or damage to it, leaves [N138](../bugs/open/N138-full-node-and-a-loss-without-a-trace.md).

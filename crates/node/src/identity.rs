@@ -8,7 +8,7 @@ use rustix::fs::Access;
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use std::io;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, lchown};
 use std::path::{self, Path};
 use tidewire_protocol::NodeKey;
 
@@ -37,8 +37,21 @@ impl Identity {
 }
 
 /// The public key of a node that has this key file. The file is made if there is none.
+///
+/// What root makes that way goes to the folder's owner, since the node could not read it otherwise.
 pub fn public_key(key_file: &Path) -> Result<NodeKey, StartError> {
-    Identity::load(Some(key_file)).map(|identity| identity.key)
+    let files = [key_file.to_owned(), second_copy::path_of(key_file)];
+    let new = Vec::from_iter(files.iter().filter(|it| it.symlink_metadata().is_err()));
+    let key = Identity::load(Some(key_file))?.key;
+    let give_away = |file: &Path| {
+        let folder = path::absolute(file)?.with_file_name("").metadata()?;
+        lchown(file, Some(folder.uid()), Some(folder.gid()))
+    };
+    for file in new.into_iter().filter(|it| it.symlink_metadata().is_ok_and(|it| it.uid() == 0)) {
+        // Not every file system has owners.
+        let _ = give_away(file);
+    }
+    Ok(key)
 }
 
 /// Whether a key file is such that a start would refuse it, or go by its second copy, or has gone and left that behind.

@@ -149,7 +149,8 @@ impl Compactor {
             sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };
         }
         // This is the last chance, since only this run still knows the secret.
-        let _ = self.restore_small_files(&self.folder.lock().expect(POISONED));
+        let folder = self.folder.lock().expect(POISONED);
+        let _ = self.restore_small_files(&folder).and_then(|()| self.save_losses(&folder));
     }
 
     /// Writes `format` and the manifest again where they are not as this run has left them.
@@ -326,6 +327,7 @@ impl Compactor {
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
         folder.save_times(segment.entry(), segment.rows().times());
+        folder.save_shares(segment.entry(), &listings);
         let sealed = Segment::sealed(segment.name(), segment.checksum(), segment.file().clone(), table);
         self.shared.catalog().seal(Arc::new(sealed));
         Ok(())

@@ -35,6 +35,8 @@ pub enum Flaw {
     Record,
     /// It is a folder whose `format` or manifest cannot be read, so nothing tells whether a file is missing.
     Unchecked,
+    /// It is the mark of a data folder whose node has had another pool, which has gone.
+    Vanished,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
@@ -70,6 +72,11 @@ impl fmt::Display for Flaw {
             Self::Unchecked => {
                 write!(out, "its `format` or manifest cannot be read, so it cannot be checked for losses")
             }
+            Self::Vanished => write!(
+                out,
+                "the node has had another pool, which may hold payments that no other has; import that one, or wait until all in \
+                 it has expired, and then remove this file"
+            ),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }
     }

@@ -8,6 +8,7 @@ pub(crate) mod label;
 mod lost;
 mod marks;
 mod names;
+pub(crate) mod shares;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -285,4 +286,11 @@ pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
 
 fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// All of a file that is no segment, unless it is missing or cannot be read.
+pub(crate) fn read_small(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
+    let file = open_if_there(disk, name).ok()??;
+    let mut bytes = vec![0; file.size().ok()?.min(Position::ORIGIN_LIMIT) as usize];
+    file.read(0, &mut bytes).ok().map(|()| bytes)
 }

@@ -46,13 +46,18 @@ impl Found {
 
     /// Whether it takes more than a crash or a full disk to explain it. `segments` are there, or being deleted.
     ///
-    /// A crash can leave the old bytes with the new length, or the reverse. Beyond one sector it can leave any mixture.
+    /// A crash can leave the old bytes with the new length, or the reverse, and a second crash both at once. Beyond one sector
+    /// it can leave any mixture.
     pub fn is_damaged(&self, checksum: Checksum, segments: &BTreeSet<u64>) -> bool {
         let Self::Bytes(bytes) = self else { return !matches!(self, Self::Lapsed) };
         if bytes.len() > SECTOR || bytes.iter().all(|&byte| byte == 0) {
             return false;
         }
-        let (last, mut bytes) = (bytes.last_chunk().map_or(0, |&number| u64::from_be_bytes(number)), bytes.clone());
+        let mut bytes = bytes.clone();
+        while bytes.len() >= Checksum::SIZE + 8 && bytes.ends_with(&[0; 8]) {
+            bytes.truncate(bytes.len() - 8);
+        }
+        let last = bytes.last_chunk().map_or(0, |&number| u64::from_be_bytes(number));
         segments.iter().filter(|&&number| number > last).for_each(|&number| bytes.put_u64(number));
         (4..=bytes.len()).step_by(8).all(|size| checksum.verify(0, &bytes[..size]).is_none())
     }

@@ -13,6 +13,7 @@ use crate::disk::reach_of;
 use crate::folder::{self, Identity, SegmentName};
 use crate::index::{Key, Listing};
 use crate::limits::FORMAT_VERSION;
+use crate::lost::LOST;
 use crate::manifest::{Entry, Manifest};
 use crate::record::{Record, Scanner};
 use crate::rows::Rows;
@@ -46,6 +47,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     progress(0, total);
     for name in names {
         if let Some((segment, listings)) = pool.read_segment(name, &mut |_, _, _| ControlFlow::Continue(())) {
+            segment.is_sealed().then(|| pool.check_entry(segment.entry(), listings.len()));
             let segment = Arc::new(segment);
             listings.iter().for_each(|listing| holders.entry(listing.slice).or_default().push(segment.clone()));
         }
@@ -53,6 +55,7 @@ pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Ver
     }
     pool.found.check_for_duplicates(&holders);
     pool.check_manifest();
+    pool.check_losses();
     pool.check_other_files(&holders)?;
     Ok(pool.found)
 }
@@ -99,6 +102,22 @@ impl<'a> Inspection<'a> {
     /// Notes the parts of the manifest that are damaged.
     pub fn check_manifest(&mut self) {
         self.found.flaws.extend(self.manifest.damaged.iter().map(|&name| (name.into(), Flaw::Record)));
+    }
+
+    /// Notes what follows the name of a sealed segment's entry, if that is damaged. The first format had more there.
+    fn check_entry(&mut self, entry: Entry, slices: usize) {
+        let (name, checksum) = (entry.to_string(), self.identity.checksum(entry.file.number));
+        let file = folder::read_small(self.disk, &name).filter(|_| self.version == FORMAT_VERSION);
+        if file.is_some_and(|file| folder::shares::is_entry_damaged(&file, checksum, slices)) {
+            self.found.flaws.push((name, Flaw::Record));
+        }
+    }
+
+    /// That list gets its name only once it is whole, so no crash explains a flaw in it.
+    fn check_losses(&mut self) {
+        if folder::read_small(self.disk, LOST).is_some_and(|it| self.identity.checksum(0).verify(0, &it).is_none()) {
+            self.found.flaws.push((LOST.into(), Flaw::Record));
+        }
     }
 
     fn check_sealed(&mut self, name: SegmentName, file: &dyn File, table: &Table, visit: Visitor) {

@@ -100,7 +100,9 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         let (tally, flaws) = import(&Arc::new(export), &node).await?;
         anyhow::Ok((objections(terms, is_state_in_use.then_some(read_source), &tally, &node).await?, tally, flaws))
     });
-    let (objections, tally, flaws) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
+    let (objections, tally, mut flaws) =
+        outcome.with_context(|| format!("the import into {address} is not complete"))?;
+    flaws.extend(tidewire_node::vanished_pool(&path));
     report(&tally, &flaws, &objections)
 }
 

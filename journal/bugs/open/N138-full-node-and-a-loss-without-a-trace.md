@@ -1,10 +1,14 @@
-# N138: a full node does not get back all of a segment that went while it was stopped
+# N138: a full node does not get back all of a loss that has left no trace
 
-- **State:** open.
+- **State:** open. Its first form is fixed: a sealed segment that is removed or cut short while the node is stopped.
 - **Found by:** trying more forms of N137 after its fix.
-- **How it showed:** With its first segment removed, the node still lacked 172 of its 1,000 accepted payments after 30 s. Its peer held them.
-- **Cause:** The manifest has only a segment's count. With the index gone before the start, nothing says which IDs or slices were lost, so the backlog competes for the room. The same holds for damage that a start finds in a segment that is not sealed, and for what exceeds a 16th of the pool. If only the slices are known, other payments of those can take the room.
-- **Attempt:** [N137](../closed/N137-full-node-mends-only-a-little.md) covers each loss that a running node can name. Here the ordinary repair takes the oldest slices first, which was enough in `full_node_mends_nothing_that_a_start_finds_missing`, and not in this case.
-- **Not tried:** A second copy of each segment's directory in its `.count`, which would give the slices. Only a second copy of every ID would be exact, at 40 B for each transaction.
-- **Test:** The case `full_node_never_gets_a_removed_segment_back` is expected to fail.
-- **Another form,** by reading: no more than a 16th of the pool is kept, so a backlog can take the room of a larger loss.
+- **How it showed:** With its first segment removed, the node still lacked 172 of its 1,000 accepted payments after 30 s, and in three later runs all of them. Its peer held them.
+- **Cause:** The manifest had only a segment's count. With the index gone before the start, nothing said which IDs or slices were lost, so the backlog took the room.
+- **Fix:** A sealed segment's `.count` has a second copy of its slices' shares (`store/src/folder/shares.rs`). A start keeps room for what the file lacks of those, and the node pulls them as in [N140](../closed/N140-full-node-and-a-cut-chain.md).
+- **Test:** The case `full_node_never_gets_a_removed_segment_back`, and `a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile`.
+- **Cost:** 16 B of disk for each slice of a segment, which count towards `max-pool-size`. That is nothing at the peak, and 3% with one payment in a slice.
+- **What is left:** The case `full_node_never_gets_back_what_left_no_trace` removes the `.count` too, and is expected to fail. By reading, the same holds for:
+  - a segment that is not sealed, or that an older release has sealed;
+  - a kill within 5 s of the start that finds the loss, before `lost` is saved;
+  - what exceeds a 16th of the pool, since no more room is kept;
+  - other payments of the same slices, which can take the room. Only a second copy of every ID would be exact, at 40 B for each transaction.

@@ -36,4 +36,4 @@ pub(crate) use record::Record;
 pub(crate) use saver::{FirstRecord, Saver};
 pub(crate) use set_aside::SetAside;
 pub(crate) use superseded::syncer_of;
-pub use verify::verify;
+pub use verify::{vanished_pool, verify};

@@ -17,7 +17,7 @@ use tracing::{error, warn};
 
 use super::{copies, network_file, small_file};
 
-const MARK: &str = "pool-has-vanished";
+pub(super) const MARK: &str = "pool-has-vanished";
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]

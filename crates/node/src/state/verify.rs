@@ -6,7 +6,7 @@ use tidewire_protocol::Remembered;
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use super::copies::{self, Copies};
-use super::{address_file, ban_file, migrate, network_file, second_copy, secret_file, small_file};
+use super::{address_file, ban_file, migrate, network_file, second_copy, secret_file, set_aside, small_file};
 use crate::POOL_FOLDER;
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
@@ -20,7 +20,13 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
     let mut found = tidewire_store::verify(&disk, progress)?;
     found.flaws.extend(damaged_files(data_dir).into_iter().map(|name| (name, Flaw::Record)));
     found.flaws.extend(flaws_of_state(data_dir).into_iter().map(|(name, flaw)| (name.into(), flaw)));
+    found.flaws.extend(vanished_pool(data_dir));
     Ok(found)
+}
+
+/// The flaw of a data folder that has lost a whole pool. What it has now may be sound, but is not all that its node accepted.
+pub fn vanished_pool(data_dir: &Path) -> Option<(String, Flaw)> {
+    data_dir.join(set_aside::MARK).exists().then(|| (set_aside::MARK.into(), Flaw::Vanished))
 }
 
 /// What a start finds of the two copies and their mark.
@@ -29,6 +35,8 @@ fn flaws_of_state(data_dir: &Path) -> Vec<(&'static str, Flaw)> {
     let intact = texts.iter().flatten().find(|text| copies::is_intact(text)).cloned();
     let flaw_of =
         |text: &str| if intact.as_ref().is_some_and(|it| may_be_torn(text, it)) { Flaw::Spare } else { Flaw::Record };
+    // The second is written after the first, so it is not there alone.
+    let texts = if let [None, second @ Some(_)] = texts { [Some(String::new()), second] } else { texts };
     let bad = copies::NAMES.into_iter().zip(texts).filter_map(|(name, text)| Some((name, text?)));
     let mut flaws =
         Vec::from_iter(bad.filter(|(_, text)| !copies::is_intact(text)).map(|(name, text)| (name, flaw_of(&text))));
@@ -93,7 +101,7 @@ mod tests {
 
     #[test]
     fn what_a_start_would_miss_is_damage() {
-        for names in [&[copies::MARK][..], &copies::NAMES] {
+        for names in [&[copies::MARK][..], &copies::NAMES, &copies::NAMES[..1]] {
             let folder = tempfile::tempdir().unwrap();
             assert_eq!(flaws_of_state(folder.path()), []);
             save(folder.path(), "missing one\n");

@@ -33,6 +33,17 @@ impl Catalog {
         self.lost = folder.saved_lost(|slice| self.slices.get(&slice).map_or(0, Contents::count)).unwrap_or_default();
     }
 
+    /// A start has found fewer in a segment than its entry says, if any. It had these shares.
+    pub fn note_shortfall(&mut self, number: u64, had: Vec<(Slice, Share)>) {
+        for (slice, had) in had.into_iter().filter(|(slice, _)| *slice >= self.floor) {
+            let has = self.slices.get(&slice).and_then(|it| it.shares.iter().find(|(held, _)| *held == number));
+            let rest = had.less(has.map_or(Share::default(), |(_, share)| *share));
+            if rest.count > 0 {
+                self.lost.add_share(slice, rest);
+            }
+        }
+    }
+
     /// Takes a segment off the books, and returns the shares that it had.
     pub(super) fn take_out(&mut self, number: u64) -> Vec<(Slice, Share)> {
         self.edition.advance();

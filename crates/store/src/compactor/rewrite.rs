@@ -59,6 +59,7 @@ impl Compactor {
             folder.sync().map_err(DiskError::failed)?;
         }
         folder.save_times(entry, draft.times);
+        folder.save_shares(entry, &draft.listings);
         let mut catalog = self.shared.catalog();
         let lost = catalog.replace(draft.segment, &draft.listings, dead_before);
         for Loss { slice, entries, rest } in losses {

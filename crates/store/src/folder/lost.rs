@@ -5,9 +5,8 @@ use std::io;
 use tidewire_transaction::Slice;
 
 use super::identity::write_whole;
-use super::{Folder, open_if_there};
+use super::{Folder, read_small};
 use crate::lost::{LOST, Lost};
-use crate::record::Position;
 
 impl Folder {
     /// It takes the draft's name, so only the compactor may call it, and not during a rewrite. The folder is not synced.
@@ -20,8 +19,6 @@ impl Folder {
 
     /// Less what has come since it was saved, as far as the counts of the slices show that.
     pub fn saved_lost(&self, held_in: impl Fn(Slice) -> u64) -> Option<Lost> {
-        let file = open_if_there(self.disk(), LOST).ok()??;
-        let mut bytes = vec![0; file.size().ok()?.min(Position::ORIGIN_LIMIT) as usize];
-        file.read(0, &mut bytes).ok().map(|()| Lost::decode(self.checksum(0), &bytes, held_in))
+        read_small(self.disk(), LOST).map(|bytes| Lost::decode(self.checksum(0), &bytes, held_in))
     }
 }

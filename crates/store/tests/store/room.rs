@@ -558,3 +558,30 @@ fn a_start_keeps_no_room_for_what_has_come_back_since_the_list_was_saved() {
     disk.tamper("lost", |bytes| *bytes = list.clone());
     assert_eq!(lacking(&open(&disk, START_MS)), 7);
 }
+
+/// N138
+#[test]
+fn a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile() {
+    for length in [None, Some(0), Some(50_000)] {
+        let disk = SimulatedDisk::default();
+        let mut store = open(&disk, START_MS);
+        let held = fill_until(&mut store, Room::Full(Shortage::PoolFull));
+        store.tidy().unwrap();
+        drop(store);
+        let name = &disk.segments()[0];
+        length.map_or_else(|| disk.remove(name).unwrap(), |length| disk.tamper(name, |bytes| bytes.truncate(length)));
+        drop(open(&disk, START_MS));
+
+        let mut store = open(&disk, START_MS);
+        store.tidy().unwrap();
+        let lost = Vec::from_iter(held.iter().filter(|it| !store.contains(it.id()).unwrap()));
+        let lacking = |store: &Store| store.lost_slices_from(Slice(0), usize::MAX).iter().map(|it| it.1).sum::<u64>();
+        assert!(lost.len() > 1 && lacking(&store) == lost.len() as u64, "{length:?}");
+        for transaction in lost {
+            assert!(store.can_mend(transaction.id()));
+            store.insert(transaction, START_MS);
+        }
+        store.tidy().unwrap();
+        assert!(lacking(&store) == 0 && disk.size_peak() as u64 <= CONFIG.max_size);
+    }
+}

@@ -157,3 +157,35 @@ fn a_roll_that_has_its_new_bytes_and_its_old_length_is_no_damage_during_a_deleti
     disk.tamper("roll", |bytes| bytes.truncate(4));
     assert_eq!(findings(&disk).1, []);
 }
+
+#[test]
+fn a_flipped_bit_in_an_entry_or_in_the_list_of_losses_is_found() {
+    let (pristine, segment, _) = closed_pool(true);
+    pristine.tamper(&segment, |bytes| bytes[10] ^= 1);
+    let store = open(&pristine, START_MS);
+    store.reader().read(&all_entries(&store));
+    store.tidy().unwrap();
+    drop(store);
+    assert_eq!(findings(&pristine), (99, vec![]));
+    let entry = pristine.list().unwrap().into_iter().find(|name| name.ends_with("-99.count")).unwrap();
+    for name in [&entry, "lost"] {
+        for at in 0..pristine.bytes(name).len() {
+            let disk = SimulatedDisk::holding(pristine.image());
+            disk.tamper(name, |bytes| bytes[at] ^= 1);
+            assert_eq!(findings(&disk), (99, vec![Flaw::Record]), "byte {at} of {name}");
+        }
+    }
+}
+
+/// T310. One loss of power leaves its new bytes with its old length, and another, during the next start, gives it the new length.
+#[test]
+fn a_roll_that_two_losses_of_power_have_torn_is_no_damage() {
+    let disk = SimulatedDisk::default();
+    for run in 0..3 {
+        fill(&mut open(&disk, START_MS), START_MS + 1000 * run, 10, 400);
+    }
+    open(&disk, START_MS).tidy().unwrap();
+    disk.tamper("roll", |bytes| bytes.last_chunk_mut::<8>().unwrap().fill(0));
+    assert_eq!(findings(&disk), (30, vec![]));
+    assert_eq!(open(&disk, START_MS).reader().stats().damage_found, 0);
+}
