@@ -1092,3 +1092,4 @@ The second reader wrote none of these changes, and judged them by reading.
 | `so_do_the_first_payments_after_a_common_start` (renamed), `vanished_pool_is_denied_beside_a_peer` | No longer expected to fail (T32, W349) | As strict: the same seeds, steps and limits |
 | The audit's `operator` | Its impostor also removes the key's copy, as a new key has needed since L103 | Needed, and as strict: no check has changed |
 | `forgetting_one_thing_leaves_the_rest` | The record has one more list, which `forget missing` clears | Stricter |
+| `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_…` | No longer expected to fail (T186). Its case gains `--lifetime` | As strict: the story's body and the case's default are unchanged |

@@ -15,7 +15,7 @@ use crate::types::range::SEEN_FOR;
 use crate::wire::HalfId;
 use crate::{Arrival, Busy, Event, Instant, LinkId, Output, Pool, Room, SliceRange, Ticket, Unreadable, Verdict, Way};
 
-/// Under the 10 s that the contract allows, with time to spare for a sweep and a sync.
+/// Under the 10 s that the API promises, with time to spare for a sweep and a sync.
 const SUBMISSION_WAIT: Duration = Duration::from_secs(8);
 /// After this, a child waits only for as long as it could still be accepted.
 const SUBMISSION_WAIT_MIN: Duration = Duration::from_secs(3);
@@ -86,7 +86,7 @@ pub(crate) struct Gate<'a, P> {
 }
 
 impl Intake {
-    /// Judges a submission, in the order that the contract gives. Returns whether it was turned away as `busy` says.
+    /// Judges a submission, in the order that the API promises. Returns whether it was turned away as `busy` says.
     pub fn submit(
         &mut self,
         gate: &mut Gate<impl Pool>,
