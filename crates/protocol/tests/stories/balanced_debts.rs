@@ -187,6 +187,21 @@ fn nor_if_the_debtor_names_nothing() {
     assert_not_settled_by_a_new_folder(owed_among(|_, config| config.features = features));
 }
 
+/// T197. Bob's folder is an early copy of Alice's, and he starts once she has gone. Neither says where it runs.
+#[test]
+fn nor_a_clone_that_starts_later_if_the_debtor_names_nothing() {
+    let features = Features::ALL.without(Features::CHECK);
+    let (mut network, hers) = owed_among(|_, config| config.features = features);
+    let saved = network.pool(ALICE).saved.clone();
+    network.cut_off([BOB]);
+    lead_to_bob(&mut network);
+    network.run_for(seconds(3));
+    network.pool(BOB).saved = saved;
+    network.restart_with_new_key(BOB);
+    network.heal();
+    run_without_404(&mut network, CAROL, &hers, 60);
+}
+
 #[test]
 fn nor_one_whose_volume_has_got_the_number_of_the_debtors() {
     let (mut network, hers) = owed_with_places();
