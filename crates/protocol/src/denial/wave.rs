@@ -175,6 +175,7 @@ impl Wave {
             match remark {
                 Remark::Held(proof) => claims.push((index, proof, true)),
                 Remark::Known(proof) => claims.push((index, proof, false)),
+                Remark::Unsure if leg.role.is_overruled => {}
                 Remark::Unsure => _ = leg.unsure.insert(index),
             }
         }
