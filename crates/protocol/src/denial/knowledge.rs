@@ -54,6 +54,4 @@ pub(crate) struct Role {
     pub word: Word,
     pub is_behind: bool,
     pub unsure: Option<SliceRange>,
-    /// It is full, can read all of its pool, and has no source that the node does not ask itself. So its doubts are only hearsay.
-    pub is_overruled: bool,
 }

@@ -175,7 +175,6 @@ impl Wave {
             match remark {
                 Remark::Held(proof) => claims.push((index, proof, true)),
                 Remark::Known(proof) => claims.push((index, proof, false)),
-                Remark::Unsure if leg.role.is_overruled => {}
                 Remark::Unsure => _ = leg.unsure.insert(index),
             }
         }

@@ -58,16 +58,7 @@ impl Identity {
 
     /// Whether it is a peer that the node has known earlier.
     pub fn is(&self, earlier: &Self) -> bool {
-        if self.key == earlier.key {
-            return !self.is_namesake_of(earlier);
-        }
-        self.has_place_of(earlier).unwrap_or_else(|| self.is_next_run_of(earlier))
-    }
-
-    /// Whether it has begun after the other was last heard, at its address and from a folder of its name.
-    fn is_next_run_of(&self, earlier: &Self) -> bool {
-        let follows = |(run, other): (Run, Run)| run.folder == other.folder && run.began_by >= other.lasted_to;
-        self.has_address_of(earlier) && self.run.zip(earlier.run).is_some_and(follows)
+        if self.key == earlier.key { !self.is_namesake_of(earlier) } else { self.has_place_of(earlier) == Some(true) }
     }
 
     pub fn is_namesake_of(&self, earlier: &Self) -> bool {

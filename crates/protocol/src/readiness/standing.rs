@@ -148,7 +148,6 @@ impl Readiness {
             },
             is_behind: word.is_behind(),
             unsure: word.own_caveat(),
-            is_overruled: it.is_bypassed() && !(it.word.has_said_unread() && it.word.unread().is_some()),
         }
     }
 
