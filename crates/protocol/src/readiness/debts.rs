@@ -20,8 +20,8 @@ use super::unproven::{self, Unproven, hull, join};
 use super::witness::Witness;
 use crate::holdings::Holdings;
 use crate::types::range::touches;
-use crate::wire::Pseudonym;
-use crate::{Address, NamedId, NodeKey, Pool, SliceRange};
+use crate::wire::{Fingerprint, Pseudonym, Query};
+use crate::{Address, NamedId, NodeKey, Pool, Salt, SliceRange};
 
 /// So many keep their fingerprints, those of outbound peers first.
 const DETAILED_MAX: usize = 64;
@@ -325,6 +325,11 @@ impl Debts {
         self.retain(|debt| debt.ranges().any(|it| it.end > holdings.span().start));
     }
 
+    /// The node has been found to hold all that this fingerprint stands for.
+    pub fn drop_proven(&mut self, salt: Salt, query: Query, theirs: Fingerprint) {
+        self.list.iter_mut().for_each(|debt| debt.unproven.retain(|it| !it.is(salt, query, theirs)));
+    }
+
     /// Each fingerprint gets one more search, in the order of the last [import](super::imported).
     pub fn try_import(&mut self) {
         self.list.iter_mut().flat_map(|it| &mut it.unproven).for_each(|it| it.attempts.has_import = true);
@@ -463,10 +468,9 @@ fn stamps_of_older(word: &str) -> Option<SliceRange> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Salt;
     use crate::readiness::prover::Prover;
     use crate::testing::*;
-    use crate::wire::{Fingerprint, Method, Query};
+    use crate::wire::Method;
 
     #[test]
     fn no_number_of_departures_pushes_out_what_is_unproven_or_lends_it_weight() {

@@ -25,6 +25,7 @@ mod identity;
 mod imported;
 mod inherited;
 mod kept_snapshot;
+mod landing;
 mod last_pool;
 mod missed;
 mod namers;
@@ -58,6 +59,7 @@ pub use debts::{Debt, MalformedDebt};
 pub(crate) use events::{Shown, Waits};
 use hearsay::Hearsay;
 pub(crate) use identity::Secret;
+use landing::Landing;
 use missed::Missed;
 pub use missed::{Diallers, MalformedDiallers};
 use namers::Namers;
@@ -139,6 +141,7 @@ pub(crate) struct Readiness {
     namers: Namers,
     callbacks: Callbacks,
     prover: Prover,
+    landings: Vec<Landing>,
     last_pools_due_at: Instant,
     unpaid: Unpaid,
     outvoted: Outvoted,
@@ -190,6 +193,7 @@ impl Readiness {
             namers: Namers::default(),
             callbacks: Callbacks::default(),
             prover: Prover::default(),
+            landings: Vec::new(),
             last_pools_due_at: now,
             unpaid: Unpaid::default(),
             outvoted,
@@ -212,6 +216,7 @@ impl Readiness {
         self.find_bypasses(now);
         self.review_hearsay(now, holdings.span().start);
         self.review_peers(now, holdings, signs);
+        self.review_landings(now, holdings);
         self.review_debts(now, holdings);
         self.review_catch_up(now, holdings, signs);
         self.review_if_behind(now, signs.is_far_behind);

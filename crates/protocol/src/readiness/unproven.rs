@@ -99,6 +99,10 @@ impl Unproven {
         theirs.is_some_and(|(.., theirs)| busy.is_proven(now, holdings, theirs.count))
     }
 
+    pub(super) fn is(&self, salt: Salt, Query { range, method }: Query, theirs: Fingerprint) -> bool {
+        (self.range, self.theirs) == (range, Some((method, salt, theirs)))
+    }
+
     pub(super) fn is_count(&self) -> bool {
         matches!(self.theirs, Some((Method::Count, ..)))
     }
