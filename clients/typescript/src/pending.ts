@@ -29,6 +29,7 @@ export class Pending {
   /** Whether a node may have got it, and not only turned it away at a limit. */
   wasJudged = false;
   wasAccepted = false;
+  seemedTooOld = false;
   hadAFreeTry = false;
   /** What a node lacked at its last verdict, and could not be given. */
   missing: string[] = [];
@@ -82,6 +83,7 @@ export class Pending {
     this.hadAFreeTry = false;
     if (obstacle === "refused") this.#refusals++;
     this.wasAccepted ||= obstacle === "unrelayed";
+    this.seemedTooOld ||= obstacle === "too old";
     this.#lastObstacles.set(node, obstacle);
     const [rounds, isRefused] = [Math.floor(this.#tries / nodes), this.#refusals === this.#tries];
     // Each batch is cut anew, so as many tries as nodes may still have missed one.

@@ -24,7 +24,7 @@ const GLANCE_TIMEOUT_MS = 700;
 /** A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up. */
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
-const ORPHANS_IN_TURN = 4;
+const DOUBTFUL_IN_TURN = 4;
 
 type DeadEnd = typeof Rejected | typeof Outdated;
 
@@ -49,7 +49,7 @@ export class Submitter {
   readonly #pending = new Map<string, Pending>();
   readonly #room = new Room();
   #isSending = false;
-  #orphansTurnAt = 0;
+  #doubtfulTurnAt = 0;
   readonly #paces = new Paces();
   #answering: Node | undefined;
   #serving: Node | undefined;
@@ -177,20 +177,20 @@ export class Submitter {
     }
   }
 
-  /** Orphans may never get through, so all but a few a second take only the allowance that the others leave. */
+  /** Orphans and the stale may never get through, so all but a few a second take only the allowance that the others leave. */
   *#inTurn(now: number): Generator<Pending> {
-    const orphans: Pending[] = [];
-    const places = now >= this.#orphansTurnAt ? ORPHANS_IN_TURN : 0;
+    const doubtful: Pending[] = [];
+    const places = now >= this.#doubtfulTurnAt ? DOUBTFUL_IN_TURN : 0;
     for (const pending of this.#pending.values()) {
-      if (!this.#isOrphan(pending) || (pending.dueAt <= now && orphans.push(pending) <= places)) yield pending;
+      if (!this.#isDoubtful(pending) || (pending.dueAt <= now && doubtful.push(pending) <= places)) yield pending;
     }
-    yield* orphans.slice(places);
+    yield* doubtful.slice(places);
   }
 
   /** A parent that has been submitted since no longer counts. */
-  #isOrphan(pending: Pending): boolean {
+  #isDoubtful(pending: Pending): boolean {
     if (pending.missing.length > 0) pending.missing = pending.missing.filter((id) => !this.#pending.has(id));
-    return pending.missing.length > 0;
+    return pending.missing.length > 0 || pending.seemedTooOld;
   }
 
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
@@ -200,7 +200,7 @@ export class Submitter {
     try {
       const isServed = this.#serving === this.#taker && this.#taker !== node && idleMs < SERVING_LIFE_MS;
       const hasAParentOnItsWay = (it: Pending) => it.parents.some((id) => this.#pending.has(id));
-      const isHeld = isServed && !this.#untilRelayed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay);
+      const isHeld = isServed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay);
       if (isHeld && !this.#paces.isWorthAMove(this.#serving, node)) {
         throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
       }
@@ -209,7 +209,7 @@ export class Submitter {
       return true;
     } catch (error) {
       const trouble = NodeError.of(error);
-      if (trouble.status) return true;
+      if (trouble.status && trouble.status < 500) return true;
       this.#tryLater(
         node,
         Array.from(this.#due(), (it) => [it, setbackOf(trouble)]),
@@ -231,7 +231,10 @@ export class Submitter {
     const unjudged = new Set(batch.filter((it) => !it.wasJudged));
     for (const pending of batch) pending.wasJudged = true;
     this.#serving = undefined;
-    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed);
+    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed).catch((error) => {
+      for (const pending of NodeError.of(error).isFinal ? unjudged : []) pending.wasJudged = false;
+      throw error;
+    });
     for (const [pending, { limit }] of verdicts) {
       if (limit) pending.wasJudged = !unjudged.has(pending);
     }
@@ -259,7 +262,8 @@ export class Submitter {
     }
     const unsettled = this.#settle(answered);
     for (const [pending, { limit, missing = [] }] of unsettled) {
-      if (!limit && pending.missing.length > 0) this.#orphansTurnAt = performance.now() + 1000;
+      if (!limit && (pending.missing.length > 0 || pending.seemedTooOld))
+        this.#doubtfulTurnAt = performance.now() + 1000;
       if (!limit) pending.missing = hasGained ? [] : missing;
     }
     if (unsettled.every(([, it]) => it.limit || it.code === "missing_parents")) this.#serving = node;
@@ -322,7 +326,7 @@ export class Submitter {
     const [jitter, nodes] = [1 + Math.random() / 2, new Set(this.#nodes.all).size];
     for (const [pending, setback] of failures) {
       // Parents go first, so what is ahead of it at a limit may have been submitted after it.
-      if (setback.obstacle === "limited" && !this.#isOrphan(pending))
+      if (setback.obstacle === "limited" && !this.#isDoubtful(pending))
         pending.deadline = Math.max(pending.deadline, this.#servedAt + this.#patienceMs);
       const error = pending.note(node, setback, nodes, jitter);
       if (error) this.#finish(pending, error);

@@ -83,6 +83,7 @@ class Pending:
     # Whether a node may have got it, and not only turned it away at a limit.
     was_judged: bool = False
     was_accepted: bool = False
+    seemed_too_old: bool = False
     had_a_free_try: bool = False
     # What a node lacked at its last verdict, and could not be given.
     missing: Sequence[str] = ()
@@ -105,6 +106,7 @@ class Pending:
         self.tries, self.had_a_free_try = self.tries + 1, False
         self.refusals += setback.obstacle is Obstacle.REFUSED
         self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
+        self.seemed_too_old |= setback.obstacle is Obstacle.TOO_OLD
         self.last_obstacles[node] = setback.obstacle
         rounds, place = divmod(self.tries, node_count)
         # Each batch is cut anew, so as many tries as nodes may still have missed one.

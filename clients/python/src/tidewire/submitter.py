@@ -35,7 +35,7 @@ from .transaction import Transaction
 log = logging.getLogger("tidewire")
 
 DEAD_ENDS_MAX = 100_000
-ORPHANS_IN_TURN = 4
+DOUBTFUL_IN_TURN = 4
 # While one node takes payments, another has only so long to show that it is there.
 GLANCE_TIMEOUT = 0.7
 # A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up.
@@ -98,7 +98,7 @@ class Submitter:
         self._serving: Node | None = None
         # The last to have accepted something.
         self._taker: Node | None = None
-        self._served_at = self._orphans_turn_at = float("-inf")
+        self._served_at = self._doubtful_turn_at = float("-inf")
         self._paces = Paces()
         self._is_closed = self._is_fed_by_a_daemon = False
         self._start_afresh()
@@ -310,21 +310,21 @@ class Submitter:
                 ready += children.pop(pending.submission.id, ())
 
     def _in_turn(self, now: float) -> Iterator[Pending]:
-        """Orphans may never get through, so all but a few a second take only the allowance that the others leave."""
-        orphans, places = [], ORPHANS_IN_TURN if now >= self._orphans_turn_at else 0
+        """Orphans and the stale may never get through, so all but a few a second take only the allowance that the others leave."""
+        doubtful, places = [], DOUBTFUL_IN_TURN if now >= self._doubtful_turn_at else 0
         for pending in list(self._pending.values()):
-            if not self._is_orphan(pending):
+            if not self._is_doubtful(pending):
                 yield pending
             elif pending.due_at <= now:
-                orphans.append(pending)
-                if len(orphans) <= places:
+                doubtful.append(pending)
+                if len(doubtful) <= places:
                     yield pending
-        yield from orphans[places:]
+        yield from doubtful[places:]
 
-    def _is_orphan(self, pending: Pending) -> bool:
+    def _is_doubtful(self, pending: Pending) -> bool:
         """A parent that has been submitted since no longer counts."""
         pending.missing = pending.missing and [id for id in pending.missing if id not in self._pending]
-        return bool(pending.missing)
+        return bool(pending.missing) or pending.seemed_too_old
 
     def _is_there(self, node: Node, batch: list[Pending]) -> bool:
         """A batch has long to be answered, so a node that has not answered the last one is first asked something short."""
@@ -333,14 +333,14 @@ class Submitter:
         idle = time.monotonic() - self._served_at
         try:
             is_served = self._serving is self._taker is not node and idle < SERVING_LIFE
-            is_held = is_served and not self._until_relayed and is_chain_at_a_limit(batch)
+            is_held = is_served and is_chain_at_a_limit(batch)
             if is_held and not self._paces.is_worth_a_move(self._serving, node):
                 raise NodeError(f"{node.url} may lack the newest parents, which another node has taken up to a limit")
             status = node.status(GLANCE_TIMEOUT if idle < GLANCE_TIMEOUT else STATUS_TIMEOUT)
             if self._has_a_better_than(node) and not status["caught_up"]:
                 raise NodeError(f"{node.url} has not caught up")
         except NodeError as error:
-            if not error.status:
+            if not error.status or error.status >= 500:
                 with self._changed:
                     due = list(self._due(time.monotonic()))
                 self._try_later(node, [(it, setback_of(error)) for it in due])
@@ -361,7 +361,12 @@ class Submitter:
         were_judged, self._serving, has_gained = [it.was_judged for it in batch], None, False
         for pending in batch:
             pending.was_judged = True
-        results = self._uplink.send(node, [it.submission.transaction for it in batch], self._until_relayed)
+        try:
+            results = self._uplink.send(node, [it.submission.transaction for it in batch], self._until_relayed)
+        except NodeError as error:
+            for pending, was_judged in zip(batch, were_judged, strict=True):
+                pending.was_judged = was_judged or not error.is_final
+            raise
         for pending, was_judged, result in zip(batch, were_judged, results, strict=True):
             if "limit" in result:
                 pending.was_judged = was_judged
@@ -387,7 +392,8 @@ class Submitter:
         unsettled = self._settle(unsettled)
         for pending, result in unsettled:
             if "limit" not in result:
-                self._orphans_turn_at = time.monotonic() + 1 if pending.missing else self._orphans_turn_at
+                if pending.missing or pending.seemed_too_old:
+                    self._doubtful_turn_at = time.monotonic() + 1
                 pending.missing = () if has_gained else result.get("missing", ())
         if all("limit" in it or it["code"] == "missing_parents" for _, it in unsettled):
             self._serving = node
@@ -445,7 +451,7 @@ class Submitter:
         jitter = random.uniform(1, 1.5)
         for pending, setback in failures:
             # Parents go first, so what is ahead of it at a limit may have been submitted after it.
-            if setback.obstacle is Obstacle.LIMITED and not self._is_orphan(pending):
+            if setback.obstacle is Obstacle.LIMITED and not self._is_doubtful(pending):
                 pending.deadline = max(pending.deadline, self._served_at + self._patience)
             if error := pending.note(node, setback, len(self._nodes), jitter):
                 self._finish(pending, error)
