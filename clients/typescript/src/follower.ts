@@ -104,8 +104,8 @@ export class Follower {
       const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd && follow);
       const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
-      failingSince ??= performance.now();
       if (page instanceof NodeError) {
+        failingSince ??= performance.now();
         [isAtEnd, misses, refusals] = [false, misses + 1, page.isFinal ? refusals + 1 : 0];
         hasListed = false;
         if (refusals === this.#nodes.all.length) throw new Rejected(page.message);
@@ -126,6 +126,8 @@ export class Follower {
         if (follow || (page.more && !isFruitless)) {
           failingSince = undefined;
           tried.clear();
+        } else {
+          failingSince ??= performance.now();
         }
         await this.#preferABetterNode(page);
       }
