@@ -13,7 +13,7 @@
   all had met within 8 s in 54, and within 33 s in the rest. A cut of ten minutes among twelve healed in 5 s.
 - **Cost:** A listener without discovery that lacks links makes one handshake in vain every 5 minutes. Behind a balancer it makes one about every 30 s, and changes a link.
   Groups that the balancer makes at the start stay apart for 30 s or more.
-  One whose seeds fill all its slots now pays the same. With `--outbound 1`, a change of link often parts a network until a later one joins it again ([T32](T32-one-link-behind-a-balancer.md)). An attacker behind the balancer gets a new draw with each change, and loses what he had drawn.
+  One whose seeds fill all its slots now pays the same. With `--outbound 1`, a change of link often parts a network until a later one joins it again ([T32](../open/T32-one-link-behind-a-balancer.md)). An attacker behind the balancer gets a new draw with each change, and loses what he had drawn.
 - **Failed attempts:** Dialling at fixed times never joined the pairs: the balancer went round, and gave each node the same peer every time.
   Ending the one link now and then, to draw again, was not built. It would cut nodes off whose seed is one machine.
 - **Attacked:** Two triangles behind two balancers met only after 302 s. Now every listener with fewer than four outbound links, that others dial, tries first after 30 s: `so_do_groups_in_which_each_has_two_links`.
