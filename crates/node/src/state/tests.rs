@@ -127,7 +127,7 @@ fn sample() -> Saved {
         debts: [debt(1, 2)].into(),
         names: [format!("{} outbound", "07".repeat(40)).parse().unwrap()].into(),
         strays: ["5 6".parse().unwrap()].into(),
-        vanished: ["7 8".parse().unwrap()].into(),
+        vanished: [].into(),
         diallers: "linked".parse().ok(),
         ..at(NOW_MS)
     }
@@ -503,7 +503,9 @@ fn a_parent_that_passed_for_expired_some_runs_ago_is_listed_ahead_of_its_child()
 
 #[test]
 fn forgetting_one_thing_leaves_the_rest() {
-    let (folder, mut expected) = (Folder::with(sample()), sample());
+    let mut expected = Saved { vanished: ["7 8".parse().unwrap()].into(), is_carrier: true, ..sample() };
+    let folder = Folder::with(expected.clone());
+    assert_eq!(folder.kept(), expected);
     fs::write(folder.file("has-had-peers"), "").and_then(|()| fs::remove_file(folder.file("state.complete"))).unwrap();
     for memory in [Memory::Missing, Memory::Debts, Memory::Clock, Memory::Peers] {
         forget(folder.path(), memory).unwrap();
@@ -513,7 +515,9 @@ fn forgetting_one_thing_leaves_the_rest() {
                 expected.debts = [debt(1, 2), Debt::forgotten()].into();
             }
             Memory::Debts => expected.debts = [].into(),
-            Memory::Clock | Memory::Peers => expected = Saved { strays: expected.strays, ..Saved::default() },
+            Memory::Clock | Memory::Peers => {
+                expected = Saved { strays: expected.strays, is_carrier: true, ..Saved::default() }
+            }
         }
         assert_eq!((folder.kept(), folder.load_at(NOW_MS).has_had_peers), (expected.clone(), memory != Memory::Peers));
     }
