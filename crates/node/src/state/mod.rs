@@ -18,6 +18,7 @@ mod migrate;
 pub mod network_file;
 mod provenance;
 mod record;
+pub(crate) mod rollback;
 mod saver;
 pub mod second_copy;
 pub mod secret_file;
