@@ -14,7 +14,7 @@ node.pay(make())
 node.stop()
 shutil.copytree(node.pool, ROOT / "snapshot")
 node.start().pay(payment := make())
-node.stop()
+node.kill() if "--kill" in sys.argv else node.stop()
 node.pool.rename(ROOT / "latest")
 if not CONTROL:
     (ROOT / "snapshot").rename(node.pool)

@@ -7,7 +7,7 @@
 - **Fix:** `state` says that the node was a carrier, and its next run is one until 10 s after it has caught up (`links/circuits/routing.rs`). And a circuit leaves a debt only while something is left of what it had shown when it last brought some of a backlog (`readiness/uncrossed.rs`). After that it counts as any other circuit.
   The first lets the old debts be settled, and the second keeps the last circuits from leaving new ones.
 - **Test:** `and_when_the_carrier_gets_room_with_a_restart_or_without`, and those two trials.
-- **Failed attempt:** Going on until it has caught up without a restart too (`HASH`). A sender on a thin line then delivered 1,769 of 38,648 payments late, by up to 23 s, in `a_backlog_leaves_though_clients_fill_the_line`. So such a node still carries for just 10 s.
+- **Failed attempt:** Going on until it has caught up without a restart too (`8e9875e2`). A sender on a thin line then delivered 1,769 of 38,648 payments late, by up to 23 s, in `a_backlog_leaves_though_clients_fill_the_line`. So such a node still carries for just 10 s.
 - **Not built:** Letting the carrier settle the debt once it says that it is whole. It keeps no debt for what lay beyond a further carrier, nor for all that a stranger has shown, so a holder that dies meanwhile would be denied.
   Opening circuits through nodes with room, on demand. That needs a feature bit, and a search for the far end among all their peers.
 - **Cost:** After such a restart the node says that it is full for 10 s more than its catch-up takes, 40 s at most. Its peers dial others in its place meanwhile.

@@ -9,3 +9,4 @@
 - **Failed attempts:** `ad4c8d58` closed the link after 30 s, unless the peer was pinned, delivered or had shown more (`denial/lateness.rs`). Both stories passed.
   It was removed, since it breaks the promise that a slow peer is not cut off. A liar could also have kept its link by saying `Unable`.
 - **Why no fix fits:** The promises demand that peer's "no" for as long as it is linked, forbid dropping it for being slow, and bound the wait. A peer that is late may hold an accepted payment, and the node sees the same whether it does or not. One of the three would have to change.
+- **Not built:** Dropping only a peer that answers a later probe and not the question, which no slow peer does. That would pass both stories, and help nobody: a liar can say `Unable`, and a distant peer stays.

@@ -18,6 +18,7 @@
 | A clean stop records all | The same for a node that is stopped at once |
 
 - **Test:** `neither_the_node_nor_its_peer_denies_a_submission_that_has_gone_with_the_pool_and_all_else_is_denied`, and the cases `vanished_pool_goes_unnoticed`, `vanished_pool_is_denied_beside_a_peer` and `vanished_pool_is_denied_after_a_clean_stop`.
+  Testing also found it at a node that [starts afresh](../closed/W348-lone-node-denies-while-starting-afresh.md) beside a peer, until the import had got there. The same fix covers that (`afresh_beside_a_peer_denies_before_the_import`).
 - **Not built:** The whole doubt at every node with peers, which would stop its 404s for a lifetime after every lost disk. To refuse to start, since a node is promised to come back from an empty disk.
   To keep the list as names, which takes whole IDs and three times the room. To do so after every start, since a kill can take a submission that was never accepted, whose 404 is right.
 - **Cost:** A network of one whose pool is wiped on purpose refuses those stamps until that file is removed. So does any node that has lost unconfirmed submissions with its pool. Its peers still give digests.
