@@ -1,6 +1,6 @@
 # W349: a node whose pool has vanished denies what only that held
 
-- **State:** fixed, but for a node with peers that is killed within about a second of its first unconfirmed submission.
+- **State:** fixed for a network of one. With peers it is fixed for the submissions that the node has recorded, and open in the forms under "Left".
 - **Found by:** testing of the operator's tools.
 - **How it showed:** A node accepted a payment while its peer was down. At its next start `pool` was empty, as when its volume is not mounted. It logged nothing, and gave 404.
 - **Cause:** An empty pool took the place of any other without a word.
@@ -8,7 +8,7 @@
 
 ## With peers
 
-`state` has the slice and four bytes of each submission that no peer had confirmed. If the pool is empty at a start, those are kept as *vanished* (`holdings/vanished.rs`).
+`state` has the slice and four bytes of each submission that no peer had confirmed. If the pool is empty at a start, or is [not that of a clean stop](W372-rolled-back-pool.md), those that it lacks are kept as *vanished* (`holdings/vanished.rs`).
 
 | Change | Gains by itself |
 |---|---|
@@ -28,3 +28,11 @@
 A kill can come before the first such submission is recorded: within 0.2 s if the node has no peer, or 1.2 s if its peers only seem to be there. If the pool then vanishes too, nothing shows that it held more.
 To close that, each OK would have to wait for a receipt or for a second sync, of `state`. That would slow every submission, and stop them all while `state` cannot be written.
 The case `pool_vanishes_just_after_a_submission` is expected to fail.
+
+Testing of this fix found three more forms, which `58c51d32` has too:
+
+| Form | State | Case |
+|---|---|---|
+| The pool that takes its place is not empty, as when the volume is mounted again | Fixed after a clean stop. After a kill the list is still not used | `remounted_pool_denies_what_came_meanwhile` |
+| Over 16,384 were unconfirmed | The node now keeps its own doubt while the list is full, unless it restarts once some have come. Its peers deny the rest. To tell them would stop their 404s for all those stamps | `peer_denies_the_rest_of_a_large_vanished_pool`, expected to fail |
+| The payment was imported while no peer was there | Open, and not tried. Imports take no first hop, so nothing records that no peer has them | `vanished_pool_denies_what_was_imported`, expected to fail |

@@ -17,7 +17,9 @@ pub(crate) fn note_end(data_dir: &Path, tag: &str, pool: &Reader) {
     }
 }
 
-/// Returns whether it has, and then treats the later pool as one that is [set aside](set_aside). Damage has its own way.
+/// If it has, the later pool counts as [set aside](set_aside). Damage has its own way.
+///
+/// Returns whether the pool is seen not to be that of the last stop, in this way or by its tag.
 pub(crate) fn look_for(data_dir: &Path, store: &Store) -> io::Result<bool> {
     let (path, tag, pool) = (data_dir.join(NAME), network_file::tag_of(store), store.reader());
     let Ok(text) = fs::read_to_string(&path) else { return Ok(false) };
@@ -27,5 +29,5 @@ pub(crate) fn look_for(data_dir: &Path, store: &Store) -> io::Result<bool> {
         set_aside::note_replacement(data_dir, &tag)?;
     }
     let _ = fs::remove_file(path);
-    Ok(has_gone_back)
+    Ok(has_gone_back || text.ends_with('\n') && !text.starts_with(&tag))
 }

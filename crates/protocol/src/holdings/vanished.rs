@@ -47,8 +47,9 @@ impl Vanished {
         self.lacking.contains(&Stray::of_half(id))
     }
 
+    /// A list that is full may have left some out.
     pub fn is_empty(&self) -> bool {
-        self.lacking.is_empty()
+        self.lacking.is_empty() && self.saved.len() < Stray::LIST_MAX
     }
 
     pub fn saved(&self) -> Arc<[Stray]> {
