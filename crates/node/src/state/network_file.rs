@@ -241,7 +241,7 @@ fn value_of<'a>(setting: &str, text: &'a str) -> Option<&'a str> {
     text.lines().filter_map(|line| line.split_once(' ')).find(|(key, _)| *key == setting).map(|(_, value)| value)
 }
 
-pub(crate) fn tag_of(store: &Store) -> String {
+pub(super) fn tag_of(store: &Store) -> String {
     text_of_tag(store.tag())
 }
 
