@@ -80,6 +80,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
+| [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and how that was narrowed |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](decisions/asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
 | [digests-and-names](decisions/digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |
