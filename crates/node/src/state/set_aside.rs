@@ -31,13 +31,15 @@ impl SetAside {
     pub fn find(data_dir: &Path, lifetime: &Lifetime, now_ms: u64) -> Self {
         let with_bound = |path: PathBuf| {
             let moved_at_ms = 1000 * (u64::try_from(fs::symlink_metadata(&path).ok()?.ctime()).ok()? + 1);
-            let before_ms = moved_at_ms + lifetime.max_clock_error_ms;
-            (now_ms < lifetime.expires_at_ms(before_ms)).then_some((path, before_ms))
+            Some((path, moved_at_ms + lifetime.max_clock_error_ms))
         };
         let pools = other_pools(data_dir).map(|(path, _)| path);
         let (paths, bounds): (Vec<_>, Vec<_>) = pools.chain([data_dir.join(MARK)]).filter_map(with_bound).unzip();
         let Some(before_ms) = bounds.into_iter().max() else { return Self::default() };
-        warn!("nothing that an earlier pool may hold is called absent until it expires, or you remove {paths:?}");
+        // Otherwise it is kept in mind all the same, since the clock may be ahead.
+        if now_ms < lifetime.expires_at_ms(before_ms) {
+            warn!("nothing that an earlier pool may hold is called absent until it expires, or you remove {paths:?}");
+        }
         let found = Self { before_ms: Arc::new(before_ms.into()), expires_at_ms: lifetime.expires_at_ms(before_ms) };
         let before_ms = Arc::downgrade(&found.before_ms);
         let (data_dir, folders) = (data_dir.to_owned(), Vec::from_iter(paths.iter().filter_map(|it| folder_at(it))));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::Stray;
+use super::{Holdings, Stray};
 use crate::Pool;
 use crate::wire::HalfId;
 
@@ -54,5 +54,12 @@ impl Vanished {
 
     pub fn saved(&self) -> Arc<[Stray]> {
         self.saved.clone()
+    }
+}
+
+impl<P: Pool> Holdings<P> {
+    /// Whether something that the node has held may only be out of its sight, in a file that cannot be read or a pool that has gone.
+    pub fn may_get_some_back(&mut self) -> bool {
+        self.pool.in_doubt().is_some() || !self.vanished.is_empty()
     }
 }

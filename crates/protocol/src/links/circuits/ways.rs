@@ -16,7 +16,7 @@ pub(crate) struct Ways {
     /// It is kept from one run to the next.
     secret: [u8; 32],
     of_this_run: u64,
-    /// The node may be unable to read some of its pool. Then it must not pass for what it was before.
+    /// The node may be unable to read some of what it has held. Then it must not pass for what it was before.
     pub is_in_doubt: bool,
 }
 
