@@ -112,7 +112,9 @@ export class Follower {
         this.#warn(page.message);
         this.#nodes.advance();
       } else {
+        const givenAt = performance.now();
         yield this.#take(page);
+        failingSince &&= failingSince + performance.now() - givenAt;
         const isFruitless = page.partial && page.admissions.length === 0;
         [isAtEnd, misses, refusals] = [!page.more && !page.partial, isFruitless ? misses + 1 : 0, 0];
         // `fetch` can take an answer that was broken off for a whole one, so pages have to show the listing's end.

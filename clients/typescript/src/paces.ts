@@ -8,16 +8,19 @@ import type { Node } from "./node.js";
 
 /** A limit can be raised, so a node's pace is learnt anew so often. */
 const MEMORY_MS = 600_000;
+/** One wait changes it only so far. A short one may be the rest of a turn, and a long one that of a large payment. */
+const [FALL_MAX, RISE_MAX] = [0.9, 1.5];
 
 type Pace = { waitMs: number; since: number };
 
-/** The longest wait that each node has asked for at a limit. That tends to the time that it takes to allow one payment. */
+/** The longer waits that each node has lately asked for at a limit. They tend to the time that it takes to allow one payment. */
 export class Paces {
-  readonly #longest = new Map<Node | undefined, Pace>();
+  readonly #paces = new Map<Node | undefined, Pace>();
 
   note(node: Node, waitMs: number): void {
     const known = this.#known(node) ?? { waitMs, since: performance.now() };
-    this.#longest.set(node, { waitMs: Math.max(known.waitMs, waitMs), since: known.since });
+    const paceMs = Math.min(Math.max(waitMs, FALL_MAX * known.waitMs), RISE_MAX * known.waitMs);
+    this.#paces.set(node, { waitMs: paceMs, since: known.since });
   }
 
   /** A node that has shown no limit may have none. */
@@ -27,7 +30,7 @@ export class Paces {
   }
 
   #known(node: Node | undefined): Pace | undefined {
-    const pace = this.#longest.get(node);
+    const pace = this.#paces.get(node);
     return pace && performance.now() - pace.since < MEMORY_MS ? pace : undefined;
   }
 }

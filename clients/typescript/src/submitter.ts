@@ -200,7 +200,7 @@ export class Submitter {
     try {
       const isServed = this.#serving === this.#taker && this.#taker !== node && idleMs < SERVING_LIFE_MS;
       const hasAParentOnItsWay = (it: Pending) => it.parents.some((id) => this.#pending.has(id));
-      const isHeld = isServed && batch[0]?.isLimited && batch.some(hasAParentOnItsWay);
+      const isHeld = isServed && batch[0]?.isLimited && 2 * batch.filter(hasAParentOnItsWay).length >= batch.length;
       if (isHeld && !this.#paces.isWorthAMove(this.#serving, node)) {
         throw new NodeError(`${node.url} may lack the newest parents, which another node has taken up to a limit`);
       }

@@ -22,6 +22,7 @@ pub use listing::Listing;
 
 /// The subcommand whose flags are the settings.
 const FULL_SET: &str = "node";
+const TOKENS: [&str; 2] = ["api_token_file", "admin_token_file"];
 
 /// The flag that names the file.
 #[derive(Args)]
@@ -46,8 +47,8 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
         file = File::read(path, full_set)?;
         command = command.mut_subcommand(&name, |subcommand| file.apply(subcommand));
     }
-    if name != FULL_SET && is_typed(chosen, "api_token_file") {
-        command = command.mut_subcommand(&name, without_inherited_admin_token);
+    if name != FULL_SET && TOKENS.iter().any(|id| is_typed(chosen, id)) {
+        command = command.mut_subcommand(&name, without_inherited_tokens);
     }
     let matches = command.try_get_matches_from(&words)?;
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
@@ -59,8 +60,10 @@ fn is_typed(matches: &ArgMatches, id: &str) -> bool {
 }
 
 /// A token that is typed may be for another node than the one of the settings, which must not be sent that one's.
-fn without_inherited_admin_token(command: Command) -> Command {
-    command.mut_args(|flag| if flag.get_id() == "admin_token_file" { flag.env(None).default_value(None) } else { flag })
+fn without_inherited_tokens(command: Command) -> Command {
+    command.mut_args(
+        |flag| if TOKENS.contains(&flag.get_id().as_str()) { flag.env(None).default_value(None) } else { flag },
+    )
 }
 
 /// Clap names the flag even when the bad value came from the environment.

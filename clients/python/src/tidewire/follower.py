@@ -94,7 +94,9 @@ class Follower:
                 self._nodes.append(self._nodes.pop(0))
                 is_at_end, is_served, misses = False, False, misses + 1
             else:
+                given_at = time.monotonic()
                 yield taken
+                failing_since = failing_since and failing_since + time.monotonic() - given_at
                 refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
                 is_at_end = not page["more"] and not page["partial"]
                 if is_at_end and not self._follow:

@@ -11,17 +11,19 @@ from .node import Node
 
 # A limit can be raised, so a node's pace is learnt anew so often.
 MEMORY = 600.0
+# One wait changes it only so far. A short one may be the rest of a turn, and a long one that of a large payment.
+FALL_MAX, RISE_MAX = 0.9, 1.5
 
 
 class Paces:
-    """The longest wait that each node has asked for at a limit. That tends to the time that it takes to allow one payment."""
+    """The longer waits that each node has lately asked for at a limit. They tend to the time that it takes to allow one payment."""
 
     def __init__(self) -> None:
-        self._longest: dict[Node | None, tuple[float, float]] = {}
+        self._paces: dict[Node | None, tuple[float, float]] = {}
 
     def note(self, node: Node, wait: float) -> None:
-        longest, since = self._known(node) or (wait, time.monotonic())
-        self._longest[node] = (max(longest, wait), since)
+        pace, since = self._known(node) or (wait, time.monotonic())
+        self._paces[node] = (min(max(wait, FALL_MAX * pace), RISE_MAX * pace), since)
 
     def is_worth_a_move(self, start: Node | None, end: Node) -> bool:
         """A node that has shown no limit may have none."""
@@ -29,5 +31,5 @@ class Paces:
         return there is None or (here is not None and 2 * there[0] < here[0])
 
     def _known(self, node: Node | None) -> tuple[float, float] | None:
-        pace = self._longest.get(node)
+        pace = self._paces.get(node)
         return pace if pace and time.monotonic() - pace[1] < MEMORY else None

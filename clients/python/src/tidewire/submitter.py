@@ -481,7 +481,7 @@ class Submitter:
 
 def is_chain_at_a_limit(batch: list[Pending]) -> bool:
     ids = {it.submission.id for it in batch}
-    return batch[0].is_limited and any(id in ids for it in batch for id in it.parents)
+    return batch[0].is_limited and 2 * sum(not ids.isdisjoint(it.parents) for it in batch) >= len(batch)
 
 
 def is_daemon(thread: threading.Thread) -> bool:

@@ -8,15 +8,19 @@ use tokio::time::Instant;
 
 /// A limit can be raised, so a node's pace is learnt anew so often.
 const MEMORY: Duration = Duration::from_secs(600);
+/// One wait changes it only so far. A short one may be the rest of a turn, and a long one that of a large payment.
+const FALL_MAX: f64 = 0.9;
+const RISE_MAX: f64 = 1.5;
 
-/// The longest wait that a node has asked for at a limit. That tends to the time that it takes to allow one payment.
+/// The longer waits that a node has lately asked for at a limit. They tend to the time that it takes to allow one payment.
 #[derive(Debug, Default)]
 pub(super) struct Pace(Mutex<Option<(Duration, Instant)>>);
 
 impl Pace {
     pub fn note(&self, wait: Duration) {
-        let (longest, since) = self.known().unwrap_or((wait, Instant::now()));
-        *self.0.lock().expect("no holder panics") = Some((longest.max(wait), since));
+        let (pace, since) = self.known().unwrap_or((wait, Instant::now()));
+        *self.0.lock().expect("no holder panics") =
+            Some((wait.clamp(pace.mul_f64(FALL_MAX), pace.mul_f64(RISE_MAX)), since));
     }
 
     /// A node that has shown no limit may have none.

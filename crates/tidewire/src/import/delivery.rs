@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewire_client::{Answer, Client, Error, Transaction};
 use tidewire_node::status::Report;
@@ -15,8 +16,10 @@ use super::terms::Terms;
 
 /// How long the node may be silent, or `busy` for all that is left of a batch.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A request waits longer while the node answers others, since its line may be thin: enough for all batches in flight at 64 kbit/s.
-const UPLOAD_TIME_MAX: Duration = Duration::from_secs(450);
+/// A request waits longer while the node answers others, since its line may be thin. A node gives a body a minute.
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(150);
+/// Once a request has taken longer than the patience, each ends at so many bytes. At 64 kbit/s, all in flight then make that minute.
+const THIN_LINE_BYTES: usize = 32 << 10;
 const GLANCE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -36,6 +39,7 @@ pub struct Destination {
     oldest_alive_ms: u64,
     /// The longer of the lives that the node and the source give a stamp.
     life_ms: u64,
+    is_line_thin: Arc<AtomicBool>,
 }
 
 impl Destination {
@@ -51,7 +55,15 @@ impl Destination {
         }
         let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
         let (oldest_alive_ms, life_ms) = (status.time_ms.saturating_sub(life_ms), life_ms.max(terms.life_ms(&status)));
-        Ok(Self { client, status: status.into(), told_at, has_imports, oldest_alive_ms, life_ms })
+        Ok(Self {
+            client,
+            status: status.into(),
+            told_at,
+            has_imports,
+            oldest_alive_ms,
+            life_ms,
+            is_line_thin: Arc::default(),
+        })
     }
 
     /// Its status now. It fails if the node has been restarted, since it may have come back with another pool.
@@ -180,11 +192,20 @@ impl Destination {
     }
 
     async fn answers_to(&self, batch: &[Exported], waits: bool) -> Result<Vec<Answer>> {
-        let transactions = Vec::from_iter(batch.iter().map(|found| found.transaction.clone()));
-        match self.has_imports {
-            true => patiently(&self.client, || self.client.import(&transactions, waits)).await,
-            false => patiently(&self.client, || self.client.submit_batch(&transactions)).await,
+        let (mut rest, mut answers) = (batch.iter().map(|found| found.transaction.clone()).peekable(), Vec::new());
+        while rest.peek().is_some() {
+            let mut room = if self.is_line_thin.load(Relaxed) { THIN_LINE_BYTES } else { usize::MAX };
+            let next = || (room > 0).then(|| rest.next())?.inspect(|it| room = room.saturating_sub(it.size()));
+            let (part, began) = (Vec::from_iter(std::iter::from_fn(next)), Instant::now());
+            let given = match self.has_imports {
+                true => patiently(&self.client, || self.client.import(&part, waits)).await?,
+                false => patiently(&self.client, || self.client.submit_batch(&part)).await?,
+            };
+            ensure!(given.len() == part.len(), "the node has answered for {} of {}", given.len(), part.len());
+            answers.extend(given);
+            self.is_line_thin.fetch_or(began.elapsed() > PATIENCE, Relaxed);
         }
+        Ok(answers)
     }
 
     fn why_untimely(&self, transaction: &Transaction, node_ms: u64) -> &'static str {
