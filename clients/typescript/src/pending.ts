@@ -35,6 +35,8 @@ export class Pending {
   missing: string[] = [];
   dueAt = 0;
   #tries = 0;
+  /** The rests grow only with the tries since. */
+  #triesUntilALimit = 0;
   #refusals = 0;
   readonly #lastObstacles = new Map<Node, Setback["obstacle"]>();
 
@@ -85,7 +87,9 @@ export class Pending {
     this.wasAccepted ||= obstacle === "unrelayed";
     this.seemedTooOld ||= obstacle === "too old";
     this.#lastObstacles.set(node, obstacle);
-    const [rounds, isRefused] = [Math.floor(this.#tries / nodes), this.#refusals === this.#tries];
+    if (this.isLimited) this.#triesUntilALimit = this.#tries;
+    const rounds = Math.floor((this.#tries - this.#triesUntilALimit) / nodes);
+    const isRefused = this.#refusals === this.#tries;
     // Each batch is cut anew, so as many tries as nodes may still have missed one.
     if (this.#lastObstacles.size < nodes) return undefined;
     if (isRefused && this.isNew) return new Rejected(words);

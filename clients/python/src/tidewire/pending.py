@@ -89,6 +89,8 @@ class Pending:
     missing: Sequence[str] = ()
     due_at: float = 0
     tries: int = 0
+    # The rests grow only with the tries since.
+    tries_until_a_limit: int = 0
     refusals: int = 0
     last_obstacles: dict[Node, Obstacle] = field(default_factory=dict)
 
@@ -108,7 +110,9 @@ class Pending:
         self.was_accepted |= setback.obstacle is Obstacle.UNRELAYED
         self.seemed_too_old |= setback.obstacle is Obstacle.TOO_OLD
         self.last_obstacles[node] = setback.obstacle
-        rounds, place = divmod(self.tries, node_count)
+        if self.is_limited:
+            self.tries_until_a_limit = self.tries
+        rounds, place = (self.tries - self.tries_until_a_limit) // node_count, self.tries % node_count
         # Each batch is cut anew, so as many tries as nodes may still have missed one.
         if len(self.last_obstacles) < node_count:
             return None

@@ -192,7 +192,8 @@ impl Destination {
     }
 
     async fn answers_to(&self, batch: &[Exported], waits: bool) -> Result<Vec<Answer>> {
-        let (mut rest, mut answers) = (batch.iter().map(|found| found.transaction.clone()).peekable(), Vec::new());
+        let transactions = Vec::from_iter(batch.iter().map(|found| found.transaction.clone()));
+        let (mut rest, mut answers) = (transactions.into_iter().peekable(), Vec::new());
         while rest.peek().is_some() {
             let mut room = if self.is_line_thin.load(Relaxed) { THIN_LINE_BYTES } else { usize::MAX };
             let next = || (room > 0).then(|| rest.next())?.inspect(|it| room = room.saturating_sub(it.size()));
