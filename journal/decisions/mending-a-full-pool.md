@@ -35,7 +35,7 @@ A batch is at most 64 transactions or 64 KiB, and waits 0.4 s like any fetch by 
 | Let the ordinary pulls run for those slices | Not built. Their ends count as proofs, and a full node drops much of what comes |
 | A pull of its own, which proves nothing | All fifty chains are back in a second |
 
-Such a pull asks for 256 at most, and 64 more in case the peer has others there. Of those others it takes 64 KiB, since nothing tells them from what was lost.
+Such a pull asks for 256 at most, and 64 more in case the peer has others there. Nothing tells those from what was lost, so it takes 16 KiB of them for a whole loss. With 64 KiB for each pull, [a third of the loss stayed away](../bugs/closed/N145-spare-payments-take-the-kept-room.md).
 
 A start learns the slices of a segment that has gone from a copy in its `.count`, at 16 B each. With it all 1,000 came back, and without it none.
 

@@ -43,6 +43,8 @@ pub(crate) struct Catalog {
     pub ancestry: Ancestry,
     pub salvage: Salvage,
     pub lost: Lost,
+    /// The segments that the start has found without [shares](crate::folder::shares), as an older release leaves them.
+    pub without_shares: Vec<u64>,
     pub cleared: Cleared,
     pub bygones: Bygones,
     quarantined_bytes: u64,
@@ -120,6 +122,7 @@ impl Catalog {
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
             lost: Lost::default(),
+            without_shares: Vec::new(),
             cleared: Cleared::default(),
             bygones: Bygones::default(),
             quarantined_bytes: 0,

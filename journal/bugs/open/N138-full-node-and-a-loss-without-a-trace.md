@@ -11,4 +11,4 @@
   - a segment that is not sealed, or that an older release has sealed;
   - a kill within 5 s of the start that finds the loss, before `lost` is saved;
   - what exceeds a 16th of the pool, since no more room is kept;
-  - other payments of the same slices, which can take the room. Only a second copy of every ID would be exact, at 40 B for each transaction.
+  - other payments of the same slices that the peer has admitted earlier, which can take the room. Only a second copy of every ID would be exact, at 40 B for each transaction.

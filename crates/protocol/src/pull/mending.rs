@@ -17,21 +17,25 @@ use crate::{Event, Instant, Key, LinkId, Message, Pool, Salt};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The peer may have others in those slices, which look the same. So many more are asked for than are lacking.
 const SPARE: u64 = 64;
-/// No more bytes of them are taken from one answer, since they have the room of what is lost in other slices.
-const SPARE_BYTES: usize = 64 * 1024;
+/// No more bytes of them are taken for a whole loss. A full pool may overshoot by that, and more would take the room of other slices.
+const SPARE_BYTES: usize = 16 * 1024;
+/// A pull that follows the last by so long is for another loss.
+const LOSS_ENDS_AFTER: Duration = Duration::from_secs(60);
 
 /// At most one for each link.
 #[derive(Default)]
 pub(crate) struct Mending {
     open: BTreeMap<LinkId, Open>,
     pulls: usize,
+    pulled_at: Instant,
+    /// The bytes that have been taken beyond what their slices lacked.
+    spare_taken: usize,
 }
 
 struct Open {
     asked_at: Instant,
     lacking: BTreeMap<Slice, u64>,
     unanswered: usize,
-    spare_bytes: usize,
 }
 
 impl Mending {
@@ -54,10 +58,10 @@ impl Mending {
         }
         let limit = lacking.values().sum::<u64>().min(PULLED_LOSSES_MAX) + SPARE;
         self.pulls += 1;
-        self.open.insert(
-            link,
-            Open { asked_at: context.now, lacking, unanswered: limit as usize, spare_bytes: SPARE_BYTES },
-        );
+        if context.now - std::mem::replace(&mut self.pulled_at, context.now) >= LOSS_ENDS_AFTER {
+            self.spare_taken = 0;
+        }
+        self.open.insert(link, Open { asked_at: context.now, lacking, unanswered: limit as usize });
         context.count(Event::Pull, 1);
         context.send(link, Message::Pull(Pull { limit, insists: true, salt, slices }));
     }
@@ -81,8 +85,11 @@ impl Mending {
                 *count -= 1;
                 true
             }
-            Some(0) => open.spare_bytes.checked_sub(body.size()).inspect(|&left| open.spare_bytes = left).is_some(),
-            None => false,
+            Some(0) if self.spare_taken + body.size() <= SPARE_BYTES => {
+                self.spare_taken += body.size();
+                true
+            }
+            _ => false,
         });
         Ok(())
     }

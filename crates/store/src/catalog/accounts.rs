@@ -3,7 +3,7 @@
 use tidewire_transaction::Slice;
 
 use super::{Catalog, Contents};
-use crate::folder::Folder;
+use crate::folder::{Folder, shares};
 use crate::index::{Listing, Share};
 use crate::record::Checksum;
 
@@ -42,6 +42,12 @@ impl Catalog {
                 self.lost.add_share(slice, rest);
             }
         }
+    }
+
+    /// The bytes that its size counts for shares that are not on the disk.
+    pub fn unwritten_shares_size(&self) -> u64 {
+        let slices = self.without_shares.iter().filter_map(|number| Some(self.segments.get(number)?.usage.slices));
+        slices.sum::<u64>() * shares::ROW_SIZE as u64
     }
 
     /// Takes a segment off the books, and returns the shares that it had.

@@ -33,6 +33,10 @@ impl Folder {
         let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
     }
 
+    pub fn has_shares(&self, entry: Entry) -> bool {
+        self.disk.open(&entry.to_string()).and_then(|file| file.size()).is_ok_and(|size| size > OFFSET.into())
+    }
+
     /// There are none if an older release has sealed the segment.
     pub fn saved_shares(&self, entry: Entry) -> Vec<(Slice, Share)> {
         let file = read_small(self.disk(), &entry.to_string()).unwrap_or_default();
