@@ -1036,7 +1036,7 @@ The Rust tests were judged from their commits and the promises. The cases were r
 |---|---|---|
 | `pairs_behind_a_balancer`, 120 s | `balanced_pairs_meet_late`, 30 s | **Late in three runs of four:** [T255](bugs/open/T255-balanced-pairs-meet-late.md) |
 | `overload.toml`, 30 s | `overloaded_lines_deliver_late`, 10 s | **22.4 s:** [T256](bugs/open/T256-overloaded-lines-deliver-late.md) |
-| `thin-uplink-long.toml`, 30 s | `uplink_that_stays_thin_delivers_late`, 10 s | **33.8 s, beyond its own limit too:** [T259](bugs/open/T259-uplink-that-stays-thin.md) |
+| `thin-uplink-long.toml`, 30 s | `uplink_that_stays_thin_delivers_late`, 10 s | **33.8 s, beyond its own limit too:** [T259](bugs/closed/T259-uplink-that-stays-thin.md) |
 
 ## With the fixes after `685ff5d1`
 

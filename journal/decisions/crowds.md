@@ -77,6 +77,28 @@ Those cores relay only about 2,500 tx/s. Saving debts still took 6% of them, and
 - A node that has been paused under load covers its peers in one rotation of the probes, and not all at once.
 - A listener's alarm can be up to a second later, once it is in a crowd.
 
+## Crowds that may be jitter
+
+Lines that jitter make a crowd with no processor short. That put off [a returning dialler's backlog](../bugs/closed/T294-crowd-puts-off-a-heal.md) and [a paused node's proofs](../bugs/closed/T295-crowd-keeps-a-node-unready.md).
+
+Both now need no turn while nothing but echoes shows a delay. So for 20 s, fewer than a third of the outbound peers must have reported one, and the node must not have been strained or behind. After a pause of its own, it gives them a second to report. A network that really is late thus keeps the rule as it was.
+
+These are the runs above, on the same kind of VM, with seeds 9301 to 9303, and for pauses also 9311 to 9313 and 9321 to 9323. Each row of a change took turns with the row above it. A collapse is over 40% `busy`.
+
+| | No fault: `busy`, %; p99, s | Half pause: collapses | `busy` in the other pauses, % |
+|---|---|---|---|
+| `58c51d32` | 0, 0, 0; 1.4, 1.1, 0.9 | 3 of 9 | 0.04 to 3.7 |
+| *Dropped* (`4d3bad11`): new links get two more permits a second in any crowd, and a delay is remembered for 1 s | 0, 0, 0; 1.0, 1.0, 1.1 | **5 of 9** | 0.5 to 14.9 |
+| `58c51d32` again | 0.05, 0, 0; **35.5**, 1.1, 1.0 | 7 of 9 | 0.04, 1.5 |
+| **As adopted,** with the fix of T293 | 0, 0, 0; 1.0, 0.9, 2.9 | 5 of 9 | 0 to 0.10 |
+
+The machine matters more than either change: the host kept the VM waiting for 84 core-seconds in the third row, 25 in the fourth, and under 8 in the others. So these runs show no harm from what was adopted, and no gain.
+Nor do they prove the first form worse. It was dropped because a count showed that it acts in a real crowd: in one run with a pause, 791 links came up at nodes that were in one. That count has no times. By its order, the adopted rule let proofs through only at the common start.
+
+In a collapse, none of the paused nodes was ready again by the end of the run. One of three restarts of a tenth also collapsed at `58c51d32`. Restarts were not run with the adopted form.
+
+**A wrong guess** was that a network in which nobody restarts makes no new links. Why it makes so many was not traced, and is a lead for the collapse.
+
 ## What lost
 
 These are single runs of `crowded.toml` on six quiet cores, shortened, with seed 1 and a development build. The variants were switches in a traced build, and were not committed.

@@ -34,3 +34,5 @@ With [the rules for chains](../../decisions/chains-in-a-heal.md), the case took 
   The last step is for full send buffers, with which one of nine stories took 33 s.
 - **Test.** `nor_do_they_if_both_sides_have_just_as_many_in_each_slice` takes 24 to 28 s, and 29 to 36 s without the fix. Both cases pass, the first with little to spare.
 - **Cost.** While backlogs cross on a thin line, what is new can wait a second or two behind them. A peer that pulls much can tie up as much, for the usual timeouts.
+
+That rule harmed uneven lines, and now holds only for links whose queues have not been timed ([T293](../open/T293-uneven-line-in-a-heal.md)).

@@ -11,11 +11,12 @@ No fix can give all of those 404s. A peer that reads 3 or 5 s late cannot say no
 
 ## The collapse at 32 links
 
-- **State.** Fixed where there is no fault. Open after a pause of half the nodes, which collapsed in one run of three, and after a tenfold surge.
+- **State.** Fixed where there is no fault. Open after a pause of half the nodes, which collapses in [about half of all runs](../../decisions/crowds.md#crowds-that-may-be-jitter), and after a tenfold surge.
 - **Found by** testing of crowded networks.
 - **How it showed.** A hundred nodes on six cores at 2,000 tx/s answered 63 to 81% `busy`, with no fault. With 8 links they refused nothing.
 - **Cause.** A late node compares with, pulls from and reports to every peer, which makes it later.
 - **Failed attempt.** [One budget](../../decisions/one-budget.md) for all of that let a common start get by with 0 to 0.22% `busy`. A pause of half the nodes still gave 26 to 63%, and it slowed a siege or a sole holder's heal beyond their tests, so it was taken back. That page has every run and the wrong guesses.
 - **Fix.** While its echoes queue, a node [compares on few links](../../decisions/crowds.md), and keeps taking the flood. Three seeds then answered no `busy`, with 1.1 s at p99. That page has every run, the cost and the wrong guesses.
 - **Test.** `sim: a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes` was expected to fail, and passes. `the_bound_under_siege_holds_while_the_attackers_stage_a_crowd_by_answering_late` guards the fix.
-  What is left depends on the machine's speed, and no test in CI shows it.
+  The case `crowded_network_turns_clients_away_after_a_pause` is expected to fail. It gives the same simulation a fifth less processor time. The pause then brings 1.6% `busy` and 14.9 s at p99, against none and 0.8 s without it.
+  That is a milder form than the collapse of real nodes, and 8 links are late there too. With a third less, 70% are refused even without a pause.

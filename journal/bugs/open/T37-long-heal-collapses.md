@@ -185,4 +185,4 @@ One node on 100 Mbit/s took 40 to 50 s with chains, where `c1710f9c` took under 
 
 - **Test.** `in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with_the_links` and `no_round_is_used_up_amid_a_heal` show two of the rules. Only real runs show the other two.
 - **Still open.** With builds of the dev profile, 80 nodes take 39 to 42 s with chains and 36 to 40 s without. `16d6c9c3` takes 55 to 57 s, and 44 s or more.
-- **Not looked into.** A node that joins empty on a slow line still gets new payments late.
+- **Apart from this,** a node that joins empty on a slow line gets new payments late ([T315](T315-empty-node-on-a-slow-line.md)).
