@@ -1089,7 +1089,10 @@ The second reader wrote none of these changes, and judged them by reading.
 |---|---|---|
 | `diallers_own_payments_keep_listeners_unready` | It had to pass, and is now expected to fail (T300) | **Weaker:** its checks are the same, but no verdict of it fails a run. It failed by chance, and its margin was as thin on `16d6c9c3` |
 | `restart_beyond_a_full_node_ends_denials` | It showed T292, and now stands for T301. It is still expected to fail | As strict. So the case that first showed T292 does not show its fix: two new cases and a story do |
-| `so_do_the_first_payments_after_a_common_start` (renamed), `vanished_pool_is_denied_beside_a_peer` | No longer expected to fail (T32, W349) | As strict: the same seeds, steps and limits |
+| `so_should_the_first_payments_after_a_common_start` | It passed for some commits, until T32's fix was taken back | Just as at `58c51d32` |
+| `vanished_pool_is_denied_beside_a_peer`, and the cases of N138, N140 and N141 | No longer expected to fail. `full_node_mends_only_a_little` gains `--traceless` | As strict: the same steps and limits |
 | The audit's `operator` | Its impostor also removes the key's copy, as a new key has needed since L103 | Needed, and as strict: no check has changed |
-| `forgetting_one_thing_leaves_the_rest` | The record has one more list, which `forget missing` clears | Stricter |
+| `forgetting_one_thing_leaves_the_rest` | The record has two more members, and `forget missing` clears one | Stricter. The shared sample leaves both empty, since an old folder cannot have them |
 | `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_…` | No longer expected to fail (T186). Its case gains `--lifetime` | As strict: the story's body and the case's default are unchanged |
+| `runbook_cannot_mend_at_a_node_with_only_customers` | It takes its commands from the runbook, where it ran `watch` with the settings alone. No longer expected to fail (T282) | As strict for what was reported, which was the runbook's procedure. **The old command still gets 401,** and no test demands otherwise |
+| `and_what_a_departed_peer_with_fewer_has_shown_it_is_not_denied`, which was new | The peer leaves after 0.6 s in place of 15, and the story demands that this leaves a debt | Stricter: it now shows what the attempt at T239 denied |

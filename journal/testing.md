@@ -88,7 +88,7 @@ Reading the code found L78 to L80, a test's rare failure W198, and reading the d
 
 The final checks found W203, N75, H85, T110 and T113.
 
-**Not attacked:** T108 to T110, and T37's window and pace. The testers found no loss this time, but `4adbed13` has one that W201's fix ends: root renames a copy over the active segment. Wrong answers are not falling.
+**Not attacked:** T108 to T110, and T37's window and pace. Testing found no loss this time, but `4adbed13` has one that W201's fix ends: root renames a copy over the active segment. Wrong answers are not falling.
 
 ## `9cf65797`: the known losses, and questions before a denial
 
@@ -578,7 +578,7 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 | `.ci/run` on `e01ade2e`, ended after its tests and cases | All 2,315 tests passed. **T61's case failed,** which is T243 |
 | `.ci/run` on `685ff5d1`, 12 minutes | Passed |
 | The same on a slower machine, 17 minutes | **Failed:** `pages_get_on_though_each_is_from_another_node_and_skip_nothing`, one test of 2,316 |
-| The testers' 88 cases of `16d6c9c3`, on `685ff5d1` | 81 passed. Those of L10, W265, N26, T33, T197, T222 and T224 failed |
+| The 88 cases from testing of `16d6c9c3`, on `685ff5d1` | 81 passed. Those of L10, W265, N26, T33, T197, T222 and T224 failed |
 
 ### Leads
 
@@ -592,7 +592,7 @@ Nearly all of this ran on one machine of 32 cores, at a load of 40 to 275. A ver
 
 ## `685ff5d1`: new bugs, and the fixes for the promises of time
 
-### Testers of `685ff5d1`
+### Testing of `685ff5d1`
 
 Three worked for an hour each, on a machine with a load of 100 to 235, and found 45 bugs.
 
@@ -613,13 +613,13 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 |---|---|
 | The test that had failed by chance, 24 copies on two cores | Failed 398 times of 400. With networks of one, 0 of 72 |
 | All tests of real nodes, 20 at a time on six, two and four crowded cores | All passed, three times |
-| The testers' cases of the clients and the bridge | All pass, but for N111's signals |
+| The new cases of the clients and the bridge | All pass, but for N111's signals |
 | The 51 older cases of packages and outboxes | One failed, since its scripted node gives no `admitted_at_ms`. The follower no longer needs that |
 | `clients/tests/run`, seven times | Failed three times: a lint, a scripted status without `ttl_ms`, and a miscount in a new test |
 | The two new tests in `clients/tests/reading.py`, on `685ff5d1` | Both fail |
 | CI's 130 cases, five at a time on four crowded cores | 127 passed, and 3 failed as expected |
-| A new tester, for 25 minutes on these fixes | **18 bugs, 11 of them made by the fixes.** Kills, wipes, pauses, cuts and limits lost, doubled and skipped nothing, also among mixed releases |
-| Those cases, after the repairs | 16 pass. T266 and W341 are open. The repairs have had no tester |
+| Fresh testing, for 25 minutes on these fixes | **18 bugs, 11 of them made by the fixes.** Kills, wipes, pauses, cuts and limits lost, doubled and skipped nothing, also among mixed releases |
+| Those cases, after the repairs | 16 pass. T266 and W341 are open. The repairs have not been attacked |
 
 ### The fixes of the API, the store and imports
 
@@ -637,7 +637,7 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | `until=relayed` with three of five peers unable to sync | 3% took a second or more before T254's fix, 55% with its first form, 100% with its second, and 3% now |
 | T26's case, in turn | `16d6c9c3`: 0.39, 0.92, 0.93 of a core. `685ff5d1`: 0.70, 0.90, 0.95. It follows the machine |
 | A wiped dialler that calls its listener back from another seed | **No digest in 75 s,** on `685ff5d1` too. A first guess at the cause, a slow start, was wrong |
-| A new tester, for 30 minutes on the earlier of these fixes | 6 bugs, 4 of them made by the fixes. Its build lacked the last three commits |
+| Fresh testing, for 30 minutes on the earlier of these fixes | 6 bugs, 4 of them made by the fixes. Its build lacked the last three commits |
 
 ### Heals
 
@@ -689,7 +689,7 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | On the last code: cases of W333 (three), W343, T271, T237, T238, T200; earlier T249 | Passed once each. W344's two and W345's fail, as expected |
 | Not done | The three leads about denials in journal/testing.md (not traced); the unit tests of T250 and T251 without their fixes; ordinary life after W343's fix |
 | The simulator's 14 tests with heal in their name, on main at 13:57 (after my landing, not before) | All pass |
-| A new tester, for 25 minutes on the first of these fixes | 6 wrong answers, 2 of them made by the fixes. The repairs have had no tester |
+| Fresh testing, for 25 minutes on the first of these fixes | 6 wrong answers, 2 of them made by the fixes. The repairs have not been attacked |
 
 ### Leaving
 
@@ -708,7 +708,7 @@ Three worked for an hour each, on a machine with a load of 100 to 235, and found
 | Cases of N120, N121, T273 (final pacer); N103, N122, N123, T222 (earlier) | Passed |
 | T98's case | **Failed**, 65 to 71 s |
 | thin-uplink-long.toml (T259), before and after | Ended unfinished, for want of CPU |
-| A new tester, for 25 minutes on the first of these fixes | 7 finds, 2 of them made by the fixes. The repairs have had no tester |
+| Fresh testing, for 25 minutes on the first of these fixes | 7 finds, 2 of them made by the fixes. The repairs have not been attacked |
 
 ### Whole runs
 
@@ -825,7 +825,7 @@ On a full disk, a failed `unban` comes back after a restart. Forked Python worke
 | With the fixes | Lead: events give a real 503 in a stop | Not found: 24,383 answers around 6 stops, all 200. 15 connections ended without a reply |
 | With the fixes | Lead: a fast chain over many connections stays `busy` | Not found: 150,001 in 151 batches at once, last first, were all accepted in 18 s. One run |
 | Read only | The other leads of Keeping and Serving | The journal or the code speaks of each (T185, T211, T212, H109, W264, own-files, import, import-by-balance, `Flaw::Spare`, the scrub's pace). Not run again |
-| Not done | A panic beside a stalled log; a real journald (a stand-in socket was used); an attack on these fixes; the operator tester's leads, but for the key in the way back | |
+| Not done | A panic beside a stalled log; a real journald (a stand-in socket was used); an attack on these fixes; the leads about the operator's tools, but for the key in the way back | |
 
 ### Attacks on these fixes
 
