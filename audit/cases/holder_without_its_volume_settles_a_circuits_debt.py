@@ -1,6 +1,7 @@
 """W373: A node is pulling a backlog of 10,000 accepted payments through a full node, and has been shown their counts. The holder is killed, and
 comes back without its pool's volume. It knows that, and says "no" to none of them. Yet its empty pool settles the circuit's debt (T292).
-It is stopped to mount the volume, and the node then gives 404 for the rest.
+It is stopped to mount the volume, and so is the full node, whose own debt would mostly hide that. The node then gives 404 for the rest,
+and a whole digest without them.
 
 With --direct the node is pulling from the holder itself, over a thin line. In the control the holder stays down.
 """
@@ -37,6 +38,8 @@ if not CONTROL:
     holder.start()
     say("the debt is settled:", until(lambda: not far.recorded("debt"), 20), "while the holder says", holder.get(lacking[0]))
     holder.stop()
+if not IS_DIRECT:
+    middle.stop()
 is_denied = until(lambda: far.get(lacking.pop()) == 404, 50, 1)
 time.sleep(3)
 digest = far.ask(f"/v1/digest?from_ms={int(id_of(backlog[0])[:16], 16)}&to_ms={int(id_of(backlog[-1])[:16], 16) + 1}")

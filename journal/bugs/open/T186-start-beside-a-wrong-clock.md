@@ -1,6 +1,6 @@
 # T186: a network that starts beside one wrong clock never catches up
 
-- **State:** open only if that clock is nearly a `ttl` behind, or more, and its node has a peer that the others lack. Or if it is ahead with only half of its peers against it. It ends when that clock is put right, or its node is stopped.
+- **State:** open only if that clock is nearly a `ttl` behind, or more, and either its node has a peer that the others lack, or one of them restarts. Or if it is ahead with only half of its peers against it. It ends when that clock is put right, or its node is stopped.
 - **Found by:** testing of answers.
 - **How it showed:** Six listeners started together, one of them an hour behind. The other five turned ready after 30 s, and never gave a 404 or a digest.
 - **Cause:** A node with a refuted clock began its catch-up anew at each tick, so it told its peers for ever that it had yet to cover another. While no node is whole, each waits for such a peer.
@@ -21,3 +21,8 @@ The holder of the failed attempt is not among the others' peers, so they go on w
   `so_should_they_if_that_node_has_a_peer_of_its_own` is expected to fail.
 - **Not built:** The same for a clock that is ahead and hides living stamps. Its peers would cover it without what it hides.
 - **Cost:** One Sources on each of that node's links.
+
+## After a restart
+
+Testing of that fix found another form, which `58c51d32` has too. In a mesh of four under load, one restart of any node ends the others' 404s and digests. The case `restart_beside_a_clock_a_lifetime_behind_ends_denials` is expected to fail.
+By reading, the node with that clock can settle no debt, and does not take a debtor for back, so it tells of a caveat for good. A full node leaves out the debtors that are back. To do the same here has not been tried.
