@@ -7,3 +7,4 @@
 - **Fix:** It begins with a failure, as in Python.
 - **Test:** The case `typescript_listing_gives_up_at_one_blip_after_a_slow_page`.
 - **Cost:** None.
+- **A second form,** in both packages: after an earlier failure, the caller's time still counted. It is now left out (the case `listing_counts_its_callers_time_after_an_early_failure`).

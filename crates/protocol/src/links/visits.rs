@@ -55,7 +55,7 @@ impl Links {
 
     /// Whether that is a lost peer, which gets its slot back once it answers.
     pub fn is_redialled(&self, address: &Address) -> bool {
-        self.dialer.seniority(address).is_some()
+        self.dialer.insists(address)
     }
 
     /// The seeds that it has no outbound link with.
