@@ -55,7 +55,7 @@ impl Links {
 
     /// Whether that is a lost peer, which gets its slot back once it answers.
     pub fn is_redialled(&self, address: &Address) -> bool {
-        self.dialer.insists(address)
+        self.dialer.has_lost(address)
     }
 
     /// The seeds that it has no outbound link with.
