@@ -30,7 +30,7 @@ A bold run ended with a lasting debt that stopped other nodes.
 | The same, with the fixes of W345 and W354 complete | **59%** | **50%** | **85%** | Deaths |
 
 **So the aim of 5% is missed, and the mean is no better.** No stop left a lasting debt in the last six runs, but deaths did in four.
-None had in the five runs before. Whether that is chance, other victims or a cost of these changes was not established. In a simulation of the same life, deaths left such a debt in 5 runs of 12 before.
+None had in the five runs before. Whether that is chance, other victims or a cost of these changes was not established. [The commonest ways](deaths-in-a-heal.md#on-real-nodes) were there before. In a simulation of the same life, deaths left such a debt in 5 runs of 12 before.
 
 From 30 to 180 s, which is the rolling restart, the median half minute refused 24% of listings before, and 5% after. Handovers that ran out of time fell from 19 of 77 to 7 of 68.
 

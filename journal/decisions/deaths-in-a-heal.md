@@ -34,6 +34,22 @@ Until that dialler is covered, its debt of all stamps now lasts even if it had o
 
 **Cost:** an answer takes up to 24 kB. A node asks for 1 MB at once, and 8 B more for each admission. A reading passes wrongly once in 2^32, and an answer gets seven at most.
 
+## On real nodes
+
+Each row is one run of 7 minutes on seed 1: 24 nodes at 500 tx/s, in the dev profile, on three to five cores beside other work. The seed does not fix the victims.
+
+| Build | Digests refused | Pretended deaths that left a debt | At the end |
+|---|---|---|---|
+| Before, traced | 57% | About 830 | All refuse, after a death in the heal |
+| An early version that asked more often, traced | 7.6% | About 150, when counted 80 s before the end | None refuses |
+| The final code | **90%** | Not traced | All refuse, since about the time when a listener vanished, long before the cut |
+
+**So no gain is shown on real nodes for the final code, and the aim of 5% is missed.** The last run kept no logs. Six of its payments were lost with their only holder, and 96 submissions lacked a parent.
+So its refusals may be right: since `aeaba78d`, a dead peer's orphans and their parents stay named until they expire. Or a debt of a busy slice caused them. Trace that first.
+
+**Did `aeaba78d` make deaths worse?** Not in the ways above. Its parent gives the very same figures in the four stories, and it did not change which fingerprints a death leaves.
+Whether its longer-lived names add refusals in ordinary life was not measured.
+
 ## What failed
 
 Each of these versions asked more often, and broke an existing test. The last column is the rule that it left.
@@ -53,4 +69,4 @@ Each of these versions asked more often, and broke an existing test. The last co
 That story of the partition rests on luck. If Bob reaches the holder a second before Carol does, she is still ready when he passes on the first of the backlog. She denies nothing.
 
 A wrong guess cost one real run: peers that had *ever* sent Unread were passed over, and every peer with a caveat sends that.
-The figures of pretended deaths are from before the last five rules, each of which gives up some of the gain.
+The figures of pretended deaths are from before most of these rules, each of which gives up some of the gain.

@@ -175,6 +175,8 @@ Clean stops [no longer leave one](../../decisions/covering-a-stopping-peer.md) i
 **Left:** a death within a round trip or two of an answer. And any death in a heal while answers queue, the node is short of processor time, or the flood is over 3,000 tx/s, since no parities are asked for then.
 `one_that_dies_as_it_supplies_a_heal_should_leave_none` and `nor_should_one_that_dies_before_it_has_given_its_parities` are expected to fail.
 
+**Ordinary life still fails.** The one run of the final code refused [90% of digests](../../decisions/deaths-in-a-heal.md#on-real-nodes), from a death outside any heal. That was not traced.
+
 **Left to try:** send the question right behind each probe and split, as for snapshots. Or let a node from the dead peer's side search its own order for the fingerprint, which takes a new message.
 
 An import was tried on four dead holders of a backlog: a dialler and a listener, with and without other payments among its stamps. It ended three debts within a second.
