@@ -846,4 +846,60 @@ Nobody has attacked the fixes of N132, T270 and W359, or the repairs of these fi
 | `.ci/run` on `12cb5548`, ended after its build | **Failed:** a broken link |
 | `.ci/run` on `28bcd1c0` | **Failed:** the linter, on one case. All else passed, with 2,408 tests, in 1,185 s |
 | The protocol's 1,300 tests on `2775c3d8` | Passed |
+| `.ci/run` on `fc46c1d6` | Ended by hand, since it had only seven cores |
+| `.ci/run` on `58c51d32`, twice | Passed: 2,409 tests and 194 cases, in 766 s with warm builds, and 1,074 s |
 | Heals of 80 real nodes, `16d6c9c3` and `f6350b23` in turn | **All late,** and the earlier commit later on every seed: see [the figures](decisions/crowded-heals.md) |
+
+## After `58c51d32`
+
+### New testing of `58c51d32`
+
+Each part took about 50 minutes.
+
+| Part | Finds | What held |
+|---|---|---|
+| A record of clients' requests | 5: N143, T316, T317, and two forms of T301 | 12 records of 15 nodes, with 513,879 OKs under 328 faults, real packet loss, pins, full pools and mixed releases. One OK went with its only copy, and no linked peer's payment was denied. Mocks that mangled messages on 3,700 links stopped no node |
+| Clients and connectors | 12: W367, W368, T297 to T299, T307 to T309, T311 to T313, T318 | 394,000 payments through nginx with TLS, under faults. In an eighth run, three outages in a row ended four clients, it seems at their patience. Bad certificates got no request |
+| The operator's tools | 10: W364, W365, W369, W372, a form of W349, N142, T302, T303, T305 with T306, T314 | Folders of all three releases opened with 30,000 of 30,000. Upgrades node by node under load kept all 48,360 OKs from `16d6c9c3`, and 70,395 from `c1710f9c`. The runbook as written, SIGHUP, traces and alerts. 1.08 million OKs and 308 imports amid kills |
+| The 500 cases that CI does not run and that should pass | T300 | 499 passed |
+| The 49 trials of `audit/run` | T304 | Nothing was lost or denied. **15 failed,** nearly all by refusals. `16d6c9c3` passed `balanced`, `convoy`, `ferried` and `upgrade`, and failed `bridged` and `followed` alike. The others were not compared |
+
+The 129 promises, on `58c51d32`:
+
+| Verdict | Promises |
+|---|---|
+| **Broken** | BR1 to BR3, BR9, BR10, KP8, DL1 to DL3, DL7, RY1, RY3, RY6, PS2, PS7, PS9, CL2, PK1, PK2, EX4, OP7, OP9, OP11, OP13. PS11 was not tried again, and is H82 |
+| Held, but not tried to their limits | DL10, RY7, PS8, PS15, CT7, CL3, CL8, OP4, OP17 |
+| Cannot be tested on one machine without containers | PS12, since loopback has no netgroups. PS16, which is about people. OP18 and OP19, which need a static build, systemd, Compose and Kubernetes |
+| Held | The other 91. Open bugs show that some of them break in other cases. The checker's two flags on RY9 and one on SB10 were not traced |
+
+Leads that nobody has traced:
+
+- On oversubscribed cores, hostile listeners brought 50 to 80% of `busy` among 24 nodes, in both releases.
+- By reading: a name keeps only one origin, so writing off its first namer ignores a second. A stopping node drops names beyond 20,480 that came from strangers or circuits. Lanes may use up a source's handshakes.
+- Both packages follow a redirect from HTTPS to plain HTTP. A byte order mark in the middle of `submit`'s input joins that line's payload.
+- A network of one gives 404 for an accepted payment that damage has taken. `status` and the metrics do not show a vanished pool.
+- A follower that changes nodes is refused for 20 to 30 s after a rollback or a holder's death.
+
+### Clients, bridges, imports and links
+
+| Check | Result |
+|---|---|
+| Each find's case, with its fix | Passed. T309's **failed** with its first fix |
+| `clients/tests/run` and the Rust client's 44 tests, with the fix of T299 | No broken rule was seen; passed |
+| 18 cases of imports and tokens, with N142's first fix | Passed |
+| The bridge's 16 cases and 66 tests, with W367's fix and the attempt at W368 | Passed, but for W300 and W358 as expected. A new case of the other history **failed**, so the attempt was removed |
+| The protocol's 1,303 tests, with the first fix of N143 and T32's early dials | **One failed,** by the dials. They had landed after only 57 tests of links, and were removed |
+| 252 tests of links, partitions and visits, with the fix of N146 | Passed. Its commit, `24f4d0a6`, then did not compile, which the next mends |
+
+### Attacks on these fixes
+
+Each took 15 to 20 minutes, on `a30d855d`.
+
+| Fixes of | Finds | What held |
+|---|---|---|
+| Denials and debts | W373, which the fix of T292 made; W374; three forms of W349; T186 after a restart | Crossings amid kills, pauses and wrong clocks. 25 deaths in a heal, with `cf1ee271`'s rules, gave no wrong answer, but often left refusals |
+| Mending, crowds and links | N144 and N146, which the fixes made; N145; N143 again | Mending amid faults and from older peers. `verify` across upgrades. 21 crowded nodes under faults |
+| Clients and imports | T319 to T321, which the fixes made; N142, T299, T303 and T312 again | 36,000 payments of all three clients under faults. W367's fix was only read |
+
+Nobody has attacked the repairs of these finds, or the fixes of W372 and T259.
