@@ -1096,3 +1096,5 @@ The second reader wrote none of these changes, and judged them by reading.
 | `nodes_that_start_together_beside_a_clock_that_is_a_lifetime_behind_…` | No longer expected to fail (T186). Its case gains `--lifetime` | As strict: the story's body and the case's default are unchanged |
 | `runbook_cannot_mend_at_a_node_with_only_customers` | It takes its commands from the runbook, where it ran `watch` with the settings alone. No longer expected to fail (T282) | As strict for what was reported, which was the runbook's procedure. **The old command still gets 401,** and no test demands otherwise |
 | `and_what_a_departed_peer_with_fewer_has_shown_it_is_not_denied`, which was new | The peer leaves after 0.6 s in place of 15, and the story demands that this leaves a debt | Stricter: it now shows what the attempt at T239 denied |
+| The cases of T259, T293, T294 and T295 | No longer expected to fail. `simulating.py` takes the promise as an argument | As strict: the same seed, steps and limits. T293's new stories allow 1.5 s where about half a second is promised, which stays open |
+| `holder_without_its_volume_settles_a_circuits_debt`, which was new | The full node is stopped too, since its own debt hid the wrong answer | Stricter |
