@@ -46,10 +46,6 @@ pub(super) struct BusySlice {
 }
 
 impl BusySlices {
-    pub fn is_asking(&self) -> bool {
-        self.asked.is_some()
-    }
-
     /// A question about a range in so many groups, unless one is open.
     pub fn ask(
         &mut self,
@@ -108,13 +104,13 @@ impl Readiness {
     }
 
     /// Takes the parities of a description, of which a refusal has none. Returns whether that answers such a question.
-    pub fn take_parities(&mut self, now: Instant, link: LinkId, parities: &[u128]) -> bool {
+    pub fn take_parities(&mut self, link: LinkId, parities: &[u128]) -> bool {
         let Some(it) = self.witnesses.get_mut(&link) else { return false };
         let BusySlices { asked, kept, .. } = &mut it.busy_slices;
         let Some((query, _)) = asked.take_if(|(_, is_behind_check)| !std::mem::take(is_behind_check)) else {
             return false;
         };
-        if it.last_pool.take(query, parities) || it.wide_parities.take(now, query, parities, &mut it.differences) {
+        if it.last_pool.take(query, parities) {
             return true;
         }
         // A link keeps the order of its messages, so they stand for all that it has shown there so far.

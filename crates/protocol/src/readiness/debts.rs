@@ -17,7 +17,6 @@ use super::last_pool::LastPool;
 use super::outvoted::Lead;
 use super::prover::{Attempts, Turn};
 use super::unproven::{self, Unproven, hull, join};
-use super::wide_parities::WideParities;
 use super::witness::Witness;
 use crate::holdings::Holdings;
 use crate::types::range::touches;
@@ -51,7 +50,6 @@ pub struct Debt {
     pub(super) snapshot: Option<KeptSnapshot>,
     pub(super) busy_slices: Vec<BusySlice>,
     pub(super) last_pool: LastPool,
-    pub(super) wide_parities: WideParities,
     /// Its debtor is linked again, and can be asked.
     pub(super) is_back: bool,
     /// The hull of its stamps when they were last indexed.
@@ -316,11 +314,6 @@ impl Debts {
         for Debt { unproven, busy_slices, last_pool, .. } in &mut self.list {
             unproven.retain(|it| !last_pool.proves(it));
             busy_slices.iter_mut().for_each(|busy| unproven.retain(|it| !it.is_proven_by(turn.now, holdings, busy)));
-        }
-        for Debt { unproven, wide_parities, .. } in &mut self.list {
-            if let mark @ Some(_) = wide_parities.prove(holdings, turn, unproven.iter()) {
-                unproven.retain(|it| it.wide_parities != mark);
-            }
         }
         // One snapshot at most, since that may take a tenth of a second.
         self.list.iter_mut().any(|debt| !turn.may_search || debt.read_snapshot(holdings, turn));

@@ -118,9 +118,8 @@ impl Deliveries {
         self.is_supplying(now) && now - self.supplied_at < OVERDUE
     }
 
-    /// If it has supplied much, when it last did.
-    pub fn much_supplied_at(&self, now: Instant) -> Option<Instant> {
-        (self.earned_until - now >= POURING_FROM).then_some(self.supplied_at)
+    pub fn has_supplied_much(&self, now: Instant) -> bool {
+        self.earned_until - now >= POURING_FROM
     }
 
     pub fn is_pouring(&self, now: Instant) -> bool {

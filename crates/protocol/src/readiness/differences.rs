@@ -147,22 +147,6 @@ impl Differences {
         parts.filter(|it| it.range == range).for_each(|it| it.is_in_parities = true);
     }
 
-    /// Some may come more than once.
-    pub fn fingerprints(&self) -> impl Iterator<Item = &Unproven> + Clone {
-        self.parts.values().map(|it| &it.theirs)
-    }
-
-    /// Those of where the peer has differed for so long.
-    pub fn lasting(&self, now: Instant, time: Duration) -> impl Iterator<Item = Unproven> {
-        self.parts.values().filter(move |it| now - it.since >= time).map(|it| it.theirs)
-    }
-
-    /// Marks those in a range that have no mark yet.
-    pub fn mark_for_wide_parities(&mut self, range: SliceRange, number: u32) {
-        let within = self.parts.values_mut().map(|it| &mut it.theirs).filter(|it| range.within(it.range) == it.range);
-        within.for_each(|it| _ = it.wide_parities.get_or_insert(number));
-    }
-
     fn at(&self, slice: Slice) -> Option<&Part> {
         self.last_in(SliceRange::of_slice(slice))
     }

@@ -5,7 +5,6 @@ use tidewire_transaction::Slice;
 
 use super::deliveries::is_old;
 use super::unproven::Unproven;
-use super::wide_parities::RATION_PER_ADMISSION;
 use super::{LEASE, Readiness};
 use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
@@ -109,11 +108,8 @@ impl Readiness {
         self.uncrossed.shown(now, link, live, shown);
         let (span, is_owed_all) = (holdings.span(), self.witnesses.get(&link).is_some_and(|it| self.is_awaited(it)));
         let Some(it) = self.witnesses.get_mut(&link) else { return };
-        let mut gap = 0u64;
         for &(query, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {
-            let ours = holdings.count(query.range);
-            let surplus = theirs.count.saturating_sub(ours);
-            gap = gap.saturating_add(ours.abs_diff(theirs.count));
+            let surplus = theirs.count.saturating_sub(holdings.count(query.range));
             it.differences.note(now, Unproven::of(it.salt, query, theirs), shown.is_echo, surplus > BACKLOG_FROM);
             it.busy_slices.is_news |= query.range.width() <= BUCKET;
             // On a new link that is a backlog, where later it may be what the flood has missed.
@@ -133,7 +129,6 @@ impl Readiness {
             if !live.contains(slice) {
                 it.differences.note(now, theirs, shown.is_echo, is_sure || is_in_flight && it.word.heard.doubt == 0);
                 it.busy_slices.is_news |= is_in_flight;
-                gap = gap.saturating_add(ours.abs_diff(whole.count));
                 if is_sure {
                     it.record.shown(now, (theirs.range, whole.count.max(ours + 1)), is_in_flight);
                 }
@@ -149,7 +144,6 @@ impl Readiness {
                 it.cover.await_slice(asked_at, theirs);
             }
         }
-        it.wide_parities.shown(now, gap);
         self.record_new_debt(now, link);
     }
 
@@ -204,7 +198,6 @@ impl Readiness {
     /// The pool has admitted something at this position.
     pub fn admitted(&mut self, position: u64, is_pulled: bool) {
         self.prover.pulled.note(position, is_pulled);
-        self.spent_on_parities = self.spent_on_parities.saturating_sub(RATION_PER_ADMISSION);
     }
 
     /// Something that was pulled has not been admitted, so that pull covers nothing.

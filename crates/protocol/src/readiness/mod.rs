@@ -39,7 +39,6 @@ mod telling;
 mod uncrossed;
 mod unpaid;
 mod unproven;
-mod wide_parities;
 mod witness;
 mod word;
 
@@ -57,7 +56,6 @@ use callbacks::Callbacks;
 use catch_up::{Absence, Pause};
 use debts::Debts;
 pub use debts::{Debt, MalformedDebt};
-use deliveries::POURING_GAP;
 pub(crate) use events::{Shown, Waits};
 use hearsay::Hearsay;
 pub(crate) use identity::Secret;
@@ -145,8 +143,6 @@ pub(crate) struct Readiness {
     prover: Prover,
     landings: Vec<Landing>,
     last_pools_due_at: Instant,
-    /// The bytes of [wide parities](wide_parities) that it has asked for, and that admissions have not made up for.
-    spent_on_parities: usize,
     unpaid: Unpaid,
     outvoted: Outvoted,
     uncrossed: Uncrossed,
@@ -199,7 +195,6 @@ impl Readiness {
             prover: Prover::default(),
             landings: Vec::new(),
             last_pools_due_at: now,
-            spent_on_parities: 0,
             unpaid: Unpaid::default(),
             outvoted,
             uncrossed: Uncrossed::default(),
@@ -233,23 +228,17 @@ impl Readiness {
     /// Decides whom to cover, and what peers are told. It follows every change of the node's state or of its links.
     fn plan(&mut self, now: Instant) {
         self.find_debtors();
-        let wanted = Vec::from_iter(self.witnesses.values().map(|it| self.cover_wanted(now, it)));
+        let wanted = Vec::from_iter(self.witnesses.values().map(|it| self.cover_wanted(it)));
         let end = self.latest_stamp();
         self.witnesses.values_mut().zip(wanted).for_each(|(it, as_of)| it.cover.aim(as_of, end));
         self.grounds = self.grounds(now);
     }
 
     /// The time as of which a peer has to be covered, if it has to be.
-    fn cover_wanted(&self, now: Instant, it: &Witness) -> Option<Instant> {
+    fn cover_wanted(&self, it: &Witness) -> Option<Instant> {
         let for_absence = self.absence.as_ref().map(|_| self.returned.0);
         let for_debt = self.debts.may_be_debtor(it).then(|| self.settles_from(it));
-        let for_supply = self.uncovered_supply(now, it).filter(|&at| now - at >= POURING_GAP);
-        for_absence
-            .max(for_debt)
-            .max(for_supply)
-            .max(it.paused_at)
-            .max(it.word.milder_since())
-            .max(it.unnamed.map(|(_, at)| at))
+        for_absence.max(for_debt).max(it.paused_at).max(it.word.milder_since()).max(it.unnamed.map(|(_, at)| at))
     }
 
     pub fn link_up(&mut self, now: Instant, link: LinkId, peer: &Peer, is_pinned: bool) {

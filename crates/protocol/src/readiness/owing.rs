@@ -8,6 +8,7 @@ use tidewire_transaction::Slice;
 
 use super::differences::Weight;
 use super::kept_snapshot::KeptSnapshot;
+use super::last_pool::LastPool;
 use super::prover::Prover;
 use super::record::OVERDUE;
 use super::unproven::Unproven;
@@ -83,26 +84,15 @@ impl Readiness {
             if was_sending { &mut lasting } else { &mut lapsing }
                 .unproven
                 .insert(0, Unproven::of_count(stamps, u64::MAX));
-        } else if self.uncovered_supply(now, it).is_some() {
-            lasting.unproven.push(Unproven::all_of(stamps));
+        } else if !it.is_trusted && self.is_fit && deliveries.has_supplied_much(now) {
+            // It is not probed again, so its backlog may lie anywhere.
+            if record.has_answered { &mut lapsing } else { &mut lasting }.unproven.push(Unproven::all_of(stamps));
         }
         if !is_certain {
             lasting.end = lasting.unproven.iter().map(|it| it.range.end.min(stamps.end)).max().unwrap_or(stamps.end);
         }
         debts.extend([lasting, lapsing].into_iter().filter(|debt| !debt.unproven.is_empty()));
         debts
-    }
-
-    /// When a dialler last supplied part of a backlog, unless it has been covered since. It is not probed otherwise, so the rest
-    /// of that may lie anywhere.
-    pub(super) fn uncovered_supply(&self, now: Instant, it: &Witness) -> Option<Instant> {
-        it.deliveries.much_supplied_at(now).filter(|&at| !it.is_trusted && self.is_fit && !it.cover.is_as_of(at))
-    }
-
-    fn with_proofs(&self, debt: Debt, witness: &Witness) -> Debt {
-        let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
-        let (busy_slices, last_pool) = (witness.busy_slices.kept.clone(), witness.last_pool.clone());
-        Debt { snapshot, busy_slices, last_pool, wide_parities: witness.wide_parities.clone(), ..debt }
     }
 
     pub(super) fn keep_debts(&mut self, now: Instant, witness: &Witness) {
@@ -114,7 +104,9 @@ impl Readiness {
             if debt.is_borne_out && debt.is_certain() {
                 self.behind.bereft_at = now;
             }
-            self.debts.add(self.with_proofs(debt, witness));
+            let snapshot = witness.differences.snapshot.clone().filter(|_| debt.lapses.is_none());
+            let (busy_slices, last_pool) = (witness.busy_slices.kept.clone(), witness.last_pool.clone());
+            self.debts.add(Debt { snapshot, busy_slices, last_pool, ..debt });
         }
         self.debts.share_snapshot(witness.identity.key);
         self.debts.index();
@@ -138,9 +130,7 @@ impl Readiness {
         self.unpaid.look(now, self.debts.iter(), alive);
         let is_filled = is_vouched && !self.is_behind()
             || !self.witnesses.is_empty() && !self.trusted().any(|it| self.is_awaited(it));
-        let turn = &mut self.prover.turn(now, is_filled);
-        self.debts.prove(holdings, turn);
-        self.witnesses.values_mut().for_each(|it| it.read_wide_parities(holdings, turn));
+        self.debts.prove(holdings, &mut self.prover.turn(now, is_filled));
         self.debts.end_waits(self.present, is_vouched && now - self.returned.0 >= TIMEOUT);
         if self.grounds.is_whole && self.debts.is_empty() && self.witnesses.values().all(|it| it.unproven.is_none()) {
             self.prover = Prover::default();
@@ -195,8 +185,8 @@ impl Readiness {
         self.uncrossed.debts(self.latest_stamp()).for_each(|debt| debts.add(debt));
         let debts = debts.into_iter().map(|debt| {
             let snapshot = debt.snapshot.as_ref().map(KeptSnapshot::unread);
-            let (busy_slices, last_pool, wide_parities) = Default::default();
-            Debt { snapshot, busy_slices, last_pool, wide_parities, is_back: false, span: None, ..debt }
+            let (busy_slices, last_pool) = (Vec::new(), LastPool::default());
+            Debt { snapshot, busy_slices, last_pool, is_back: false, span: None, ..debt }
         });
         self.ledger.saved = debts.chain(self.outvoted.debts(self.present.0.saturating_mul(Slice::MS))).collect();
         self.ledger.due_at = if self.ledger.saved.is_empty() { now } else { now + RECORD_INTERVAL };

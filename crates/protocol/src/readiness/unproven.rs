@@ -24,8 +24,6 @@ pub(crate) struct Unproven {
     pub(super) is_in_snapshot: bool,
     /// The same of the [parities](super::busy_slices) of its slice.
     pub(super) is_in_parities: bool,
-    /// The number of the link's answer with [wide parities](super::wide_parities) that stands for it.
-    pub(super) wide_parities: Option<u32>,
 }
 
 impl Unproven {
@@ -37,7 +35,6 @@ impl Unproven {
             attempts: Attempts::default(),
             is_in_snapshot: false,
             is_in_parities: false,
-            wide_parities: None,
         }
     }
 
@@ -104,11 +101,6 @@ impl Unproven {
 
     pub(super) fn is(&self, salt: Salt, Query { range, method }: Query, theirs: Fingerprint) -> bool {
         (self.range, self.theirs) == (range, Some((method, salt, theirs)))
-    }
-
-    /// How many the peer is known to have held there.
-    pub(super) fn count(&self) -> u64 {
-        self.theirs.map_or(0, |(.., theirs)| theirs.count)
     }
 
     pub(super) fn is_count(&self) -> bool {

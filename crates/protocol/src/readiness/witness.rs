@@ -10,10 +10,8 @@ use super::differences::Differences;
 use super::identity::Identity;
 use super::inherited::Inherited;
 use super::last_pool::LastPool;
-use super::prover::Turn;
 use super::record::Record;
 use super::unproven::join;
-use super::wide_parities::WideParities;
 use super::word::Exchange;
 use crate::holdings::Holdings;
 use crate::links::Peer;
@@ -72,7 +70,6 @@ pub(super) struct Witness {
     pub owes_snapshot: bool,
     pub busy_slices: BusySlices,
     pub last_pool: LastPool,
-    pub wide_parities: WideParities,
     /// When the next run was first given a debt of it.
     pub recorded_at: Option<Instant>,
 
@@ -135,12 +132,6 @@ impl Witness {
         }
         self.busy_slices.kept.retain(|it| self.differences.contains(it.query.range.start));
         self.differences.tick(now, holdings.span().start);
-    }
-
-    pub fn read_wide_parities(&mut self, holdings: &mut Holdings<impl Pool>, turn: &mut Turn) {
-        if let mark @ Some(_) = self.wide_parities.prove(holdings, turn, self.differences.fingerprints()) {
-            self.differences.prove(|it| it.wide_parities == mark);
-        }
     }
 
     pub fn is_familiar(&self) -> bool {

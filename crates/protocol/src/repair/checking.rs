@@ -66,23 +66,15 @@ impl Repair {
     }
 
     /// A node that is short of time has none to spare for busy slices. A peer that is stopping cannot be asked later.
-    pub(super) fn ask_for_parities(
-        &mut self,
-        Parties { context, links, holdings }: &mut Parties<impl Pool>,
-        rate: f64,
-    ) {
+    pub(super) fn ask_for_parities(&mut self, Parties { context, links, holdings }: &mut Parties<impl Pool>) {
         let has_time = !self.is_strained && !self.is_streaming() && !self.prober.is_uplink_thin;
         let flooded = SliceRange { start: self.zones.young().start, end: self.zones.live().end };
-        let rate = (rate - self.backlog.rate(context.now)).max(0.0);
         let (readiness, may_ask) = (&mut self.readiness, has_time && self.snapshots.may_ask());
-        for (link, peer) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK)) {
+        for (link, _) in links.iter().filter(|(_, peer)| peer.features.has(Features::CHECK)) {
             let is_behind_check = self.checks.has_asked(link);
             let mut parity = readiness.ask_for_last_pool(context.now, holdings, link, flooded, is_behind_check);
             if parity.is_none() && may_ask {
                 parity = readiness.ask_for_parities(context, holdings, link, flooded, is_behind_check);
-            }
-            if parity.is_none() && !self.is_strained && !self.prober.is_uplink_thin && !self.crowd.is_on() {
-                parity = readiness.ask_for_wide_parities(context.now, (holdings, rate), (link, peer), is_behind_check);
             }
             if parity.is_some() {
                 context
@@ -116,7 +108,7 @@ impl Repair {
                 let was_asked = self.readiness.take_snapshot(link, snapshot);
                 was_asked.then_some(()).ok_or(Violation("an answer to no question"))
             }
-            Check::Described(answer) if self.readiness.take_parities(now, link, &answer.parities) => {
+            Check::Described(answer) if self.readiness.take_parities(link, &answer.parities) => {
                 self.snapshots.spend(DESCRIBED_SIZE + size_of_val(&answer.parities[..]));
                 Ok(())
             }
