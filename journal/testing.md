@@ -892,6 +892,76 @@ Leads that nobody has traced:
 | The protocol's 1,303 tests, with the first fix of N143 and T32's early dials | **One failed,** by the dials. They had landed after only 57 tests of links, and were removed |
 | 252 tests of links, partitions and visits, with the fix of N146 | Passed. Its commit, `24f4d0a6`, then did not compile, which the next mends |
 
+### Denials and circuits
+
+| Build | Check | Result |
+|---|---|---|
+| First fixes of T292, W349 | The new story of T292, first form | Failed: debts were settled, but its layout had T301. It now has a whole peer |
+| The same | T292's case, with `--puller` and `--control` | All three failed, for T301. The puller itself answered, unless it was the one restarted |
+| With W364, W365 | Protocol's tests | 1,303 of 1,303 |
+| The same | Ten cases of T292, W348, W349, W357, W364, W365 | All passed. The six that are new or were open failed on `58c51d32` |
+| The same | Node's tests | Not run before landing. One failed, for its sample, and was mended in `b1373245` |
+| The same | The audit's `ferried` and `convoy` | Both still broken: 2 and 95 of 100 stamps unproven (T304) |
+| `8e9875e2` | Protocol's tests | 1,304 of 1,306. `a_backlog_leaves_though_clients_fill_the_line` failed by this change, which was narrowed. The other was T32's, since removed |
+| The same | `ferried`, `convoy`, twice each | No promise broken. Settled in 10 to 15 s |
+| The same | Cases of W333, W344, T186, T301 | 7 passed, and T301's two failed as expected. T186's new one failed on `58c51d32` |
+| `bf4f0f1d` | 93 stories of `busy`, `bypass`, `uncrossed`, `full_holders`, `sweeps`; `ferried`, `convoy` | All passed. Settled in 12 and 16 s |
+| The same | `reset_beyond_a_full_node_ends_denials` | Passed |
+| With the fixes switched off | The new stories of W349, T292, T301, T304 | All four failed |
+| `19249e00`, the attempts at T197 and T239 | Their cases, and one story against each | Both cases passed. Both stories had a wrong answer, and pass without the attempts |
+| With W372 | Tests of `tidewire-node` and `tidewire`; 37 cases that handle a folder | 483 of 483; 36 passed, 1 failed as expected |
+| With W373, W374 | 19 cases of pools that vanish, and of T292 | 15 passed, 4 failed as expected |
+| `ed851f18` | W373 with its carrier stopped too; T186 after a restart | Passed; failed as expected |
+
+### Deaths
+
+| Check | Code | Result |
+|---|---|---|
+| Ordinary life, 24 nodes, seed 1, one run each | 58c51d32 traced; an early version traced; cf1ee271 | **57%, 7.6% and 90% of digests refused.** No wrong 404 beyond one within 10 s of the heal in each. The 90% was not traced |
+| `stories/deaths.rs` | The parent of aeaba78d | 9, 6, 17 and 8 debts or unsure nodes, as with each change switched off |
+| The same | cf1ee271 | 0, 0, at most 2, and 3. The last missed its first bound of 2, so it now demands 0 and is expected to fail |
+| Its control, with every reading taken for a proof | An early version | Fails, as it should |
+| Protocol stories, but for two long ones of `fairness` | cf1ee271 before its last rebase | 1,068 pass, 2 fail: that story, and one that T32's change broke. 27 chosen ones pass after the rebase |
+| Protocol unit tests | Early versions only | Pass |
+| Stories and simulations that early versions broke | | Eight: three thin lines, a siege, a heal at the peak, a liar's budget, a partition of 90 s, the heal on an eighth of a core. Each led to a narrower rule (`decisions/deaths-in-a-heal.md`) |
+| Oracle, 300 fresh seeds, twice | The last two versions | No wrong answer. 910055, 920087 and 5200086 break a rule of time, as at `58c51d32` |
+| Simulator: children that set out late, heals on an eighth and a fifth of a core | cf1ee271 before its last rebase | Pass. Tricklers, the sole holder and `late_stamps` passed on an earlier version only |
+| The search of `busy` worlds, run by mistake | An early version | Many broken rules, not compared with the start |
+
+### Crowds and lines
+
+| Check | Result |
+|---|---|
+| The cases of T294 and T295, on `4d3bad11`, and on `ca6d1cf1` | Passed on both: a heal of 22 s, and ready after 2.0 s. T296's case still **failed** on the first (26 s) |
+| 100 nodes on six cores, `58c51d32` in turn with `4d3bad11` | No fault: 0% `busy` in all six. Half pause: 3 and 5 of 9 **collapsed**. A tenth restart: 1 and 0 of 3 **collapsed** |
+| The same in turn with the fixes of T293 to T295 and the first form of T259's | No fault: 0% `busy` and 0.9 to 2.9 s at p99; `58c51d32` **took 35.5 s** once, on a busy host. Half pause: 7 and 5 of 9 **collapsed**, and their paused nodes were never ready again |
+| Beside those, a partition of 45 s among 35 nodes with chains, on 8 cores | Healed in 22 to 27 s before, and 21 to 26 s after. **Delivery** at p99 took 12.6 to 15.8 s and 7.4 to 12.0 s; **`busy`** was 0.2 to 1.8% and 0.3 to 1.6%. One run of `58c51d32` was **not complete** after a drain of 15 s |
+| T293's case | **Failed** before, and with three bounds by what the peer has sent. Passed 3 of 3 with the timed wait, and on `ca6d1cf1`. **Failed** with a guess in place of the timing |
+| T93's two cases | The tighter took 27 to 31 s before, 26 to **32 s** with trial constants, and 30 s on `ca6d1cf1`. The other took 26 and 27 s |
+| `thin-uplink-long.toml`, seed 1 | **35.9 s** at p99 before, and 2.4 s with each of three forms of T259's fix |
+| All 1,305 tests of the protocol, with `668ccfd8` and the fixes of T293 to T295 | **Four failed:** two by `668ccfd8`, which was taken back; one by T32's fix; and the new story of T293, whose two late worlds are now expected to fail. 17 simulated ones passed |
+| 282 tests of `busy`, thin lines and hardships, on `ca6d1cf1` | Passed |
+| 580 stories with `56ba99af` (T140), cut short | **Three failed** that pass without it |
+| `crowded.toml` with 60 simulated nodes | At 0.02 cores a pause **fails** with 32 links and with 8, and no pause passes. At 0.017 all three **fail** |
+| The cases of T316 and T317, on `ca6d1cf1` | **Failed** as expected: 1.2 s at the median; 37% in 40 s |
+
+### Mending and `verify`
+
+| Program | Check | Result |
+|---|---|---|
+| `58c51d32` | The cases of N140 (both forms), N141, and N138 twice | All failed: 982, 762, 19, and 1,000 twice were lacking |
+| `b4f097c3`, before its rebase | The 15 cases of N137, N138, N140, N141, T200, T282 and the runbook | Passed, but for N138 as expected. N140 with fifty chains: all back in 1 s |
+| The same | All tests of the protocol | Passed, but for one story of balancers that failed without it too |
+| `444386bf`, first form | The store's 252 tests | 3 failed: two since a converted pool was called damaged, one by chance (T310) |
+| Its second form | The store's 253 tests | 1 failed: a converted pool after a loss of power |
+| `444386bf` | The store's 22 tests of `migrate` and `verify` | Passed |
+| Without the fix of T310 | Its test | Failed |
+| `444386bf`, but for its last byte | 15 cases of mending, `verify`, vanished pools and `key` | Passed, and T306 failed as expected |
+| `444386bf` | 126 tests of the node's state and disks, and of the commands | Passed, but for `an_old_folder_opens_whole_even_on_a_full_disk`, which W349's fix had broken |
+| `444386bf` | 62 cases of imports, backups, vanished pools, keys and the runbook | 60 passed, 2 failed as expected |
+| `444386bf` | N140 beside a peer of `c1710f9c` and of `16d6c9c3`; a pool handed to `16d6c9c3` and back | All came back; sound under both |
+| With the fixes of N144 and N145 | Their cases and 4 more of mending, the store's 253 tests, the 11 stories of recovery | Passed. No simulation was run |
+
 ### Attacks on these fixes
 
 Each took 15 to 20 minutes, on `a30d855d`.

@@ -115,3 +115,20 @@ The same again, with seeds 172501 to 172503. All twelve runs passed, and the hos
 | | Processor, µs | 11.14, 8.35, 10.58 | 10.26, 10.04, 9.66 |
 
 Steady overhead is 3% higher at the median, and beyond the earlier range. Memory is 2% higher in all six pairs. The rest overlaps. [The heal](crowded-heals.md) has not become slower.
+
+## From `16d6c9c3` to `e9b15519`
+
+The same again, with seeds 195401 to 195403. All twelve runs passed, and the host held up the first of `16d6c9c3`. That commit still had [the wide parities](deaths-in-a-heal.md#taken-back), which are not asked for at this rate.
+
+| Load | Figure | `16d6c9c3` | `e9b15519` |
+|---|---|---|---|
+| Steady | Overhead, B | 4.86, 5.10, 4.79 | 4.71, 4.71, 4.83 |
+| | p99, s | 1.01, 1.03, 1.08 | 1.08, 1.15, 1.01 |
+| | Processor, µs | 9.05, 6.63, 6.80 | 6.81, 6.50, 6.83 |
+| | Memory, MiB | 50.3, 49.7, 50.1 | **51.9, 51.4, 51.3** |
+| Uneven | Overhead, B | 10.10, 9.63, 10.79 | 8.56, 10.25, 10.88 |
+| | p99, s | 3.15, 2.96, 2.17 | **4.08, 3.62, 2.49** |
+| | Processor, µs | 11.60, 9.93, 11.53 | 10.97, 10.34, 10.89 |
+| | Memory, MiB | 59.3, 56.6, 59.1 | **64.5, 61.7, 62.8** |
+
+Amid faults the p99 is 15 to 29% higher in all three pairs, and memory 6 to 9%. The cause was not traced. Steady memory is 3% higher. The 3% of overhead that `fc46c1d6` showed did not repeat.

@@ -1,6 +1,6 @@
 # Deaths in a heal
 
-**Status:** current.
+**Status:** only the first change stays. The other two (`cf1ee271`) were [taken back](#taken-back) in `da6f7ea5`. Below, *the final code* is `cf1ee271`.
 
 ## The problem
 
@@ -49,6 +49,11 @@ So its refusals may be right: since `aeaba78d`, a dead peer's orphans and their 
 
 **Did `aeaba78d` make deaths worse?** Not in the ways above. Its parent gives the very same figures in the four stories, and it did not change which fingerprints a death leaves.
 Whether its longer-lived names add refusals in ordinary life was not measured.
+
+## Taken back
+
+With `cf1ee271`, `heals::on_the_next_seed_they_do_not` failed: payments with an ancestor in the backlog took 33.8 s, where 30 are allowed. It passes without that commit, and fails without the changes to lost peers or to crowds.
+Which of its two changes did that was not traced. A late payment is worse than a refusal, and real nodes had shown no gain, so both went. Their stories stay, and are expected to fail.
 
 ## What failed
 

@@ -165,17 +165,17 @@ The tests are `her_snapshot_outlasts_a_restart` and `a_snapshot_is_kept_with_its
 Clean stops [no longer leave one](../../decisions/covering-a-stopping-peer.md) in ordinary life. Deaths did in four runs of six, and all 24 nodes then refused digests to the end.
 [Three changes](../../decisions/deaths-in-a-heal.md) have since narrowed the moments at which a death does that. Their tests are in `stories/deaths.rs`.
 
-| Held by | Of | Why nothing proved it | Now |
+| Held by | Of | Why nothing proved it | With `cf1ee271`, [since taken back](../../decisions/deaths-in-a-heal.md#taken-back) |
 |---|---|---|---|
 | A listener that had been cut off | A dialler that supplied it in the heal, and died | It was never probed, so all stamps are owed | It is covered, some seconds after it has paused |
 | Two new listeners, in two runs | A listener that died 13 s after the heal | Slices with gaps, without a snapshot or shown after it | Wide parities, unless the node is catching up itself |
 | Two diallers that had been cut off | A listener that fell silent after its first echo | Wide fingerprints of the other side's pool | The same, unless it dies before it has given them |
 | A listener | A dialler that died | One fingerprint of all future stamps | The same, if it had shown a gap of 256 |
 
-**Left:** a death within a round trip or two of an answer. And any death in a heal while answers queue, the node is short of processor time, or the flood is over 3,000 tx/s, since no parities are asked for then.
-`one_that_dies_as_it_supplies_a_heal_should_leave_none` and `nor_should_one_that_dies_before_it_has_given_its_parities` are expected to fail.
+**Even that left:** a death within a round trip or two of an answer. And any death in a heal while answers queue, the node is short of processor time, or the flood is over 3,000 tx/s, since no parities are asked for then.
+Four stories in `deaths.rs` are expected to fail, such as `one_that_dies_as_it_supplies_a_heal_should_leave_none`.
 
-**Ordinary life still fails.** The one run of the final code refused [90% of digests](../../decisions/deaths-in-a-heal.md#on-real-nodes), from a death outside any heal. That was not traced.
+**Ordinary life still fails.** The one run of that commit refused [90% of digests](../../decisions/deaths-in-a-heal.md#on-real-nodes), from a death outside any heal. That was not traced.
 
 **Left to try:** send the question right behind each probe and split, as for snapshots. Or let a node from the dead peer's side search its own order for the fingerprint, which takes a new message.
 

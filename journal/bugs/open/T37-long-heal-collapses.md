@@ -1,7 +1,7 @@
 # T37: a heal that took over 20 s on busy processors collapsed
 
 - **State:** open on crowded processors, and [fixed for a single node](#one-node-is-in-time-again). One cause is fixed, which came with the fix of [T7](T7-heal-short-of-processor-time.md), and [part of another](#bookkeeping-that-grew-with-the-links). The real case [still failed](#still-open) after each. After [the last fixes](#a-search-for-each-late-payment-and-a-window-that-shut) it healed in 32 and 38 s.
-- **Test:** None of its own is expected to fail, since only real nodes show what is left. [T7](T7-heal-short-of-processor-time.md) has a simulated one. Several tests that this page names went with the rules that they showed.
+- **Test:** `heals::such_a_heal_should_take_thirty_seconds` is expected to fail: a simulated heal with a ninth of a core takes 32.9 s. Only real nodes show it with a fifth. Several tests that this page names went with the rules that they showed.
 - **How it showed:** `fleet-partition.toml` on 80 real nodes and 16 cores, with `--set network.listening=0.45`. `4d7d72a` healed in 33.7 s. `f97a773` had not healed when the run ended, 48 s after the cut, and turned 11% of submissions away, or 60% on a noisier machine.
 - **One cause:** Sweeps and readiness waited for a strained heal for 20 s at most, since the signs can be faked. Then all began at once, with every peer, on processors that had nothing to spare.
 - **Fix:** Once the backlog has come at half the flood's rate for 10 s while most outbound peers' answers queued, and the node has been short of processor time, they wait for as long as the strain lasts, up to 90 s (`repair/strain.rs`).

@@ -81,6 +81,14 @@ fn on_the_next_seed_they_do_not() {
     assert_few_sketches_in_a_long_heal(2);
 }
 
+/// A known issue: `journal/bugs/open/T37-long-heal-collapses.md`.
+#[test]
+#[should_panic(expected = "the heal is late")]
+fn such_a_heal_should_take_thirty_seconds() {
+    let report = heal_with_a_share_of_a_core(0.115, 2);
+    assert!(report.verdicts.iter().all(|it| it.kept || it.promise != "heal"), "the heal is late\n{report}");
+}
+
 /// Release 0.1.0 took 29 s for this. `journal/bugs/open/T37-long-heal-collapses.md` has what was tried.
 #[test]
 fn nodes_with_an_eighth_of_a_core_heal_in_thirty_seconds() {
