@@ -44,7 +44,7 @@ pub enum Flaw {
 impl Flaw {
     /// Whether the pool is the worse for it. A crash in the middle of a write explains a torn end.
     pub fn is_damage(self) -> bool {
-        !matches!(self, Self::TornEnd(_) | Self::Foreign | Self::Spare)
+        !matches!(self, Self::TornEnd(_) | Self::Foreign | Self::Spare | Self::Vanished)
     }
 }
 
