@@ -34,6 +34,7 @@ listener.ask("/v1/lookups", json.dumps({"ids": [id_of(it) for it in paid]}).enco
 holder.kill()
 shutil.rmtree(holder.pool)
 holder.start()
+(holder.folder / "pool-has-vanished").unlink(missing_ok=True)
 time.sleep(25)
 need(until(lambda: not refusing(), 90, 1), "digests did not come back")
 lost = [it for it in paid if not listener.holds_on_disk(it)]

@@ -181,3 +181,11 @@ Four stories in `deaths.rs` are expected to fail, such as `one_that_dies_as_it_s
 
 An import was tried on four dead holders of a backlog: a dialler and a listener, with and without other payments among its stamps. It ended three debts within a second.
 The fourth had a range without a fingerprint, and stayed. Left to try: an import from the debtor's own place is as good a proof as its return, but the API would have to carry that place.
+
+## Where it has become worse
+
+Neither was traced, so this page has them by their looks.
+
+- The audit's `balanced` ends with nodes refusing, on `58c51d32` and `da6f7ea5`. `16d6c9c3` passed its one run.
+- In world 9400200, six nodes in a line come back with old and empty folders. They then refuse digests for good: in 4 runs of 4 on `da6f7ea5`, and in one of `58c51d32`. `16d6c9c3` passed three runs, and `5d1a3c28` one.
+  So the cause lies between those two, where `aeaba78d` made a dead peer's names last.
