@@ -1102,4 +1102,4 @@ The second reader wrote none of these changes, and judged them by reading.
 | `limited_chain_rests_long_before_it_tries_the_spare`, which was new | Unchanged, but out of CI: it failed there for one payer of six (T322) | Not read by another |
 | The audit's `absentee` | Its denials are no longer excused under W48, which is closed | Stricter. Not read by another |
 | `one_get_of_a_lost_payment_ends_digests_again` | Its wiped node's `pool-has-vanished` is removed, as the changelog says. Since W349's fix, its set-up had failed in one run of two | The same checks. Not read by another |
-| The audit's `upgrade` | One check is expected to fail (T323) | **Weaker,** though the trial still fails by its time. Not read by another |
+| The audit's `upgrade` and `spanned` | One check of each is expected to fail (T323, T324) | **Weaker,** though `upgrade` still fails by its time. Not read by another |

@@ -973,3 +973,29 @@ Each took 15 to 20 minutes, on `a30d855d`.
 | Clients and imports | T319 to T321, which the fixes made; N142, T299, T303 and T312 again | 36,000 payments of all three clients under faults. W367's fix was only read |
 
 Nobody has attacked the repairs of these finds, or the fixes of W372 and T259.
+
+### The last runs
+
+`.ci/run` on `e31b9768` **failed** three times over: the linter on one case, a starved heal ([the wide parities](decisions/deaths-in-a-heal.md#taken-back)), and T321's case (T322). Runs of the cases and the audit on that commit were ended after minutes.
+
+The rest ran side by side on `da6f7ea5`, at first beside the simulations. The product has changed once since, for W375.
+
+| Check | Result |
+|---|---|
+| The 1,409 tests of the protocol and the simulator | Passed |
+| All 781 cases | 736 passed, 41 failed as expected, and one was skipped. **T321's failed** again, and those of N70 and T231 could not be set up. Those two passed when run again, and T231's [set-up was then changed](changed-tests.md) |
+| The 88 cases that were found in `16d6c9c3`, as first written | 84 passed. **Four still show** L10, W265, T197 and T224 |
+| The 49 trials of `audit/run` | Nothing was lost or denied. **15 failed.** Seven did by W375, and six of those passed with its fix. [The others](../audit/README.md) are `bridged`, `discovery`, `payees`, `twilight`, `nicked`, `followed`, `balanced`, `upgrade` (T323) and `spanned` (T324) |
+| The record of clients' answers through 28 trials, seeds 940101, 940202 and 940303 | Each **broke three promises** and kept 50, with no loss or wrong answer. All had two by T242's `busy`. One had 13.8 s at p99 behind a thin uplink (T2). In two, requests went unanswered as a node ended after a failed sync |
+| That trial of bad disks again | **One of two runs** had that too. `16d6c9c3` and `58c51d32` passed one each. 160 submitters that stop at their first 503 all got it, on all three builds, so it seems to take a request that comes as the process ends. Not traced further |
+| A listener on a thin line, 16 seeds from 940401 | 15 passed. **One had 10.6 s** at p99 (T2) |
+| 600 fresh worlds of real nodes, from seed 9400000 | 581 passed, 16 had not settled, one was starved. **Two refused digests to the end,** after nodes had come back with old folders: 9400200 (T33, and worse than `16d6c9c3`), and 9400349, which fails on `16d6c9c3` too |
+| The oracle, 2,400 fresh seeds from 9500000 | No wrong answer was reported. **14 failed:** 11 stayed unsure after a loss, and three without one, of which 9500450 was also late. The search was cut off after 340 s, and may not have reached its last 340 seeds |
+
+Ordinary life, with 24 nodes at 500 a second for 7 minutes. No OK was missing at a node, but for one to three that went with their only holder. Each run had one 404 for an older OK, within 10 s of the heal.
+
+| Seed | Fresh 404s refused | Digests | Listings | Delivery at p99 | At the end |
+|---|---|---|---|---|---|
+| 9401 | 4.7% | **5.3%** | **5.1%** | 3.9 s | None refuses |
+| 9402 | 2.5% | 4.9% | 3.5% | 2.0 s | None refuses |
+| 9403 | **7.5%** | **63.6%** | **62.8%** | 2.3 s | **All refuse** |

@@ -132,3 +132,5 @@ The same again, with seeds 195401 to 195403. All twelve runs passed, and the hos
 | | Memory, MiB | 59.3, 56.6, 59.1 | **64.5, 61.7, 62.8** |
 
 Amid faults the p99 is 15 to 29% higher in all three pairs, and memory 6 to 9%. The cause was not traced. Steady memory is 3% higher. The 3% of overhead that `fc46c1d6` showed did not repeat.
+
+In [ordinary life](../testing.md#the-last-runs), healthy nodes refuse 2.5 to 7.5% of 404s, and 4.9 to 63.6% of digests. The heal of 80 nodes was not timed again.

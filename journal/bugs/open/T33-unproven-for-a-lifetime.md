@@ -189,3 +189,5 @@ Neither was traced, so this page has them by their looks.
 - The audit's `balanced` ends with nodes refusing, on `58c51d32` and `da6f7ea5`. `16d6c9c3` passed its one run.
 - In world 9400200, six nodes in a line come back with old and empty folders. They then refuse digests for good: in 4 runs of 4 on `da6f7ea5`, and in one of `58c51d32`. `16d6c9c3` passed three runs, and `5d1a3c28` one.
   So the cause lies between those two, where `aeaba78d` made a dead peer's names last.
+
+Without the wide parities, [three runs of ordinary life](../../testing.md#the-last-runs) refused 5.3, 4.9 and 63.6% of digests. Those had a release build and quiet cores, so they show no gain over the earlier ones.
