@@ -1,5 +1,7 @@
 # H111: SIGHUP in the first milliseconds ends the node
 
+- **Kind:** Hangs and holes
+- **Summary:** Outside the systemd unit, SIGHUP in a node's first milliseconds ends it.
 - **State.** Fixed under the unit. It is open for whoever else signals a node before its first line has run, and no fix is possible there.
 - **Found by.** Testing of the operator's tools.
 - **How it showed.** Death by the signal, with no log, up to 8 ms after the start. systemd takes that for a clean stop.

@@ -1,5 +1,7 @@
 # H125: a Python signal handler that waits for a payment can hang
 
+- **Kind:** Hangs and holes
+- **Summary:** A Python signal handler can hang if it waits for a payment by other means than `result`, `exception` or `close`.
 - **State:** fixed for `result`, `exception` and `submit`. Open for other ways to wait, such as `concurrent.futures.wait`.
 - **Found by:** testing of the clients and connectors.
 - **How it showed:** A SIGTERM handler called `result()` or `submit`, and the program hung for good with payments unsent.

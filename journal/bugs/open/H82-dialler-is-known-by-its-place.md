@@ -1,5 +1,7 @@
 # H82: a listener knows a wiped dialler again, though its `secret` has gone too
 
+- **Kind:** Hangs and holes
+- **Summary:** A listener recognises a dialler whose whole folder was wiped, though its `secret` has gone too. *No fault needed.*
 - **State:** fixed for a node that removes its `secret` and keeps its folder, and open for a wipe. It is the cost of the fix of [H66](../closed/H66-wiped-dialler.md).
 - **Found by:** reading the documents against the promises.
 - **How it shows:** In a story. A dialler starts with an empty folder and a new key, and gives the same hashes of [where it runs](../../decisions/where-a-node-runs.md).

@@ -1,5 +1,7 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
+- **Kind:** Losses
+- **Summary:** A payment reaches nobody if its client and node share a clock that is hours behind, and nobody can tell them: in a network of one that later joins others, on a machine that was frozen and sees no sign of it, or if most peers share the error. Its own node keeps it, and answers 503.
 - **State:** open, but narrower. The node that accepted such a payment now keeps it and answers 503, but it reaches no other node, and no payee gets it. Three forms are left, for which [the clock rules](../../decisions/clock-rules.md) show two histories each:
   a network of one that later joins others, a machine that is frozen with its client and sees no sign of that, and most peers sharing the error. The case `lone_node_hours_behind_loses_an_ok`, `and_should_reach_the_first_peer_of_that_node` and two tests in `clock/tests/open.rs` are expected to fail.
 - **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.

@@ -1,5 +1,7 @@
 # N111: a signal ends a program, and its packages name no payment
 
+- **Kind:** Payments that may never arrive
+- **Summary:** If a signal that it does not handle ends a program, the packages neither send nor name its unconfirmed payments. Handle SIGTERM, and in Node also SIGINT, by exiting.
 - **State.** Open for signals.
 - **Found by.** Testing of the clients.
 - **How it showed.** Of 5,000 submissions, 1 to 58 were stored. The rest were never sent, and no ID was named. None had been confirmed.

@@ -1,5 +1,7 @@
 # N138: a full node does not get back all of a loss that has left no trace
 
+- **Kind:** Payments that may never arrive
+- **Summary:** A full node may not get back all of a segment that has lost its index too, above all if that happens while it is stopped.
 - **State:** open. Its first form is fixed: a sealed segment that is removed or cut short while the node is stopped.
 - **Found by:** trying more forms of N137 after its fix.
 - **How it showed:** With its first segment removed, the node still lacked 172 of its 1,000 accepted payments after 30 s, and in three later runs all of them. Its peer held them.

@@ -1,5 +1,7 @@
 # T100: a node whose uplink turns too thin resets links to sound peers
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** A node whose uplink turns too thin resets links to sound peers, which are then made again. *No fault needed.*
 - **State:** open. `9969ad98` did the same. The links are made again, and nothing is lost.
 - **Found by:** reading the documents against the promises.
 - **How it shows:** In a story. A listener is offered three times its line, and closes links on which less than 1 MiB waits, though their peers read all that comes. Slowness is to close no link.

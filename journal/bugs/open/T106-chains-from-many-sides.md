@@ -1,5 +1,7 @@
 # T106: the chained backlogs of many nodes heal late
 
+- **Kind:** Late payments
+- **Summary:** Over long lines, the chained backlogs of many nodes can take over 30 s to heal.
 - **State:** narrowed, and still open over long lines. Nothing is lost. 0.1.0 has it too.
 - **Found by:** testing of the core.
 - **How it showed:** Nine nodes dial one listener, and each has a wallet that spends its last payment. After a cut of 90 s at 2,250 tx/s, over round trips of 300 ms, the heal was not done after 72 s,

@@ -1,5 +1,7 @@
 # T11: after five seconds of failed reads, a node is unsure for over three more
 
+- **Kind:** `not_ready` without need
+- **Summary:** After failed reads and a cut, a node can take 4 s to give digests again, where 3 are allowed.
 - **State.** Fixed, but for a node that was also cut off. That takes 1.5 to 3.7 s, so the audit's `disks` misses its 3 s now and then, and prints that as `open`. Such a node must take its last look.
 - **How it showed.** The audit's `disks` asks for a digest 3 s after reads work again, and got `not_ready`. In five more such outages the digest took 3.8, 3.5, 0.6, 3.2 and 3.6 s, on busy processors. No answer was wrong.
 - **Cause.** A node that cannot read takes nothing, so it falls far behind, which counts as an absence. Its last pull came 1.1 to 1.5 s after it had room. It then gave that 2 s to spread before its last look,

@@ -1,5 +1,7 @@
 # T113: nodes refuse for longer than some trials of the audit allow
 
+- **Kind:** `not_ready` without need
+- **Summary:** After a holder returns or a cut heals, a node can refuse 404s for tens of seconds too long. It can also refuse digests while its peers restart in quick succession: about a tenth, with a restart every 6 s.
 - **State:** open. Nothing is lost or denied.
 - **Found by:** The audit, on crowded processors.
 - **How it shows:** These are single runs from after the [fixes of H85](../../decisions/spreading-doubt.md), which did not cure it.

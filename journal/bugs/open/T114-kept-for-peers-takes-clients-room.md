@@ -1,5 +1,7 @@
 # T114: what a node keeps for its peers can take its clients' room
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** If `max-clock-error` is a large part of the `ttl`, a nearly full node can be `busy` while it keeps what has expired for a peer.
 - **State:** open. It is what was left of [N16](../closed/N16-newcomer-among-full-pools.md). No answer is wrong, and nothing is lost.
 - **How it shows:** A nearly full node keeps what has expired for up to `max-clock-error`, while a peer asks about it. If that is over 3% of its pool, it says `busy` to clients meanwhile. With the defaults it is 1.6%.
 - **Cause:** A newcomer whose clock is behind needs those transactions, and nothing tells a stranger from a newcomer.

@@ -1,5 +1,7 @@
 # T140: inherited stamps more than double the overhead
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** While busy wallets inherit one stamp, overhead can be two and a half times the usual. *No fault needed.*
 - **State.** Open.
 - **How it shows.** Busy wallets that all inherit one stamp cost about 12 B a transaction in the story, and 5 B with their own stamps. The aim is twice at most.
 - **Cause.** A node that has yet to receive any of them compares by the tree, which has no parity, and then pulls by filters for a second. [One walk](../../decisions/one-walk.md) has the figures.

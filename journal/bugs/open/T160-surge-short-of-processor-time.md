@@ -1,5 +1,7 @@
 # T160: a surge on processors that are nearly enough recovers slowly from a shortage
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** If processors are short in a surge, a payment takes nearly twice the CPU, and clients are turned away for long. Among 500 nodes, the slowest was 21 s late at the median.
 - **State:** open. [The collapse and the outage's overhead are cured](../../decisions/late-flood.md).
 - **How it shows:** Sixteen nodes on five cores carry 42,000 tx/s, and lose most of their processor time for 5 s. Delivery then takes 4.8 to 6.1 s at p99, and 2 to 3% are never accepted. A lasting load of 1.4 times their capacity took over 10 s at the median, when last tried.
 - **Cause:** A payment still costs 1.5 to 1.9 times the usual. Clients that were turned away come back with old stamps, which scatter over many slices. Neighbours whose announcements wait also announce more to each other.

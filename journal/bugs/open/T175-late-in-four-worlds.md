@@ -1,5 +1,7 @@
 # T175: the oracle finds payments late in about one world of 2,000
 
+- **Kind:** Late payments
+- **Summary:** Payments with many parents, or beyond a full node, take over 30 s to heal in about one simulated world of 2,000.
 - **State:** open. Nothing is denied.
 - **Found by:** the search with an oracle, in 4 of the 9,000 seeds from 8011000, at `4afa2262`.
 - **How it shows:** A node still lacks payments 30 s after the last fault. Whether they come in the end was not checked.

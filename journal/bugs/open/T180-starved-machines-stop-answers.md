@@ -1,5 +1,7 @@
 # T180: a few starved machines stop four in ten 404s and digests
 
+- **Kind:** `not_ready` without need
+- **Summary:** A crowded network with 32 links can collapse after a fault: about half of all pauses of 50 nodes among 100 on six cores left 40 to 79% of answers `busy`. After a tenfold surge, delivery takes 22 s or more. A few overloaded machines can also stop four in ten of a large network's 404s and digests.
 - **State.** Open.
 - **How it showed.** Among [1,360 real nodes on 17 machines](../../decisions/full-size.md), with no fault, two machines were overloaded (run 21). Only 62% of the absent IDs got their 404, and 57% of digests were given.
   With restarts and one overloaded machine of 16, that was 79% and 71% in run 24, and 64% and 59% in run 30, both at 32 links. At 8 links it was 99.9% and 99.8% (run 25).

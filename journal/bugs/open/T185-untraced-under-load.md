@@ -1,5 +1,7 @@
 # T185: failures on overloaded machines
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** With a twentieth of a core, a stop can leave some of thousands of submitters unanswered. An overloaded gateway is slow and not `busy`, and can close connections unanswered.
 - **State.** Open, but for the stop, which is fixed down to about a tenth of a core. The restart and the heal are traced in part, and have tests. The others have none.
 - **A stop left a submission unanswered.** In the trial `storm`, seed 2208, on `b69eb904`, a repeat waited 7 s, and a clean stop then closed its connection.
   It was reproduced with 6,000 kept-alive submitters and a node that had an eleventh of a core: 3,317 had no answer. Each connection was closed 50 ms after the last call if the runtime had not yet seen a request there, and all of them had to be answered in the last second.

@@ -1,5 +1,7 @@
 # T186: a network that starts beside one wrong clock never catches up
 
+- **Kind:** `not_ready` without need
+- **Summary:** Nodes can refuse 404s and digests for as long as one listener's clock is a `ttl` behind: after a restart among them, or if all start together and it has a peer that they lack.
 - **State:** open only if that clock is nearly a `ttl` behind, or more, and either its node has a peer that the others lack, or one of them restarts. Or if it is ahead with only half of its peers against it. It ends when that clock is put right, or its node is stopped.
 - **Found by:** testing of answers.
 - **How it showed:** Six listeners started together, one of them an hour behind. The other five turned ready after 30 s, and never gave a 404 or a digest.

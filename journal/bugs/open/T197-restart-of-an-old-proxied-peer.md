@@ -1,5 +1,7 @@
 # T197: a restart of a `c1710f9c` listener with `--proxy` can end its peers' digests
 
+- **Kind:** `not_ready` without need
+- **Summary:** If a `c1710f9c` listener with `--proxy` and no `key-file` is killed while a node fetches from it, that node and its peers can refuse digests until expiry.
 - **State:** open, as a form of [T33](T33-unproven-for-a-lifetime.md). No answer is wrong.
 - **Found by:** Testing of the record of clients' requests.
 - **How it shows:** Such a listener, without a `key-file`, is killed while a node fetches from it among late stamps. It comes back whole. The node and its peer refuse digests and 404s for those stamps, with nothing missing.

@@ -1,5 +1,7 @@
 # T2: what was accepted before a thin uplink was noticed came late
 
+- **Kind:** Late payments
+- **Summary:** What a node accepts before it notices a thin uplink can take 10 to 90 s. A listener that is offered three times its line misses 10 s in a tenth to two thirds of runs. *No fault needed.*
 - **State.** Partly fixed. Real nodes in five kinds of network took 3.5 to 8.8 s at p99 in 14 runs of 15, on crowded cores. A listener that is linked both ways has the least margin, and once took 10.9 s, and once 25.5 s on cores that were far more crowded. Behind the kernel's own shaper, four kinds took 3.5 to 6.2 s. Simulated listeners behind a router that drops nothing still take 8 to 14 s, most of which is [what TCP has already sent](../../decisions/thin-uplinks.md#what-tcp-has-already-sent).
 - **How it showed.** 11 to 22 s, since all that is accepted until then has to leave too.
 - **Cause.** A receipt counted as prompt by a timeout that the node's own queue lengthened. Meanwhile it pushed three copies of everything, and a listener offered it to all its neighbours too.

@@ -1,5 +1,7 @@
 # T202: streams stalled behind over a million parents that had come back
 
+- **Kind:** Hangs and holes
+- **Summary:** Streams wait for a lost parent that has over 67 million descendants.
 - **State:** fixed for returned parents, while the disk has room. Open for a parent that is still lost and has over 67 million descendants, which takes more than two hours of the peak.
 - **Found by:** a review of the limits in `docs/store.md`.
 - **How it showed:** In the store's tests, the check after damage did not end once 1,048,640 parents lay behind their children. That is seven lost segments in which every payment has a child.

@@ -1,5 +1,7 @@
 # T22: under siege, a node whose uplink is too thin gets withheld payments late
 
+- **Kind:** Late payments
+- **Summary:** If nearly all its peers withhold payments, a node with a thin uplink gets them after 15 s or more.
 - **State:** open.
 - **How it showed:** 31 of a node's 32 peers withheld bodies, while its clients offered more than its uplink carried. At 100 kB/s the slowest payment took over 16 s, and at 20 kB/s over 24 s, where the bound is 7 s and some round trips.
   All came in the end. Late stamps made it slower, but were not needed.

@@ -1,5 +1,7 @@
 # T224: chains under one stamp heal in a storm of duplicates
 
+- **Kind:** Late payments
+- **Summary:** If both sides of a partition make long chains under one stamp, the heal fetches them two or three times.
 - **State:** open, and narrowed. The duplicates were 3.7 to 7.4 times the backlog. In four runs they are now 1.2, 0.9, 1.9 and 2.4 times, where the case allows 1.
 - **Found by:** Testing of delivery.
 - **How it showed:** Four nodes were parted for 60 s, while each side chained 1,500 tx/s under the same stamp. Each lacked 36 MB, and got 92 to 337 MB of duplicates.

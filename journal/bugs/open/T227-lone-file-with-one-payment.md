@@ -1,5 +1,7 @@
 # T227: a file with one payment and no index cannot be imported away from its pool
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** A file with one payment and no index is imported only with its pool's `format` beside it.
 - **State:** open.
 - **Found by:** the attack on the fixes for import.
 - **How it showed:** Status 3, and nothing is sent.

@@ -1,5 +1,7 @@
 # T228: a peer that never answers in time stops all 404s and digests while it is linked
 
+- **Kind:** `not_ready` without need
+- **Summary:** A linked peer that never answers within 2.5 s turns all of a node's 404s and digests into 503s, until it is banned.
 - **State:** open. It came with [the rule that an absence takes every peer's no](../../decisions/every-peers-no.md).
 - **Found by:** Two stories that had passed before that rule.
 - **How it showed:** A peer kept its link alive and answered no question. The node refused for as long as it was asked, where it had done so for 30 s. A round trip of over 2.5 s has the same effect. An operator can ban that peer.

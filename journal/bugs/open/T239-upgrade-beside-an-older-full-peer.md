@@ -1,5 +1,7 @@
 # T239: an upgraded node refuses 404s and digests beside a full peer of `16d6c9c3`
 
+- **Kind:** `not_ready` without need
+- **Summary:** An upgraded node refuses 404s and digests beside a full peer of `16d6c9c3`. Upgrade full nodes first.
 - **State:** open. It came with [every peer's no](../../decisions/every-peers-no.md). By reading, upgrading full nodes first avoids it.
 - **Found by:** Testing of the fixes of denials.
 - **How it showed:** A listener was upgraded while one of its diallers was full. It was ready, and refused every 404 and digest for the 60 s that were watched.

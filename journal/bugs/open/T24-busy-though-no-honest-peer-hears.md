@@ -1,5 +1,7 @@
 # T24: a node can blame its uplink though no honest peer hears it
 
+- **Kind:** `busy` without need
+- **Summary:** A thin uplink's `busy` outlasts a silent cut by 6 s, and slow strangers can keep a lone listener `busy`.
 - **State.** Partly fixed: a node with no link accepts at once, and strangers that only withhold receipts [have no effect](../closed/T75-busy-for-dropped-orphans.md). The silent cut is open, and so are strangers that read slowly.
 - **How it showed.** A node that was `busy` for a thin uplink stayed so for 6 s after it was cut off, even with no link left. And a listener whose only peers were four strangers refused everything within 5 s of their last receipt, for as long as they stayed.
 - **Cause.** Neither can be told from a thin line. Behind a deep queue, every peer is silent for seconds. A stranger can send just what an honest inbound peer would over a thin line, and [that peer must be believed](../closed/T1-thin-uplink-never-busy.md) if there is no other.

@@ -1,5 +1,7 @@
 # T242: a node whose links are all reset is `busy` for some seconds
 
+- **Kind:** `busy` without need
+- **Summary:** A node is `busy` for up to 3.5 s after all its links are reset, or 12 s if a peer has just told a later time, since it may be waking from a freeze.
 - **State.** Open.
 - **Found by.** Testing of the tests that were changed.
 - **How it showed.** Seven cases that end all a node's links, and then pay, could no longer be set up. That lasts up to 3.5 s, or 12 s if a peer has just told a later time.

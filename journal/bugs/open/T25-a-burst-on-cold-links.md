@@ -1,5 +1,7 @@
 # T25: a burst on cold links passes for an overload
 
+- **Kind:** `busy` without need
+- **Summary:** In a small network, a burst just after restarts or a cut can bring `busy` to 3 or 4% of submissions.
 - **State.** Open.
 - **How it showed.** Seeds 19429, 18223 and 3350 of the search, with 3 to 8 nodes whose lines and processors had room, had 54%, 12% and 0.4% of `busy`.
 - **Cause.** After restarts or a cut, clients that have been waiting offer several times the usual load to links whose windows are small. Announcements wait for over 1.5 s, though no answer is queued.

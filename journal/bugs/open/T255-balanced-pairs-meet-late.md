@@ -1,5 +1,7 @@
 # T255: listeners that a load balancer has paired off take up to 95 s to meet
 
+- **Kind:** Late payments
+- **Summary:** Listeners with `--no-discovery` that a load balancer has paired off have taken up to 95 s to meet. *No fault needed.*
 - **State:** open. It is what is left of [N17](../closed/N17-pairs-behind-a-balancer.md), whose case allows 120 s.
 - **Found by:** Running that case at the promised 30 s.
 - **How it showed:** Four real listeners had `--no-discovery`, and one balancer for their seed. Once that led to each in turn, a payment took 29.9, 35.0, 35.5 and 90.4 s to reach all. In a ring it took 0.1 s.

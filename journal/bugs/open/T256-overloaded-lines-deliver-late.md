@@ -1,5 +1,7 @@
 # T256: a surge beyond what the lines carry is delivered in 22 s
 
+- **Kind:** Late payments
+- **Summary:** In a simulated surge to five times what the lines carry, payments take 22 s at p99. *No fault needed.*
 - **State:** open.
 - **Found by:** Running `overload.toml` at the promised 10 s. Its own limit is 30 s.
 - **How it showed:** 100 simulated nodes, whose lines receive 1,400 transactions a second, were offered 7,000 for 20 s. On seed 1 they refused three in four and lost nothing, but what they accepted took 22.4 s at p99. That also misses the 15 s of overloaded processors. Real nodes were not tried.

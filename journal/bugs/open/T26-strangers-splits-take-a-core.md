@@ -1,5 +1,7 @@
 # T26: strangers' splits cost a node most of a core
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** 120 hostile inbound peers can cost a node half a core, or all of a slow one.
 - **State:** partly fixed. What was not charged now is, but the budgets still add up to most of a slow core.
 - **How it showed:** 120 inbound peers each asked six times a second for 2,304 slices of 100 transactions. On a busy machine that took 0.76 of a core, where `4d7d72a` took 0.31.
   With probes and late stamps as well, or if they lied to the node's own comparisons, it was 0.95 to 0.99.

@@ -1,5 +1,7 @@
 # T269: strangers that fill a node's uplink cost its clients their usual rate
 
+- **Kind:** `busy` without need
+- **Summary:** Strangers whose copies fill a node's uplink cost its clients their usual rate.
 - **State:** open. It is the other side of [N26](../closed/N26-thin-uplink-between-peers.md#only-strangers-fall-behind).
 - **Found by:** The stories for N26.
 - **How it shows:** Three strangers dial a listener with 100 kB/s whose clients submit 40, and it accepts 31 to 39%. Sixteen under a cap of 200 kB/s cost 88% of a load of 20 kB/s while they copy its pool. Nothing that was accepted is lost.

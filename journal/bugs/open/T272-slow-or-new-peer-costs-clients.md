@@ -1,5 +1,7 @@
 # T272: one slow or new peer can make a capped node `busy` while its cap has room
 
+- **Kind:** `busy` without need
+- **Summary:** One slow or new peer can make a node with `--max-upload` refuse half or more while its cap has room. *No fault needed.*
 - **State:** open. It is older than the fix of [N26](../closed/N26-thin-uplink-between-peers.md).
 - **Found by:** The attack on that fix.
 - **How it shows:** A stranger whose own line carries 20 to 40 kB/s dials a node that takes 100 kB/s, or dials its full peer. Under `--max-upload`, the node then often refuses 30 to 96%. A new dialler costs a capped listener half of its load until it has the history. Nothing that was accepted is lost.

@@ -1,5 +1,7 @@
 # T288: with `--upstream 0`, late stamps keep nodes unready after a restart
 
+- **Kind:** `not_ready` without need
+- **Summary:** With `--upstream 0`, late stamps can keep nodes unready after a restart.
 - **State:** open. No answer is wrong. `16d6c9c3` has it.
 - **Found by:** Testing of the record of clients' requests.
 - **How it shows:** Five nodes without the flood, with clients up to 90 s behind. From 30 to 60 s after one restart, `/readyz` is 503 in 40 to 50% of looks.

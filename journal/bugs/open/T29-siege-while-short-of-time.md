@@ -1,5 +1,7 @@
 # T29: under siege, a node that is short of processor time gets some payments only by the sweeps
 
+- **Kind:** Late payments
+- **Summary:** If nearly all its peers withhold payments, a node that is short of processor time waits up to 30 s.
 - **State.** Open. They are late, and do arrive.
 - **How it showed.** 31 of a node's 32 peers withheld bodies while late stamps were in flight, and it got a processor every 60 to 400 ms.
   In six of nine such stories the slowest payment took 25 to 29 s, and in the others 7 to 8 s.

@@ -1,5 +1,7 @@
 # T293: on an uneven line, two backlogs delay new payments and still take turns
 
+- **Kind:** Late payments
+- **Summary:** On a line that is much thinner one way, backlogs at both ends can delay new payments by 2 s, and take 31 s where the line needs 20.
 - **State:** mostly fixed. The fix of [T93](../closed/T93-two-backlogs-take-turns.md) had caused the delay, and did not help on such lines.
 - **Found by:** testing of the fixes for heals and crowds.
 - **How it showed:** With 1 Mbit/s up and 8 down, the worst new payment took 3.3 to 4.9 s, against 0.7 to 1.6 s before. The heal took 28 to 39 s either way, where the line needs 15 to 20.

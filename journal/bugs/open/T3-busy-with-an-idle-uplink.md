@@ -1,5 +1,7 @@
 # T3: a healthy node turned clients away while its uplink idled
 
+- **Kind:** `busy` without need
+- **Summary:** A hiccup on long paths, a cut or full peers can pass for a thin uplink, and bring seconds of `busy`: 29% of answers in the worst simulated run.
 - **State.** Partly fixed. A fault that holds up all of a busy node's first hops for over a second, on long paths, can still pass for a line that has turned thin. Three of the test's four hard seeds have 1 to 29% of `busy`.
 - **How it showed.** A step in the load of a far listener: 90% of answers were `busy`, and 22% of payments were never accepted. Now none is.
 - **Cause.** TCP's slow start passed for a thin uplink. Links were closed, and batches that would never get a receipt held the window shut for 20 s.

@@ -1,5 +1,7 @@
 # T301: nodes whose only way to the others is a full node refuse, though nothing is missing
 
+- **Kind:** `not_ready` without need
+- **Summary:** Nodes whose only way to the others is a full node can refuse digests, and after a restart 404s too, until that has room. *No fault needed.*
 - **State:** open. No answer is wrong. It ends when that node gets room, or its other peers are linked to them.
 - **Found by:** testing of the fixes of denials, and of the record of clients' requests. `16d6c9c3` has it too. In four records with 7 full nodes of 15, on `58c51d32`, no node with room gave the final digest.
 - **Cause:** A full node doubts until it has room, since its other peers may hold what cannot pass it. Circuits bring that across, but a far end never vouches, since a carrier can forge it. So only another outbound peer that is sure lets a node answer.

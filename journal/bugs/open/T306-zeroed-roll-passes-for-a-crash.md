@@ -1,5 +1,7 @@
 # T306: `verify` takes a zeroed `roll` for the work of a crash
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** `verify` does not report a zeroed `roll`, which a crash can leave too. That file holds no payments.
 - **State:** open.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** "Sound", with status 0. No payment is lost, and the next start writes the file again.

@@ -1,5 +1,7 @@
 # T311: while a spare is down, one stale batch stalls `submit` for its patience
 
+- **Kind:** Late payments
+- **Summary:** After an outage longer than `max-clock-error`, `submit` can stall for the rest of its patience while one of its nodes is still down.
 - **State:** open. `16d6c9c3` wrapped such a batch anew, and so could pay twice.
 - **Found by:** testing of the clients and connectors.
 - **How it showed:** With `--patience 1h`, a node died with a batch under way, and was back after `max-clock-error`. No line was answered in the next 30 s.

@@ -1,5 +1,7 @@
 # T315: a node that joins empty on a slow line gets new payments late
 
+- **Kind:** Late payments
+- **Summary:** A node that joins empty on a slow line gets new payments up to 10 s late while it fetches history. *No fault needed.*
 - **State:** open.
 - **Found by:** testing of heals. [T37](T37-long-heal-collapses.md) noted it, and a story now shows it. It was not run again on real nodes.
 - **How it shows:** A node joins on a line of 2 Mbit/s, of which new payments need a fifth. With 8 peers and 30 s of history to fetch, the worst takes 2.2 s, against 0.9 s with no history.

@@ -1,5 +1,7 @@
 # T316: one backlog on a line of 1 Mbit/s delays new payments by seconds
 
+- **Kind:** Late payments
+- **Summary:** On a line of 1 Mbit/s, a backlog delays new payments by 1 to 3 s, and by up to 6 s, where half a second is promised.
 - **State:** open. `16d6c9c3` has it too.
 - **Found by:** the check of clients' records against the promises.
 - **How it showed:** Two nodes shared a line that the kernel shaped, and one had been down. New payments took 1.2 to 1.5 s at the median and 3.1 to 3.6 s at worst, where about half a second is promised. With a round trip of 50 to 200 ms, that was 1.8 to 2.8 s and up to 6 s. The backlog itself crossed in time.

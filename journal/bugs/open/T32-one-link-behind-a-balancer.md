@@ -1,5 +1,7 @@
 # T32: listeners with one link each, behind a load balancer, are apart now and then
 
+- **Kind:** Late payments
+- **Summary:** Listeners with `--outbound 1` that know only a load balancer can take 35 s to meet after a common start. *No fault needed.*
 - **State.** Fixed once they are one network, and open for the time until then. It takes `--outbound 1`, a seed that is a load balancer, and no other address to discover. It is the price of [N17](../closed/N17-pairs-behind-a-balancer.md), which left such listeners apart for good if the first draw was bad.
 - **How it showed.** In four runs of half an hour for each size, the share of payments that took over 10 s was up to 4% with four listeners, 13% with six and 22% with ten. The slowest took 87 s.
   A listener was also unready for about 10 s in all. With three listeners, or with two links each, none was late.

@@ -1,5 +1,7 @@
 # T323: among two releases, a wiped node can give no digest for over a minute
 
+- **Kind:** `not_ready` without need
+- **Summary:** While a network of `c1710f9c` is being upgraded amid faults, a node that is wiped or taken back can refuse digests for over a minute.
 - **State:** open. Nothing is lost or denied. `16d6c9c3` passed its one run.
 - **Found by:** the audit.
 - **How it showed:** In both runs of `upgrade`, on `58c51d32` and `da6f7ea5`, a node that had been wiped or taken back to `c1710f9c` gave no digest within a minute. The trial then ran out of time.

@@ -1,5 +1,7 @@
 # T33: after a partition, healthy nodes refused some 404s for a lifetime
 
+- **Kind:** `not_ready` without need
+- **Summary:** After a peer has left for good, has rebooted without a `key-file` or has lost a payment that it had named, or `state` is damaged twice or outgrows a full disk, healthy nodes can refuse 404s and digests until expiry. Their linked peers then refuse too. Importing the dead peer's folder ends it in some cases. Amid deaths, restarts and a cut, 24 nodes refused 5, 5 and 64% of digests in three runs. In the last, all of them still refused at the end.
 - **State:** fixed, unless the peer is gone for good, has left no [snapshot](../../decisions/snapshots.md#what-is-left), and [no guess](#guessing-the-subset) finds what it held, or `debts.txt` is damaged. It came with the fix of [W33](../closed/W33-debts-met-by-others.md).
 - **What you may still see:** A peer leaves for good while a node is catching up with it, without a [snapshot](../../decisions/snapshots.md) of its last answer, and the node cannot guess which of its payments that one held. Mostly that takes many clients with wrong clocks, and a peer that leaves in the first seconds or behind congested lines. Or the peer had gaps itself. Or it has no `key-file` and is back as 0.1.0, or on another machine or path, or is a dialler whose folder is empty after a reboot or on a new volume. Or the node is killed just after catching up with it, and does not reach it again. Or `debts.txt` is damaged. The node, and those that rely on it, then refuse some 404s and all whole digests and listings until those stamps expire, though nothing is missing. [The runbook](../../../docs/runbook.md) says how to end that. A guess can also match by chance, and end in a wrong 404: [at most once in 4.8 million](../../../docs/promises.md#what-ready-means) for a range that hides a payment. It can also be a listener that was wiped while the node was paused, and does not say where it runs.
 - **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.

@@ -1,5 +1,7 @@
 # T38: a stop took 16 s if the disk hung
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** A stop can last until 15 s after the disk began to hang, and 16 s if the log hangs, where 5 are promised.
 - **State:** fixed if nothing that bears on an answer is unwritten, or if the disk has hung for 10 s before the signal, and otherwise open. It is what is left of [H29](../closed/H29-stop-while-the-disk-hangs.md), before which such a stop never ended.
 - **What you may still see:** With a disk or a log that is only slow, a stop can take up to as long as with one that hangs.
 - **How it showed:** A node whose last save cannot end is still running 6 s after SIGTERM, and exits with status 0 after 16. A stop is to take 5 s.

@@ -1,5 +1,7 @@
 # T4: admission reopened into the next collapse
 
+- **Kind:** Late payments
+- **Summary:** In a fivefold overload from many small origins, payments take 28 s at p99. Other fivefold overloads can take 16 s. *No fault needed.*
 - **State.** Open for a surge from many small origins. Starved processors now [keep the 15 s with margin](../../decisions/overloaded-processors.md). The case `starved_nodes_deliver_late` is still allowed to fail, and has not been run since.
 - **What you may still see.** `overload-small-origins.toml` takes 26 to 28 s at p99. A fivefold overload from the start, or one flooding gateway, can take 16 s. Thirty overloaded real nodes took 12 to 30 s under the old rules, and have not been measured since.
 - **How it showed.** Eight real nodes under a quota of processor time, offered 24,000 tx/s, took 15 to 43 s at p99. `overload-patient-clients.toml` took 33 to 42 s.

@@ -1,5 +1,7 @@
 # T41: the list of debts takes a full node's folder beyond `--max-pool-size`
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** A full node's folder can be a few MB larger than `--max-pool-size`. *No fault needed.*
 - **State:** open. The pool itself stays within its size.
 - **What you may still see:** With many peers or many restarts, the folder can be a few MB beyond that size.
 - **How it showed:** The audit's `squeezed`, which measures the whole folder, found it 1 kB to 215 kB over 16 MiB in three runs of four. One of the three was at `f97a773`. Sampled all the time, it was up to 1.2 MB over.

@@ -1,5 +1,7 @@
 # T68: one peer that lies or refuses can stop a node's 404s for as long as it stays
 
+- **Kind:** `not_ready` without need
+- **Summary:** One outbound peer that lies or withholds can stop a node's digests while it stays, and its 404s and readiness too, above all if it leaves, at worst until expiry.
 - **State:** partly fixed. It came with [one record for each peer](../../decisions/one-record-for-each-peer.md). No answer is wrong, and the node stays ready.
 - **Found by:** the review of that change.
 - **What you may still see:** Besides the forms below, any peer of a full outbound peer can keep the newest stamps unproven. An outbound one can have a range refused for 30 s by a false hash and a slow answer, and again after each prompt one.

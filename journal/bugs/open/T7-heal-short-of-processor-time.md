@@ -1,5 +1,7 @@
 # T7: a heal takes over 30 s if processors are short
 
+- **Kind:** Late payments
+- **Summary:** Nodes that are short of processor time can take over 30 s to heal a partition. Networks of 3,200 and 10,000 had not healed after 49 s.
 - **State.** Partly fixed. The run of 10,000 nodes has not been repeated, so nothing shows that it is cured. Eighty real nodes do worse than before: see [T37](T37-long-heal-collapses.md).
 - **How it showed.** [10,000 real nodes](../../decisions/ten-thousand.md) with a fifth of a core each took 44 s to heal a cut of 90 s at 3,500 tx/s. Other fixes then [made heals dearer](../../decisions/cost-of-the-fixes.md):
   40 simulated nodes with 0.15 of a core took 43 s and turned a fifth of submissions away, where `4d7d72a` took 24 s.

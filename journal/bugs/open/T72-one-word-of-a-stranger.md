@@ -1,5 +1,7 @@
 # T72: one offer from a stranger that hangs up stops a seed's 404s until expiry
 
+- **Kind:** `not_ready` without need
+- **Summary:** Diallers that claim a payment and leave stop the 404s and digests of a listener without outbound peers, until expiry.
 - **State:** open. It came with [one record for each peer](../../decisions/one-record-for-each-peer.md). No answer is wrong, and the nodes stay ready.
 - **Found by:** the attack on that change.
 - **How it showed:** A seed with no outbound peer had one dialler. A stranger offered one slice, and left after 0.4 s. Both nodes then refused all 404s and digests, also after restarts. Six strangers did the same beside five diallers.

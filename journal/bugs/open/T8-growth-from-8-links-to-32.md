@@ -1,5 +1,7 @@
 # T8: overhead grows by over 30% from 8 links to 32
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** Amid faults, on uneven lines or without the flood, overhead can grow by over 30% from 8 links to 32. *No fault needed.*
 - **State.** Open without the flood, with many reads, and with faults on short processors. [The latest figures](#the-latest-figures) are last. Since [one walk](../../decisions/one-walk.md), the glances and sweeps below are gone.
 - **How it showed.** With every client's clock wrong, overhead at nodes that only dial grew by 47% in the test's run, and [the sweeps](../closed/N9-old-stamps-hide-a-backlog.md) made that 85%. In `peak.toml` it is under 1%.
 - **Cause.** Late stamps are always in flight in the newest zone, so every look at it was answered slice by slice, and 32 links make three times as many looks as 8. A node with 32 links also makes a third more sweeps.

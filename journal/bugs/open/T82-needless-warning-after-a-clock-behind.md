@@ -1,5 +1,7 @@
 # T82: followers warn in vain after a new node's clock was hours behind
 
+- **Kind:** Stops, warnings and costs
+- **Summary:** Followers can warn in vain that payments have expired: after a clock's correction, a peer's death, a move, damage that is mended, or one path's outage of a `ttl`.
 - **State:** open. It is left of [W138](../closed/W138-overdue-by-a-refuted-clock.md).
 - **Found by:** the attack on the fixes for the clients.
 - **How it showed:** A node with an empty folder started 3 h behind, and was put right. Its followers had missed nothing, and said that payments may have expired unread.

@@ -1,5 +1,7 @@
 # T83: a node that is short of processor time can sweep nobody for 90 s
 
+- **Kind:** Late payments
+- **Summary:** At a node with many links that is short of processor time during a heal, some differences wait for a minute or more.
 - **State:** open. It is the cost of the partial fix of [T37](T37-long-heal-collapses.md#the-cliff).
 - **Found by:** the review of changed tests and promises.
 - **How it showed:** In a unit test, whose limit that fix had raised from 20 s to 90. It takes a node that keeps waiting for a processor, a quarter of its outbound peers slow, and a backlog that keeps coming.

@@ -1,5 +1,7 @@
 # T9: the other broken promises of time, bytes and memory
 
+- **Kind:** Late payments
+- **Summary:** Attackers can delay payments, add costs and turn 404s into 503s. Slow nodes and uneven heals also cost more than promised.
 - **State.** Open. None of these lost a transaction in the runs below.
 - **What you may still see.** Attackers can delay payments beyond 10 s, add to bytes, memory and processor time, and turn 404s into 503s until expiry. Without them, slow nodes delay the others a little, and an uneven heal costs more bytes than promised.
 - **How it showed.** They are the parts of [what is broken](../../undefended.md#what-is-broken) that have no file of their own. [The same page](../../undefended.md#what-is-not-defended) lists more, which no attacker has played.

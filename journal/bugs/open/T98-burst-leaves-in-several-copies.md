@@ -1,5 +1,7 @@
 # T98: a burst at a listener with a thin uplink leaves in two or three copies
 
+- **Kind:** Late payments
+- **Summary:** A burst at a listener with a thin uplink takes two or three times the time that the line needs. *No fault needed.*
 - **State:** open.
 - **Found by:** the attack on the fixes of delivery. It is older than those.
 - **How it showed:** 8,000 payments took 43 to 59 s to reach three diallers that are linked with each other, where the line needs 26. `9969ad98` took 55 s.

@@ -1,5 +1,7 @@
 # W106: while most of its peers say that it is earlier, a node serves and keeps what has expired
 
+- **Kind:** Wrong answers
+- **Summary:** A node serves expired payments if all its outbound peers, two or more, share a clock that has been behind since its start, or has fallen behind slowly. At a new node, most of them are enough.
 - **State:** open only if two or more outbound votes, and most of them, share the earlier time, and nothing speaks for the node's clock: see the last section. Otherwise the node answers 503. `a_node_should_serve_nothing_expired_though_most_peers_share_a_wrong_time` is expected to fail.
 - **State at `c1710f9c`, which the rest describes:** open, since no fix is possible.
 - **Found by:** the fix of [L45](../closed/L45-fast-clock-deletes.md), whose cost it is.

@@ -1,5 +1,7 @@
 # W187: `/readyz` is 200 at a node that knows that it may be behind
 
+- **Kind:** Wrong answers
+- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. It denies none of that.
 - **State:** fixed where a peer is delivering a backlog. Open in the three forms below. The node denies nothing that it may lack in any of them.
 - **Found by:** reading the documents against the promises. They gave it as an exception.
 - **How it showed:** One of three outbound peers slowly delivered a backlog, and the node stayed ready. On real nodes, `/readyz` was 200 in 29 of 29 askings meanwhile, and now in none.

@@ -1,5 +1,7 @@
 # W265: a rebooted network of one served what had expired while it was down
 
+- **Kind:** Wrong answers
+- **Summary:** After a reboot, a node that has never had a peer serves what expired while it was down.
 - **State:** open. Its fix was worse, and has been undone.
 - **Found by:** testing of what the documents admitted and did not list.
 - **How it showed:** With a `ttl` of 20 s and 30 s of downtime, the node served a payment until 30 s after its expiry.

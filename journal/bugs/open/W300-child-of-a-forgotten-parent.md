@@ -1,5 +1,7 @@
 # W300: a bridge that starts after both networks have forgotten a parent can double its child
 
+- **Kind:** Wrong answers
+- **Summary:** A bridge that starts after both networks have forgotten a parent can make a second transaction of its child, if its node lacks the first, as in a partition. Count payments by their legacy ID.
 - **State:** open.
 - **Found by:** testing of the fix for [W268](../closed/W268-child-of-an-expired-parent.md), beside a legacy node that keeps payments for just one `ttl`.
 - **How it shows:** As W268: a partition, a bridge that starts late, and a child that was made shortly before its parent expired. All four nodes end with two transactions, which a ledger counts once. By reading, it needs no partition if the late bridge wraps the child just as another ends its wait of 15 s. Descendants double too, until each bridge has seen the other's.

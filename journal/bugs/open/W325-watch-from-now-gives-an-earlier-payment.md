@@ -1,5 +1,7 @@
 # W325: a follower from "now" gives a payment that was accepted just before it was made
 
+- **Kind:** Wrong answers
+- **Summary:** A follower from "now" can give a payment from just before it was made, by as long as its first answer is on its way back. It skips none.
 - **State:** open only for the time that the first answer takes on its way back. The fix of [N91](../closed/N91-follower-from-now-skips-its-first-moments.md) caused it.
 - **Found by:** testing of the clients' fixes.
 - **How it showed:** After `tidewire submit`, `tidewire watch --from now` gave that payment in 12 of 20 runs. With 0.3 s between them it gave none.

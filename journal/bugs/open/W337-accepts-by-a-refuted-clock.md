@@ -1,5 +1,7 @@
 # W337: a node accepts by a clock that half of its peers refute
 
+- **Kind:** Wrong answers
+- **Summary:** A node can accept by a clock that half of its peers say is ahead, even once it is cut off. No loss is known.
 - **State:** open.
 - **Found by:** Reading the documents against the promises. The API's page gave a part of it as an exception.
 - **How it showed:** A real node and one of its two seeds were an hour ahead. The node reported that error, was unready, and answered `accepted` to a payment stamped by its clock. It still did once both seeds were dead, where a cut-off node with a refuted clock is promised to be `busy`. That was so in two runs of two. With both seeds right it was `busy`.

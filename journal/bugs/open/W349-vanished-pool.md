@@ -1,5 +1,7 @@
 # W349: a node whose pool has vanished denies what only that held
 
+- **Kind:** Wrong answers
+- **Summary:** A node with peers whose whole pool has vanished can deny a payment that no peer got: one that it imported, or accepted within about a second of a kill, or any if it was killed and the new pool is not empty. Its peers deny those beyond the first 16,384. It logs an error.
 - **State:** fixed for a network of one. With peers it is fixed for the submissions that the node has recorded, and open in the forms under "Left".
 - **Found by:** testing of the operator's tools.
 - **How it showed:** A node accepted a payment while its peer was down. At its next start `pool` was empty, as when its volume is not mounted. It logged nothing, and gave 404.

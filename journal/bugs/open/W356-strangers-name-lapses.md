@@ -1,5 +1,7 @@
 # W356: an ID that a stranger has named is left out of digests 30 s after it has gone
 
+- **Kind:** Wrong answers
+- **Summary:** A payment that only a stranger has named is left out of digests 30 s after that peer has gone.
 - **State:** open. `16d6c9c3` has it.
 - **Found by:** Testing of the record of clients' requests.
 - **How it shows:** A new dialler on a thin line names an accepted payment to its listener, and dies before it has delivered anything. That ID gets no 404. But after 30 s digests leave it out, and the status is not `partial`.

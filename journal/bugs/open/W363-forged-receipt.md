@@ -1,5 +1,7 @@
 # W363: a lying peer's receipt passes for a second node's copy
 
+- **Kind:** Wrong answers
+- **Summary:** A lying peer can make `relayed` true, and so a package's payment succeed, though no second node has it. The first node keeps it.
 - **State:** open. `16d6c9c3` has it.
 - **Found by:** reading the documents against the promises. The packages promise that a second node has a payment, and the API's page gave liars as an exception ([X20](../../decisions/more-contradictions.md)).
 - **How it showed:** A real listener's only peer returned each receipt, and asked for no body. The answer was `relayed: true` in two runs of two, though no second node had the payment. With a real peer, one had it.

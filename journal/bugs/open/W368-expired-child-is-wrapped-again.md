@@ -1,5 +1,7 @@
 # W368: a restarted bridge can wrap an expired child of an early payment again
 
+- **Kind:** Wrong answers
+- **Summary:** A bridge that restarts can make a second transaction of a child that has expired, if its parent was dated over an hour ahead. Count payments by their legacy ID.
 - **State:** open. `16d6c9c3` passed over every payment that old.
 - **Found by:** testing of the clients and connectors.
 - **How it showed:** A payment was dated over half a `ttl` ahead, so its child crossed without it, and expired. A bridge that started then made a second transaction of the child, which a follower got. It takes a legacy node that keeps a payment for longer than a `ttl`.

@@ -1,5 +1,7 @@
 # W372: a node whose pool has gone back to a snapshot denies what it has accepted since
 
+- **Kind:** Wrong answers
+- **Summary:** If a node is killed and its pool goes back to a snapshot, it denies the later payments that no peer holds, and logs nothing.
 - **State:** fixed if the node's last run ended with a clean stop. Open after a kill.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** The volume of a network of one was returned to a snapshot, and the rest of its folder stayed. The node logged nothing, and gave 404 for a later payment.
