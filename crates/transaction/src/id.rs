@@ -41,6 +41,14 @@ impl TransactionId {
     pub fn sample_number(&self) -> u32 {
         u32::from_be_bytes(std::array::from_fn(|at| self.hash[28 + at]))
     }
+
+    /// One transaction in so many is a [landmark](Self::is_landmark).
+    pub const LANDMARK_EVERY: u32 = 512;
+
+    /// Whether it belongs to the sample by which nodes find their place in each other's logs.
+    pub fn is_landmark(&self) -> bool {
+        self.sample_number().is_multiple_of(Self::LANDMARK_EVERY)
+    }
 }
 
 impl fmt::Display for TransactionId {

@@ -15,6 +15,8 @@ pub(crate) struct Catalog {
     pub transactions: Vec<Transaction>,
     /// One for each slice that has any, in order.
     pub shelves: Vec<Shelf>,
+    /// The numbers of those that are landmarks.
+    pub landmarks: Vec<usize>,
     places: HashMap<TransactionId, (u32, u32)>,
 }
 
@@ -50,7 +52,8 @@ impl Catalog {
             let summary = Summary::of_slice(ids().map(|id| &id.hash));
             shelves.push(Shelf { slice: shelved[0].id().slice(), numbers, summary });
         }
-        Self { transactions, shelves, places }
+        let landmarks = (0..transactions.len()).filter(|&number| transactions[number].id().is_landmark()).collect();
+        Self { transactions, shelves, landmarks, places }
     }
 
     pub fn place(&self, id: &TransactionId) -> Place {

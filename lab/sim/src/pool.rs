@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
-use tidewire_protocol::{Pool, Room, Saved, Unreadable};
+use tidewire_protocol::{Pool, Reached, Room, Saved, Unreadable};
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
 use crate::annex::Annex;
@@ -12,6 +12,8 @@ use crate::catalog::{Catalog, Place};
 
 /// The share of the pool's size, in percent, beyond which clients are turned away.
 const CLIENTS_PERCENT: u64 = 90;
+/// A pool drops its [`Order`] after so many ticks without a visit to its log.
+const ORDER_IDLE_TICKS: u32 = 30;
 
 pub(crate) struct LeanPool {
     catalog: Arc<Catalog>,
@@ -27,6 +29,7 @@ pub(crate) struct LeanPool {
     /// For those of them that are too large to hash again, and are kept up to date as the real store's are.
     set_hashes: BTreeMap<usize, SetHash>,
     annex: Annex,
+    order: Option<Order>,
     admitted: u32,
     synced: u32,
     size: u64,
@@ -41,6 +44,14 @@ pub(crate) struct LeanPool {
     pub scanned: usize,
 }
 
+/// The end of the log. It doubles the memory for what it covers, so it is kept only while a peer follows the pool.
+struct Order {
+    first: u32,
+    /// What has had each position from the first on. That counts only if `positions` agrees, so 0 can stand for none.
+    numbers: Vec<u32>,
+    idle_ticks: u32,
+}
+
 impl LeanPool {
     pub fn new(catalog: Arc<Catalog>, size_max: u64) -> Self {
         let (positions, counts) = (vec![None; catalog.transactions.len()], vec![0; catalog.shelves.len()]);
@@ -53,6 +64,7 @@ impl LeanPool {
             summaries: BTreeMap::new(),
             set_hashes: BTreeMap::new(),
             annex: Annex::default(),
+            order: None,
             admitted: 0,
             synced: 0,
             size: 0,
@@ -117,6 +129,41 @@ impl LeanPool {
         }
     }
 
+    /// Has the order begin at this position or before.
+    fn order_from(&mut self, first: u32) {
+        if let Some(order) = self.order.as_mut().filter(|order| order.first <= first) {
+            order.idle_ticks = 0;
+            return;
+        }
+        let mut numbers = vec![0; (self.admitted + 1 - first) as usize];
+        for (position, number) in self.positions.iter().zip(0..) {
+            position.and_then(|it| it.get().checked_sub(first)).inspect(|&at| numbers[at as usize] = number);
+        }
+        self.order = Some(Order { first, numbers, idle_ticks: 0 });
+    }
+
+    /// Visits these, which are in order and begin at `from`, with those of the annex that are `wanted` among them.
+    fn visit_with_annex(
+        &self,
+        (from, shelved): (u64, impl Iterator<Item = Entry>),
+        is_wanted: impl Fn(&TransactionId) -> bool,
+        visit: impl FnMut(&Entry) -> bool,
+    ) -> Reached {
+        let annexed = self.annex.from(Slice(0)).map(entry).filter(|it| it.position >= from && is_wanted(&it.id));
+        let (mut annexed, mut shelved) = (Vec::from_iter(annexed), shelved.peekable());
+        annexed.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.position));
+        let merged = std::iter::from_fn(|| {
+            annexed
+                .pop_if(|it| shelved.peek().is_none_or(|next| it.position < next.position))
+                .or_else(|| shelved.next())
+        });
+        Reached::visiting(merged, visit)
+    }
+
+    fn held(&self, number: usize) -> Option<Entry> {
+        Some(entry((self.catalog.transactions.get(number)?, self.positions[number]?.get())))
+    }
+
     /// With their positions.
     fn on_shelf(&self, shelf: usize) -> impl Iterator<Item = (&Transaction, u32)> {
         let numbers = self.catalog.shelves[shelf].numbers.clone();
@@ -139,8 +186,10 @@ impl Pool for LeanPool {
         assert!(self.room() != Room::Full, "{transaction:?} was admitted to a full pool");
         self.admitted += 1;
         self.size += transaction.size() as u64;
+        let place = self.catalog.find(transaction.id());
+        self.order.iter_mut().for_each(|order| order.numbers.push(place.map_or(0, |place| place.number as u32)));
         // It may also be a forgery, and then the checker fails the run when it hears of it.
-        let Some(Place { shelf, number }) = self.catalog.find(transaction.id()) else {
+        let Some(Place { shelf, number }) = place else {
             self.annex.insert(transaction, self.admitted);
             return entry((transaction, self.admitted));
         };
@@ -160,6 +209,30 @@ impl Pool for LeanPool {
         }
         self.annex.of(slice).map(entry).for_each(visit);
         Ok(())
+    }
+
+    fn visit_log(&mut self, from: u64, mut visit: impl FnMut(&Entry) -> bool) -> Reached {
+        let start = from.clamp(1, u64::from(self.admitted) + 1) as u32;
+        self.order_from(start);
+        let Order { first, numbers, .. } = self.order.as_ref().expect("it has just been made");
+        let placed = numbers[(start - first) as usize..].iter().zip(u64::from(start)..);
+        let held = placed.filter_map(|(&number, at)| self.held(number as usize).filter(|it| it.position == at));
+        let mut visited = 0;
+        let counting = |entry: &Entry| {
+            visited += 1;
+            visit(entry)
+        };
+        let reached = self.visit_with_annex((from, held), |_| true, counting);
+        self.scanned += visited;
+        reached
+    }
+
+    fn visit_landmarks(&mut self, from: u64, visit: impl FnMut(&Entry) -> bool) -> Reached {
+        let held = self.catalog.landmarks.iter().filter_map(|&number| self.held(number));
+        let mut held = Vec::from_iter(held.filter(|entry| entry.position >= from));
+        held.sort_unstable_by_key(|entry| entry.position);
+        self.scanned += held.len();
+        self.visit_with_annex((from, held.into_iter()), TransactionId::is_landmark, visit)
     }
 
     fn first_slice_from(&mut self, slice: Slice) -> Option<Slice> {
@@ -206,6 +279,8 @@ impl Pool for LeanPool {
     }
 
     fn expire_before(&mut self, slice: Slice) {
+        self.order.iter_mut().for_each(|order| order.idle_ticks += 1);
+        self.order.take_if(|order| order.idle_ticks > ORDER_IDLE_TICKS);
         let later = &self.catalog.shelves[self.stocked.start..];
         let start = self.stocked.start + later.iter().take_while(|shelf| shelf.slice < slice).count();
         self.remove(self.stocked.start..start, |_| true);
@@ -233,11 +308,24 @@ mod tests {
     use rand::{Rng, SeedableRng};
     use tidewire_protocol::MemoryPool;
 
+    /// The log and the landmarks, from a position on.
+    fn logs(pool: &mut impl Pool, from: u64) -> [Vec<TransactionId>; 2] {
+        let (mut log, mut landmarks) = (Vec::new(), Vec::new());
+        let note = |ids: &mut Vec<_>, entry: &Entry| {
+            ids.push(entry.id);
+            true
+        };
+        assert_eq!(pool.visit_log(from, |entry| note(&mut log, entry)), Reached::End);
+        assert_eq!(pool.visit_landmarks(from, |entry| note(&mut landmarks, entry)), Reached::End);
+        [log, landmarks]
+    }
+
     #[test]
     fn it_answers_as_the_simplest_pool_does_and_a_crash_takes_just_the_unsynced() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let made = (0..300_u32).map(|n| Transaction::new(random.random_range(0..6400), &[], &n.to_be_bytes()).unwrap());
-        let made: Vec<_> = made.collect();
+        let made = (0_u32..).map(|n| Transaction::new(random.random_range(0..6400), &[], &n.to_be_bytes()).unwrap());
+        // One in nine is a landmark.
+        let made: Vec<_> = made.filter(|it| it.id().is_landmark() || it.id().hash[0] < 4).take(300).collect();
         // The rest go to the annex.
         let catalog = Arc::new(Catalog::new(made[..250].into()));
         let (mut lean, mut simple) = (LeanPool::new(catalog, u64::MAX), MemoryPool::default());
@@ -265,6 +353,11 @@ mod tests {
             assert_eq!(lean.summary(slice), simple.summary(slice));
             assert_eq!(lean.count(slice), simple.count(slice));
             assert_eq!(lean.first_slice_from(slice), simple.first_slice_from(slice));
+            if random.random_ratio(1, 20) {
+                // The simplest pool counts positions from 0.
+                let from = random.random_range(0..u64::from(lean.end()) + 3);
+                assert_eq!(logs(&mut lean, from + 1), logs(&mut simple, from));
+            }
         }
         let mut entries: Vec<_> = lean.all().collect();
         entries.sort_by_key(|entry| entry.position);
