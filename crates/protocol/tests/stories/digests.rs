@@ -4,7 +4,7 @@ use tidewire_protocol::wire::{Check, Features};
 use tidewire_protocol::{Config, MemoryPool, Message, SliceRange, Traffic};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
-use crate::interceptors::{behave, never_announce, withhold_bodies};
+use crate::interceptors::{asks_for_backlog, behave, never_announce, withhold_bodies};
 use crate::network::{Answer, Form, Network, Question};
 use crate::unproven::run_without_404;
 use crate::*;
@@ -341,8 +341,9 @@ fn nor_is_one_whose_holder_has_only_seemed_to_be_behind() {
     }
     network.run_for(seconds(20));
     network.intercept(ALICE, |to, it| {
-        withhold(to, it)
-            .filter(|it| !matches!(it, Message::Check(_) | Message::Parts(_) | Message::Offer(_) | Message::Pull(_)))
+        withhold(to, it).filter(|it| {
+            !matches!(it, Message::Check(_) | Message::Parts(_) | Message::Offer(_)) && !asks_for_backlog(it)
+        })
     });
     network.introduce(DAVE, ALICE);
     network.run_for(milliseconds(500));

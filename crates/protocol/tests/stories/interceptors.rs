@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{
-    Description, Echo, Fingerprint, Held, Naming, Page, Parts, Pull, Reason, SliceFingerprint,
+    Description, Echo, Fingerprint, Held, Naming, Outcome, Page, Parts, Pull, Reason, SliceFingerprint,
 };
 use tidewire_protocol::{Message, Salt};
 use tidewire_transaction::Slice;
@@ -46,7 +46,32 @@ pub fn withhold_bodies(_to: usize, message: Message) -> Option<Message> {
 
 /// Whether a message brings bodies, or must stay behind those that do.
 pub fn is_delivery(message: &Message) -> bool {
-    matches!(message.payload(), Message::Bodies { .. } | Message::PullEnd(_))
+    matches!(message.payload(), Message::Bodies { .. }) || follows_bodies(message.payload())
+}
+
+// The next four are all that a story needs to know of how a backlog is fetched. `Message::is_backlog` picks its bodies.
+
+/// Whether a message asks for bodies that the flood has not brought.
+pub fn asks_for_backlog(message: &Message) -> bool {
+    matches!(message, Message::Pull(_))
+}
+
+/// Whether a message is part of the answer to that.
+pub fn answers_for_backlog(message: &Message) -> bool {
+    message.is_backlog() || follows_bodies(message)
+}
+
+/// Whether a message ends such an answer, and so cannot overtake its bodies.
+pub fn follows_bodies(message: &Message) -> bool {
+    matches!(message, Message::PullEnd(_))
+}
+
+/// If a message ends such an answer, what a peer that refuses would send in its place.
+pub fn as_refusal(message: &Message) -> Option<Message> {
+    match message {
+        Message::PullEnd(outcomes) => Some(Message::PullEnd(vec![Outcome::Refused; outcomes.len()])),
+        _ => None,
+    }
 }
 
 impl Network {

@@ -1,10 +1,10 @@
 //! How soon a node says again what is absent, once a disk that could not be read is sound.
 
-use tidewire_protocol::wire::{Parts, Reason};
+use tidewire_protocol::wire::Parts;
 use tidewire_protocol::{CloseReason, Config, MemoryPool, Message, Room};
 use tidewire_transaction::Transaction;
 
-use crate::interceptors::behave;
+use crate::interceptors::{answers_for_backlog, behave};
 use crate::network::{Network, machine_of};
 use crate::*;
 
@@ -193,14 +193,11 @@ fn a_full_node_gets_a_chain_back_though_it_knows_only_its_slices() {
 }
 
 #[test]
-fn nor_does_a_peer_that_never_answers_keep_it_from_that() {
+fn a_full_node_mends_a_lost_chain_though_one_peer_never_answers() {
     for silent in [ALICE, CAROL] {
         let mut network = Network::mesh(3, |_, _| {});
         let chain = lose_a_chain(&mut network, 100, 0);
-        network.intercept(silent, |to, message| {
-            let is_answer = matches!(message, Message::Bodies { reason: Reason::Pulled, .. } | Message::PullEnd(_));
-            (to != BOB || !is_answer).then_some(message)
-        });
+        network.intercept(silent, |to, message| (to != BOB || !answers_for_backlog(&message)).then_some(message));
         network.run_for(seconds(25));
         assert!(network.holds_all(BOB, &chain));
     }

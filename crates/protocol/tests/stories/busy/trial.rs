@@ -1,6 +1,5 @@
 //! Offering a world its load, and judging the answers in both directions.
 
-use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Message, Verdict};
 use tidewire_transaction::{Transaction, TransactionId};
 
@@ -103,7 +102,7 @@ impl Trial {
         self.network.run_for(milliseconds(STEP_MS));
         for (reader, link, message) in self.network.take_overheard() {
             let kind = match message {
-                Message::Bodies { reason, .. } => usize::from(reason == Reason::Pulled),
+                Message::Bodies { .. } => usize::from(message.is_backlog()),
                 _ => 2,
             };
             self.sent[kind] += if self.network.peer_on(link, reader) == ALICE { message.encoded_size() } else { 0 };
