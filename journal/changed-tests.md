@@ -7,6 +7,8 @@
 
 Every verdict here is a model's. Changes that only add tests or reword code are left out. The sections before [the second design](#the-second-design) are of the first (`d40050c`), whose code is gone. A *story* is a short test of the protocol in virtual time.
 
+The changes for the replay of a peer's log have [a page of their own](changed-tests-replay.md).
+
 ## A scenario that was bent to fit
 
 From `26d6844` to `1d7bf38`. **`sim-discovery.toml`** demands that no link is missing at the end. As that proved slow to come, its warm-up went from 14 s to 29, 69 and 109 s, and its rate from 20 to 2.
