@@ -135,3 +135,26 @@ fn no_cut_passes_for_a_thin_uplink_however_long_the_last_answers_take_or_short_i
         }
     }
 }
+
+#[test]
+fn a_stray_that_has_expired_leaves_the_list_and_is_no_longer_unbroadcast() {
+    let (bench, mut first_hop) = (Bench::new(1), FirstHop::default());
+    let slice = submit(&bench, &mut first_hop, 400)[0].batch[0].entry.id.slice();
+    first_hop.forget_old(bench.now() + 2 * QUEUED_FOR);
+    for (floor, left) in [(slice, 1), (slice.next(), 0)] {
+        first_hop.expire_before(floor);
+        assert_eq!((first_hop.unconfirmed().count(), first_hop.unbroadcast()), (left, left));
+    }
+}
+
+#[test]
+fn the_pool_hears_once_of_a_batch_that_a_peer_has_kept_and_not_of_one_that_only_has_a_receipt() {
+    let (bench, mut first_hop) = (Bench::new(5), FirstHop::default());
+    let receipt = submit(&bench, &mut first_hop, 400)[0].receipt;
+    confirm(&bench, &mut first_hop, ALICE, receipt);
+    assert_eq!(first_hop.take_kept().count(), 0);
+    for count in [1, 0] {
+        first_hop.kept(ALICE, receipt);
+        assert_eq!(first_hop.take_kept().count(), count);
+    }
+}
