@@ -3,7 +3,7 @@
 use super::cursor::require;
 use super::format::{COUNT, NUMBER, Pair, Wire, layout};
 use super::framing::CIRCUIT;
-use super::{Features, Message, Reason, Source};
+use super::{Features, Message, Source};
 use crate::{Salt, Traffic};
 
 /// One step of one circuit, on one link.
@@ -52,7 +52,7 @@ impl Message {
     /// Whether a circuit carries it. It has to be for comparing or pulling, so no word of a node about itself gets through.
     pub fn fits_circuit(&self) -> bool {
         match self {
-            Self::Bodies { reason, .. } => *reason == Reason::Pulled,
+            Self::Bodies { reason, .. } => reason.is_backlog(),
             Self::Circuit(_) | Self::Check(_) | Self::Survey { .. } | Self::Surveyed(_) => false,
             _ => matches!(self.traffic(), Traffic::Probes | Traffic::Fingerprints | Traffic::Sketches),
         }

@@ -17,7 +17,7 @@ pub enum Traffic {
     Probes,
     /// Narrowing down where two pools differ.
     Fingerprints,
-    /// Pulls, with their sketches and filters.
+    /// Pulls, with their sketches and filters, and a replay's landmarks, lists and gets.
     Sketches,
     /// Greetings, subscriptions and credit.
     Control,

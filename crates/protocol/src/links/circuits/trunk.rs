@@ -150,8 +150,8 @@ impl Trunk {
         let owner = if let Role::End(circuit) = role { Some(circuit) } else { None };
         self.handed.push_back((size, owner.filter(|_| is_body_batch)));
         self.handed_size += size;
-        let body_batch =
-            BodyBatch { entries: next.entries.unwrap_or_default(), reason: Reason::Pulled, cell: Some(cell) };
+        let reason = if let Step::Carry(Message::Bodies { reason, .. }) = cell.step { reason } else { Reason::Pulled };
+        let body_batch = BodyBatch { entries: next.entries.unwrap_or_default(), reason, cell: Some(cell) };
         context.outputs.push_back(Output::Serve { link, body_batch });
         if let Some((Step::Credit { passed, window }, (from, label))) = credit {
             // The link's circuits share its queue, so each is to leave room for what the others have there.
