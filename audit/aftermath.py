@@ -340,8 +340,8 @@ def upgrade():
 
     All along, each node is asked for what it has listed itself, and for what any node accepted long enough ago.
     """
-    if not (old := os.environ.get("TIDEWIRE_OLD")):
-        return log("summary", "skipped, since TIDEWIRE_OLD is not set")
+    if not (old := os.environ.get("TIDEWIRE_0_2_1")):
+        return log("summary", "skipped, since TIDEWIRE_0_2_1 is not set")
     network = Network(6, rate=300, flags=lambda node: setattr(node, "program", old) or [])
     a, f = random.sample(network.nodes[:-1], 2)
     b, c, d, e = random.sample([node for node in network.nodes if node not in (a, f)], 4)

@@ -1,4 +1,4 @@
-"""W35: during an upgrade, a full node of $TIDEWIRE_OLD dials both a payment's holder and another listener. That one gives 404s and whole
+"""W35: during an upgrade, a full node of $TIDEWIRE_0_2_1 dials both a payment's holder and another listener. That one gives 404s and whole
 digests without the payment, for as long as it is watched. With --control the full node is of this release.
 """
 import os
@@ -10,7 +10,7 @@ from harness import BINARY, CONTROL, NODES, Node, make, need, say, until
 holder = Node("holder", "--no-discovery", listens=True).start()
 whole = Node("whole", "--no-discovery", listens=True).start()
 asked = Node("asked", "--no-discovery", whole, listens=True).start()
-middle = Node("middle", "--no-discovery", "--max-pool-size", "16MiB", holder, asked, program=BINARY if CONTROL else os.environ["TIDEWIRE_OLD"]).start()
+middle = Node("middle", "--no-discovery", "--max-pool-size", "16MiB", holder, asked, program=BINARY if CONTROL else os.environ["TIDEWIRE_0_2_1"]).start()
 need(until(lambda: all(it.is_ready() for it in NODES)), "they are not ready")
 for _ in range(10):
     asked.accept([make(size=50_000) for _ in range(50)])

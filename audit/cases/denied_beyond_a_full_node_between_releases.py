@@ -1,7 +1,7 @@
 """All: During an upgrade, what lies beyond a full node is never denied, and arrives once there is a direct link.
 
 Between releases only a direct link carries. The holder, the full node and the node that is asked are of this release and of
-$TIDEWIRE_OLD, in each mixed arrangement. The last also dials a node that lacks nothing that it knows of, and the network is quiet.
+$TIDEWIRE_0_2_1, in each mixed arrangement. The last also dials a node that lacks nothing that it knows of, and the network is quiet.
 """
 
 import concurrent.futures
@@ -12,7 +12,7 @@ import time
 
 from harness import BINARY, Node, make, need, say, until
 
-PROGRAMS = {"new": BINARY, "old": os.environ["TIDEWIRE_OLD"]}
+PROGRAMS = {"new": BINARY, "old": os.environ["TIDEWIRE_0_2_1"]}
 
 
 def start(releases: tuple[str, ...]) -> list[Node]:

@@ -12,7 +12,7 @@ import time
 
 from harness import BINARY, CONTROL, Node, make, need, now, say, until
 
-program = os.environ["TIDEWIRE_OLD"] if "--old" in sys.argv else BINARY
+program = os.environ["TIDEWIRE_0_2_1"] if "--old" in sys.argv else BINARY
 dialler = Node("dialler", "--no-discovery", "--max-upload", "200kB", program=program).start()
 payments = dialler.accept([make(created=now() - 60_000 + 3 * it) for it in range(15_000)])
 dialler.stop()

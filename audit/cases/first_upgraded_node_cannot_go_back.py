@@ -10,8 +10,8 @@ import sys
 
 from harness import BINARY, CONTROL, NODES, Node, make, need, say, until
 
-OLD = os.environ.get("TIDEWIRE_OLD")
-need(OLD, "TIDEWIRE_OLD must name the program of c1710f9c")
+OLD = os.environ.get("TIDEWIRE_0_2_1")
+need(OLD, "TIDEWIRE_0_2_1 must name the program of c1710f9c")
 seed = Node("seed", listens=True, program=OLD).start()
 other, trial = [Node(name, seed, listens=True, program=OLD).start() for name in ("other", "trial")]
 need(until(lambda: all(it.is_ready() for it in NODES)))

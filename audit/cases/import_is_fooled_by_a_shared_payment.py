@@ -10,7 +10,7 @@ import sys
 
 from harness import BINARY, CONTROL, Node, make, need, say, until
 
-earlier: str = os.environ["TIDEWIRE_PREVIOUS"]
+earlier: str = os.environ["TIDEWIRE_0_2_0"]
 other = Node("other", listens=True, program=BINARY if CONTROL else earlier).start()
 node = Node("node").start(other)
 shared: str = other.pay(make())

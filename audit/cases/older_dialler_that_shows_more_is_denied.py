@@ -13,7 +13,7 @@ from harness import BINARY, CONTROL, NODES, Node, make, need, now, say, until
 
 seed = Node("seed", "--no-discovery", listens=True).start()
 listener = Node("listener", "--no-discovery", seed, listens=True).start()
-program = BINARY if CONTROL else os.environ["TIDEWIRE_OLD"]
+program = BINARY if CONTROL else os.environ["TIDEWIRE_0_2_1"]
 dialler = Node("dialler", "--no-discovery", listener, "--max-upload", "128KiB", program=program).start()
 need(until(lambda: all(it.is_ready() for it in NODES)), "the nodes are not ready")
 first = dialler.pay(make())

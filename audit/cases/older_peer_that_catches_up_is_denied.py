@@ -18,7 +18,7 @@ seed = Node("seed", "--no-discovery", listens=True).start()
 peer: Node
 to_seed, to_peer = Line(lambda: seed.address), Line(lambda: peer.address)
 to_seed.delay_s = to_peer.delay_s = 0.1
-peer = Node("peer", "--no-discovery", to_seed, listens=True, program=BINARY if CONTROL else os.environ["TIDEWIRE_OLD"]).start()
+peer = Node("peer", "--no-discovery", to_seed, listens=True, program=BINARY if CONTROL else os.environ["TIDEWIRE_0_2_1"]).start()
 node = Node("node", "--no-discovery", seed, to_peer).start()
 need(until(lambda: all(it.is_ready() for it in NODES) and node.status()["peers"]["outbound"] == 2), "the nodes are not ready")
 

@@ -1,4 +1,4 @@
-"""T197: a node is fetching from a listener of $TIDEWIRE_OLD that has --proxy. That is killed and started again, with --upgrade as this release,
+"""T197: a node is fetching from a listener of $TIDEWIRE_0_2_1 that has --proxy. That is killed and started again, with --upgrade as this release,
 with its whole folder, on the same machine and address.
 Meanwhile clients whose clocks are a little off go on paying. Nothing is missing, and the node refuses digests and 404s. With --control the listener is of this release.
 """
@@ -11,7 +11,7 @@ import time
 from harness import BINARY, CONTROL, NODES, Node, free_address, make, need, now, say, until
 
 BACKLOG, WATCH_S = 6000, 50
-holder = Node("holder", "--no-discovery", "--max-upload", "300kB", "--proxy", free_address(), listens=True, program=BINARY if CONTROL else os.environ["TIDEWIRE_OLD"]).start()
+holder = Node("holder", "--no-discovery", "--max-upload", "300kB", "--proxy", free_address(), listens=True, program=BINARY if CONTROL else os.environ["TIDEWIRE_0_2_1"]).start()
 other = Node("other", "--no-discovery", listens=True).start()
 node = Node("node", "--no-discovery", holder, other).start()
 need(until(lambda: all(it.is_ready() for it in NODES)))

@@ -2,7 +2,7 @@
 
 It is then beyond the size up to which it may mend. So one flipped bit loses a payment that the node has accepted and its peer holds.
 Payments are stamped over the last 100 s, so that a small pool has as many slices as one with a few payments a second would.
-$TIDEWIRE_PREVIOUS is the program of 16d6c9c3. In the control the new program fills the pool itself.
+$TIDEWIRE_0_2_0 is the program of 16d6c9c3. In the control the new program fills the pool itself.
 """
 
 import os
@@ -12,7 +12,7 @@ import time
 
 from harness import BINARY, CONTROL, NODES, Node, make, need, now, say, until
 
-previous = os.environ.get("TIDEWIRE_PREVIOUS", "")
+previous = os.environ.get("TIDEWIRE_0_2_0", "")
 need(CONTROL or previous, "no earlier release is given")
 peer = Node("peer", "--no-discovery", listens=True).start()
 node = Node("node", "--no-discovery", "--max-pool-size", "16MiB", peer, program=BINARY if CONTROL else previous).start()

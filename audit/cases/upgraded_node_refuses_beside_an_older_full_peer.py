@@ -9,7 +9,7 @@ import time
 
 from harness import BINARY, CONTROL, NODES, Node, make, need, say, until
 
-WATCH_S, FIRST = 60, BINARY if "--all-new" in sys.argv else os.environ["TIDEWIRE_PREVIOUS"]
+WATCH_S, FIRST = 60, BINARY if "--all-new" in sys.argv else os.environ["TIDEWIRE_0_2_1"]
 node, second, third = listeners = [Node("listener", "--no-discovery", listens=True, program=FIRST) for _ in range(3)]
 for it in listeners:
     it.flags += [other for other in listeners if other is not it]

@@ -48,8 +48,6 @@ const STRAGGLING_MAX: Duration = Duration::from_secs(3);
 const STRAGGLERS_ONE_IN: usize = 32;
 /// A peer that is silent for so long has been cut off or paused, which no refusal would help.
 pub(super) const CUT_FROM: Duration = Duration::from_millis(2500);
-/// What it counts as when a peer without the feature signals backpressure.
-pub(super) const PRESUMED_LAG: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Lags {
@@ -144,10 +142,9 @@ impl Lags {
     pub fn typical(&self, now: Instant, links: &Links, is_outbound: bool) -> Duration {
         let answers = &self.panels[usize::from(is_outbound)].answers;
         let peers = || links.iter().filter(|(_, peer)| peer.is_outbound() == is_outbound);
-        let known = |(link, peer): (LinkId, &Peer)| match self.peers.get(&link) {
-            // Those that lag most are the last to answer.
-            Some(sampled) => sampled.overdue(now, peer).filter(|&overdue| overdue > ALERT_FROM),
-            None => Some(PRESUMED_LAG * u32::from(peer.backpressure.is_behind)),
+        // Those that lag most are the last to answer.
+        let known = |(link, peer): (LinkId, &Peer)| {
+            self.peers.get(&link)?.overdue(now, peer).filter(|&overdue| overdue > ALERT_FROM)
         };
         if answers.iter().map(|it| it.lag).chain(peers().filter_map(known)).all(|lag| lag < YOUNGEST) {
             return Duration::ZERO;

@@ -56,16 +56,6 @@ fn a_surge_is_held_back_only_if_two_in_three_outbound_peers_report_a_delay() {
 }
 
 #[test]
-fn peers_without_the_feature_report_by_their_flag() {
-    let mut node = Node::new(8, 1000);
-    for link in (1..=8).map(LinkId) {
-        let peer = node.bench.peer(link);
-        (peer.features, peer.backpressure.sees_overload) = (Features::ALL.without(Features::GAUGE), true);
-    }
-    assert!(node.refused(5, 5000, CALM) > 15_000);
-}
-
-#[test]
 fn hearsay_never_costs_clients_their_usual_rate_however_it_is_timed_and_borne_out() {
     for signs in [CALM, LAGGING] {
         let mut node = Node::new(8, 1000);

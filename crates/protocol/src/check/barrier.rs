@@ -23,7 +23,7 @@ use crate::holdings::subset::{ARRIVALS_PER_GROUP, Verifier};
 use crate::links::Peer;
 use crate::pull::pulls;
 use crate::reconcile::Pair;
-use crate::wire::{Check, Describe, Described, Features, ParityQuery, Parts, Query};
+use crate::wire::{Check, Describe, Described, ParityQuery, Parts, Query};
 use crate::{Finding, Instant, Key, LinkId, Message, Output, Pool, SliceRange, Ticket};
 use leg::{Leg, PARITY_WAIT, Parity};
 
@@ -77,8 +77,6 @@ struct Question {
     has_parity: bool,
     /// Whether it is of the round that is running.
     is_current: bool,
-    /// If it went as a split, how many of the link's other splits will be answered before it.
-    splits_ahead: Option<usize>,
 }
 
 impl Barrier {
@@ -130,19 +128,15 @@ impl Barrier {
             self.round = Some(self.begin(node));
             self.review(node);
         }
-        let (Some(round), Node { context, links, holdings, standing, .. }) = (&self.round, node) else { return };
+        let (Some(round), Node { context, links, holdings, .. }) = (&self.round, node) else { return };
         for (link, peer) in links.iter() {
             self.pauses.entry(link).and_modify(|it| it.review(peer));
             if !self.questions.contains_key(&link)
                 && self.pauses.get(&link).is_none_or(|it| it.is_over(context.now))
-                && let Some((queries, message)) = round.question(context.now, (link, peer), holdings)
+                && let Some((queries, message)) = round.question((link, peer), holdings)
             {
                 let has_parity = matches!(round.legs[&link].parity, Parity::Wanted(_));
-                let splits_ahead = matches!(message, Message::Split(_)).then(|| standing.open_splits(link));
-                self.questions.insert(
-                    link,
-                    Question { asked_at: context.now, queries, has_parity, is_current: true, splits_ahead },
-                );
+                self.questions.insert(link, Question { asked_at: context.now, queries, has_parity, is_current: true });
                 context.send(link, message);
             }
         }
@@ -165,8 +159,8 @@ impl Barrier {
         let query = (moving.width() > 0).then(|| ParityQuery { range: moving, salt: context.new_salt(), groups });
         let mut verifier = query.and_then(|query| Verifier::new(holdings, query).ok());
         verifier.iter_mut().for_each(|verifier| recent().rev().for_each(|it| verifier.allow(it.2)));
-        let leg = |(link, peer): (LinkId, &Peer)| {
-            let has_parity = verifier.is_some() && peer.features.has(Features::CHECK) && !standing.is_behind(link);
+        let leg = |(link, _): (LinkId, &Peer)| {
+            let has_parity = verifier.is_some() && !standing.is_behind(link);
             let mut leg = Leg::new(range, moving, has_parity);
             leg.is_stranger = standing.is_stranger(now, link);
             (link, leg)
@@ -175,18 +169,12 @@ impl Barrier {
         Round { reads, range, began_at: now, ends_at: now + ROUND_MAX, verifier, legs, bytes: 0 }
     }
 
-    /// Whether the answer to a split that has just come is the barrier's. Call it once for each.
-    pub fn is_its_split(&mut self, link: LinkId) -> bool {
-        let ahead = self.questions.get_mut(&link).and_then(|it| it.splits_ahead.as_mut());
-        ahead.is_some_and(|ahead| std::mem::replace(ahead, ahead.saturating_sub(1)) == 0)
-    }
-
-    /// Takes an answer of so many bytes. Returns the slices in which the peer differs.
+    /// Takes an answer of so many bytes.
     pub fn answered(
         &mut self,
         pair: &mut Pair<impl Pool>,
         (answer, bytes): (Described, usize),
-    ) -> Result<Vec<Slice>, Violation> {
+    ) -> Result<(), Violation> {
         let Pair { now, link, peer, .. } = *pair;
         let question = self.questions.remove(&link).ok_or(Violation("an answer to no question"))?;
         if answer.parts.len() > question.queries.len() {
@@ -197,18 +185,14 @@ impl Barrier {
             || question.has_parity && answer.parities.is_empty();
         let queued = pulls::queued(peer, now - question.asked_at).saturating_sub(QUEUE_TOLERATED);
         self.pauses.entry(link).or_default().answered(now, YIELD_FACTOR * queued, is_refusal);
-        let Some(round) = self.round.as_mut().filter(|_| question.is_current) else { return Ok(Vec::new()) };
-        let Some(leg) = round.legs.get_mut(&link) else { return Ok(Vec::new()) };
+        let Some(round) = self.round.as_mut().filter(|_| question.is_current) else { return Ok(()) };
+        let Some(leg) = round.legs.get_mut(&link) else { return Ok(()) };
         round.bytes += bytes;
         if !std::mem::replace(&mut leg.has_answered, true) {
             (leg.missing, leg.claimed) = (answer.missing, answer.claimed);
         }
         round.verifier.iter().for_each(|verifier| leg.take_parities(now, verifier, &answer.parities));
-        let mut slices = Vec::new();
-        for (query, parts) in question.queries.into_iter().zip(answer.parts) {
-            slices.extend(leg.read(pair, query, parts)?);
-        }
-        Ok(slices)
+        question.queries.into_iter().zip(answer.parts).try_for_each(|(query, parts)| leg.read(pair, query, parts))
     }
 
     /// The slices for which the round waits for a peer's names.
@@ -279,18 +263,14 @@ impl Barrier {
 }
 
 impl Round {
-    /// A leg's next question, if it has one. A peer without [`Features::CHECK`] gets a split.
+    /// A leg's next question, if it has one.
     fn question(
         &self,
-        now: Instant,
         (link, peer): (LinkId, &Peer),
         holdings: &mut Holdings<impl Pool>,
     ) -> Option<(Vec<Query>, Message)> {
         let leg = self.legs.get(&link)?;
-        let queries = leg.next_queries(now)?;
-        if !peer.features.has(Features::CHECK) {
-            return Some((queries.clone(), Message::Split(queries)));
-        }
+        let queries = leg.next_queries()?;
         let ours = queries.iter().map(|&query| Some((query, holdings.fingerprint(query, &peer.salt).ok()?.hash)));
         let describe = Describe {
             missing_in: (!leg.has_answered).then_some(self.range),

@@ -6,7 +6,7 @@ use tidewire_transaction::{Slice, TransactionId};
 use super::wave::Wave;
 use crate::context::Context;
 use crate::links::Links;
-use crate::wire::{Features, HalfId, Topic};
+use crate::wire::{HalfId, Topic};
 use crate::{Finding, LinkId, Output, Ticket};
 
 pub(super) struct Census {
@@ -26,11 +26,10 @@ impl Census {
         Topic::Ids(self.clients.iter().map(|(_, id)| HalfId::of(id)).collect())
     }
 
-    /// One of these links for each peer that takes questions.
+    /// One of these links for each peer.
     pub fn links_among(candidates: &[LinkId], links: &Links) -> Vec<LinkId> {
         let mut keys = BTreeSet::new();
-        let mut counts =
-            |link| links.get(link).is_some_and(|it| it.features.has(Features::ASK) && keys.insert(it.link.key));
+        let mut counts = |link| links.get(link).is_some_and(|it| keys.insert(it.link.key));
         candidates.iter().copied().filter(|&link| counts(link)).collect()
     }
 
@@ -44,7 +43,7 @@ impl Census {
 
     /// Peers keep what has expired a little longer, but only for each other.
     pub fn conclude(&self, context: &mut Context, wave: &Wave, alive_from: Slice) {
-        let asked = wave.legs.values().filter(|leg| leg.due_at.is_none()).count() as u32;
+        let asked = wave.legs.values().filter(|leg| leg.is_sent()).count() as u32;
         for (&(ticket, id), holders) in self.clients.iter().zip(&self.holders) {
             let holding = if id.slice() < alive_from { 0 } else { holders.len() as u32 };
             context.output(Output::Found { ticket, finding: Finding::Holders { asked, holding } });

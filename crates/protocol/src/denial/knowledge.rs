@@ -50,8 +50,4 @@ pub(crate) struct Role {
     pub gives_cause: bool,
     /// The stamps in which it is known to. No ID there is denied without its own "no".
     pub owes: Option<SliceRange>,
-    /// What it has last said of itself, which stands for the word of a peer that can only be surveyed.
-    pub word: Word,
-    pub is_behind: bool,
-    pub unsure: Option<SliceRange>,
 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use tidewire_transaction::Slice;
 
 use super::cost;
 use crate::links::Links;
@@ -12,7 +11,7 @@ use crate::{Instant, LinkId};
 
 /// The bytes of questions that a peer may owe replies to: 5,000 IDs a second on a round trip of over a second.
 const WINDOW: f64 = 64_000.0;
-/// A peer may have dropped a question. Surveys are never forgotten, since their answers are known only by their order.
+/// A peer may have dropped a question.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// A reply that takes longer has waited on a full line. That peer then rests for so many times the excess.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
@@ -36,8 +35,6 @@ struct Owed {
     wave: u64,
     since: Instant,
     size: f64,
-    /// Empty unless it is a survey.
-    slices: Vec<Slice>,
     /// The reply to a census waits for a sync, and may come after later ones. So it never makes the peer late.
     is_census: bool,
 }
@@ -69,27 +66,20 @@ impl Peers {
 
     pub fn has_room(&mut self, now: Instant, link: LinkId) -> bool {
         let Some(Account { owed, .. }) = self.accounts.get_mut(&link) else { return false };
-        while owed.pop_front_if(|it| it.slices.is_empty() && now - it.since > FORGOTTEN_AFTER).is_some() {}
+        while owed.pop_front_if(|it| now - it.since > FORGOTTEN_AFTER).is_some() {}
         owed.iter().map(|it| it.size).sum::<f64>() < WINDOW
     }
 
-    /// A peer has been sent a question about so many IDs, or a survey of these slices.
-    pub fn asked(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        (wave, is_census): (u64, bool),
-        ids: usize,
-        slices: Vec<Slice>,
-    ) {
+    /// A peer has been sent a question about so many IDs.
+    pub fn asked(&mut self, now: Instant, link: LinkId, (wave, is_census): (u64, bool), ids: usize) {
         if let Some(account) = self.accounts.get_mut(&link) {
-            account.owed.push_back(Owed { wave, since: now, size: cost(ids, 1), slices, is_census });
+            account.owed.push_back(Owed { wave, since: now, size: cost(ids, 1), is_census });
         }
     }
 
     pub fn replied(&mut self, now: Instant, link: LinkId, wave: u64) {
         let Some(Account { owed, rests_until, .. }) = self.accounts.get_mut(&link) else { return };
-        if let Some(at) = owed.iter().position(|it| it.wave == wave && it.slices.is_empty()) {
+        if let Some(at) = owed.iter().position(|it| it.wave == wave) {
             let rest = YIELD_FACTOR * (now - owed[at].since).saturating_sub(PROMPT_WITHIN);
             if !owed[at].is_census {
                 *rests_until = (now + rest.min(REST_MAX)).max(*rests_until);
@@ -102,15 +92,6 @@ impl Peers {
     pub fn is_congested(&self, now: Instant, link: LinkId) -> bool {
         self.accounts.get(&link).is_some_and(|it| now < it.rests_until)
             || self.owed_since(link).is_some_and(|at| now - at > PROMPT_WITHIN)
-    }
-
-    pub fn owes_survey(&self, link: LinkId) -> bool {
-        self.accounts.get(&link).and_then(|it| it.owed.front()).is_some_and(|it| !it.slices.is_empty())
-    }
-
-    /// The wave and the slices of the survey that a peer has just answered.
-    pub fn surveyed(&mut self, link: LinkId) -> Option<(u64, Vec<Slice>)> {
-        self.accounts.get_mut(&link)?.owed.pop_front().map(|it| (it.wave, it.slices))
     }
 
     /// When the oldest question left to which it has not replied.

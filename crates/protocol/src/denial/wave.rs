@@ -7,12 +7,12 @@
 //!    an earlier one, so a stranger that never replies delays one wave.
 
 use std::collections::{BTreeMap, BTreeSet};
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::TransactionId;
 
 use super::census::Census;
 use super::peers::Peers;
 use super::{Answer, Knowledge, Node, Role, WAIT, patience, touches};
-use crate::wire::{Features, Proof, Remark, Topic, Word};
+use crate::wire::{Proof, Remark, Topic, Word};
 use crate::{Instant, LinkId, Pool, SliceRange, Ticket};
 
 /// How many proofs a peer may give for each ID, on average. A node that forwards has to keep them all.
@@ -68,51 +68,33 @@ impl Outcome {
 pub(super) struct Leg {
     pub is_outbound: bool,
     pub role: Role,
-    /// When the peer is to be asked next, and when it first was.
-    pub due_at: Option<Instant>,
     sent_at: Option<Instant>,
     pub word: Option<Word>,
     /// The indices that it doubts at first hand.
     unsure: BTreeSet<u16>,
     claims: usize,
-    /// It has proven one of the IDs, or has answered a [survey](super::surveys).
+    /// It has proven one of the IDs.
     pub is_heard: bool,
     /// Its link has ended before its last reply, and it has given no sign of holding more.
     has_left: bool,
-    /// If it is surveyed, the slices in which it is known to hold nothing more.
-    pub cleared: BTreeSet<Slice>,
 }
 
 impl Leg {
     pub fn new(is_outbound: bool, role: Role) -> Self {
-        let (sent_at, word, unsure, claims, is_heard, has_left, cleared) = Default::default();
-        Self {
-            is_outbound,
-            role,
-            due_at: Some(Instant::default()),
-            sent_at,
-            word,
-            unsure,
-            claims,
-            is_heard,
-            has_left,
-            cleared,
-        }
+        let (sent_at, word, unsure, claims, is_heard, has_left) = Default::default();
+        Self { is_outbound, role, sent_at, word, unsure, claims, is_heard, has_left }
     }
 
-    pub fn is_due(&self, now: Instant) -> bool {
-        self.is_open() && self.due_at.is_some_and(|at| at <= now)
+    pub fn is_sent(&self) -> bool {
+        self.sent_at.is_some()
+    }
+
+    pub fn is_unsent(&self) -> bool {
+        self.is_open() && !self.is_sent()
     }
 
     pub fn sent(&mut self, now: Instant) {
-        (self.due_at, self.sent_at) = (None, self.sent_at.or(Some(now)));
-    }
-
-    /// Takes what the peer has last said of itself for its reply.
-    pub fn stand_in(&mut self, role: Role, topic: &Topic) {
-        let unsure = (0..).zip(topic.stamps()).filter(|&(_, stamps)| touches(role.unsure, stamps));
-        self.unsure.extend(unsure.map(|(index, _)| index));
-        self.word = Some(role.word);
+        self.sent_at = Some(now);
     }
 
     pub fn is_open(&self) -> bool {
@@ -201,7 +183,7 @@ impl Wave {
 
     /// Whether a prompt peer has had no room for it in its window.
     pub fn is_held_back(&self, now: Instant, peers: &Peers) -> bool {
-        let mut unsent = self.legs.iter().filter(|(_, leg)| leg.is_open() && leg.sent_at.is_none());
+        let mut unsent = self.legs.iter().filter(|(_, leg)| leg.is_unsent());
         unsent.any(|(&link, leg)| !leg.is_late(now, peers.owed_since(link)))
     }
 
@@ -272,10 +254,7 @@ impl Wave {
         let mut owed = BTreeSet::new();
         for (link, peer) in node.links.iter().filter(|(_, peer)| Some(peer.link.key) != asker) {
             let Some(stamps) = node.knowledge.role(node.context.now, link).owes else { continue };
-            let legs = self
-                .legs
-                .iter()
-                .filter(|(other, _)| key_of(**other) == Some(peer.link.key) && peer.features.has(Features::ASK));
+            let legs = self.legs.iter().filter(|(other, _)| key_of(**other) == Some(peer.link.key));
             let legs = Vec::from_iter(legs.map(|(_, leg)| leg));
             let has_said_no = |index| legs.iter().any(|leg| is_no(leg, index));
             let ids =

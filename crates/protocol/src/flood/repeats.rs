@@ -10,7 +10,7 @@ use tidewire_transaction::{Entry, TransactionId};
 
 use crate::context::Context;
 use crate::links::Links;
-use crate::wire::{Features, HalfId, Inquiry, Proof, Remark, Terms, Topic};
+use crate::wire::{HalfId, Inquiry, Proof, Remark, Terms, Topic};
 use crate::{Instant, LinkId, Message};
 
 /// A peer that has not replied in so long is taken to hold none.
@@ -56,8 +56,7 @@ impl Repeats {
         }
         self.questions.retain(|it| context.now < it.ends_at + KEPT_FOR);
         // The probes go round, so the peer that last echoed is alive, and the load is spread.
-        let able = links.trusted().filter(|(_, peer)| peer.features.has(Features::ASK));
-        match able.max_by_key(|(_, peer)| peer.answered_at) {
+        match links.trusted().max_by_key(|(_, peer)| peer.answered_at) {
             Some((link, _)) => {
                 let unasked = std::mem::take(&mut self.unasked);
                 unasked.chunks(Inquiry::IDS_MAX).for_each(|entries| self.ask(context, link, entries));

@@ -5,9 +5,7 @@
 use std::time::Duration;
 
 use crate::Instant;
-use crate::links::Peer;
 use crate::measure::Rate;
-use crate::wire::Features;
 
 pub(super) const HEAVY_FROM: usize = 16_000;
 /// Long enough to outlast the death of an upstream peer.
@@ -73,9 +71,8 @@ impl Volume {
     }
 
     /// By how much the tags that a peer is sent are longer than it has asked for.
-    pub fn more_bits(&self, peer: &Peer, wants_receipt: bool) -> u8 {
-        let applies = self.is_heavy() && peer.features.has(Features::HIGH_RATES);
-        if applies {
+    pub fn more_bits(&self, wants_receipt: bool) -> u8 {
+        if self.is_heavy() {
             (self.rate / RATE_PER_TAG).ilog2() as u8 + if wants_receipt { FIRST_HOP_BITS } else { 0 }
         } else {
             0

@@ -17,7 +17,7 @@ use crate::holdings::Holdings;
 use crate::links::{Links, Peer};
 use crate::measure::Rate;
 use crate::uploads::{Purpose, Uploads};
-use crate::wire::{Description, Features, Held, OFFERED_MAX, Outcome, Pull};
+use crate::wire::{Description, Held, OFFERED_MAX, Outcome, Pull};
 use crate::{Event, Instant, Key, LinkId, Message, Pool, Salt, Unreadable};
 
 /// What an answer may have for each transaction that was asked for, beyond twice what the peer has just been sent.
@@ -100,7 +100,7 @@ impl Responder {
         let path = links.get(link).map(|peer| peer.round_trip().shortest()).unwrap_or_default();
         let bounds = [bytes_max, self.spreading.answer_size_max(context.now, path)];
         answer.bytes_max = bounds.into_iter().flatten().fold(answer.bytes_max, usize::min);
-        answer.leaves_out_in_flight = links.get(link).is_some_and(|peer| peer.features.has(Features::CHECK));
+        answer.leaves_out_in_flight = !link.is_circuit();
         let serve = |held| {
             if !budgets.answering.allows(link, context.now) {
                 return Outcome::Refused;

@@ -141,13 +141,6 @@ impl Readiness {
                 it.caveat_counts_to.is_some() || speaks_for_others && self.hearsay.unfed > 0
             },
             gives_cause: owes.is_some() || !it.is_stranger && may_lead_to_more,
-            word: match word.doubt {
-                _ if word.unfed > 1 => Word::Unsure,
-                0 if word.unfed == 0 => Word::Sure,
-                _ => Word::Neutral,
-            },
-            is_behind: word.is_behind(),
-            unsure: word.own_caveat(),
         }
     }
 

@@ -6,7 +6,7 @@ use super::Relay;
 use crate::context::Violation;
 use crate::denial::{Denial, Node};
 use crate::uploads::Uploads;
-use crate::wire::{Inquiry, Parts, Reason};
+use crate::wire::{Inquiry, Reason};
 use crate::{Event, LinkId, Pool, Subject, Ticket};
 
 impl<P: Pool> Relay<P> {
@@ -38,10 +38,6 @@ impl<P: Pool> Relay<P> {
             }
         }
         self.with_denial(|denial, node, uploads| denial.receive(node, uploads, link, inquiry))
-    }
-
-    pub(super) fn receive_surveyed(&mut self, link: LinkId, parts: &[Parts]) -> Result<(), Violation> {
-        self.with_denial(|denial, node, _| denial.surveyed(node, link, parts))
     }
 
     pub(super) fn receive_fetched(

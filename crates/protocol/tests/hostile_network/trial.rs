@@ -58,7 +58,7 @@ impl World {
         let config = Config {
             lifetime: self.lifetime,
             features: if self.chance(300) {
-                self.pick([fewest_features, Features::ALL.without(Features::ASK)])
+                self.pick([fewest_features, Features::ALL.without(Features::CIRCUITS)])
             } else {
                 Features::ALL
             },

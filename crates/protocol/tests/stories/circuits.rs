@@ -199,18 +199,13 @@ fn a_carrier_takes_no_more_than_a_megabyte_for_a_peer_that_does_not_read() {
 /// Bob wants one link, and has it to Alice. Nothing passes her, and he learns of Carol only afterwards.
 #[test]
 fn a_full_peer_takes_no_outbound_slot_and_gains_no_new_draw_by_having_room_again() {
-    for lacking in [Features(0), Features(Features::ASK.0 | Features::CIRCUITS.0)] {
-        let mut network = Network::new(&[&[], &[ALICE], &[], &[]], |node, config| {
-            config.outbound = 1;
-            config.features = config.features.without(if node == ALICE { lacking } else { Features(0) });
-        });
-        [CAROL, DAVE].into_iter().for_each(|listener| network.introduce(BOB, listener));
-        let peers = [Room::Plenty, Room::Full, Room::Plenty, Room::Full].map(|room| {
-            network.pool(ALICE).room = room;
-            network.run_for(seconds(20));
-            network.peers(BOB, |_| true)
-        });
-        assert_eq!(peers.each_ref().map(|it| it.len()), [1, 2, 2, 2]);
-        assert_eq!(network.dials(BOB), 2);
-    }
+    let mut network = Network::new(&[&[], &[ALICE], &[], &[]], |_, config| config.outbound = 1);
+    [CAROL, DAVE].into_iter().for_each(|listener| network.introduce(BOB, listener));
+    let peers = [Room::Plenty, Room::Full, Room::Plenty, Room::Full].map(|room| {
+        network.pool(ALICE).room = room;
+        network.run_for(seconds(20));
+        network.peers(BOB, |_| true)
+    });
+    assert_eq!(peers.each_ref().map(|it| it.len()), [1, 2, 2, 2]);
+    assert_eq!(network.dials(BOB), 2);
 }

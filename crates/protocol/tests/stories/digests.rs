@@ -1,7 +1,7 @@
 //! A digest is given only once the node holds all that its peers did when it was asked for, and all that has been named to it.
 
-use tidewire_protocol::wire::{Check, Features};
-use tidewire_protocol::{Config, MemoryPool, Message, SliceRange, Traffic};
+use tidewire_protocol::wire::Check;
+use tidewire_protocol::{MemoryPool, Message, SliceRange, Traffic};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 
 use crate::interceptors::{asks_for_backlog, behave, never_announce, withhold_bodies};
@@ -30,28 +30,24 @@ fn with_wrong_clock(network: &mut Network) -> Transaction {
 
 #[test]
 fn what_any_peer_has_just_accepted_is_not_left_out() {
-    for features in [Features::ALL, Features::ALL.without(Features::ASK).without(Features::CHECK)] {
-        for (holder, age_ms) in [(ALICE, 0), (ALICE, 60_000), (MALLORY, 0), (MALLORY, 60_000)] {
-            let mut network = Network::new(&[&[], &[], &[ALICE, BOB], &[CAROL]], |node, config| {
-                config.features = if node == holder { features } else { Features::ALL };
-            });
-            network.load(&[BOB], 500, seconds(5));
-            network.intercept(holder, never_announce);
-            let hers = network.stamped(network.now_ms() - age_ms, &[]);
-            network.accept(holder, &hers);
-            let answer = network.await_answer(CAROL, ALL);
-            assert!(answer == Answer::NotReady || network.holds(CAROL, &hers), "{holder} holds one of {age_ms} ms");
-            network.run_for(seconds(3));
-            assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
-            assert!(network.holds(CAROL, &hers));
-        }
+    for (holder, age_ms) in [(ALICE, 0), (ALICE, 60_000), (MALLORY, 0), (MALLORY, 60_000)] {
+        let mut network = Network::new(&[&[], &[], &[ALICE, BOB], &[CAROL]], |_, _| {});
+        network.load(&[BOB], 500, seconds(5));
+        network.intercept(holder, never_announce);
+        let hers = network.stamped(network.now_ms() - age_ms, &[]);
+        network.accept(holder, &hers);
+        let answer = network.await_answer(CAROL, ALL);
+        assert!(answer == Answer::NotReady || network.holds(CAROL, &hers), "{holder} holds one of {age_ms} ms");
+        network.run_for(seconds(3));
+        assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
+        assert!(network.holds(CAROL, &hers));
     }
 }
 
 /// Each of eight nodes is asked for a whole digest every second. Returns the bytes that this adds for each payment and node.
-fn cost_under_load(make: fn(&mut Network) -> Transaction, configure: fn(usize, &mut Config)) -> u64 {
+fn cost_under_load(make: fn(&mut Network) -> Transaction) -> u64 {
     let overhead = |is_asked: bool| {
-        let (mut network, nodes) = (Network::mesh(8, configure), Vec::from_iter(0..8));
+        let (mut network, nodes) = (Network::mesh(8, |_, _| {}), Vec::from_iter(0..8));
         network.load_with(&nodes, 500, seconds(20), make);
         let (before, mut tickets) = (network.overhead(), Vec::new());
         for _ in 0..10 {
@@ -68,17 +64,8 @@ fn cost_under_load(make: fn(&mut Network) -> Transaction, configure: fn(usize, &
 #[test]
 fn digests_that_reach_the_present_are_given_under_load_for_few_bytes_whatever_the_clients_clocks() {
     for make in [Network::transaction, with_wrong_clock] {
-        let cost = cost_under_load(make, |_, _| {});
+        let cost = cost_under_load(make);
         assert!(cost <= 24, "{cost} B");
-    }
-}
-
-#[test]
-fn they_are_given_beside_peers_that_only_know_splits() {
-    for make in [Network::transaction, with_wrong_clock] {
-        cost_under_load(make, |node, config| {
-            config.features = if node % 2 == 0 { Features::ALL } else { Features::ALL.without(Features::CHECK) };
-        });
     }
 }
 

@@ -1,10 +1,10 @@
 //! What a peer has shown ends only once it has arrived or expired, or that very peer is back without it. No timer or quota ends it.
 
-use tidewire_protocol::wire::{Features, Place};
+use tidewire_protocol::wire::Place;
 use tidewire_protocol::{Config, MemoryPool, Message};
 use tidewire_transaction::{Slice, Transaction};
 
-use crate::interceptors::{behave, is_delivery, never_announce};
+use crate::interceptors::{behave, is_delivery, name_nothing, never_announce};
 use crate::network::{Network, address_of, machine_of};
 use crate::unproven::run_without_404;
 use crate::*;
@@ -125,9 +125,8 @@ fn a_node_is_not_ready_while_a_backlog_of_large_payments_comes_from_one_peer_of_
 
 /// Carol is fetching Alice's backlog, of which she names nothing, when she dies.
 fn owed_by_a_listener(prepare: impl FnOnce(&mut Network)) -> (Network, Vec<Transaction>) {
-    let mut network = apart(|config| {
-        (config.max_upload, config.features) = (20_000.try_into().ok(), Features::ALL.without(Features::CHECK));
-    });
+    let mut network = apart(|config| config.max_upload = 20_000.try_into().ok());
+    network.intercept(ALICE, name_nothing);
     prepare(&mut network);
     let hers = backlog(&mut network, 5000, 80);
     network.link(CAROL, ALICE);

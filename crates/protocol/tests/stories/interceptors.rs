@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{
-    Description, Echo, Fingerprint, Held, Naming, Outcome, Page, Parts, Pull, Reason, SliceFingerprint,
+    Check, Description, Echo, Fingerprint, Held, Naming, Outcome, Page, Parts, Pull, Reason, SliceFingerprint,
 };
 use tidewire_protocol::{Message, Salt};
 use tidewire_transaction::Slice;
@@ -160,4 +160,15 @@ pub fn pull_everything(until_ms: u64, limit: u64) -> Message {
 fn pair() -> (Kept, Kept) {
     let kept = Kept::default();
     (kept.clone(), kept)
+}
+
+/// It refuses to name what a peer lacks, and gives no snapshot.
+pub fn name_nothing(_to: usize, message: Message) -> Option<Message> {
+    let Message::Check(check) = message else { return Some(message) };
+    let refusal = match *check {
+        Check::Named(outcomes, _) => Check::Named(vec![Outcome::Refused; outcomes.len()], Vec::new()),
+        Check::Snapshot(_) => Check::Snapshot(None),
+        other => other,
+    };
+    Some(Message::Check(Box::new(refusal)))
 }

@@ -1,7 +1,7 @@
 //! Lines that are too thin for the load, at one node or at all.
 
 use std::time::Duration;
-use tidewire_protocol::wire::{Backpressure, Congestion, Features, Gauge, Outcome, Parts, Pull};
+use tidewire_protocol::wire::{Backpressure, Congestion, Gauge, Outcome, Parts, Pull};
 use tidewire_protocol::{Busy, Config, Event, Message, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
@@ -157,11 +157,10 @@ fn a_network_that_is_offered_twice_what_it_carries_turns_clients_away_and_delive
 
 /// Six listeners, and six nodes that dial them all and whose lines carry 2,000 payments a second. Eleven of them take 100 a second,
 /// and Alice is then offered 4,000 for 40 s. Returns the share that the others refuse, and how many are accepted in all.
-fn beside_a_flood(is_older: fn(usize) -> bool) -> (f64, usize) {
-    let features = |node| if is_older(node) { Features::ALL.without(Features::GAUGE) } else { Features::ALL };
-    let mut network = Network::mesh(6, |node, config| config.features = features(node));
+fn beside_a_flood() -> (f64, usize) {
+    let mut network = Network::mesh(6, |_, _| {});
     for node in 6..12 {
-        network.join(Config { discovers: false, features: features(node), ..Config::default() }, &LISTENERS[..6]);
+        network.join(Config { discovers: false, ..Config::default() }, &LISTENERS[..6]);
         network.limit_downlink(node, 800_000);
     }
     let (nodes, mut refused) = (Vec::from_iter(0..12), 0);
@@ -186,14 +185,8 @@ fn beside_a_flood(is_older: fn(usize) -> bool) -> (f64, usize) {
 
 #[test]
 fn one_origin_that_floods_the_network_is_held_back_and_the_others_are_not() {
-    let (refused, accepted) = beside_a_flood(|_| false);
+    let (refused, accepted) = beside_a_flood();
     assert!(refused < 0.01 && accepted > 40 * 1600, "the others refused {refused}, and {accepted} were accepted");
-}
-
-#[test]
-fn also_if_half_of_the_nodes_only_signal_backpressure() {
-    let (refused, accepted) = beside_a_flood(|node| node % 2 == 1);
-    assert!(refused < 0.1 && accepted > 40 * 1400, "the others refused {refused}, and {accepted} were accepted");
 }
 
 #[test]

@@ -19,10 +19,6 @@ fn star(peers: usize) -> Network {
     Network::new(&Vec::from_iter((0..=peers).map(|node| if node == 0 { &all[..] } else { &[] })), |_, _| {})
 }
 
-pub fn without_questions(config: &mut Config) {
-    config.features = Features::ALL.without(Features::ASK);
-}
-
 pub fn get(network: &mut Network, node: usize, payment: &Transaction) -> (Answer, Duration) {
     let began_ms = network.now_ms();
     let answer = network.await_answer(node, Question::Id(*payment.id()));
@@ -71,20 +67,14 @@ pub fn question(wave: u64, payments: &[Transaction]) -> Message {
 
 #[test]
 fn what_any_peer_has_just_accepted_is_served() {
-    for is_of_last_release in [false, true] {
-        let mut network = around_bob(|node, config| {
-            if is_of_last_release && node != BOB {
-                without_questions(config);
-            }
-        });
-        for holder in [ALICE, CAROL].into_iter().cycle().take(20) {
-            let payment = network.transaction();
-            network.accept(holder, &payment);
-            assert_eq!(get(&mut network, BOB, &payment).0, Answer::Found);
-            assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
-        }
-        network.assert_no_duplicates_but_collisions();
+    let mut network = around_bob(|_, _| {});
+    for holder in [ALICE, CAROL].into_iter().cycle().take(20) {
+        let payment = network.transaction();
+        network.accept(holder, &payment);
+        assert_eq!(get(&mut network, BOB, &payment).0, Answer::Found);
+        assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
     }
+    network.assert_no_duplicates_but_collisions();
 }
 
 #[test]
@@ -129,13 +119,6 @@ fn what_a_peer_has_said_that_it_holds_is_not_denied_once_that_has_gone() {
         assert_eq!(miss(&mut network, BOB).0, Answer::Denied);
     }
     assert_eq!(network.answer(first), Some(Answer::NotReady));
-}
-
-#[test]
-fn a_peer_of_the_last_release_that_has_more_in_the_slice_stops_the_denial() {
-    let mut network = around_bob(|_, config| without_questions(config));
-    let hers = hide(&mut network, ALICE, 1);
-    assert_eq!(get(&mut network, BOB, &hers).0, Answer::NotReady);
 }
 
 #[test]
@@ -184,13 +167,8 @@ fn a_full_peer_forwards_the_question_however_many_more_are_in_the_way() {
 }
 
 /// Only a full node that carries nothing links Alice with the last node, which also dials one that is sure.
-fn beyond_a_full_peer(configure: impl Fn(&mut Config)) -> (Network, Vec<Transaction>) {
-    let mut network = Network::new(&[&[], &[ALICE], &[], &[BOB, CAROL]], |node, config| {
-        config.features = Features::ALL.without(Features::CIRCUITS);
-        if node == BOB {
-            configure(config);
-        }
-    });
+fn beyond_a_full_peer() -> (Network, Vec<Transaction>) {
+    let mut network = Network::new(&[&[], &[ALICE], &[], &[BOB, CAROL]], crate::circuits::without_circuits);
     network.pool(BOB).room = Room::Full;
     network.run_for(seconds(10));
     let hers = network.load(&[ALICE], 1, seconds(1));
@@ -201,20 +179,20 @@ fn beyond_a_full_peer(configure: impl Fn(&mut Config)) -> (Network, Vec<Transact
 /// W35.
 #[test]
 fn what_lies_beyond_a_full_peer_is_not_left_out_of_a_digest() {
-    let (mut network, _) = beyond_a_full_peer(|_| {});
+    let (mut network, _) = beyond_a_full_peer();
     assert_ne!(network.await_answer(3, Question::Digest(0..u64::MAX)), Answer::Denied, "it is left out");
 }
 
 #[test]
-fn nor_is_it_denied_if_that_peer_is_of_the_last_release() {
-    let (mut network, hers) = beyond_a_full_peer(|config| config.features = config.features.without(Features::ASK));
+fn what_lies_beyond_a_full_peer_is_not_denied() {
+    let (mut network, hers) = beyond_a_full_peer();
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
 }
 
-/// W35. With over 33 peers, such a node names no sources, and so never says that it is full.
+/// W35. With over 33 peers, such a node names no sources.
 #[test]
-fn nor_if_that_peer_has_too_many_others_to_name() {
-    let (mut network, hers) = beyond_a_full_peer(|config| config.features = config.features.without(Features::ASK));
+fn what_lies_beyond_a_full_peer_that_names_no_sources_is_not_denied() {
+    let (mut network, hers) = beyond_a_full_peer();
     network.intercept(BOB, |_, it| (!matches!(it, Message::Sources(_))).then_some(it));
     network.forge(BOB, 3, Message::Sources(None));
     network.excuse_the_status();
@@ -225,11 +203,11 @@ fn nor_if_that_peer_has_too_many_others_to_name() {
     assert!(network.holds_all(3, &hers) && network.gives_404(3));
 }
 
-/// Bob is full and of the last release. He has dialled Alice and the last node, which has a sure outbound peer.
-fn dialled_by_an_older_full_node() -> Network {
-    let older = Features::ALL.without(Features::ASK).without(Features::CIRCUITS);
+/// Bob is full, and carries no circuits. He has dialled Alice and the last node, which has a sure outbound peer.
+fn dialled_by_a_full_node_without_circuits() -> Network {
+    let his = Features::ALL.without(Features::CIRCUITS);
     let mut network = Network::new(&[&[], &[ALICE, 3], &[], &[CAROL]], |node, config| {
-        config.features = if node == BOB { older } else { Features::ALL };
+        config.features = if node == BOB { his } else { Features::ALL };
     });
     network.pool(BOB).room = Room::Full;
     network.run_for(seconds(10));
@@ -238,8 +216,8 @@ fn dialled_by_an_older_full_node() -> Network {
 
 /// W35.
 #[test]
-fn nor_if_that_peer_has_only_dialled_in() {
-    let mut network = dialled_by_an_older_full_node();
+fn what_lies_beyond_a_full_dialler_is_not_denied() {
+    let mut network = dialled_by_a_full_node_without_circuits();
     let hers = network.load(&[ALICE], 1, seconds(1));
     network.run_for(seconds(10));
     assert_ne!(get(&mut network, 3, &hers[0]).0, Answer::Denied, "it is denied");
@@ -250,9 +228,9 @@ fn nor_if_that_peer_has_only_dialled_in() {
 }
 
 #[test]
-fn nor_if_its_holder_is_of_the_last_release_and_that_ends_with_the_upgrade() {
+fn a_holder_without_circuits_beyond_full_nodes_is_not_denied_and_delivers_once_it_has_them() {
     let mut network = Network::new(&[&[], &[0], &[1], &[], &[2, 3]], |_, _| {});
-    network.restart_with(ALICE, |it| it.features = Features::ALL.without(Features::ASK).without(Features::CIRCUITS));
+    network.restart_with(ALICE, |it| it.features = Features::ALL.without(Features::CIRCUITS));
     network.run_for(seconds(20));
     [1, 2].into_iter().for_each(|node| network.pool(node).room = Room::Full);
     network.run_for(seconds(10));

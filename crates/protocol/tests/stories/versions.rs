@@ -15,6 +15,10 @@ const LISTENERS: usize = 8;
 const NODES: usize = 12;
 const UNKNOWN: Message = Message::Unknown { kind: 200, size: 100 };
 
+/// What 0.2.1 offers.
+pub const PREVIOUS_RELEASE: Features =
+    Features(Features::REQUIRED.0 | Features::PUSH.0 | Features::DIAL_BACK.0 | Features::CIRCUITS.0);
+
 /// The second adds a version, pushes, and a feature and a message that this crate knows nothing of. The third drops the
 /// old version.
 const RELEASES: [(RangeInclusive<u64>, Features); 3] = [
@@ -138,23 +142,16 @@ fn a_dialler_of_an_older_version_is_told_this_one() {
 }
 
 #[test]
-fn a_peer_of_the_first_release_is_refused_whichever_end_dials_and_the_operator_is_told_why() {
-    for seeds in [[&[][..], &[ALICE]], [&[BOB], &[]]] {
-        let features = [Features::ALL, Features(Features::PUSH.0 | Features::DIAL_BACK.0)];
+fn a_peer_of_a_release_before_0_2_is_refused_whichever_end_dials_and_the_operator_is_told_why() {
+    let (of_0_1_0, of_0_1_1) = (Features(3), Features((1 << 15) - 1));
+    let layouts = [[&[][..], &[ALICE]], [&[BOB], &[]]];
+    for (seeds, old) in layouts.into_iter().flat_map(|seeds| [(seeds, of_0_1_0), (seeds, of_0_1_1)]) {
+        let features = [Features::ALL, old];
         let mut network = Network::new(&seeds, |node, config| config.features = features[node]);
         network.run_for(seconds(5));
         let reason = network.close_reasons(ALICE)[0];
         assert_eq!(reason, CloseReason::Incompatible(Mismatch::Outdated));
         assert!(reason.to_string().contains("too old to link with; upgrade it"));
         assert!([ALICE, BOB].iter().all(|&node| network.status(node).peers.is_empty()));
-    }
-}
-
-/// `c1710f9c` asks only a peer with bit 4,096 for its all-clear, and answers each Done with Kept, and perhaps Retracted.
-#[test]
-fn the_last_release_is_offered_no_promise_and_its_own_does_not_end_the_link() {
-    assert!(!Features::ALL.has(Features(4096)));
-    for answer in [&[3, 26, 1, 0][..], &[2, 26, 3]] {
-        assert_eq!(Message::decode(&mut answer.into()), Ok(Some(Message::KeepAlive)));
     }
 }

@@ -11,13 +11,11 @@ use crate::context::Violation;
 use crate::holdings::Holdings;
 use crate::holdings::subset::{Residues, Verifier};
 use crate::reconcile::{Findings, Pair};
-use crate::wire::{Features, Method, Parts, Query};
+use crate::wire::{Method, Parts, Query};
 use crate::{Instant, Pool, SliceRange};
 
 /// For so long a parity waits for what was in flight. Then the range is split like any other.
 pub(super) const PARITY_WAIT: Duration = Duration::from_millis(1500);
-/// The pause before a peer that cannot name IDs is asked about a slice again.
-const RETRY_PAUSE: Duration = Duration::from_millis(400);
 /// The queries in one question, whose answer then takes 30 kB at most unless the ranges are sums.
 const BATCH_MAX: usize = 128;
 /// A peer that differs in more places is asked no further in this round.
@@ -39,7 +37,6 @@ pub(super) struct Leg {
     pub has_answered: bool,
     /// Its peer has been a stranger for all of the round, and has shown no difference.
     pub is_stranger: bool,
-    paused_until: Instant,
 }
 
 /// How the range with transactions in flight stands.
@@ -96,14 +93,14 @@ impl Leg {
     }
 
     /// What to ask next, the oldest first, if anything is to be asked now.
-    pub fn next_queries(&self, now: Instant) -> Option<Vec<Query>> {
+    pub fn next_queries(&self) -> Option<Vec<Query>> {
         let (mut parts, is_wanted) = (0, matches!(self.parity, Parity::Wanted(_)) || !self.open.is_empty());
         let queries = self.open.iter().map(|(&range, &method)| Query { range, method }).take(BATCH_MAX);
         let fitting = queries.take_while(|&query| {
             parts += query.answers();
             parts <= Parts::ALL_MAX / 4
         });
-        let may_ask = now >= self.paused_until && self.open.len() + self.unnamed.len() <= OPEN_MAX;
+        let may_ask = self.open.len() + self.unnamed.len() <= OPEN_MAX;
         (is_wanted && may_ask).then(|| fitting.collect())
     }
 
@@ -133,11 +130,11 @@ impl Leg {
         }
     }
 
-    /// Takes the answer to one query. Returns the slices that differ, which are to be named if the peer can name IDs.
-    pub fn read(&mut self, pair: &mut Pair<impl Pool>, query: Query, answer: Parts) -> Result<Vec<Slice>, Violation> {
+    /// Takes the answer to one query. The slices that differ are then to be named.
+    pub fn read(&mut self, pair: &mut Pair<impl Pool>, query: Query, answer: Parts) -> Result<(), Violation> {
         let mut found = Findings::default();
         if found.read(pair, query, answer)?.is_err() {
-            return Ok(Vec::new());
+            return Ok(());
         }
         self.open.remove(&query.range);
         self.is_stranger &= found.slices.is_empty() && found.ranges.iter().all(|it| it.theirs.count == 0);
@@ -152,14 +149,9 @@ impl Leg {
             if it.is_sure {
                 self.shown.entry(range).or_insert(theirs.max(it.ours + 1));
             }
-            if pair.peer.features.has(Features::CHECK) {
-                self.unnamed.insert(it.slice, theirs);
-            } else {
-                self.open.insert(range, query.method);
-                self.paused_until = pair.now + RETRY_PAUSE;
-            }
+            self.unnamed.insert(it.slice, theirs);
         }
-        Ok(found.slices.iter().map(|it| it.slice).collect())
+        Ok(())
     }
 
     /// The peer has named all that the node lacks in a slice.

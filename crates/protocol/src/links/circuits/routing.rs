@@ -441,8 +441,7 @@ impl Links {
         // Nothing proves who is there, so it must not pass for anyone else.
         let (key, round_trip) = (NodeKey(context.random.random()), Duration::from_millis(theirs.round_trip_ms.into()));
         let link = Link::inbound(context.now, key, round_trip, own_salt);
-        let features = theirs.features.without(Features::ASK).without(Features::CHECK);
-        let peer = Peer::new(context, link, false, self.naming, (features, theirs.salt));
+        let peer = Peer::new(context, link, false, self.naming, (theirs.features, theirs.salt));
         End { hop, path: theirs.path, peer, used_at: None, probed_at: None }
     }
 }
