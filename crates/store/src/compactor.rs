@@ -327,8 +327,10 @@ impl Compactor {
         let listings = self.summarised(listings);
         let table = Table::write(&**segment.file(), segment.checksum(), &segment.rows(), &listings)?;
         folder.save_times(segment.entry(), segment.rows().times());
-        folder.save_shares(segment.entry(), &listings);
+        let landmarks = segment.rows().landmarks().clone();
+        folder.save_shares(segment.entry(), &listings, &landmarks);
         let sealed = Segment::sealed(segment.name(), segment.checksum(), segment.file().clone(), table);
+        sealed.set_landmarks(landmarks);
         self.shared.catalog().seal(Arc::new(sealed));
         Ok(())
     }

@@ -59,7 +59,7 @@ impl Compactor {
             folder.sync().map_err(DiskError::failed)?;
         }
         folder.save_times(entry, draft.times);
-        folder.save_shares(entry, &draft.listings);
+        draft.segment.with_landmarks(|landmarks| folder.save_shares(entry, &draft.listings, landmarks));
         let mut catalog = self.shared.catalog();
         let lost = catalog.replace(draft.segment, &draft.listings, dead_before);
         for Loss { slice, entries, rest } in losses {
@@ -119,6 +119,7 @@ impl Compactor {
         self.note_cleared(folder, cleared);
         folder.sync().map_err(DiskError::failed)?;
         let segment = Arc::new(Segment::sealed(name, segment.checksum(), file, table));
+        segment.set_landmarks(rows.landmarks().clone());
         Ok(Some(Draft { name: draft_name, segment, listings, times: rows.times(), is_short: !unreadable.is_empty() }))
     }
 

@@ -1,13 +1,18 @@
-//! A second copy of what a sealed segment holds of each slice. It follows the [times](crate::times) in the segment's entry.
+//! A second copy of what a sealed segment holds of each slice. It follows the [times](crate::times) in the segment's entry,
+//! and the [landmarks](crate::landmarks) follow it.
 //!
 //! If the file is gone or cut short at a start, nothing else tells a full pool [what to keep room for](crate::lost).
 //! No answer rests on it, so it need neither be written nor be synced.
+
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use tidewire_transaction::Slice;
 
 use super::{Folder, read_small};
+use crate::File;
 use crate::index::{Listing, Share};
+use crate::landmarks::Landmarks;
 use crate::manifest::Entry;
 use crate::record::Checksum;
 use crate::times::Times;
@@ -15,14 +20,14 @@ use crate::unreadable::SECTOR;
 
 /// For each slice.
 pub(crate) const ROW_SIZE: usize = 16;
-/// It makes the length odd. What the first format had in this place, and a converted pool may still have, is even.
+/// No row begins with it. It makes the length odd. What the first format had in this place, and a converted pool may still have, is even.
 const END: u8 = 0xff;
 const OFFSET: u32 = Times::SIZE as u32;
 
 impl Folder {
-    pub fn save_shares(&self, entry: Entry, listings: &[Listing]) {
-        let mut bytes = Vec::new();
-        self.checksum(entry.file.number).append(OFFSET, &mut bytes, |rows| {
+    pub fn save_shares(&self, entry: Entry, listings: &[Listing], landmarks: &Landmarks) {
+        let (checksum, mut bytes) = (self.checksum(entry.file.number), Vec::new());
+        checksum.append(OFFSET, &mut bytes, |rows| {
             for Listing { slice, share, .. } in listings {
                 rows.put_u64(slice.0);
                 rows.put_u32(share.count);
@@ -30,7 +35,23 @@ impl Folder {
             }
             rows.put_u8(END);
         });
+        landmarks.encode(checksum, OFFSET + bytes.len() as u32, &mut bytes);
         let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
+    }
+
+    /// Adds them to an entry that has its shares.
+    pub fn save_landmarks(&self, entry: Entry, landmarks: &Landmarks) {
+        let (checksum, mut bytes) = (self.checksum(entry.file.number), Vec::new());
+        let Some((shares, _)) = self.read_shares(entry) else { return };
+        let offset = OFFSET + shares.len() as u32;
+        landmarks.encode(checksum, offset, &mut bytes);
+        let write = |file: &dyn File| file.truncate(offset.into()).and_then(|()| file.write(offset.into(), &bytes));
+        let _ = self.disk.open(&entry.to_string()).and_then(|file| write(&*file));
+    }
+
+    pub fn saved_landmarks(&self, entry: Entry) -> Option<Landmarks> {
+        let (shares, rest) = self.read_shares(entry)?;
+        Landmarks::decode(self.checksum(entry.file.number), OFFSET + shares.len() as u32, &rest)
     }
 
     pub fn has_shares(&self, entry: Entry) -> bool {
@@ -39,22 +60,35 @@ impl Folder {
 
     /// There are none if an older release has sealed the segment.
     pub fn saved_shares(&self, entry: Entry) -> Vec<(Slice, Share)> {
-        let file = read_small(self.disk(), &entry.to_string()).unwrap_or_default();
-        let rows = file.get(Times::SIZE..).and_then(|it| self.checksum(entry.file.number).verify(OFFSET, it));
+        let Some((shares, _)) = self.read_shares(entry) else { return Vec::new() };
         let decode = |mut row: &[u8]| (Slice(row.get_u64()), Share { count: row.get_u32(), body_bytes: row.get_u32() });
-        rows.unwrap_or_default().as_chunks::<ROW_SIZE>().0.iter().map(|row| decode(row)).collect()
+        shares[Checksum::SIZE..].as_chunks::<ROW_SIZE>().0.iter().map(|row| decode(row)).collect()
+    }
+
+    /// The bytes of the shares, if they are intact, and those that follow.
+    fn read_shares(&self, entry: Entry) -> Option<(Vec<u8>, Vec<u8>)> {
+        let file = read_small(self.disk(), &entry.to_string())?;
+        let bytes = file.get(Times::SIZE..)?;
+        let end = (Checksum::SIZE..bytes.len()).step_by(ROW_SIZE).find(|&at| bytes[at] == END)?;
+        let (shares, rest) = bytes.split_at(end + size_of_val(&END));
+        self.checksum(entry.file.number).verify(OFFSET, shares).map(|_| (shares.into(), rest.into()))
     }
 }
 
 /// Whether it takes more than a crash to explain the entry of a segment with so many slices. That leaves it short, or with zeros
 /// for a write or a sector.
 pub(crate) fn is_entry_damaged(file: &[u8], checksum: Checksum, slices: usize) -> bool {
-    let Some((times, shares)) = file.split_at_checked(Times::SIZE) else { return false };
+    let Some(times) = file.get(..Times::SIZE) else { return false };
     let is_blank = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
-    let (first, rest) = shares.split_at(shares.len().min(SECTOR - Times::SIZE));
-    let is_whole = shares.len() == Checksum::SIZE + slices * ROW_SIZE + size_of_val(&END)
-        && shares.last() != Some(&0)
-        && !is_blank(first)
-        && !rest.chunks(SECTOR).any(is_blank);
-    !is_blank(times) && checksum.verify(0, times).is_none() || is_whole && checksum.verify(OFFSET, shares).is_none()
+    let is_damaged = |part: Range<usize>| {
+        let bytes = &file[part.clone()];
+        let (first, rest) = bytes.split_at(bytes.len().min(SECTOR - part.start % SECTOR));
+        let is_torn = bytes.last() == Some(&0) || is_blank(first) || rest.chunks(SECTOR).any(is_blank);
+        !is_torn && checksum.verify(part.start as u32, bytes).is_none()
+    };
+    let end = Times::SIZE + Checksum::SIZE + slices * ROW_SIZE + size_of_val(&END);
+    let has_landmarks = file.get(end..).is_some_and(Landmarks::is_whole);
+    !is_blank(times) && checksum.verify(0, times).is_none()
+        || (file.len() == end || has_landmarks) && is_damaged(Times::SIZE..end)
+        || has_landmarks && is_damaged(end..file.len())
 }

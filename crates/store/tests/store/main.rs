@@ -10,6 +10,7 @@ mod faults;
 mod foreign;
 mod forgery;
 mod identity;
+mod log;
 mod lost_parents;
 mod manifest;
 mod memory;

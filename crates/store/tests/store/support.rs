@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidewire_store::{Admission, Admissions, Config, Cursor, DiskError, Progress, Room, Store};
+use tidewire_store::{Admission, Admissions, Config, Cursor, DiskError, Progress, Reached, Room, Store};
 use tidewire_transaction::{Entry, Lifetime, Slice, Summary, Transaction, TransactionId};
 
 use crate::simulated::SimulatedDisk;
@@ -109,6 +109,32 @@ pub fn all_entries(store: &Store) -> Vec<Entry> {
     entries
 }
 
+/// What a visitor gets from a position on, who stops after each `page` and comes back whenever something was unread.
+pub fn paged(mut from: u64, page: usize, visit: impl Fn(u64, &mut dyn FnMut(&Entry) -> bool) -> Reached) -> Vec<Entry> {
+    let (mut entries, began) = (Vec::new(), Instant::now());
+    loop {
+        let reached = visit(from, &mut |entry| {
+            from = entry.position + 1;
+            entries.push(*entry);
+            !entries.len().is_multiple_of(page)
+        });
+        match reached {
+            Reached::End => return entries,
+            Reached::Stop => {}
+            Reached::Unread => std::thread::sleep(Duration::from_micros(100)),
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "gave up waiting for the log");
+    }
+}
+
+pub fn log(store: &Store, from: u64) -> Vec<Entry> {
+    paged(from, 97, |from, visit| store.visit_log(from, visit))
+}
+
+pub fn landmarks(store: &Store, from: u64) -> Vec<Entry> {
+    paged(from, 3, |from, visit| store.visit_landmarks(from, visit))
+}
+
 /// Asks every question that the store answers, and expects exactly these transactions, in this order of admission.
 #[track_caller]
 pub fn assert_holds(store: &Store, expected: &[Transaction]) {
@@ -117,6 +143,10 @@ pub fn assert_holds(store: &Store, expected: &[Transaction]) {
     let entries = all_entries(store);
     assert_eq!(entries.len(), expected.len());
     assert_eq!(reader.read(&entries), expected);
+    let shown =
+        |listed: Vec<Entry>| Vec::from_iter(listed.into_iter().filter(|it| !reader.has_expired(it.id.created_ms)));
+    assert_eq!(shown(log(store, 0)), entries);
+    assert_eq!(shown(landmarks(store, 0)), Vec::from_iter(entries.iter().copied().filter(|it| it.id.is_landmark())));
 
     let mut slices: BTreeMap<Slice, Vec<[u8; 32]>> = BTreeMap::new();
     for transaction in expected {
