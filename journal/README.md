@@ -103,6 +103,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [healing](decisions/healing.md) | Work that grows with a backlog feeds on itself |
 | [repair](decisions/repair.md) | Which end decodes, and which lists |
 | [refusing-old-peers](decisions/refusing-old-peers.md) | A fallback for a peer that lacks a message cannot be as right as the message |
+| [dropping-0-1-1](decisions/dropping-0-1-1.md) | Requiring questions and checks of every peer, and what that removed |
 
 | The node | |
 |---|---|

@@ -1105,3 +1105,7 @@ The second reader wrote none of these changes, and judged them by reading.
 | The audit's `absentee` | Its denials are no longer excused under W48, which is closed | Stricter. Not read by another |
 | `one_get_of_a_lost_payment_ends_digests_again` | Its wiped node's `pool-has-vanished` is removed, as the changelog says. Since W349's fix, its set-up had failed in one run of two | The same checks. Not read by another |
 | The audit's `upgrade` and `spanned` | One check of each is expected to fail (T323, T324) | **Weaker,** though `upgrade` still fails by its time. Not read by another |
+
+## When 0.1.1 was dropped
+
+[Its entry](decisions/dropping-0-1-1.md#tests) lists the tests that changed.

@@ -1,4 +1,4 @@
-"""T239: A listener is upgraded from 16d6c9c3 while one of its diallers, still of that release, is full. It then refuses all 404s and digests.
+"""T239: A listener is upgraded from 0.2.1 while one of its diallers, still of that release, is full. It then refuses all 404s and digests.
 With --control it is only restarted. With --all-new no node is ever of the older release.
 """
 

@@ -1,4 +1,4 @@
-"""T279: One of two nodes of `c1710f9c` has been upgraded, and is to go back. Its stop leaves the other without a peer, and so
+"""T279: One of two nodes of 0.2.1 has been upgraded, and is to go back. Its stop leaves the other without a peer, and so
 `busy` for any old stamp that it lacks. Every pool older than a `ttl` has expired ones, so the import always fails,
 with an error that the runbook does not list. TIDEWIRE_0_2_1 names the old program.
 
