@@ -149,6 +149,8 @@ class Node:
     def open(self, path, body=None, timeout=14, method=None, headers={}):
         connection = http.client.HTTPConnection(self.ip, API_PORT, timeout=timeout)
         method = method or ("GET" if body is None else "POST")
+        if path.startswith(("/v1/admin/", "/v1/imports")) and (own := self.folder / "admin-token").exists():
+            headers = {"Authorization": f"Bearer {own.read_text().strip()}"} | headers
         connection.request(method, path, body, self.headers | headers | {"Connection": "close"})
         return connection.getresponse()
 

@@ -129,6 +129,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [changing-keys](decisions/changing-keys.md) | Changing the keys of a link, and the secrets of the hash tables |
 | [data-folder](decisions/data-folder.md) | A folder that records its network, and no longer holds a key |
 | [pins-and-bans](decisions/pins-and-bans.md) | Keys that last only where they are pinned, and who may choose a node's peers |
+| [own-admin-token](decisions/own-admin-token.md) | How commands find the token that a node has made, and send it to no other server |
 | [reachability](decisions/reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
 | [live-page](decisions/live-page.md) | A read-only status page on every node, and measuring delivery time for 4 ns |
 | [client](decisions/client.md) | When to stamp a payment anew, and how a follower first moved from node to node |

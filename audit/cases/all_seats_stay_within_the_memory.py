@@ -87,13 +87,15 @@ def peak_mb(kind: str) -> float:
         client.connect((HOST, int(node.api.split(":")[1])))
         client.sendall(get("/v1/nothing"))
         need(client.recv(4096), "a client got no seat")
+    shown = node.admin_headers() if kind in ("imports", "lacking", "traces") else {}
+    rights = "".join(f"\r\n{name}: {value}" for name, value in shown.items()).encode() + b"\r\n"
     paused.process.send_signal(signal.SIGSTOP)
     # These wait for no peer, so they pile up only if they all come at once.
     if kind in ("held", "statuses", "metrics", "traces", "lacking"):
         node.process.send_signal(signal.SIGSTOP)
     for client in clients:
         with contextlib.suppress(OSError):
-            client.send(KINDS[kind](), socket.MSG_DONTWAIT)
+            client.send(KINDS[kind]().replace(b"\r\n", rights, 1), socket.MSG_DONTWAIT)
     node.process.send_signal(signal.SIGCONT)
     time.sleep(8)
     peak = node.memory_mb("VmHWM") * 1.048576 if node.process.poll() is None else float("inf")

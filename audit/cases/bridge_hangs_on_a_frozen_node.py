@@ -10,7 +10,7 @@ import struct
 import subprocess
 import sys
 
-from harness import BINARY, Node, Proxy, free_address, is_listening, need, now, say, spawn, until
+from harness import BINARY, Node, Proxy, admin_token_file, free_address, is_listening, need, now, say, spawn, until
 
 BRIDGE = pathlib.Path(BINARY).with_name("bridge")
 
@@ -21,11 +21,12 @@ def crosses(terms, node, seconds):
     return until(lambda: node.status()["transactions"] > held, seconds)
 
 
-first, second, legacy = Node("first").start(), Node("second").start(), free_address()
+token, legacy = admin_token_file(), free_address()
+first, second = (Node(name, "--admin-token-file", token).start() for name in ("first", "second"))
 healthy = first
 spawn(BRIDGE, "stand-in", "--listen", legacy, stderr=subprocess.DEVNULL)
 need(until(lambda: is_listening(legacy)), "the legacy node did not start")
-spawn(BRIDGE, "run", "--api", Proxy(lambda: healthy.api).address, "--legacy", legacy)
+spawn(BRIDGE, "run", "--api", Proxy(lambda: healthy.api).address, "--api-token-file", token, "--legacy", legacy)
 wallet = socket.create_connection(legacy.split(":"))
 need(crosses(b"before", first, 10), "the first payment did not cross")
 healthy = second

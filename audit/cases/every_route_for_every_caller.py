@@ -1,7 +1,7 @@
 """H96: each route of `/openapi.json` lets in just the callers that it should, directly and through nginx.
 
 nginx runs the block of docs/operating.md, without TLS. So that neither guard hides a hole in the other, it also runs
-that block without its `deny` lines, and before a node that has a token, without its added header as well.
+that block without its `deny` lines, and without any added header as well.
 """
 
 import http.client
@@ -14,7 +14,8 @@ from customers import customers_file, token
 from harness import ROOT, Node, free_address, is_listening, need, spawn, until
 
 SCOPES = ("submit", "read", "metrics")
-CALLERS = (None, "wrong", "api", "admin", *SCOPES)
+# The token of "own" is the one that the node has made, if it was given no admin token.
+CALLERS = (None, "wrong", "api", "admin", "own", *SCOPES)
 OPEN = ("/", "/healthz", "/readyz", "/openapi.json")
 NEEDS = {
     "/v1/status": "any",
@@ -51,10 +52,11 @@ def proxy(node: Node, *left_out: str) -> str:
     return address
 
 
-def is_let_in(address: str, caller: str | None, method: str, path: str) -> bool:
+def is_let_in(node: Node, address: str, caller: str | None, method: str, path: str) -> bool:
     """No request names a peer or a transaction, so one that is let in changes nothing."""
     connection = http.client.HTTPConnection(address, timeout=60)
     headers = {"Authorization": f"Bearer {token(caller)}"} if caller else {}
+    headers |= node.admin_headers() if caller == "own" else {}
     connection.request(method.upper(), path.replace("{id}", "x"), b"", headers)
     status = connection.getresponse().status
     connection.close()
@@ -65,24 +67,23 @@ def is_let_in(address: str, caller: str | None, method: str, path: str) -> bool:
 def should_be(kinds: tuple[str, ...], way: str, caller: str | None, path: str) -> bool:
     if path in OPEN:
         return True
+    is_operator = caller == ("admin" if "admin" in kinds else "own")
     if NEEDS[path] == "admin":
-        is_operator = (caller == "admin" and "admin" in kinds) if kinds else way == "directly"
         return is_operator and way != "as documented"
     if not {"api", "customers"}.intersection(kinds):
         return True
-    return caller in kinds or ("customers" in kinds and caller in SCOPES and NEEDS[path] in ("any", caller))
+    return is_operator or caller in kinds or ("customers" in kinds and caller in SCOPES and NEEDS[path] in ("any", caller))
 
 
 wrong, tried = [], 0
 for kinds in itertools.chain(*(itertools.combinations(("api", "admin", "customers"), count) for count in range(4))):
     node = start(kinds)
     ways = {"directly": node.api, "as documented": proxy(node), "with no deny": proxy(node, "deny")}
-    if kinds:
-        ways["with no guard"] = proxy(node, "deny", "proxy_set_header")
+    ways["with no guard"] = proxy(node, "deny", "proxy_set_header")
     routes = [(method, path) for path, methods in node.json("/openapi.json")["paths"].items() for method in methods]
     for way, caller, (method, path) in itertools.product(ways, CALLERS, routes):
         tried += 1
-        if (got_in := is_let_in(ways[way], caller, method, path)) != should_be(kinds, way, caller, path):
+        if (got_in := is_let_in(node, ways[way], caller, method, path)) != should_be(kinds, way, caller, path):
             wrong.append(f"{kinds}, {way}: {caller} was {'let in' if got_in else 'refused'} at {method} {path}")
 print(*wrong, f"{len(wrong)} of {tried} requests were judged wrongly", sep="\n")
 sys.exit(bool(wrong))

@@ -44,6 +44,7 @@ def on_request(line: str) -> None:
 
 environment = {**os.environ, "LD_PRELOAD": compile_library(shim), "BAD_SECTOR": str(fault), "OUTAGE": str(fault)}
 command = [BINARY, "import", source.folder, "--api", Gateway(successor, on_request).api]
+command += ["--admin-token-file", successor.folder / "admin-token"]
 outcome = subprocess.run(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=150, check=False)
 say(f"import exits with {outcome.returncode}: {outcome.stdout.strip()}")
 need(not CONTROL or outcome.returncode == 0, "the control's import failed")

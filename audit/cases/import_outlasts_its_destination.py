@@ -25,5 +25,5 @@ def wipe_ahead_of_the_second_batch(line: str) -> None:
 
 gateway = Node("gateway")
 gateway.api = Gateway(node, wipe_ahead_of_the_second_batch).api
-status = run_import(source.folder, gateway)[0]
+status = run_import(source.folder, gateway, "--admin-token-file", node.folder / "admin-token")[0]
 sys.exit(0 if status == 1 and run_import(source.folder, node)[0] == 0 and holds_just(node, payments) else 1)

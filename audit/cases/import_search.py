@@ -12,12 +12,12 @@ import sys
 import threading
 from pathlib import Path
 
-from harness import BINARY, Gateway, Node, compile_library, id_of, make, say
+from harness import BINARY, Gateway, Node, admin_token_file, compile_library, id_of, make, say
 from importing import chains, listing
 
 SECTOR = 512
 FLAGS = ("--max-pool-size", "16MiB")
-source, target = Node("source", *FLAGS), Node("target", *FLAGS)
+source, target = Node("source", *FLAGS), Node("target", *FLAGS, "--admin-token-file", admin_token_file())
 
 
 def lose_power(draw: random.Random, parent: bytes) -> None:
@@ -101,7 +101,7 @@ def flaw_of(seed: int) -> str | None:
     faults = read_faults(draw, failing)
     environment = {**os.environ, **{name: str(value) for name, value in faults.items()}}
     target.start()
-    command = [BINARY, "import", str(source.folder), "--api", gateway.api]
+    command = [BINARY, "import", str(source.folder), "--api", gateway.api, "--admin-token-file", str(admin_token_file())]
     outcome = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
     statuses.append(outcome.returncode)
     with restarter.lock:

@@ -1,4 +1,4 @@
-//! The requests that change a node. They need its admin token, or if it has none, to come from its own machine.
+//! The requests that change a node. They need its admin token: see [`Client::as_operator`].
 
 use bytes::Bytes;
 use hyper::{Method, StatusCode};

@@ -35,6 +35,11 @@ impl Endpoint {
         &self.0
     }
 
+    /// `HOST:PORT`, unless the URL has TLS or a path, which only a proxy serves.
+    pub fn plain_host_and_port(&self) -> Option<&str> {
+        self.0.strip_prefix("http://").filter(|rest| !rest.contains('/'))
+    }
+
     /// As short as it can be written.
     pub fn address(&self) -> &str {
         self.0.strip_prefix("http://").filter(|rest| rest.contains(':')).unwrap_or(&self.0)

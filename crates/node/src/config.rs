@@ -22,7 +22,7 @@ pub struct Config {
     pub api: SocketAddr,
     /// What clients must show, if anything.
     pub api_token: Option<ApiToken>,
-    /// What whoever would change the node must show. Without one, only its own machine may.
+    /// What whoever would change the node must show. Without one, the node makes one, and keeps it in its folder.
     pub admin_token: Option<ApiToken>,
     /// Clients with tokens of their own. With a list, even an empty one, a token is asked for.
     pub customers: Option<Vec<CustomerConfig>>,

@@ -1,6 +1,6 @@
 //! How the commands that talk to a running node find it.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,11 @@ pub struct Flags {
     /// A file that holds the API's bearer token, if the node asks for one
     #[arg(long, value_name = "FILE")]
     pub api_token_file: Option<PathBuf>,
+    /// The settings give this when a token's file is typed, which is then the only token to be sent.
+    #[arg(long, hide = true)]
+    token_is_typed: bool,
+    #[arg(skip)]
+    is_operator: bool,
 }
 
 /// A file's text, also if it begins with a byte order mark, as Windows saves it.
@@ -30,17 +35,30 @@ impl Flags {
         &self.api
     }
 
+    /// Has the clients show the admin token in this file. With none, they show the one that a node on this machine has made.
+    pub fn act_as_operator(&mut self, admin_token_file: Option<PathBuf>) {
+        self.is_operator = admin_token_file.is_none() && !self.token_is_typed;
+        self.api_token_file = admin_token_file.or(self.api_token_file.take());
+    }
+
     /// A client for each node, in the order named. There is at least one.
     pub fn clients(&self) -> Result<Vec<Client>> {
         let token = self.api_token_file.as_deref().map(read_token).transpose()?;
-        let client = |address: &String| match &token {
-            Some(token) => Client::new(address)?.with_token(token),
-            None => Client::new(address),
+        let client = |address: &String| {
+            let client = client_for(address).map(|client| if self.is_operator { client.as_operator() } else { client });
+            token.iter().fold(client, |client, token| client?.with_token(token))
         };
         Ok(self.api.iter().map(client).collect::<Result<_, _>>()?)
     }
 }
 
+/// The address may be the node's own setting. `[::]` would be dialled as `[::1]`, which many containers lack.
+pub fn client_for(address: &str) -> Result<Client, tidewire_client::Error> {
+    Client::new(&address.strip_prefix("[::]:").map_or_else(|| address.into(), |port| format!("127.0.0.1:{port}")))
+}
+
 pub fn read_token(path: &Path) -> Result<String> {
-    read_text(path).with_context(|| format!("cannot read the token in {}", path.display()))
+    let token = read_text(path).with_context(|| format!("cannot read the token in {}", path.display()))?;
+    ensure!(!token.trim().is_empty(), "there is no token in {}", path.display());
+    Ok(token)
 }

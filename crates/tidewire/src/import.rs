@@ -53,7 +53,7 @@ pub struct Flags {
     path: PathBuf,
     #[command(flatten)]
     node: connect::Flags,
-    /// A file that holds the node's admin token, if it has one
+    /// A file that holds the node's admin token [default: the one that a node on this machine has made]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
     /// The `ttl` under which PATH was written, if it does not record that: a pool of 0.1.0, or a single file
@@ -70,7 +70,7 @@ pub struct Flags {
 pub fn run(flags: Flags) -> Result<ExitCode> {
     let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right, same_network } = flags;
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
-    node.api_token_file = admin_token_file.or(node.api_token_file);
+    node.act_as_operator(admin_token_file);
     let (export, data_dir) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
     let labels = export.labels()?;
     let has_foreign_records = export.has_foreign_records();

@@ -42,7 +42,7 @@ pub struct Flags {
     /// A file that holds a bearer token, which clients of the API must then send
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
-    /// A file that holds another token, for pinning, dropping and banning peers. Without one, only this machine may do that
+    /// A file that holds another token, for importing, tracing, and pinning or banning peers [default: the node makes `admin-token` in its folder]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
     /// A file of customers, each with its own tokens, scopes and limits. Clients must then send one of those, or the API's
@@ -191,14 +191,17 @@ pub(crate) fn run_with_rule(
         let mut reader = reload::Reader::start(rule, &config)?;
         let node = start(config)?;
         unsaved.get_or_init(|| node.unsaved());
+        let mut commands = Box::pin(reader.serve_commands(&node));
         loop {
             tokio::select! {
                 _ = &mut stop => break,
                 () = node.failed() => break,
                 _ = hang_up.recv() => reader.ask(),
+                () = &mut commands => {}
                 Some(reading) = reader.readings.recv() => reload::apply(reading, &node, &set_level, listing),
             }
         }
+        drop(commands);
         node.stop()?;
         Ok(ExitCode::SUCCESS)
     })

@@ -59,7 +59,7 @@ enum Action {
 
 /// Goes on past a node that fails, so that a ban reaches as many as it can.
 pub fn run(Flags { action, mut view }: Flags) -> Result<ExitCode> {
-    view.nodes.api_token_file = view.admin_token_file.take().or(view.nodes.api_token_file);
+    view.nodes.act_as_operator(view.admin_token_file.take());
     let Some(action) = action else { return status::peers(view) };
     ensure!(!is_list_of_nodes_split(), "name all the nodes on one side of the action");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

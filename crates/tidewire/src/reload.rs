@@ -1,12 +1,13 @@
-//! SIGHUP: reading the settings again, applying what a running node can change, and saying what it cannot.
+//! `tidewire reload` and SIGHUP: reading the settings again, applying what a running node can change, and saying what it cannot.
+
+pub mod command;
 
 use anyhow::Result;
 use clap::Parser;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use tidewire_node::{Config, Node, Validator};
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tidewire_node::{Config, Node, ReloadRequest, Validator};
+use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
@@ -40,21 +41,34 @@ pub struct Settings {
 
 /// Reads the settings whenever it is asked to, on a thread of its own. A file may never answer, and a stop must not wait.
 pub struct Reader {
-    requests: SyncSender<()>,
-    pub readings: UnboundedReceiver<Result<Settings>>,
+    /// A signal waits for no answer.
+    requests: Sender<Option<ReloadRequest>>,
+    pub readings: Receiver<Reading>,
 }
+
+type Reading = (Result<Settings>, Option<ReloadRequest>);
 
 impl Reader {
     pub fn start(rule: impl Rule, started_with: &Config) -> std::io::Result<Self> {
-        let ((requests, asked), (tell, readings)) = (sync_channel(1), unbounded_channel());
+        let ((requests, mut asked), (tell, readings)) = (channel(1), channel(1));
         let in_force = started_with.validator.clone();
-        let serve = move || asked.iter().try_for_each(|()| tell.send(read(&rule, in_force.as_deref())).ok());
+        let answer = move |request| tell.blocking_send((read(&rule, in_force.as_deref()), request)).ok();
+        let serve = move || std::iter::from_fn(|| asked.blocking_recv()).try_for_each(answer);
         std::thread::Builder::new().name("reload".into()).spawn(serve)?;
         Ok(Self { requests, readings })
     }
 
+    /// Passes on what `tidewire reload` asks of this node, as fast as the files are read. It never ends.
+    pub fn serve_commands<'a>(&self, node: &'a Node) -> impl Future<Output = ()> + use<'a> {
+        let requests = self.requests.clone();
+        async move {
+            while requests.send(Some(node.reload_request().await)).await.is_ok() {}
+            std::future::pending().await
+        }
+    }
+
     pub fn ask(&self) {
-        if self.requests.try_send(()).is_err() {
+        if self.requests.try_send(None).is_err() {
             warn!("an earlier reload is still reading its files; if that lasts, one is a pipe or on a disk that hangs");
         }
     }
@@ -74,16 +88,28 @@ fn read(rule: &impl Rule, in_force: Option<&dyn Validator>) -> Result<Settings> 
 
 /// If any setting is bad, none changes. `started_with` is what the others are compared against, so each reload
 /// repeats what still waits for a restart.
-pub fn apply(reading: Result<Settings>, node: &Node, set_level: &logs::Verbosity, started_with: &Listing) {
-    match reading.and_then(|settings| Ok(node.reload(&settings.config).map(|()| settings)?)) {
+pub fn apply((settings, request): Reading, node: &Node, set_level: &logs::Verbosity, started_with: &Listing) {
+    let outcome = match settings.and_then(|settings| Ok(node.reload(&settings.config).map(|()| settings)?)) {
         Ok(Settings { level, listing, .. }) => {
             set_level(level);
-            info!("reloaded {}", RELOADABLE.join(", "));
+            let mut report = format!("reloaded {}", RELOADABLE.join(", "));
+            info!("{report}");
             let pending: Vec<_> = listing.differences(started_with).filter(|key| !RELOADABLE.contains(key)).collect();
             if !pending.is_empty() {
-                warn!("these settings have changed, but take effect only after a restart: {}", pending.join(", "));
+                let warning = format!(
+                    "these settings have changed, but take effect only after a restart: {}",
+                    pending.join(", ")
+                );
+                warn!("{warning}");
+                report += &format!("; {warning}");
             }
+            Ok(report)
         }
-        Err(error) => error!("cannot reload the settings, so the old ones stay in force: {error:#}"),
-    }
+        Err(error) => {
+            let why = format!("cannot reload the settings, so the old ones stay in force: {error:#}");
+            error!("{why}");
+            Err(why)
+        }
+    };
+    request.into_iter().for_each(|request| request.answer(outcome.clone()));
 }

@@ -61,9 +61,11 @@ fn is_typed(matches: &ArgMatches, id: &str) -> bool {
 
 /// A token that is typed may be for another node than the one of the settings, which must not be sent that one's.
 fn without_inherited_tokens(command: Command) -> Command {
-    command.mut_args(
-        |flag| if TOKENS.contains(&flag.get_id().as_str()) { flag.env(None).default_value(None) } else { flag },
-    )
+    command.mut_args(|flag| match flag.get_id().as_str() {
+        id if TOKENS.contains(&id) => flag.env(None).default_value(None),
+        "token_is_typed" => flag.default_value("true"),
+        _ => flag,
+    })
 }
 
 /// Clap names the flag even when the bad value came from the environment.

@@ -29,7 +29,7 @@ pub struct Flags {
     pub json: bool,
     #[command(flatten)]
     pub nodes: connect::Flags,
-    /// A file that holds the node's admin token, if it has one
+    /// A file that holds the node's admin token, if it was given one
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,
 }

@@ -16,7 +16,7 @@ pub struct Flags {
     id: TransactionId,
     #[command(flatten)]
     nodes: connect::Flags,
-    /// A file that holds the nodes' admin token, if they have one
+    /// A file that holds the nodes' admin token [default: the one that a node on this machine has made]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
 }
@@ -31,7 +31,7 @@ struct Stop {
 }
 
 pub fn run(Flags { id, mut nodes, admin_token_file }: Flags) -> Result<ExitCode> {
-    nodes.api_token_file = admin_token_file.or(nodes.api_token_file);
+    nodes.act_as_operator(admin_token_file);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let requests = Vec::from_iter(nodes.clients()?.into_iter().map(|client| runtime.spawn(ask(client, id))));
     let (mut stops, mut others, mut has_failed) = (Vec::new(), String::new(), false);

@@ -17,7 +17,7 @@ enum Command {
         /// The Tidewire node's API
         #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
         api: String,
-        /// A file that holds its admin token, which imports need, unless the node is on this machine and has no token at all
+        /// A file that holds its admin token, which imports need [default: the one that a node on this machine has made]
         #[arg(long, value_name = "FILE")]
         api_token_file: Option<PathBuf>,
         /// The legacy node

@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 
 use crate::MINUTE_MS;
 use crate::networks::{now_ms, until};
-use crate::troubles::{Crossing, client_of, listen, payment, start_node};
+use crate::troubles::{Crossing, client_of, config_in, listen, payment, start_node};
 
 /// Each is the child of the one before it, and is dated so many minutes from now.
 fn chain<const N: usize>(minutes: [i64; N]) -> [Payment; N] {
@@ -107,7 +107,7 @@ async fn a_chain_through_two_wrong_clocks_is_not_wrapped_anew() {
 #[tokio::test]
 async fn a_late_child_names_a_parent_that_the_bridge_has_seen_expire() {
     let folder = tempfile::tempdir().unwrap();
-    let mut config = Config { listen: None, ..Config::local(folder.path()) };
+    let mut config = Config { listen: None, ..config_in(folder.path()) };
     config.relay.lifetime = Lifetime { ttl_ms: 20_000, max_clock_error_ms: 2000 };
     let node = Node::start(config).unwrap();
     let (crossing, parent) = (Crossing::start(&node, |_, _| false, &[]).await, payment(b"parent"));

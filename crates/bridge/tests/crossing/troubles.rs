@@ -19,6 +19,16 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::networks::{DEADLINE, now_ms, read_until_all, until};
 
 const HOUR_MS: u64 = 3_600_000;
+/// A bridge behind a proxy has to be given one.
+const ADMIN_TOKEN: &str = "the-token-of-the-bridge";
+
+pub fn config_in(folder: &std::path::Path) -> Config {
+    Config { admin_token: ADMIN_TOKEN.parse().ok(), ..Config::local(folder) }
+}
+
+fn operator_at(address: impl ToString) -> Client {
+    Client::new(&address.to_string()).unwrap().with_token(ADMIN_TOKEN).unwrap()
+}
 
 #[derive(Default)]
 pub struct Clock {
@@ -35,14 +45,14 @@ impl WallClock for Clock {
 pub fn start_node(clock: &Arc<Clock>) -> (Node, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let disk = Box::new(Directory::lock(&folder.path().join(POOL_FOLDER)).unwrap());
-    let config = Config { listen: None, ..Config::local(folder.path()) };
+    let config = Config { listen: None, ..config_in(folder.path()) };
     (Node::start_on(config, disk, clock.clone()).unwrap(), folder)
 }
 
 /// A lone node that has these on its disk, and not in its memory.
 async fn start_holding(transactions: &[Transaction]) -> (Node, TempDir) {
     let folder = tempfile::tempdir().unwrap();
-    let config = Config { listen: None, ..Config::local(folder.path()) };
+    let config = Config { listen: None, ..config_in(folder.path()) };
     let node = Node::start(config.clone()).unwrap();
     let client = client_of(&node);
     let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted { .. });
@@ -149,9 +159,7 @@ impl Crossing {
                 tokio::spawn(proxy.clone().serve(bridge));
             }
         });
-        tokio::spawn(
-            async move { tidewire_bridge::run(Client::new(&address).unwrap(), &legacy, Limits::default()).await },
-        );
+        tokio::spawn(async move { tidewire_bridge::run(operator_at(address), &legacy, Limits::default()).await });
         crossing
     }
 
@@ -188,7 +196,7 @@ impl Crossing {
 
     /// One that goes straight to the node.
     pub fn client(&self) -> Client {
-        Client::new(&self.proxy.node.lock().to_string()).unwrap()
+        operator_at(*self.proxy.node.lock())
     }
 }
 
@@ -235,7 +243,7 @@ async fn reaches_a_ledger(node: &Node, payment: &Payment) {
 }
 
 pub fn client_of(node: &Node) -> Client {
-    Client::new(&node.api_address().to_string()).unwrap()
+    operator_at(node.api_address())
 }
 
 pub fn payment(terms: &[u8]) -> Payment {
@@ -349,7 +357,7 @@ async fn nor_if_the_legacy_network_allows_payments_that_could_not_cross() {
 #[tokio::test]
 async fn nor_if_its_node_takes_no_imports_from_it() {
     let (folder, admin_token) = (tempfile::tempdir().unwrap(), "correct-horse-battery-staple".parse().ok());
-    let node = Node::start(Config { listen: None, admin_token, ..Config::local(folder.path()) }).unwrap();
+    let node = Node::start(Config { listen: None, admin_token, ..config_in(folder.path()) }).unwrap();
     assert!(refusal_to_run(client_of(&node), "127.0.0.1:1", Limits::default()).await.contains("no imports"));
 }
 
@@ -433,7 +441,7 @@ async fn nor_does_it_for_long_if_the_node_stays_partial() {
 #[tokio::test]
 async fn nor_does_it_keep_them_from_a_peer() {
     let folder = tempfile::tempdir().unwrap();
-    carry_past_a_lost_parent(Some(&Node::start(Config::local(folder.path())).unwrap()), None).await;
+    carry_past_a_lost_parent(Some(&Node::start(config_in(folder.path())).unwrap()), None).await;
 }
 
 /// The envelopes are not those that the bridge makes, as if it had been late. So the lost one never comes back.
@@ -447,7 +455,7 @@ async fn carry_past_a_lost_parent(peer: Option<&Node>, edit_status: Option<fn(St
     destroy(&lost, &folder, &client).await;
     until("it is not ready", async || (client.readiness().await.ok()? != Readiness::Ready).then_some(())).await;
     let seeds = peer.iter().map(|peer| peer.listen_address().unwrap().into()).collect();
-    node.reload(&Config { seeds, ..Config::local(folder.path()) }).unwrap();
+    node.reload(&Config { seeds, ..config_in(folder.path()) }).unwrap();
 
     let (stranger, grandchild) = (payment(b"stranger"), Payment::new(now_ms(), &[child.id()], b"grandchild").unwrap());
     let crossing = Crossing::start(&node, |_, _| false, &[parent, child, stranger.clone(), grandchild.clone()]).await;

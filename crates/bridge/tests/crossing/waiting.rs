@@ -9,7 +9,7 @@ use tidewire_transaction::{Lifetime, Transaction};
 use tokio::time::timeout;
 
 use crate::networks::{DEADLINE, now_ms, read_until_all, until};
-use crate::troubles::{Clock, Crossing, listen, payment, start_node, trickle};
+use crate::troubles::{Clock, Crossing, config_in, listen, payment, start_node, trickle};
 
 /// The node takes none of the 1,500 from a client.
 #[tokio::test]
@@ -50,7 +50,7 @@ async fn so_are_those_of_one_that_the_validity_rule_refuses() {
         }
     }
     let (folder, spam) = (tempfile::tempdir().unwrap(), payment(b"spam"));
-    let config = Config { listen: None, validator: Some(Arc::new(NoSpam)), ..Config::local(folder.path()) };
+    let config = Config { listen: None, validator: Some(Arc::new(NoSpam)), ..config_in(folder.path()) };
     let (node, child) = (Node::start(config).unwrap(), Payment::new(now_ms(), &[spam.id()], b"child").unwrap());
     let crossing = Crossing::start(&node, |_, _| false, &[spam, child.clone()]).await;
     crossing.let_it_work().await;
@@ -77,7 +77,7 @@ fn wrap(payment: &Payment, parents: &[Transaction]) -> Transaction {
 #[tokio::test]
 async fn one_that_is_over_half_a_ttl_old_does_not_keep_its_descendants_from_the_legacy_node() {
     let (folder, late) = (tempfile::tempdir().unwrap(), Payment::new(now_ms() - 4_000_000, &[], b"late").unwrap());
-    let config = Config { listen: None, ..Config::local(folder.path()) };
+    let config = Config { listen: None, ..config_in(folder.path()) };
     let carrier = Transaction::new(late.time_ms(), &[], late.bytes()).unwrap();
     let limits = tidewire_store::Config { max_size: config.max_pool_size, lifetime: config.relay.lifetime };
     let pool = tidewire_store::Store::open(&folder.path().join(tidewire_node::POOL_FOLDER), limits, 0);

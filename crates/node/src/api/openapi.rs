@@ -60,9 +60,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
                 describe_token(operation, token::scope_of(path));
             }
             let refusal = Response::new(match token::is_for_operators(path) {
-                true => {
-                    "`forbidden`: it lacks the admin token, or the node has no token at all and it is from afar, or it is a web page's"
-                }
+                true => "`forbidden`: it lacks the admin token, or it is a web page's",
                 false => "`forbidden`: the token lacks the scope, or there is none and the request may be a web page's",
             });
             operation.responses.responses.insert("403".into(), refusal.into());

@@ -10,6 +10,7 @@ use http_body_util::BodyExt;
 use sha2::{Digest, Sha256};
 use std::collections::HashMap;
 use std::fmt;
+use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
 use tokio::sync::watch;
@@ -18,6 +19,7 @@ use super::Shared;
 use super::answer::{Code, Problem};
 use super::customer::{Customer, DEFAULT_CUSTOMER, Scope};
 use super::operator::Operator;
+use super::own_token::OwnToken;
 use crate::Config;
 
 /// Nothing slows down a guesser, so the token must be beyond guessing.
@@ -52,7 +54,9 @@ pub(crate) struct Tokens {
     /// If not, the API serves everybody.
     pub are_required: bool,
     /// It changes the node, and is also good wherever the API's is.
-    pub admin: Option<ApiToken>,
+    pub admin: ApiToken,
+    /// That token, if the node was given none.
+    own: Option<OwnToken>,
     owners: HashMap<ApiToken, Arc<Customer>>,
     /// The first is `default`.
     pub customers: Vec<Arc<Customer>>,
@@ -60,10 +64,12 @@ pub(crate) struct Tokens {
 
 impl Tokens {
     /// Those of the `earlier` customers that are still named keep their counts.
-    fn new(config: &Config, earlier: &[Arc<Customer>]) -> Self {
+    fn new(config: &Config, own: Option<OwnToken>, earlier: &[Arc<Customer>]) -> Self {
+        let admin =
+            config.admin_token.or(own.as_ref().map(|own| own.hash)).expect("a node that is given none makes one");
         let by_name: HashMap<_, _> = earlier[1..].iter().map(|customer| (customer.name(), customer)).collect();
-        let own = config.api_token.into_iter().chain(config.admin_token);
-        let mut owners: HashMap<_, _> = own.map(|token| (token, earlier[0].clone())).collect();
+        let defaults = config.api_token.into_iter().chain([admin]);
+        let mut owners: HashMap<_, _> = defaults.map(|token| (token, earlier[0].clone())).collect();
         let mut customers = vec![earlier[0].clone()];
         for config in config.customers.iter().flatten() {
             let known = by_name.get(config.name.as_str()).map(|&customer| customer.clone());
@@ -72,7 +78,12 @@ impl Tokens {
             owners.extend(config.tokens.iter().map(|&token| (token, customer.clone())));
             customers.push(customer);
         }
-        Self { are_required: config.asks_for_a_token(), admin: config.admin_token, owners, customers }
+        Self { are_required: config.asks_for_a_token(), admin, own, owners, customers }
+    }
+
+    /// The admin token, if the node has made it. Of one that it is given, it keeps only the hash.
+    pub(super) fn own_text(&self) -> Option<String> {
+        self.own.as_ref().map(|own| own.text.clone())
     }
 
     /// Whose request this is, unless it lacks a token that it needs.
@@ -90,17 +101,23 @@ impl Tokens {
     }
 }
 
-/// Those in force, which a reload may replace.
+/// Those in force, which a reload may replace, and the node's folder.
 #[derive(Clone)]
-pub(crate) struct SharedTokens(watch::Sender<Tokens>);
+pub(crate) struct SharedTokens(watch::Sender<Tokens>, Arc<Path>);
 
 impl SharedTokens {
     pub fn new(config: &Config) -> Self {
-        Self(watch::Sender::new(Tokens::new(config, &[Arc::new(Customer::first())])))
+        let own = config.admin_token.is_none().then(|| OwnToken::read_or_make(&config.data_dir));
+        Self(
+            watch::Sender::new(Tokens::new(config, own, &[Arc::new(Customer::first())])),
+            config.data_dir.as_path().into(),
+        )
     }
 
     pub fn replace(&self, config: &Config) {
-        self.0.send_modify(|tokens| *tokens = Tokens::new(config, &tokens.customers));
+        let kept = self.get().own.clone();
+        let own = config.admin_token.is_none().then(|| kept.unwrap_or_else(|| OwnToken::read_or_make(&self.1)));
+        self.0.send_modify(|tokens| *tokens = Tokens::new(config, own, &tokens.customers));
     }
 
     pub fn get(&self) -> watch::Ref<'_, Tokens> {

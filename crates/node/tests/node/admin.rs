@@ -121,7 +121,12 @@ fn ban_with(api: SocketAddr, header: &str) -> u16 {
 #[test]
 fn only_the_operator_changes_a_node() {
     let open = TestNode::start(|_| {});
-    for header in ["X-Forwarded-For: 192.0.2.1", "Forwarded: for=192.0.2.1", "Origin: https://a.example"] {
+    let own = crate::harness::admin_header(&open.config);
+    assert_eq!(ban_with(open.node.api_address(), own.trim()), 204);
+    assert_eq!(ban_with(open.node.api_address(), &format!("{own}Origin: https://a.example")), 403);
+    for header in
+        ["Host: localhost", "X-Forwarded-For: 192.0.2.1", "Forwarded: for=192.0.2.1", "Origin: https://a.example"]
+    {
         assert_eq!(ban_with(open.node.api_address(), header), 403, "{header}");
     }
     let token = "correct-horse-battery-staple";
@@ -131,6 +136,8 @@ fn only_the_operator_changes_a_node() {
     assert_eq!(ban_with(api, &format!("{proof}\r\nOrigin: https://a.example")), 403);
     assert_eq!(ban_with(api, &format!("{proof}\r\nX-Forwarded-For: 192.0.2.1")), 403);
     assert_eq!(ban_with(api, &proof), 403, "a proxy on this machine may have added no header");
+    assert_eq!(ban_with(api, own.trim()), 401, "that is another node's");
+    assert_eq!(ban_with(api, crate::harness::admin_header(&guarded.config).trim()), 204);
 }
 
 #[test]

@@ -86,12 +86,14 @@ impl TestNode {
 
     /// Sends a request's head, and leaves the rest to the caller.
     pub fn begin(&self, method: &str, path: &str, length: usize) -> TcpStream {
-        begin(self.node.api_address(), method, path, length).unwrap()
+        begin(self.node.api_address(), (method, path), "", length).unwrap()
     }
 
     /// The status and the body of the answer.
     pub fn request(&self, method: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
-        request(self.node.api_address(), method, path, body).expect("the node hung up")
+        let is_for_operators = ["/v1/admin/", "/v1/imports"].iter().any(|start| path.starts_with(start));
+        let rights = if is_for_operators { admin_header(&self.config) } else { String::new() };
+        request_with(self.node.api_address(), (method, path), &rights, body).expect("the node hung up")
     }
 
     pub fn json(&self, method: &str, path: &str, body: &[u8]) -> Value {
@@ -151,16 +153,26 @@ impl TestNode {
     }
 }
 
-fn begin(api: SocketAddr, method: &str, path: &str, length: usize) -> io::Result<TcpStream> {
+/// The line that shows the admin token that a node has made, if it has.
+pub fn admin_header(config: &Config) -> String {
+    let token = std::fs::read_to_string(config.data_dir.join(tidewire_node::ADMIN_TOKEN_FILE));
+    token.map(|token| format!("Authorization: Bearer {}\r\n", token.trim())).unwrap_or_default()
+}
+
+fn begin(api: SocketAddr, (method, path): (&str, &str), headers: &str, length: usize) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect(api)?;
     stream.set_read_timeout(Some(DEADLINE))?;
-    write!(stream, "{method} {path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n")?;
+    write!(stream, "{method} {path} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n")?;
     Ok(stream)
 }
 
 /// [`TestNode::request`], for a node that may have gone.
 pub fn request(api: SocketAddr, method: &str, path: &str, body: &[u8]) -> Option<(u16, Vec<u8>)> {
-    let mut stream = begin(api, method, path, body.len()).ok()?;
+    request_with(api, (method, path), "", body)
+}
+
+fn request_with(api: SocketAddr, line: (&str, &str), headers: &str, body: &[u8]) -> Option<(u16, Vec<u8>)> {
+    let mut stream = begin(api, line, headers, body.len()).ok()?;
     stream.write_all(body).ok()?;
     answer(stream)
 }

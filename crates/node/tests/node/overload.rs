@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewire_node::{SystemClock, WallClock};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{Tap, TestNode, answer, eventually, framed, payment, room_for_a_crowd};
+use crate::harness::{Tap, TestNode, admin_header, answer, eventually, framed, payment, room_for_a_crowd};
 
 /// More than the API has seats for.
 const CROWD: usize = 3000;
@@ -164,7 +164,8 @@ fn a_connection_moves_to_a_helper_to_submit_and_back_to_read_and_loses_no_reques
         [head.as_bytes(), it.bytes()].concat()
     };
     // Both a stale stamp and a listing of the bans have the time read.
-    let (stale, listing) = (post(Transaction::new(0, &[], b"").unwrap()), b"GET /v1/admin/bans HTTP/1.1\r\n\r\n");
+    let listing = format!("GET /v1/admin/bans HTTP/1.1\r\n{}\r\n", admin_header(&Config::local(folder.path())));
+    let (stale, listing) = (post(Transaction::new(0, &[], b"").unwrap()), listing.as_bytes());
     eventually("it has moved", || ask(&[&stale[..]; 10]).1);
     assert!(!ask(&[listing]).1 && ask(&[&stale]).1);
     let (answers, _) = ask(&[&post(payment(100)), listing, &post(payment(60_000)), listing, &post(payment(100))]);

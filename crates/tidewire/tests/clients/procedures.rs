@@ -25,6 +25,7 @@ fn removals() -> [String; 2] {
 
 /// Starts a node with this seed and successor, and runs a script beside it. Returns the last line that it prints.
 fn beside_node(seed: &Node, script: &str) -> String {
+    let own = seed.folder().join(tidewire_node::ADMIN_TOKEN_FILE).display().to_string();
     let (api, successor, seed) = (Node::absent("").api(), seed.api(), seed.address());
     // A peer has told it the time, so it accepts though its seed may be down.
     let told = Node::absent("").once_told();
@@ -32,7 +33,7 @@ fn beside_node(seed: &Node, script: &str) -> String {
     let set_up = format!(
         "printf %064d 7 > token; printf %064d 8 > admin; mkdir data; cp {state}* data
         printf '%s\n' 'data-dir = \"data\"' 'api = \"{api}\"' 'api-token-file = \"token\"' 'admin-token-file = \"admin\"' 'seed = [\"{seed}\"]' > node.toml
-        successor={successor} successor_token=token
+        successor={successor} successor_token={own}; [ -e {own} ] || successor_token=token
         start_node"
     );
     let (status, output, errors) = shell("", &[include_str!("procedures.sh"), &set_up, script].join("\n"));
@@ -127,12 +128,12 @@ fn a_backup_whose_copy_fails_says_so_and_leaves_the_node_running() {
 }
 
 #[test]
-fn a_pool_is_not_set_aside_at_a_node_that_would_refuse_to_import_it() {
-    for edit in ["/^admin-token/d", "/token-file/d; s/^api = .*/api = \"192.0.2.1:7401\"/"] {
-        // Nothing may get as far as stopping the node, let alone dialling that address.
-        let change = format!("sed -i '{edit}' node.toml; systemctl() {{ exit 9; }}");
-        let script = [PAY, &change, &procedure(RUNBOOK, "$aside"), OUTCOME].join("\n");
-        assert_eq!(beside_node(&Node::absent(""), &script), "kept");
+fn a_node_that_is_given_no_admin_token_takes_its_pool_back_when_it_starts_afresh() {
+    for edit in ["/^admin-token/d", "/token-file/d"] {
+        let change = format!("end_node TERM; sed -i '{edit}' node.toml; start_node");
+        let outcome = "tidewire get $(cat id) && echo && find data -name witness -o -name 'pool.*' | wc -l";
+        let script = [PAY, &change, &procedure(RUNBOOK, "$aside"), outcome].join("\n");
+        assert_eq!(beside_node(&Node::absent(""), &script), "0");
     }
 }
 
