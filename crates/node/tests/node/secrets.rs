@@ -81,6 +81,27 @@ fn head(node: &TestNode, request: &str, headers: &str) -> String {
 }
 
 #[test]
+fn no_cache_may_keep_any_answer() {
+    let (id, token) = (crate::harness::payment(10).id().to_string(), "correct-horse-battery-staple");
+    for api_token in [None, token.parse().ok()] {
+        let node = TestNode::start_alone(|config| config.api_token = api_token);
+        let document = node.json("GET", "/openapi.json", b"");
+        let paths = document["paths"].as_object().unwrap().keys().map(|path| path.replace("{id}", &id));
+        for path in paths.chain(["/openapi.json".into(), "/nothing".into(), "/v1/status?typo=1".into()]) {
+            for method in ["GET", "HEAD", "POST", "DELETE"] {
+                for headers in ["Host: localhost".into(), format!("Authorization: Bearer {token}")] {
+                    let mut client = TcpStream::connect(node.node.api_address()).unwrap();
+                    write!(client, "{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+                    let lines = std::io::BufRead::lines(std::io::BufReader::new(client)).map(Result::unwrap);
+                    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                    assert!(head.iter().any(|line| line == "cache-control: no-store"), "{method} {path}: {head:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_page_that_the_operator_allows_gets_what_a_wallet_needs_and_no_more() {
     const PAGE: &str = "Origin: https://wallet.example";
     const ALLOWED: &str = "access-control-allow-origin: https://wallet.example";
