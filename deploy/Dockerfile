@@ -16,7 +16,7 @@ COPY tidewire /usr/local/bin/tidewire
 COPY ca-certificates.crt /etc/ssl/certs/
 COPY --from=folder --chown=65532:65532 /empty /var/lib/tidewire
 USER 65532:65532
-# The API is on the container's loopback. To publish it, set TIDEWIRE_API to 0.0.0.0:7401, and give it a token.
+# The API is on the container's loopback. To publish it, set TIDEWIRE_API to [::]:7401, and give it a token.
 ENV PATH=/usr/local/bin \
     TIDEWIRE_DATA_DIR=/var/lib/tidewire
 VOLUME /var/lib/tidewire

@@ -12,7 +12,8 @@ data:
   TIDEWIRE_LOG_FORMAT: json
   # Lets peers recognise the node after a reboot. No clone of the volume may have the same file.
   # TIDEWIRE_KEY_FILE: /var/lib/tidewire/key
-  TIDEWIRE_API: 0.0.0.0:7401
+  # Both IPv6 and IPv4, since probes and clients use whichever the pod has.
+  TIDEWIRE_API: "[::]:7401"
   TIDEWIRE_API_TOKEN_FILE: /run/secrets/tidewire/token
   TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/tidewire/admin-token
 ---

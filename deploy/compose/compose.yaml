@@ -7,15 +7,15 @@ services:
     image: tidewire:0.2.0
     pull_policy: never
     environment:
-      TIDEWIRE_API: 0.0.0.0:7401
+      TIDEWIRE_API: "[::]:7401"
       TIDEWIRE_API_TOKEN_FILE: /run/secrets/token
       TIDEWIRE_ADMIN_TOKEN_FILE: /run/secrets/admin-token
-      # Taken from your environment, like seed.example.org:7400. With none, the node is a network of one.
-      TIDEWIRE_SEED:
+      # Taken from your environment, like seed.example.org:7400. For a network of one, remove this.
+      TIDEWIRE_SEED: ${TIDEWIRE_SEED-}
       # Lets peers recognise the node after a reboot. No clone of the volume may have the same file.
       # TIDEWIRE_KEY_FILE: /var/lib/tidewire/key
       # To be a listener, set these too, and publish port 7400.
-      # TIDEWIRE_LISTEN: 0.0.0.0:7400
+      # TIDEWIRE_LISTEN: "[::]:7400"
       # TIDEWIRE_ADVERTISE: relay.example.org:7400
     ports: ["127.0.0.1:7401:7401"]
     volumes: ["pool:/var/lib/tidewire"]

@@ -68,7 +68,7 @@ def check_exposure(network: Network) -> None:
     """The API leaves loopback just where it has both tokens."""
     assert "TIDEWIRE_API" not in IMAGE_ENVIRONMENT
     for environment in (COMPOSE["services"]["tidewire"]["environment"], KUBERNETES["ConfigMap"]["data"]):
-        assert environment["TIDEWIRE_API"] == f"0.0.0.0:{CONTAINER['ports'][0]['containerPort']}"
+        assert environment["TIDEWIRE_API"] == f"[::]:{CONTAINER['ports'][0]['containerPort']}"
         assert environment["TIDEWIRE_API_TOKEN_FILE"] != environment["TIDEWIRE_ADMIN_TOKEN_FILE"]
 
 
