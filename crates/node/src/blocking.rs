@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 use tokio::sync::Semaphore;
-use tokio::task::{JoinError, spawn_blocking};
+use tokio::task::JoinError;
+
+use crate::runtime_thread;
 
 /// Permits for one kind of blocking task. Clones share them.
 #[derive(Clone)]
@@ -20,7 +22,7 @@ impl BlockingPool {
     /// It fails only if the runtime is shutting down.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, JoinError> {
         let permit = self.0.clone().acquire_owned().await.expect("it is never closed");
-        spawn_blocking(move || (work(), permit)).await.map(|(result, _permit)| result)
+        runtime_thread::home().spawn_blocking(move || (work(), permit)).await.map(|(result, _permit)| result)
     }
 }
 

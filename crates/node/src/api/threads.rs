@@ -15,12 +15,11 @@ use std::pin::Pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Handle};
 
 use super::Metronome;
+use crate::runtime_thread::RuntimeThread;
 
 /// Beyond so many, it is the relay's thread that cannot keep up.
 const HELPERS_MAX: usize = 8;
@@ -55,8 +54,7 @@ pub(crate) struct Threads {
 
 struct Helper {
     runtime: Handle,
-    /// It ends when the sender is dropped.
-    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    thread: Mutex<Option<RuntimeThread>>,
 }
 
 /// A helper's number, or `None` for the first thread.
@@ -111,11 +109,7 @@ impl Threads {
     /// Ends the helpers, and with them their connections.
     pub fn stop(&self) {
         let helpers = self.helpers.iter().filter_map(|helper| helper.get_or_init(|| None).as_ref());
-        for (stop, thread) in helpers.filter_map(|helper| helper.thread.lock().take()) {
-            drop(stop);
-            // A thread that panicked has said so itself.
-            let _ = thread.join();
-        }
+        helpers.for_each(|helper| drop(helper.thread.lock().take()));
     }
 }
 
@@ -126,17 +120,11 @@ fn helpers_for(cores: usize) -> usize {
 
 impl Helper {
     fn start() -> std::io::Result<Self> {
-        let ((stop, stopped), (tell, told)) = (oneshot::channel(), std::sync::mpsc::channel());
-        let run = move || match runtime(1) {
-            Ok(runtime) => {
-                IS_HELPER.set(true);
-                let _ = tell.send(Ok(runtime.handle().clone()));
-                let _ = runtime.block_on(stopped);
-            }
-            Err(error) => _ = tell.send(Err(error)),
-        };
-        let thread = std::thread::Builder::new().name("api-helper".into()).spawn(run)?;
-        Ok(Self { runtime: told.recv().map_err(std::io::Error::other)??, thread: Some((stop, thread)).into() })
+        let thread = RuntimeThread::start("api-helper", || {
+            IS_HELPER.set(true);
+            runtime()
+        })?;
+        Ok(Self { runtime: thread.runtime.clone(), thread: Some(thread).into() })
     }
 }
 
@@ -151,13 +139,10 @@ pub fn is_helper_thread() -> bool {
 ///
 /// What another thread wakes goes first, since that is an answer. By default it would get one turn in 31 beside new requests,
 /// so under overload the submissions under way would keep their seats, and the thread would do little but say `busy`.
-pub(crate) fn runtime(readers: usize) -> std::io::Result<Runtime> {
-    Builder::new_current_thread()
-        .enable_all()
-        .global_queue_interval(1)
-        .max_blocking_threads(readers)
-        .thread_name("reader")
-        .build()
+pub(crate) fn runtime() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().global_queue_interval(1);
+    builder
 }
 
 /// Spawns a task that may [move](move_to).
@@ -180,6 +165,7 @@ pub(super) async fn move_to(runtime: Handle) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::sync::oneshot;
 
     fn with_six_helpers() -> Threads {
         Threads {

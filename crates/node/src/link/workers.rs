@@ -6,17 +6,19 @@
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
-use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle};
 
 use super::Facts;
 use super::lanes::Lanes;
 use crate::pace::Pace;
+use crate::runtime_thread::RuntimeThread;
 
 /// In bytes a second, both ways together. The whole flood at 7,000 tx/s is less than either.
 const BUSY_FROM: f64 = 8e6;
@@ -27,10 +29,14 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The work on bytes is less than the protocol's, so a few always keep up with it.
 const THREADS_MAX: usize = 3;
 
-/// The threads, which start when they are first needed.
+thread_local! {
+    static IS_WORKER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The threads, which start as they are needed.
 pub(crate) struct Workers {
     threads: usize,
-    runtime: Mutex<Option<Runtime>>,
+    started: Mutex<Vec<RuntimeThread>>,
 }
 
 /// All that a link does, on whichever thread.
@@ -44,12 +50,13 @@ pub(super) struct Work {
 impl Workers {
     pub fn new() -> Arc<Self> {
         let spare_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() - 1);
-        Arc::new(Self { threads: spare_cores.min(THREADS_MAX), runtime: Mutex::default() })
+        Arc::new(Self { threads: spare_cores.min(THREADS_MAX), started: Mutex::default() })
     }
 
     /// Ends the links that they run. Those may have timers of the relay's runtime, so call it before that is dropped.
     pub fn stop(&self) {
-        drop(self.runtime.lock().take());
+        let started = std::mem::take(&mut *self.started.lock());
+        drop(started);
     }
 
     /// Runs a link to its end, from the relay's thread.
@@ -66,7 +73,7 @@ impl Workers {
     }
 
     pub(super) async fn run_until_calm(&self, work: Work) -> Option<Work> {
-        let Some(runtime) = self.start() else { return Some(work) };
+        let Some(runtime) = self.least_busy() else { return Some(work) };
         let away = runtime.spawn(async {
             work.lanes.move_here().ok()?;
             // The driver has only a few messages in hand, and must not nap while more are waiting for their turn.
@@ -75,17 +82,18 @@ impl Workers {
         away.await.ok()?.filter(|work| work.lanes.move_here().is_ok())
     }
 
-    fn start(&self) -> Option<Handle> {
-        let mut runtime = self.runtime.lock();
-        if runtime.is_none() {
-            *runtime = Builder::new_multi_thread()
-                .worker_threads(self.threads.max(1))
-                .thread_name("link")
-                .enable_all()
-                .build()
-                .ok();
+    /// Starts another if all have a link. `None` if there is none, and the system has no thread to spare.
+    fn least_busy(&self) -> Option<Handle> {
+        let (mut started, links) = (self.started.lock(), |it: &&RuntimeThread| it.runtime.metrics().num_alive_tasks());
+        if started.len() < self.threads.max(1) && started.iter().all(|it| links(&it) > 0) {
+            started.extend(RuntimeThread::start("link", || {
+                IS_WORKER.set(true);
+                let mut builder = Builder::new_current_thread();
+                builder.enable_all();
+                builder
+            }));
         }
-        runtime.as_ref().map(|runtime| runtime.handle().clone())
+        started.iter().min_by_key(links).map(|it| it.runtime.clone())
     }
 }
 
@@ -117,7 +125,7 @@ impl Work {
 
 /// Whether the calling link has left the relay's thread.
 pub(super) fn is_on_worker() -> bool {
-    Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
+    IS_WORKER.get()
 }
 
 /// The processor time that this thread has used.

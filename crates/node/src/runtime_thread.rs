@@ -1,0 +1,84 @@
+//! Runtimes that outlast a system with no thread to spare, as under `ulimit -u`, `TasksMax=` or a pod's limit of PIDs.
+//!
+//! Tokio panics if it has blocking work, no thread for that, and cannot start one. With one thread it queues the work instead.
+//! So each of the two runtimes that a node starts with [keeps a reader](with_readers) from then on. A runtime that is added
+//! under load is a [`RuntimeThread`], whose start may fail, and which has its parent's readers do its blocking work.
+
+use std::cell::OnceCell;
+use std::io;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
+
+const FOR_GOOD: Duration = Duration::from_hours(100 * 365 * 24);
+
+thread_local! {
+    static PARENT: OnceCell<Handle> = const { OnceCell::new() };
+}
+
+/// Gives a runtime up to so many threads for blocking work, none of which ends for being idle.
+pub(crate) fn with_readers(builder: &mut Builder, readers_max: usize) -> &mut Builder {
+    builder.max_blocking_threads(readers_max).thread_keep_alive(FOR_GOOD).thread_name("reader")
+}
+
+pub(crate) fn start_first_reader(runtime: &Runtime) {
+    runtime.spawn_blocking(|| ());
+}
+
+/// The runtime that does this thread's blocking work.
+pub(crate) fn home() -> Handle {
+    PARENT.with(|parent| parent.get().cloned()).unwrap_or_else(Handle::current)
+}
+
+/// A thread with a runtime of its own. Dropping it ends both, and their tasks.
+pub(crate) struct RuntimeThread {
+    pub runtime: Handle,
+    /// It ends when the sender is dropped.
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl RuntimeThread {
+    /// Call it in a runtime. `prepare` runs on the new thread.
+    pub fn start(name: &str, prepare: fn() -> Builder) -> io::Result<Self> {
+        let (parent, (stop, stopped), (tell, told)) = (home(), oneshot::channel(), std::sync::mpsc::channel());
+        let run = move || match prepare().build() {
+            Ok(runtime) => {
+                PARENT.with(|it| _ = it.set(parent));
+                let _ = tell.send(Ok(runtime.handle().clone()));
+                let _ = runtime.block_on(stopped);
+            }
+            Err(error) => _ = tell.send(Err(error)),
+        };
+        let thread = thread::Builder::new().name(name.into()).spawn(run)?;
+        Ok(Self { runtime: told.recv().map_err(io::Error::other)??, thread: Some((stop, thread)) })
+    }
+}
+
+impl Drop for RuntimeThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.thread.take() {
+            drop(stop);
+            // One of its own tasks may have held the last reference. A thread that panicked has said so itself.
+            if thread.thread().id() != thread::current().id() {
+                let _ = thread.join();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::blocking::BlockingPool;
+
+    #[test]
+    fn an_added_thread_has_its_blocking_work_done_by_the_reader_that_is_already_there() {
+        let parent = with_readers(&mut Builder::new_current_thread(), 1).build().unwrap();
+        let reader_of_caller = || async { BlockingPool::at_most(1).run(|| thread::current().id()).await.unwrap() };
+        parent.block_on(async {
+            let added = RuntimeThread::start("added", Builder::new_current_thread).unwrap();
+            assert_eq!(added.runtime.spawn(reader_of_caller()).await.unwrap(), reader_of_caller().await);
+        });
+    }
+}
