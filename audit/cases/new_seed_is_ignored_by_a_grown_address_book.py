@@ -37,15 +37,15 @@ class Introduction(peer.Peer):
             self.frame()
 
 
-seeds = ROOT / "seeds"
-seeds.write_text("")
-node = Node("node", "--seeds-file", seeds, listens=True).start()
+settings = ROOT / "node.toml"
+settings.write_text("")
+node = Node("node", "--config", settings, listens=True).start()
 seed = Node("seed", listens=True).start()
 payment = node.pay(make())
 with ThreadPoolExecutor(16) as threads:
     list(threads.map(lambda port: Introduction(node, port), range(1024, 1024 + COUNT)))
 need(node.status()["known_addresses"] == COUNT, node.status())
-seeds.write_text(seed.address)
+settings.write_text(f"seed = '{seed.address}'")
 node.process.send_signal(signal.SIGHUP)
 need(until(lambda: "reloaded" in node.log.read_text()))
 has_spread = until(lambda: seed.holds(payment), 40, 0.2)

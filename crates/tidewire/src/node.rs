@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
-use sd_notify::NotifyState;
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -16,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tracing::warn;
 
-use crate::{Listing, customers, logs, reload, settings};
+use crate::{Listing, customers, logs, process, reload, settings, systemd};
 
 /// Handing on takes up to so many.
 const STOP_SECONDS: u32 = 5;
@@ -92,7 +91,7 @@ struct LinkFlags {
     /// A listener to start from. With a key, no other may answer there. A name may stand for many. May be repeated
     #[arg(long, value_name = "[KEY@]HOST:PORT")]
     seed: Vec<PeerAddress>,
-    /// Listeners to start from, one a line. A # starts a comment
+    /// Listeners to start from, one a line, and at least one. A # starts a comment
     #[arg(long, value_name = "FILE")]
     seeds_file: Option<PathBuf>,
     /// A listener to stay linked to, beside the usual links. With a key, no other may answer there. May be repeated
@@ -184,14 +183,15 @@ pub(crate) fn run_with_rule(
     // Listening starts first, so that a signal during a long recovery still ends in a clean stop.
     let unsaved = Arc::new(OnceLock::new());
     let mut stop = await_stop(unsaved.clone()).context("cannot listen for signals")?;
-    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
-        // systemd holds a reload back until then. A recovery may take longer than it would wait.
-        _ = sd_notify::notify(&[NotifyState::Ready]).inspect_err(|error| warn!("cannot notify systemd: {error}"));
-        let mut reader = reload::Reader::start(rule, &config)?;
-        let node = start(config)?;
-        unsaved.get_or_init(|| node.unsaved());
-        let mut commands = Box::pin(reader.serve_commands(&node));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut hang_up = runtime.block_on(async { signal(SignalKind::hangup()) }).context("cannot listen for signals")?;
+    let mut reader = reload::Reader::start(rule, &config).context("cannot start a thread")?;
+    // Outside the runtime, since a start that fails drops its own.
+    let node = start(config)?;
+    unsaved.get_or_init(|| node.unsaved());
+    systemd::report_ready();
+    runtime.block_on(async {
+        let mut commands = std::pin::pin!(reader.serve_commands(&node));
         loop {
             tokio::select! {
                 _ = &mut stop => break,
@@ -201,10 +201,9 @@ pub(crate) fn run_with_rule(
                 Some(reading) = reader.readings.recv() => reload::apply(reading, &node, &set_level, listing),
             }
         }
-        drop(commands);
-        node.stop()?;
-        Ok(ExitCode::SUCCESS)
-    })
+    });
+    node.stop()?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Tells of the signal to stop, and ends the process if that then takes too long.
@@ -212,8 +211,11 @@ pub(crate) fn run_with_rule(
 /// A disk that neither answers nor fails holds up each thread that asks it, so this has one of its own. To the folder such
 /// an end is a crash, which loses nothing that was accepted. It counts single seconds, so that a pause is only one.
 fn await_stop(unsaved: Arc<OnceLock<Unsaved>>) -> std::io::Result<oneshot::Receiver<()>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (stop, (tell, told)) = (runtime.block_on(async { stop_signal() })?, oneshot::channel());
+    process::leave_signals_to_the_command();
+    let started = unsaved.clone();
+    runtime.spawn(systemd::prolong_the_start_until(move || started.get().is_some()));
     let watch = move || {
         runtime.block_on(stop);
         let _ = tell.send(());
@@ -262,7 +264,13 @@ impl Flags {
         ensure!(links.dial_from.is_none() || links.proxy.is_none(), "`dial-from` cannot be used with `proxy`");
         let mut seeds = links.seed;
         if let Some(path) = &links.seeds_file {
-            seeds.extend(read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?);
+            let listed = read_seeds(path).with_context(|| format!("cannot read seeds from {}", path.display()))?;
+            ensure!(
+                !listed.is_empty(),
+                "there is no seed in {}; to run without, leave out `seeds-file`",
+                path.display()
+            );
+            seeds.extend(listed);
         }
         let relay = RelayConfig {
             network: network.network,

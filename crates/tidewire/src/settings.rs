@@ -10,7 +10,7 @@
 mod file;
 mod listing;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::error::{ContextKind, ContextValue};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, Parser};
@@ -51,6 +51,15 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
         command = command.mut_subcommand(&name, without_inherited_tokens);
     }
     let matches = command.try_get_matches_from(&words)?;
+    if [FULL_SET, "config"].contains(&name.as_str()) && file.has("seed") {
+        let has = |id| subcommand(&matches).1.get_raw(id).is_some_and(|values| values.len() > 0);
+        // It would pass for a network of one, and be ready.
+        let has_a_way_in = ["seed", "seeds_file", "peer"].into_iter().any(has);
+        ensure!(
+            has_a_way_in,
+            "`seed` is an empty list; name a listener there, or remove that line to begin a new network"
+        );
+    }
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches)?, listing))
 }

@@ -39,6 +39,8 @@ enum Command {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
+    tidewire::process::end_at_signals();
+    tidewire::process::fail_for_want_of_a_thread(1);
     tracing_subscriber::fmt().with_target(false).with_writer(stderr).init();
     match Command::parse() {
         Command::Run { api, api_token_file, legacy, limits } => {

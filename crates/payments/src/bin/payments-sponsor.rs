@@ -36,6 +36,8 @@ struct Flags {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
+    tidewire::process::end_at_signals();
+    tidewire::process::fail_for_want_of_a_thread(1);
     let Flags { key, payers, per_minute, listen } = Flags::parse();
     let read_payers = || keys::parse_list(&tidewire::read_text(&payers)?);
     let payers = read_payers().with_context(|| format!("cannot read payers from {}", payers.display()))?;

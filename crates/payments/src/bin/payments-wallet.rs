@@ -59,6 +59,8 @@ struct PayFlags {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
+    tidewire::process::end_at_signals();
+    tidewire::process::fail_for_want_of_a_thread(1);
     let mut out = std::io::stdout().lock();
     match Command::parse() {
         Command::NewKey { file } => writeln!(out, "{}", HEX.encode(&keys::public(&keys::create_secret(&file)?)))?,

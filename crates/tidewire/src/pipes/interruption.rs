@@ -9,6 +9,8 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use crate::process;
+
 /// Output that nobody reads holds the end up for no longer.
 const GRACE: Duration = Duration::from_secs(3);
 /// And standard error for no longer after that.
@@ -52,7 +54,7 @@ impl Interruption {
         let (_context, (catch, caught)) = (runtime.enter(), watch::channel(None));
         for kind in [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()]
             .into_iter()
-            .filter(|&kind| !is_ignored(kind))
+            .filter(|&kind| !process::is_ignored(kind.as_raw_value()))
         {
             let (mut signals, catch, last_words) = (signal(kind)?, catch.clone(), last_words.clone());
             runtime.spawn(async move {
@@ -71,6 +73,7 @@ impl Interruption {
                 }
             });
         }
+        process::leave_signals_to_the_command();
         let interruption = Self { caught, runtime: runtime.handle().clone() };
         let arrival = interruption.arrival();
         Ok((interruption, arrival))
@@ -102,17 +105,6 @@ impl Interruption {
     }
 }
 
-/// A shell starts a background job so, and `trap ''` any command.
-#[allow(unsafe_code, reason = "no safe call reads a signal's disposition")]
-fn is_ignored(signal: SignalKind) -> bool {
-    // SAFETY: zeros are a valid `sigaction`, and with no new action the call only writes the current one there.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal.as_raw_value(), std::ptr::null(), &raw mut action) == 0
-            && action.sa_sigaction == libc::SIG_IGN
-    }
-}
-
 fn die_of(signal: SignalKind) {
-    let _ = signal_hook::low_level::emulate_default_handler(signal.as_raw_value());
+    process::die_of(signal.as_raw_value());
 }

@@ -32,7 +32,12 @@ impl Listing {
             key: key.into(),
             heading: flag.get_help_heading().map(Into::into),
             help: flag.get_long_help().or(flag.get_help()).map(ToString::to_string).unwrap_or_default(),
-            value: value(flag, matches),
+            // An empty list of seeds is refused, so it is not shown as the default.
+            value: if key == "seed" && !file.has(key) && !matches.contains_id(key) {
+                placeholder(flag)
+            } else {
+                value(flag, matches)
+            },
             origin: match matches.value_source(flag.get_id().as_str()) {
                 Some(ValueSource::CommandLine) => Some(format!("--{key}")),
                 Some(ValueSource::EnvVariable) => Some(variable(key)),
@@ -58,8 +63,11 @@ fn value(flag: &Arg, matches: &ArgMatches) -> String {
     if is_list(flag) {
         return Value::Array(values.collect()).to_string();
     }
-    let placeholder = || format!("<{}>", flag.get_value_names().map_or("VALUE", |names| &names[0]));
-    values.next().unwrap_or_else(|| placeholder().into()).to_string()
+    values.next().map_or_else(|| placeholder(flag), |value| value.to_string())
+}
+
+fn placeholder(flag: &Arg) -> String {
+    Value::from(format!("<{}>", flag.get_value_names().map_or("VALUE", |names| &names[0]))).to_string()
 }
 
 impl Display for Listing {

@@ -40,14 +40,14 @@ fn sighup_reloads_what_it_can_and_says_what_it_cannot() {
     let script = format!(
         "{WAITS}
         export TIDEWIRE_CONFIG=node.toml
-        printf '%s\\n' 'data-dir = \"data\"' 'seeds-file = \"seeds\"' 'api-token-file = \"token\"' >node.toml
-        touch seeds; echo the-first-of-two-tokens | tee token >old-token
+        printf '%s\\n' 'data-dir = \"data\"' 'api-token-file = \"token\"' >node.toml
+        echo the-first-of-two-tokens | tee token >old-token
         tidewire node 2>log & node=$!
         trap 'kill $node; cat log >&2' EXIT
         has READY tidewire status
 
         echo {seed} >seeds; echo the-second-of-two-tokens >token
-        printf '%s\\n' 'peer = [\"{peer}\"]' 'log-level = \"debug\"' 'outbound = 3' 'ttl = \"1h\"' >>node.toml
+        printf '%s\\n' 'seeds-file = \"seeds\"' 'peer = [\"{peer}\"]' 'log-level = \"debug\"' 'outbound = 3' 'ttl = \"1h\"' >>node.toml
         kill -HUP $node
         has 'only after a restart: outbound, ttl$' cat log
         has {seed} tidewire peers; has '{peer}.*pinned' tidewire peers; has DEBUG cat log
@@ -60,6 +60,7 @@ fn sighup_reloads_what_it_can_and_says_what_it_cannot() {
         sed -i /^peer/d node.toml; echo nonsense >seeds; kill -HUP $node
         has 'the old ones stay in force.*line 1' cat log
         tidewire peers | grep -c pinned
+        echo '# None' >seeds; tidewire reload 2>errors && exit 1; grep 'old ones stay in force: there is no seed' errors
         echo {seed} >seeds; kill -HUP $node; lacks pinned tidewire peers
         trap - EXIT; kill $node; wait $node"
     );
@@ -111,12 +112,14 @@ fn an_operator_whose_clients_are_all_customers_gets_the_status_by_the_admin_toke
 
 #[test]
 fn sighup_does_not_end_a_node_that_is_still_reading_its_files_and_every_failed_reload_says_why() {
+    let listener = Node::start("--listen {ip}:17400");
+    let seed = listener.address();
     let script = format!(
         "{WAITS}
         mkfifo seeds
         tidewire node --data-dir data --seeds-file seeds 2>log & node=$!
         trap 'kill $node; cat log >&2' EXIT
-        {{ rm seeds; printf '\\xef\\xbb\\xbf# None\\r\\n' >seeds; kill -HUP $node; }} >seeds
+        {{ rm seeds; printf '\\xef\\xbb\\xbf# One\\r\\n{seed}\\r\\n' | tee seeds; kill -HUP $node; }} >seeds
         has READY tidewire status
         for it in 1 2 3 4 5 6 7; do echo typo-$it >seeds; kill -HUP $node; has typo-$it cat log; done"
     );

@@ -49,7 +49,7 @@ fn a_node_runs_with_the_most_that_its_settings_and_files_can_say() {
 fn a_file_that_never_answers_a_reload_does_not_hold_up_the_stop() {
     let folder = tempfile::tempdir().unwrap();
     let (seeds, log) = (folder.path().join("seeds"), folder.path().join("log"));
-    fs::write(&seeds, "").unwrap();
+    fs::write(&seeds, "127.0.0.1:1").unwrap();
     let mut node = Node::absent(&format!("--seeds-file {}", seeds.display()));
     node.restart_logging_to(fs::File::create(&log).unwrap());
     succeed(&node, &format!("rm {0}; mkfifo {0}", seeds.display()));
