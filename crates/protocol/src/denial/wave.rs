@@ -1,6 +1,7 @@
 //! How long a wave waits, and what its replies add up to.
 //!
 //! 1. Each leg must meet [the rule](super::rule). A stranger that is known to have more is held to it in those stamps.
+//!    So is a full one, in all stamps, once it has replied.
 //! 2. A peer that has said no may still be unsure by *hearsay*: of what lies beyond it. An outbound peer that is sure overrules
 //!    that, or one node's catch-up would be everybody's. Without one, no peer that is [heeded](Role::is_heeded) may be unsure.
 //! 3. A peer that is needed is waited for until the deadline. Any other is waited for until it is late, with this question or
@@ -165,6 +166,11 @@ impl Wave {
             matches!(self.origin, Origin::Peer { .. }) && leg.claims > CLAIMS_PER_ID * self.topic.ids().len();
         leg.word = Some(if is_excessive { Word::Unable } else { word });
         if is_excessive { Vec::new() } else { claims }
+    }
+
+    /// A full peer has replied. It can deliver nothing from its pool, so it would stay a stranger however much lies beyond it.
+    pub fn hold_to_rule(&mut self, link: LinkId) {
+        self.legs.entry(link).and_modify(|leg| leg.role.is_stranger = false);
     }
 
     /// Whether there is nobody left to wait for, or no time.
