@@ -14,7 +14,7 @@ LAYERS = [
     {"io", "measure"},
     {"clock", "context"},
     {"links", "holdings", "uploads"},
-    {"intake", "admission", "denial"},
+    {"intake", "admission", "denial", "absence"},
     {"flood", "reconcile", "pull"},
     {"readiness", "check"},
     {"repair"},

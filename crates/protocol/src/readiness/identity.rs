@@ -56,6 +56,11 @@ impl Identity {
         Self { key, dialled, pseudonym, ..Self::default() }
     }
 
+    /// That of the far end of a circuit, which no peer is.
+    pub fn of_way(way: u64) -> Self {
+        Self { way: Some(way), ..Self::new(super::debts::STRANGERS, None, None) }
+    }
+
     /// Whether it is a peer that the node has known earlier.
     pub fn is(&self, earlier: &Self) -> bool {
         if self.key == earlier.key { !self.is_namesake_of(earlier) } else { self.has_place_of(earlier) == Some(true) }

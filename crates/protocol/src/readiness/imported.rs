@@ -14,6 +14,7 @@ const LISTED_MAX: usize = 1 << 20;
 impl Readiness {
     /// Takes the next IDs of an import. None at all mean that it has ended, and that the pool holds them.
     pub fn listed(&mut self, ids: &[TransactionId]) {
+        self.shadow.iter_mut().for_each(|it| it.imported(ids));
         let listing = &mut self.prover.listing;
         let owed = ids.iter().filter(|id| self.debts.touch(SliceRange::of_slice(id.slice())));
         owed.take(LISTED_MAX - listing.len()).for_each(|id| listing.add(id));

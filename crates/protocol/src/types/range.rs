@@ -97,6 +97,15 @@ pub(crate) fn live_at(now_ms: u64) -> SliceRange {
     SliceRange { start, end: Slice::containing(now_ms.saturating_add(LEAD_TIME.as_millis() as u64)) }
 }
 
+/// The least range that has all of these.
+pub(crate) fn hull(ranges: impl IntoIterator<Item = SliceRange>) -> Option<SliceRange> {
+    let join = |one: SliceRange, other: SliceRange| SliceRange {
+        start: one.start.min(other.start),
+        end: one.end.max(other.end),
+    };
+    ranges.into_iter().filter(|range| range.width() > 0).reduce(join)
+}
+
 /// Whether a range overlaps any of some that are in order.
 pub(crate) fn touches(ranges: &[SliceRange], range: SliceRange) -> bool {
     ranges.get(ranges.partition_point(|it| it.end <= range.start)).is_some_and(|it| it.start < range.end)

@@ -122,6 +122,10 @@ impl Network {
         self.status(node).completeness().is_ready()
     }
 
+    pub fn verdicts(&self, node: usize) -> tidewire_protocol::Verdicts {
+        self.nodes[node].relay.verdicts()
+    }
+
     /// What its status and its heartbeats say.
     pub fn is_partial(&self, node: usize) -> bool {
         !self.status(node).completeness().is_whole()

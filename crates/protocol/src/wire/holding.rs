@@ -1,0 +1,48 @@
+//! The messages by which a node tells its peers what would be lost with it. They need [`Features::HOLDING`](super::Features::HOLDING).
+
+use tidewire_transaction::TransactionId;
+
+use super::HalfId;
+use super::format::List::Rest;
+use super::format::{Usual, layout};
+use crate::SliceRange;
+
+/// One of those.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Holding {
+    /// This is what I may be the only one to hold. It replaces my last claim, and a link starts with one.
+    Claim(Claim),
+    /// I hold these, in ranges in which my next answer differs.
+    Samples(Vec<TransactionId>),
+    /// I have admitted these from you, in the range of your claim. They are in ascending order.
+    Kept(Vec<HalfId>),
+}
+
+/// What a node has accepted or imported, and has not seen two peers get.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Claim {
+    /// The stamps of those that no peer has confirmed, if they are too many to name.
+    pub stamps: Option<SliceRange>,
+    /// The last in its log that has such a stamp. An import that lists it has brought them all.
+    pub last: Option<TransactionId>,
+    /// All others that no peer has confirmed, and some that only one has.
+    pub names: Vec<TransactionId>,
+}
+
+impl Holding {
+    /// The most names in a claim, and the most samples in a message.
+    pub const IDS_MAX: usize = 32;
+    /// The most transactions in one `Kept`.
+    pub const KEPT_MAX: usize = 2048;
+}
+
+layout! { Holding, "type":
+    [120] => [Self::Claim(Claim { stamps, last: None, names })] stamps, names: Rest(Holding::IDS_MAX, Usual);
+    [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::IDS_MAX, Usual);
+    [122] => [Self::Samples(ids)] ids: Rest(Holding::IDS_MAX, Usual);
+    [123] => [Self::Kept(ids)] ids: Rest(Holding::KEPT_MAX, Usual);
+}
+
+pub(super) fn is_holding(message: &[u8]) -> bool {
+    matches!(message, [120..=123, ..])
+}
