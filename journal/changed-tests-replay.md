@@ -21,3 +21,10 @@ No fault, load, seed or limit has changed, and each story passed on the stream.
 | `a_pull_that_brings_no_bodies_proves_nothing` | No denial, while bodies of `Reason::Pulled` are left out | The same, for any bodies of a backlog | **None was caught:** not the loss of W80's check of the sample, nor a pull that covers the whole pool. On the stream it sends the same messages as before, so it had stopped guarding W80 earlier |
 
 In `debts.rs`, `digests.rs`, `readiness.rs`, `slow_peers.rs`, `vouching.rs`, `busy/trial.rs` and the test network's driver, a pattern has only moved into one of those functions. No defect was planted for them.
+
+## At the switch
+
+| Story | What failed on the replay | The change | Why it is as strict |
+|---|---|---|---|
+| `a_listener_that_dies_among_late_stamps_leaves_a_newcomer_nothing_unproven`, `at_whatever_moment_she_dies` | Only their own check that a death before 7 s falls within the catch-up. That was the stream's speed, and the replay is done sooner | That check holds until 3.5 s, which the line needs in any case. The first story gains deaths at 4.2 and 5.1 s | The line, load, seeds, moments and every demand on the node are the same. The second story tries every 0.3 s up to 11.4, so it still meets the end of the catch-up. A thinner line would have changed the workload |
+| `two_chains_under_one_stamp_cross_in_time_though_one_holder_often_refuses` | It dropped a get's bodies and its end with them, which is a peer that never answers, and not one that refuses | `as_refusal` turns the end of a get into an empty one | The same answers are refused as before: the first, and two of twelve |

@@ -70,6 +70,9 @@ pub fn follows_bodies(message: &Message) -> bool {
 pub fn as_refusal(message: &Message) -> Option<Message> {
     match message {
         Message::PullEnd(outcomes) => Some(Message::PullEnd(vec![Outcome::Refused; outcomes.len()])),
+        &Message::Bodies { reason: reason @ Reason::Replayed { is_last: true }, .. } => {
+            Some(Message::Bodies { reason, transactions: Vec::new() })
+        }
         _ => None,
     }
 }
