@@ -12,4 +12,4 @@ These lines are by whoever changed the tests. See [the other changes](changed-te
 | `reload_just_after_a_start_kills_the_node` | A node outlasts an early SIGHUP. It was expected to fail | It outlasts `tidewire reload` at the same nine delays, and does reload | It tests the command. The signal stays fatal in the first milliseconds |
 | `new_seed_is_ignored_by_a_grown_address_book`, and the test of reloads in `peering.rs` | They began with an empty seeds file | They begin with no such setting, and the reload adds it. The second also demands that a reload to an empty file fails | Yes: the same history |
 | `sighup_does_not_end_a_node_that_is_still_reading_its_files…`, `a_file_that_never_answers_a_reload_does_not_hold_up_the_stop` | Their seeds file named nobody | It names a listener, or a closed port | Yes: the same checks |
-| `deploy/tests/manifests.py` | The API is on `0.0.0.0` | It is on `[::]` | Yes, and a case probes both families |
+| `deploy/tests/manifests.py` | The API is on `0.0.0.0`. Compose's node is healthy with its seed unset | It is on `[::]`. That node is healthy with the seed's line removed, and the line passes an unset variable on as empty | Yes, and a case probes both families |

@@ -74,7 +74,10 @@ def check_exposure(network: Network) -> None:
 
 def check_compose(network):
     service = COMPOSE["services"]["tidewire"]
-    _, environment = start(network, "second", service["environment"])
+    settings = dict(service["environment"])
+    # A missing variable must reach the node as an empty one, which it refuses. This node is to be a network of one.
+    assert settings.pop("TIDEWIRE_SEED") == "${TIDEWIRE_SEED-}"
+    _, environment = start(network, "second", settings)
     command = [network.binary, *service["healthcheck"]["test"][2:]]
     eventually(lambda: subprocess.run(command, env=environment, capture_output=True).returncode and "it is not healthy")
 
