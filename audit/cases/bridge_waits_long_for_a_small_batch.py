@@ -9,7 +9,7 @@ import struct
 import subprocess
 import sys
 
-from harness import BINARY, Node, Proxy, free_address, is_listening, need, now, say, spawn, until
+from harness import BINARY, Node, Proxy, admin_token_file, free_address, is_listening, need, now, say, spawn, until
 
 BRIDGE = pathlib.Path(BINARY).with_name("bridge")
 
@@ -31,11 +31,12 @@ class Balancer(Proxy):
         self.close([source, sink])
 
 
-first, second, legacy = Node("first").start(), Node("second").start(), free_address()
+token, legacy = admin_token_file(), free_address()
+first, second = (Node(name, "--admin-token-file", token).start() for name in ("first", "second"))
 balancer = Balancer(lambda: (second if balancer.has_moved else first).api)
 spawn(BRIDGE, "stand-in", "--listen", legacy, stderr=subprocess.DEVNULL)
 need(until(lambda: is_listening(legacy)), "the legacy node did not start")
-spawn(BRIDGE, "run", "--api", balancer.address, "--legacy", legacy)
+spawn(BRIDGE, "run", "--api", balancer.address, "--api-token-file", token, "--legacy", legacy)
 wallet, payment = socket.create_connection(legacy.split(":")), struct.pack(">QB", now(), 0) + b"payment"
 wallet.sendall(struct.pack(">I", len(payment)) + payment)
 need(until(lambda: balancer.has_moved), "the bridge sent no batch")

@@ -25,7 +25,8 @@ need(until(node.is_ready))
 line, legacy, crossed = ThinLine(lambda: node.api), free_address(), set()
 spawn(BRIDGE, "stand-in", "--listen", legacy)
 need(until(lambda: is_listening(legacy)))
-spawn(BRIDGE, "run", "--api", line.address, "--legacy", legacy, stderr=open(ROOT / "bridge.log", "w"))
+token = node.folder / "admin-token"
+spawn(BRIDGE, "run", "--api", line.address, "--api-token-file", token, "--legacy", legacy, stderr=open(ROOT / "bridge.log", "w"))
 
 
 def read_legacy():
