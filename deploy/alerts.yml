@@ -81,6 +81,17 @@ groups:
           summary: "{{ $labels.instance }} has found damage on its disk"
           runbook: docs/runbook.md#damage
 
+      # It lasts until they have been removed. Those that could not be kept count for an hour.
+      - alert: TidewireDeadLetters
+        expr: |
+          tidewire_dead_letters > 0
+            or tidewire_dead_letters_dropped_total > 0
+              and (increase(tidewire_dead_letters_dropped_total[1h]) > 0 or tidewire_uptime_seconds < 3600)
+        labels: {severity: critical}
+        annotations:
+          summary: "Payments that {{ $labels.instance }} had accepted have expired, and may have reached nobody"
+          runbook: docs/runbook.md#dead-letters
+
       - alert: TidewireWrongClock
         expr: abs(tidewire_clock_ahead_seconds) > 10
         for: 5m

@@ -109,6 +109,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [store-index](decisions/store-index.md), [store-recovery](decisions/store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [mending-a-full-pool](decisions/mending-a-full-pool.md) | Getting back what damage has taken, ahead of a backlog |
+| [pledge](decisions/pledge.md) | A second witness of each OK, so that a vanished, rolled-back or damaged pool is never taken for whole |
+| [dead-letters](decisions/dead-letters.md) | What becomes of a payment that expires with no sign that a peer has it |
 | [large-pool](decisions/large-pool.md) | A pool of 170 million, and a warning before it fills |
 | [store-failed-reads](decisions/store-failed-reads.md) | "Cannot read" is not "not held"; and noticing a segment that has vanished |
 | [parents-after-damage](decisions/parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |

@@ -1111,3 +1111,14 @@ The second reader wrote none of these changes, and judged them by reading.
 ## When 0.1.1 was dropped
 
 [Its entry](decisions/dropping-0-1-1.md#tests) lists the tests that changed.
+
+## With the pledge
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| The story `neither_the_node_nor_its_peer_denies_a_submission_that_has_gone_with_the_pool_and_all_else_is_denied` | Deleted with the list that it read. The pledge is the node's, which stories do not run. The cases `vanished_pool_is_denied_after_a_clean_stop`, `pool_vanishes_just_after_a_submission` and `snapshot_of_a_running_pool_goes_unnoticed` demand the same of real nodes, and `a_vanished_pool_leaves_in_doubt_only_what_had_no_receipt_and_only_until_that_is_back` has the restarts | Stricter about the payment: the peer's digests are refused too. **Weaker about another ID of the same 64 ms,** which now gets 503 where the story demanded 404. Other slices still must get 404 |
+| `forgetting_one_thing_leaves_the_rest` | The record no longer has `vanished` | `once_the_operator_gives_a_vanished_pool_up_only_its_ids_are_not_denied_and_after_forget_none` demands that of the pledge |
+| Four cases of W349 and W372 | No longer expected to fail | The same steps and limits |
+| `a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admits_the_loss`, now `…_denies_the_loss_only_on_its_operators_word` | It demanded the 404 that is W471. It now demands 503 for the payment, 404 for other stamps, and 404 for the payment after `forget missing` | Stricter. The old demand was the wrong answer |
+| `even_if_the_node_has_restarted_since_it_mended_that` | It took that 404 for the sign that the repair was over. It now takes a 404 for another stamp, and demands 503 for the payment | The same checks of the follower |
+| The case `import_search` | Its imitation of a loss of power took back the pool's last write, whose OK it had waited for. It now takes back the pledge of that OK too | The same seeds, steps and checks. A real loss of power amid that write comes before the pledge. With only the pool taken back it was a rollback, which the node rightly reported |

@@ -21,7 +21,8 @@ source, target = Node("source", *FLAGS), Node("target", *FLAGS, "--admin-token-f
 
 
 def lose_power(draw: random.Random, parent: bytes) -> None:
-    """Leaves what a loss of power would during one more write: the old watermark, and any of the new sectors."""
+    """Leaves what a loss of power would during one more write: the old watermark and pledge, and any of the new sectors."""
+    pledge = (source.folder / "state.pool-end").read_bytes()
     newest, watermark = source.segments()[-1], (source.pool / "synced").read_bytes()
     before, unanswered = newest.read_bytes(), [parent]
     for _ in range(12):
@@ -37,6 +38,7 @@ def lose_power(draw: random.Random, parent: bytes) -> None:
             after[at : at + SECTOR] = before.ljust(len(after), b"\0")[at : at + SECTOR]
     newest.write_bytes(after)
     (source.pool / "synced").write_bytes(watermark)
+    (source.folder / "state.pool-end").write_bytes(pledge)
 
 
 def live_and_end(draw: random.Random) -> list[bytes]:

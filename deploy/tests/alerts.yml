@@ -74,6 +74,22 @@ tests:
         eval_time: 90m
         exp_samples: [{labels: '{alertname="TidewireDamage", instance="lately"}', value: 1}]
 
+  - name: dead letters are an alert until they are removed, and those that could not be kept for an hour
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_dead_letters{instance="kept"}', values: 2x90}
+      - {series: 'tidewire_dead_letters{instance="removed"}', values: 2x80 0x9}
+      - {series: 'tidewire_dead_letters_dropped_total{instance="lately"}', values: 0x60 1x30}
+      - {series: 'tidewire_dead_letters_dropped_total{instance="long ago"}', values: 1x90}
+      - {series: 'tidewire_uptime_seconds{instance="lately"}', values: 0+60x90}
+      - {series: 'tidewire_uptime_seconds{instance="long ago"}', values: 0+60x90}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="TidewireDeadLetters", instance="kept"}', value: 1}
+          - {labels: '{alertname="TidewireDeadLetters", instance="lately"}', value: 1}
+
   - name: traffic that would fill the pool is an alert if it lasts
     interval: 1m
     input_series:

@@ -41,4 +41,4 @@ A start learns the slices of a segment that has gone from a copy in its `.count`
 
 ## The file
 
-No answer rests on it. It is written after the rewrite, and a crash between the two, or damage to it, leaves [N138](../bugs/open/N138-full-node-and-a-loss-without-a-trace.md).
+Since [W471](../bugs/closed/W471-damaged-only-copy-is-denied.md), answers rest on it, and it is written before the rewrite. Until then no answer did. It was written after the rewrite, and a crash between the two, or damage to it, leaves [N138](../bugs/open/N138-full-node-and-a-loss-without-a-trace.md).

@@ -76,6 +76,9 @@ pub struct Report {
     /// How many of the transactions that it has accepted since it started no peer is known to hold yet.
     #[serde(default)]
     pub unbroadcast: usize,
+    /// How many transactions it keeps that it has accepted, and that have expired with no sign that a peer has them.
+    #[serde(default)]
+    pub dead_letters: u64,
     /// How many transactions peers have named that should have come by now. It gives no digest that would cover one.
     #[serde(default)]
     pub missing: usize,

@@ -29,7 +29,8 @@ use crate::times::Times;
 use crate::unreadable::{Unreadable, insist};
 use crate::{Disk, DiskError, File, OpenError, migrate};
 
-pub(crate) const WATERMARK: &str = "synced";
+/// The name of the watermark's file, which a pool keeps for life unless it is damaged.
+pub const WATERMARK: &str = "synced";
 /// An empty file that says that a segment has lost records.
 const GAP_SUFFIX: &str = ".gap";
 /// What the last of those becomes once it is closed.
@@ -284,7 +285,7 @@ pub(crate) fn quarantined(disk: &dyn Disk) -> io::Result<Vec<(u64, String)>> {
     Ok(files)
 }
 
-fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+pub(crate) fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

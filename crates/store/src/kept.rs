@@ -1,6 +1,6 @@
 //! What peers may be told of.
 
-use tidewire_transaction::{Entry, Slice, Summary};
+use tidewire_transaction::{Entry, Slice, Summary, TransactionId};
 
 use crate::ReadError;
 use crate::shared::Shared;
@@ -19,6 +19,12 @@ impl<'a> Kept<'a> {
     /// As [`Store::for_each_entry`](crate::Store::for_each_entry).
     pub fn for_each_entry(self, slice: Slice, visit: impl FnMut(Entry)) -> Result<(), ReadError> {
         self.shared.for_each_entry(slice, visit)
+    }
+
+    /// As [`Store::entry`](crate::Store::entry).
+    pub fn entry(self, id: &TransactionId) -> Result<Option<Entry>, ReadError> {
+        let found = self.shared.find_kept(id)?;
+        Ok(found.map(|(segment, place)| Entry { id: *id, position: segment.position(place).0, size: place.size }))
     }
 
     /// What is kept in a slice whose hash begins with these bytes. It reads about one block of each segment that has the slice.

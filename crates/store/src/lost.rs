@@ -2,14 +2,19 @@
 //!
 //! Its room is kept for it. Otherwise a pool that is filling would give that to whatever came first, and never again hold
 //! what it has confirmed. The damaged segment's index gives the IDs. Where that is gone too, only the share of each slice is known.
+//!
+//! It may have been the only copy, so its slices are in doubt: nothing there is called absent, here or at a peer.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
+use crate::Disk;
 use crate::index::Share;
-use crate::record::Checksum;
+use crate::record::{Checksum, Position};
 
 /// The file that keeps it for the next run.
 pub(crate) const LOST: &str = "lost";
@@ -18,7 +23,7 @@ pub(crate) const IDS_MAX: usize = 1 << 16;
 const ROW_SIZE: usize = 52;
 const NO_HASH: [u8; 32] = [0; 32];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Lost {
     /// In the order of the log, which puts parents first.
     entries: BTreeMap<u64, Entry>,
@@ -27,6 +32,45 @@ pub(crate) struct Lost {
     shares: BTreeMap<Slice, Share>,
     bytes: u64,
     is_unsaved: bool,
+    /// How many have come back.
+    pub returned: u64,
+    /// The same, as of the file.
+    returned_when_saved: u64,
+    /// Until the owner takes them.
+    pub unnamed: Vec<UnnamedLoss>,
+}
+
+/// Damage that has left no IDs. The pool itself cannot tell when those transactions are back, but only when as many have come.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct UnnamedLoss {
+    /// They lay among these.
+    pub positions: Range<u64>,
+    /// They had these stamps, which are all if nothing tells.
+    pub slices: Range<Slice>,
+    /// None has come back before this position. It is zero for a loss that the start has found.
+    pub found_at: u64,
+}
+
+impl UnnamedLoss {
+    /// Anywhere in a segment, and with any stamp.
+    pub(crate) fn in_segment(number: u64) -> Self {
+        Self::among(Position::new(number, 0).0..Position::new(number + 1, 0).0)
+    }
+
+    pub(crate) fn among(positions: Range<u64>) -> Self {
+        Self { positions, slices: Slice(0)..Slice(u64::MAX), found_at: 0 }
+    }
+
+    /// Narrows it to these slices, which are in order. `None` if there are none.
+    pub(crate) fn within(self, mut slices: impl Iterator<Item = Slice>) -> Option<Self> {
+        let first = slices.next()?;
+        Some(Self { slices: first..slices.last().unwrap_or(first).next(), ..self })
+    }
+}
+
+/// Has a pool that is not open forget what damage has taken, so that it no longer keeps room for that or doubts its stamps.
+pub fn forget_losses(disk: &dyn Disk) -> io::Result<()> {
+    crate::folder::unless_gone(disk.remove(LOST)).and_then(|()| disk.sync())
 }
 
 impl Lost {
@@ -55,18 +99,50 @@ impl Lost {
 
     /// The pool holds this transaction.
     pub fn note_held(&mut self, id: &TransactionId, size: u32) {
-        if let Some(entry) = self.positions.remove(id).and_then(|position| self.entries.remove(&position)) {
-            self.account(share_of(&entry), Share::default());
-        } else if let Some(share) = self.shares.get_mut(&id.slice()) {
+        if self.positions.contains_key(id) {
+            self.strike(id);
+        } else if let Some(share) = self.shares.get_mut(&id.slice()).filter(|share| share.count > 0) {
             let new = share.less(Share { count: 1, body_bytes: size });
             let old = std::mem::replace(share, new);
             self.account(old, new);
+            self.returned += 1;
         }
+    }
+
+    /// The same, if it is among those whose IDs are known.
+    pub fn strike(&mut self, id: &TransactionId) {
+        self.returned += u64::from(self.remove(id));
+    }
+
+    fn remove(&mut self, id: &TransactionId) -> bool {
+        let entry = self.positions.remove(id).and_then(|position| self.entries.remove(&position));
+        entry.inspect(|entry| self.account(share_of(entry), Share::default())).is_some()
+    }
+
+    /// From the first to the last of these slices that lacks any.
+    pub fn hull_within(&self, slices: Range<Slice>) -> Option<Range<Slice>> {
+        if self.bytes == 0 || slices.is_empty() {
+            return None;
+        }
+        let named = self.positions.range(first_of(slices.start)..first_of(slices.end)).map(|(id, _)| id.slice());
+        let unnamed = self.shares.range(slices).filter(|(_, share)| share.count > 0).map(|(&slice, _)| slice);
+        let first = named.clone().next().into_iter().chain(unnamed.clone().next()).min()?;
+        Some(first..named.clone().next_back().max(unnamed.clone().next_back())?.next())
+    }
+
+    /// Whether the next file leaves out some that the last one has, and that are in the log instead.
+    pub fn has_unsaved_returns(&self) -> bool {
+        self.returned > self.returned_when_saved
+    }
+
+    /// The file has all but these returns.
+    pub fn note_saved(&mut self, returned: u64) {
+        self.returned_when_saved = returned;
     }
 
     pub fn expire_before(&mut self, slice: Slice) {
         while let Some(id) = self.positions.keys().next().copied().filter(|id| id.slice() < slice) {
-            self.note_held(&id, 0);
+            self.remove(&id);
         }
         while let Some(share) = self.shares.first_entry().filter(|it| *it.key() < slice).map(|it| it.remove()) {
             self.account(share, Share::default());
@@ -112,7 +188,6 @@ impl Lost {
     }
 
     fn known_in(&self, slice: Slice) -> u64 {
-        let first_of = |slice: Slice| TransactionId { created_ms: slice.start_ms(), hash: NO_HASH };
         self.positions.range(first_of(slice)..first_of(slice.next())).count() as u64
     }
 
@@ -120,10 +195,12 @@ impl Lost {
         self.is_unsaved = true;
     }
 
-    /// No answer rests on the file, so a damaged one is only removed.
+    /// A damaged file may have listed anything.
     pub fn decode(checksum: Checksum, file: &[u8], held_in: impl Fn(Slice) -> u64) -> Self {
         let mut lost = Self { is_unsaved: true, ..Self::default() };
-        for mut row in checksum.verify(0, file).unwrap_or_default().as_chunks::<ROW_SIZE>().0.iter().map(|it| &it[..]) {
+        let rows = checksum.verify(0, file);
+        lost.unnamed.extend(rows.is_none().then(|| UnnamedLoss::among(0..u64::MAX)));
+        for mut row in rows.unwrap_or_default().as_chunks::<ROW_SIZE>().0.iter().map(|it| &it[..]) {
             let id = TransactionId { created_ms: row.get_u64(), hash: std::array::from_fn(|_| row.get_u8()) };
             let (position, size) = (row.get_u64(), row.get_u32());
             match id.hash {
@@ -144,6 +221,10 @@ impl Lost {
         self.bytes = self.bytes + new.disk_bytes() - old.disk_bytes();
         self.is_unsaved |= old != new;
     }
+}
+
+fn first_of(slice: Slice) -> TransactionId {
+    TransactionId { created_ms: slice.0.saturating_mul(Slice::MS), hash: NO_HASH }
 }
 
 pub(crate) fn share_of(entry: &Entry) -> Share {

@@ -89,7 +89,7 @@ impl Shared {
     }
 
     /// The same, even if it is hidden.
-    fn find_kept(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
+    pub fn find_kept(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
         let (mut candidates, mut has_missed) = (self.catalog().candidates(id).into_iter(), false);
         while let Some(segment) = candidates.next() {
             if let Some(place) = self.ask(&segment, |segment| segment.find(id))? {
@@ -102,6 +102,14 @@ impl Shared {
             }
         }
         Ok(None)
+    }
+
+    /// Strikes off the [list of losses](crate::lost) what the pool holds after all.
+    pub fn strike_held_losses(&self) {
+        let listed = Vec::from_iter(self.catalog().lost.entries_from(0));
+        for entry in listed.iter().filter(|entry| matches!(self.find_kept(&entry.id), Ok(Some(_)))) {
+            self.catalog().lost.strike(&entry.id);
+        }
     }
 
     /// One transaction, if it is held and intact.

@@ -5,7 +5,7 @@
 //! child of one that never arrived. The watermark says where that part ends, or else the [prepared](crate::prepared) space
 //! that it names shows it. What is missing from the end shows against the [manifest](crate::manifest).
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use crate::disk::reach_of;
 use crate::folder::{SegmentName, open_with_size};
@@ -26,6 +26,8 @@ pub(crate) struct Survey {
     pub unreadable: Unreadable,
     listed: Option<u32>,
     gap_bytes: u32,
+    /// From the first gap to the last.
+    gaps: Option<Range<u32>>,
     /// Whether its name or its length shows that something unexpired may have followed the last record.
     has_had_more: bool,
 }
@@ -34,9 +36,13 @@ impl Survey {
     pub fn of(file: &dyn File, checksum: Checksum, size: u32, manifest: &Manifest, visit: Visitor) -> Self {
         let (synced, listed) = (manifest.synced(file, checksum, size), manifest.count(checksum.segment()));
         let (mut rows, mut unreadable, mut gap_bytes, mut is_torn) = (Rows::default(), Unreadable::default(), 0, false);
+        let mut gaps = None::<Range<u32>>;
         for (offset, record) in Scanner::new(file, checksum, 0..size).reading_around(&mut unreadable) {
             is_torn |= offset > rows.records_end() && synced.is_some_and(|synced| offset > synced);
             if !is_torn {
+                if offset > rows.records_end() {
+                    gaps = Some(gaps.map_or(rows.records_end(), |gaps| gaps.start)..offset);
+                }
                 gap_bytes += offset - rows.records_end();
                 rows.add_record(offset, &record);
             }
@@ -46,7 +52,12 @@ impl Survey {
         }
         let was_sealed = manifest.present.get(&checksum.segment()).is_some_and(|name| name.tag.is_some());
         let has_had_more = (was_sealed || rows.records_end() < size) && !manifest.expired.contains(&checksum.segment());
-        Self { has_had_more, rows, synced, unreadable, listed, gap_bytes }
+        Self { has_had_more, rows, synced, unreadable, listed, gap_bytes, gaps }
+    }
+
+    /// The offsets among which any loss lies, if this segment was being written and has its end.
+    pub fn inner_gaps(&self) -> Option<Range<u32>> {
+        self.gaps.clone().filter(|_| self.synced.is_some_and(|synced| synced <= self.rows.records_end()))
     }
 
     /// `None` only if the records that were read are all that the file should have.

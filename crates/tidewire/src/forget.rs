@@ -21,7 +21,7 @@ pub struct Flags {
 enum What {
     /// What peers have shown and not sent. The node may then deny those payments
     Debts,
-    /// The IDs that peers have named and not sent. The node may then deny them
+    /// The IDs that peers have named and not sent, and what has been lost with a pool or to damage. The node may then deny them
     Missing,
     /// All that it knows of the time. The node then goes by its own clock and its next peers'
     Clock,

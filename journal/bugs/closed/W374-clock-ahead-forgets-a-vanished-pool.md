@@ -1,6 +1,6 @@
 # W374: a start with a clock that was ahead ended the doubt about an earlier pool
 
-- **State:** fixed. It was a hole in the fixes of [W348](W348-lone-node-denies-while-starting-afresh.md) and [W349](../open/W349-vanished-pool.md).
+- **State:** fixed. It was a hole in the fixes of [W348](W348-lone-node-denies-while-starting-afresh.md) and [W349](W349-vanished-pool.md).
 - **Found by:** testing of the latter.
 - **How it showed:** A node whose pool had vanished was started with its clock ahead, which was then put right. It gave a digest without the old pool's payments, and a network of one gave 404s too.
 - **Cause:** The start left out any earlier pool that had expired by the wall clock, and nothing looked again.

@@ -1,9 +1,11 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
 - **Kind:** Losses
-- **Summary:** A payment reaches nobody if its client and node share a clock that is hours behind, and nobody can tell them: in a network of one that later joins others, on a machine that was frozen and sees no sign of it, or if most peers share the error. Its own node keeps it, and answers 503.
+- **Summary:** A payment reaches nobody if its client and node share a clock that is hours behind, and nobody can tell them: in a network of one that later joins others, on a machine that was frozen and sees no sign of it, or if most peers share the error. Its own node answers 503, and keeps it as a dead letter, with an alert.
 - **State:** open, but narrower. The node that accepted such a payment now keeps it and answers 503, but it reaches no other node, and no payee gets it. Three forms are left, for which [the clock rules](../../decisions/clock-rules.md) show two histories each:
   a network of one that later joins others, a machine that is frozen with its client and sees no sign of that, and most peers sharing the error. The case `lone_node_hours_behind_loses_an_ok`, `and_should_reach_the_first_peer_of_that_node` and two tests in `clock/tests/open.rs` are expected to fail.
+- **Least harm, since 0.3.0:** The payment becomes a [dead letter](../../decisions/dead-letters.md), in all three forms and however full the pool is. So it is logged, alerted on and kept for its payer, who alone may stamp it anew
+  (the cases `payment_of_a_wrong_clock_expires_without_a_word` and `payment_of_a_shared_wrong_clock_expires_without_a_word`; the frozen machine by reading).
 - **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.
 - **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
   node restarts with the right time, or peers confirm that. The documents said that the client refuses.

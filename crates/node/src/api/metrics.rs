@@ -129,6 +129,8 @@ impl Metrics {
         self.gauge("backlog_transactions", "About how many the node lacks", status.backlog.unwrap_or(0));
         self.gauge("downloads", "Transactions requested that have not come yet", status.downloads as u64);
         self.gauge("unbroadcast_transactions", "Submissions that no peer is known to hold", status.unbroadcast as u64);
+        self.gauge("dead_letters", "Submissions that expired with no sign that a peer has them", snapshot.dead_letters);
+        self.counter("dead_letters_dropped", "Dead letters whose bytes are not kept", snapshot.dead_letters_dropped);
         self.gauge("orphan_bytes", "Bytes of transactions that wait for a parent", status.orphan_bytes as u64);
     }
 

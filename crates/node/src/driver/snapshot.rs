@@ -17,6 +17,8 @@ pub(crate) struct Snapshot {
     /// Unlike those in the totals, these are final.
     pub deliveries: Ages,
     pub misdated: u64,
+    pub dead_letters: u64,
+    pub dead_letters_dropped: u64,
     pub recent: Recent,
     pub links: Vec<status::Link>,
     pub is_caught_up: bool,
@@ -29,12 +31,15 @@ impl Driver {
     pub(super) fn snapshot(&self) -> Snapshot {
         let (status, shortage, totals) = (self.relay.status(), self.relay.pool().shortage(), self.totals());
         let lacks_ancestors = || (!self.network.bodies.has_all_ancestors()).then(|| LACKS_ANCESTORS.into());
+        let (dead_letters, dead_letters_dropped) = self.relay.pool().pledge.dead_letters();
         Snapshot {
             uptime: self.clocks.start.elapsed(),
             counters: self.relay.counters().clone(),
             totals,
             deliveries: self.relay.pool().deliveries.settled,
             misdated: self.relay.pool().deliveries.misdated,
+            dead_letters,
+            dead_letters_dropped,
             recent: self.vitals.recent(totals),
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
             is_caught_up: status.completeness().is_ready() || self.vitals.stands_alone(),

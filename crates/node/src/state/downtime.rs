@@ -19,9 +19,18 @@ impl Uptime {
         Self::shown_in(Path::new("/proc"))
     }
 
+    /// What tells this boot of the machine from any other.
+    pub fn boot_id() -> Option<String> {
+        Self::boot_id_in(Path::new("/proc"))
+    }
+
+    fn boot_id_in(proc: &Path) -> Option<String> {
+        Some(fs::read_to_string(proc.join("sys/kernel/random/boot_id")).ok()?.trim().to_owned())
+    }
+
     fn shown_in(proc: &Path) -> Option<Self> {
         let read = |name| fs::read_to_string(proc.join(name)).ok();
-        let boot_id = read("sys/kernel/random/boot_id")?.trim().to_owned();
+        let boot_id = Self::boot_id_in(proc)?;
         let seconds: f64 = read("uptime")?.split_whitespace().next()?.parse().ok()?;
         // A folder may move between containers, which can have an uptime of their own: as a file, or as an offset.
         let device = |name| fs::metadata(proc.join(name)).ok().map(|about| about.dev());

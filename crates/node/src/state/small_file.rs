@@ -29,9 +29,9 @@ pub(crate) fn insist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// A loss of power leaves the old file or the new, and once this has returned, the new.
-pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, bytes: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
     let draft = path.with_extension("new");
-    fill_or_remove(File::create(&draft)?, &draft, text)?;
+    fill_or_remove(File::create(&draft)?, &draft, bytes)?;
     fs::rename(draft, path)?;
     sync_folder_of(path)
 }
@@ -53,8 +53,8 @@ pub(crate) fn create_secret(path: &Path, text: &str) -> io::Result<()> {
 }
 
 /// A full disk can make a file and then refuse its text.
-fn fill_or_remove(mut file: File, path: &Path, text: &str) -> io::Result<()> {
-    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(path)))
+fn fill_or_remove(mut file: File, path: &Path, bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    file.write_all(bytes.as_ref()).and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(path)))
 }
 
 /// A new name is part of the folder, which has to be synced in its own right.

@@ -6,7 +6,7 @@ use tidewire_protocol::Remembered;
 use tidewire_store::{Directory, Flaw, OpenError, Verification};
 
 use super::copies::{self, Copies};
-use super::{address_file, ban_file, migrate, network_file, second_copy, secret_file, set_aside, small_file};
+use super::{address_file, ban_file, migrate, network_file, pledge, second_copy, secret_file, set_aside, small_file};
 use crate::POOL_FOLDER;
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
@@ -61,6 +61,7 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
     };
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
     let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
+    verdicts.push((pledge::NAME.into(), !pledge::is_damaged(data_dir)));
     verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
     for name in [network_file::NAME, ban_file::NAME] {
         let copy = format!("{name}{}", second_copy::SUFFIX);

@@ -207,7 +207,8 @@ fn what_is_lost_to_damage_is_not_denied_while_a_peer_may_have_it() {
 }
 
 #[test]
-fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admits_the_loss() {
+fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_denies_the_loss_only_on_its_operators_word()
+{
     let held = history();
     let node = holding(&held).restart(|config| config.listen = None);
     damage(&node, &held[220]);
@@ -215,6 +216,12 @@ fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admit
     write!(client, "GET /v1/admissions?follow=false HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
     let _ = client.read_to_end(&mut reply);
     assert!(reply.starts_with(b"HTTP/1.1 200") && !reply.ends_with(b"\r\n0\r\n\r\n"));
+    eventually("it denies other stamps", || {
+        assert_eq!(status_of(&node, &held[220]), 503);
+        status_of(&node, &payment(100)) == 404
+    });
+    assert_eq!(status_of(&node, &held[220]), 503);
+    let node = node.restart(|config| tidewire_node::forget(&config.data_dir, tidewire_node::Memory::Missing).unwrap());
     eventually("it is denied", || status_of(&node, &held[220]) == 404);
 }
 

@@ -5,6 +5,7 @@ use tidewire_transaction::Slice;
 use super::{Catalog, Contents};
 use crate::folder::{Folder, shares};
 use crate::index::{Listing, Share};
+use crate::lost::{Lost, UnnamedLoss};
 use crate::record::Checksum;
 
 impl Catalog {
@@ -28,6 +29,13 @@ impl Catalog {
         self.lost.take_unsaved(checksum, |slice| self.slices.get(&slice).map_or(0, Contents::count))
     }
 
+    /// What those would be with more losses.
+    pub fn lost_with(&self, checksum: Checksum, add: impl FnOnce(&mut Lost)) -> Option<Vec<u8>> {
+        let mut lost = self.lost.clone();
+        add(&mut lost);
+        lost.take_unsaved(checksum, |slice| self.slices.get(&slice).map_or(0, Contents::count))
+    }
+
     /// Call it once every segment is listed.
     pub fn recall_lost(&mut self, folder: &Folder) {
         self.lost = folder.saved_lost(|slice| self.slices.get(&slice).map_or(0, Contents::count)).unwrap_or_default();
@@ -35,13 +43,16 @@ impl Catalog {
 
     /// A start has found fewer in a segment than its entry says, if any. It had these shares.
     pub fn note_shortfall(&mut self, number: u64, had: Vec<(Slice, Share)>) {
+        let mut short = Vec::new();
         for (slice, had) in had.into_iter().filter(|(slice, _)| *slice >= self.floor) {
             let has = self.slices.get(&slice).and_then(|it| it.shares.iter().find(|(held, _)| *held == number));
             let rest = had.less(has.map_or(Share::default(), |(_, share)| *share));
             if rest.count > 0 {
                 self.lost.add_share(slice, rest);
+                short.push(slice);
             }
         }
+        self.lost.unnamed.extend(UnnamedLoss::in_segment(number).within(short.into_iter()));
     }
 
     /// The bytes that its size counts for shares that are not on the disk.

@@ -1,13 +1,19 @@
 //! Working out [what a rewrite has lost](crate::lost), and keeping that for the next run.
 
+use std::sync::mpsc;
+use std::time::Duration;
+
 use tidewire_transaction::{Entry, Slice};
 
 use super::Compactor;
 use crate::DiskError;
 use crate::folder::Folder;
 use crate::index::{Listing, Share};
-use crate::lost::{IDS_MAX, share_of};
+use crate::lost::{IDS_MAX, Lost, share_of};
 use crate::segment::Segment;
+
+/// A writer that is closing may never answer.
+const SYNC_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one slice has lost: these, and a share whose IDs are not known.
 pub(super) struct Loss {
@@ -45,13 +51,52 @@ impl Compactor {
         losses
     }
 
-    /// On a full disk it is tried again at each check of the files.
-    pub(super) fn save_losses(&self, folder: &Folder) -> Result<(), DiskError> {
-        let Some(bytes) = self.shared.catalog().take_unsaved_lost(folder.checksum(0)) else { return Ok(()) };
-        if folder.save_lost(&bytes).is_err() {
-            self.shared.catalog().lost.note_unsaved();
+    /// Call it before a rewrite takes effect, since a crash just after that would leave no trace of them.
+    pub(super) fn save_coming_losses(&self, folder: &Folder, losses: &[Loss]) -> Result<(), DiskError> {
+        if losses.is_empty() {
             return Ok(());
         }
-        folder.sync().map_err(DiskError::failed)
+        let (bytes, has_returns) = {
+            let mut catalog = self.shared.catalog();
+            catalog.lost.note_unsaved();
+            let add = |lost: &mut Lost| losses.iter().for_each(|loss| loss.add_to(lost));
+            (catalog.lost_with(folder.checksum(0), add), catalog.lost.has_unsaved_returns())
+        };
+        self.write_losses(folder, &bytes.unwrap_or_default(), has_returns).map(drop)
+    }
+
+    /// On a full disk it is tried again at each check of the files.
+    pub(super) fn save_losses(&self, folder: &Folder) -> Result<(), DiskError> {
+        let mut catalog = self.shared.catalog();
+        let Some(bytes) = catalog.take_unsaved_lost(folder.checksum(0)) else { return Ok(()) };
+        let (has_returns, returned) = (catalog.lost.has_unsaved_returns(), catalog.lost.returned);
+        drop(catalog);
+        match self.write_losses(folder, &bytes, has_returns)? {
+            true => self.shared.catalog().lost.note_saved(returned),
+            false => self.shared.catalog().lost.note_unsaved(),
+        }
+        Ok(())
+    }
+
+    /// Returns whether it could. What has come back is synced first, or a loss of power could take it from both the log and the list.
+    fn write_losses(&self, folder: &Folder, bytes: &[u8], has_returns: bool) -> Result<bool, DiskError> {
+        let is_log_synced = || {
+            let (done, outcome) = mpsc::channel();
+            self.shared.when_synced(Box::new(move |it| drop(done.send(it))));
+            outcome.recv_timeout(SYNC_PATIENCE) == Ok(Ok(()))
+        };
+        if has_returns && !is_log_synced() || folder.save_lost(bytes).is_err() {
+            return Ok(false);
+        }
+        folder.sync().map(|()| true).map_err(DiskError::failed)
+    }
+}
+
+impl Loss {
+    pub fn add_to(&self, lost: &mut Lost) {
+        self.entries.iter().for_each(|&entry| lost.add(entry));
+        if self.rest.count > 0 {
+            lost.add_share(self.slice, self.rest);
+        }
     }
 }

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tidewire_transaction::Slice;
 
-use super::losses::Loss;
 use super::{Compactor, POISONED};
 use crate::expired::Cleared;
 use crate::folder::{Folder, SegmentName};
 use crate::index::Listing;
+use crate::lost::UnnamedLoss;
 use crate::manifest::Entry;
 use crate::quarantine::room_for;
 use crate::record::Scanner;
@@ -44,6 +44,7 @@ impl Compactor {
             return Ok(());
         };
         let losses = self.losses(segment, (&draft.segment, &draft.listings), dead_before);
+        self.save_coming_losses(folder, &losses)?;
         let (entry, swapping) = (draft.segment.entry(), self.shared.swapping.lock().expect(POISONED));
         let kept = if draft.is_short { self.quarantine_original(folder, segment) } else { Ok(()) };
         let named = kept.and_then(|()| folder.name_draft(draft.name, entry.file));
@@ -62,12 +63,10 @@ impl Compactor {
         draft.segment.with_landmarks(|landmarks| folder.save_shares(entry, &draft.listings, landmarks));
         let mut catalog = self.shared.catalog();
         let lost = catalog.replace(draft.segment, &draft.listings, dead_before);
-        for Loss { slice, entries, rest } in losses {
-            entries.into_iter().for_each(|entry| catalog.lost.add(entry));
-            if rest.count > 0 {
-                catalog.lost.add_share(slice, rest);
-            }
-        }
+        losses.iter().for_each(|loss| loss.add_to(&mut catalog.lost));
+        let unnamed = losses.iter().filter(|loss| loss.rest.count > 0 && !draft.is_short).map(|loss| loss.slice);
+        let found_at = self.shared.last_indexed().next().0;
+        catalog.lost.unnamed.extend(UnnamedLoss { found_at, ..UnnamedLoss::in_segment(number) }.within(unnamed));
         drop(catalog);
         self.shared.swaps.fetch_add(1, SeqCst);
         drop(swapping);
@@ -75,6 +74,7 @@ impl Compactor {
             // Else followers would be told of what is no longer held, and again when it has been fetched.
             self.shared.tail().forget_through(number);
             tracing::error!(segment = number, lost, "dropped bad records; what is missing will be fetched");
+            self.shared.strike_held_losses();
             self.save_losses(folder)?;
         }
         Ok(())

@@ -8,10 +8,12 @@ use crate::{Disk, DiskError, File};
 
 /// The second serves while something that cannot be removed has the first.
 pub(super) const NAMES: [&str; 2] = ["draft", "draft.2"];
+/// The list of losses has its own, since it is written while a segment's draft waits for its name.
+pub(super) const OF_LOSSES: &str = "draft.lost";
 
 /// Removes what a crash has left among these files.
 pub(super) fn clear_away(disk: &dyn Disk, names: &[String]) {
-    for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
+    for name in names.iter().filter(|name| NAMES.contains(&name.as_str()) || *name == OF_LOSSES) {
         if let Err(error) = unless_gone(disk.remove(name)) {
             tracing::warn!("cannot remove an unfinished file from the pool, and doing without it: {error}");
         }

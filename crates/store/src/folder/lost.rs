@@ -4,17 +4,23 @@ use std::io;
 
 use tidewire_transaction::Slice;
 
-use super::identity::write_whole;
+use super::draft::OF_LOSSES;
 use super::{Folder, read_small};
 use crate::lost::{LOST, Lost};
 
 impl Folder {
-    /// It takes the draft's name, so only the compactor may call it, and not during a rewrite. The folder is not synced.
+    /// For one thread at a time. The folder is not synced.
     pub fn save_lost(&self, bytes: &[u8]) -> io::Result<()> {
         if bytes.is_empty() {
             return self.remove(LOST);
         }
-        write_whole(self.disk(), LOST, bytes).inspect_err(|_| self.remove_draft())
+        let write = || {
+            let draft = self.disk().create(OF_LOSSES)?;
+            draft.write(0, bytes)?;
+            draft.sync()?;
+            self.disk().rename(OF_LOSSES, LOST)
+        };
+        write().inspect_err(|_| _ = self.remove(OF_LOSSES))
     }
 
     /// Less what has come since it was saved, as far as the counts of the slices show that.

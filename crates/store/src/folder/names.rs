@@ -58,7 +58,7 @@ impl fmt::Display for SegmentName {
 
 /// Whether the store uses this name. Of those that a segment can have, the caller says.
 pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bool) -> bool {
-    [FORMAT, WATERMARK, ROLL, LAPSED_ROLL, OVERFLOW, LOST, LOST_AND_FOUND].contains(&name)
+    [FORMAT, WATERMARK, ROLL, LAPSED_ROLL, OVERFLOW, LOST, draft::OF_LOSSES, LOST_AND_FOUND].contains(&name)
         || draft::NAMES.contains(&name)
         || name.strip_suffix(REACH_SUFFIX).and_then(SegmentName::parse).is_some()
         || SegmentName::parse(name).is_some_and(is_own_segment)

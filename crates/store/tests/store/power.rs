@@ -181,3 +181,35 @@ fn submissions_that_wait_together_share_a_sync() {
     assert!(answers.iter().take(100).all(|answer| answer.is_ok()));
     assert!(store.reader().stats().syncs <= 2);
 }
+
+/// W471.
+#[test]
+fn what_damage_has_taken_is_in_doubt_until_it_is_back_wherever_the_power_fails() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    let lost = fill(&mut store, START_MS, 200, 300).swap_remove(100);
+    store.close().unwrap();
+    open(&disk, START_MS).tidy().unwrap();
+    let has_it = |name: &String| disk.bytes(name).windows(lost.size()).position(|bytes| bytes == lost.bytes());
+    let (name, offset) = disk.segments().into_iter().find_map(|name| has_it(&name).map(|at| (name, at))).unwrap();
+    disk.tamper(&name, |bytes| bytes[offset + 100] ^= 1);
+    drop(open(&disk, START_MS));
+
+    let disk = SimulatedDisk::holding(disk.image().after_power_loss(1.0, &mut seeded(0))).recording();
+    let (mut store, stamp) = (open(&disk, START_MS), lost.id().created_ms..lost.id().created_ms + 1);
+    assert_eq!(store.reader().get(lost.id()), Ok(None));
+    store.tidy().unwrap();
+    assert!(store.reader().is_in_doubt(stamp.clone()) && !store.reader().is_in_doubt(START_MS..START_MS + 1));
+    // As if from a peer, so nobody asks for a sync.
+    store.insert(&lost, START_MS);
+    assert!(!store.reader().is_in_doubt(stamp.clone()));
+    eventually("the list has gone", || disk.try_inode("lost").is_none());
+    drop(store);
+
+    for (moment, image) in disk.history().into_iter().enumerate() {
+        let store = open(&SimulatedDisk::holding(image.after_power_loss(0.0, &mut seeded(0))), START_MS);
+        let is_back = store.reader().get(lost.id()).unwrap().is_some();
+        store.tidy().unwrap();
+        assert_eq!(store.reader().is_in_doubt(stamp.clone()), !is_back, "at moment {moment}");
+    }
+}

@@ -34,9 +34,16 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Overhead", Some(overhead(recent))),
         ("Clock", report.clock_ahead_ms.and_then(wrong_clock)),
         ("Damage", (report.damage_found > 0).then(|| warning("found on the disk since the start; see the log"))),
+        ("Undelivered", dead_letters(report.dead_letters)),
     ];
     let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("  {:<13}{}\n", style(label).dim(), text?)));
     format!("{api} is {}\n{}", verdict.bold(), rows.collect::<String>())
+}
+
+fn dead_letters(count: u64) -> Option<String> {
+    (count > 0).then(|| {
+        warning(&format!("{} expired, and may have reached nobody; see `tidewire dead-letters`", Count(count)))
+    })
 }
 
 fn small_pool(&Report { needed_disk_bytes, max_disk_bytes, .. }: &Report) -> Option<String> {

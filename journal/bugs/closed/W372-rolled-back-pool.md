@@ -1,8 +1,6 @@
 # W372: a node whose pool has gone back to a snapshot denies what it has accepted since
 
-- **Kind:** Wrong answers
-- **Summary:** If a node is killed and its pool goes back to a snapshot, it denies the later payments that no peer holds, and logs nothing.
-- **State:** fixed if the node's last run ended with a clean stop. Open after a kill.
+- **State:** fixed by [the pledge](../../decisions/pledge.md), also after a kill or a loss of power, and for a snapshot of a running node (`pool_goes_back_to_a_snapshot_of_the_same_run` and its variants). A rollback of the whole folder is [W473](../open/W473-whole-folder-goes-back.md). The rest of this page is as of 0.2.1.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** The volume of a network of one was returned to a snapshot, and the rest of its folder stayed. The node logged nothing, and gave 404 for a later payment.
 - **Cause:** Only another tag counted as [another pool](W349-vanished-pool.md).

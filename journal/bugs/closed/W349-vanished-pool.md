@@ -1,12 +1,10 @@
 # W349: a node whose pool has vanished denies what only that held
 
-- **Kind:** Wrong answers
-- **Summary:** A node with peers whose whole pool has vanished can deny a payment that no peer got: one that it imported, or accepted within about a second of a kill, or any if it was killed and the new pool is not empty. Its peers deny those beyond the first 16,384. It logs an error.
-- **State:** fixed for a network of one. With peers it is fixed for the submissions that the node has recorded, and open in the forms under "Left".
+- **State:** fixed in all its forms by [the pledge](../../decisions/pledge.md), and the three cases under "Left" pass. The rest of this page is as of 0.2.1, whose list of vanished submissions has gone.
 - **Found by:** testing of the operator's tools.
 - **How it showed:** A node accepted a payment while its peer was down. At its next start `pool` was empty, as when its volume is not mounted. It logged nothing, and gave 404.
 - **Cause:** An empty pool took the place of any other without a word.
-- **Fix:** The node logs an error, and leaves the file `pool-has-vanished`. A network of one treats that as a pool that is [set aside](../closed/W348-lone-node-denies-while-starting-afresh.md).
+- **Fix:** The node logs an error, and leaves the file `pool-has-vanished`. A network of one treats that as a pool that is [set aside](W348-lone-node-denies-while-starting-afresh.md).
 
 ## With peers
 
@@ -20,7 +18,7 @@
 | A clean stop records all | The same for a node that is stopped at once |
 
 - **Test:** `neither_the_node_nor_its_peer_denies_a_submission_that_has_gone_with_the_pool_and_all_else_is_denied`, and the cases `vanished_pool_goes_unnoticed`, `vanished_pool_is_denied_beside_a_peer` and `vanished_pool_is_denied_after_a_clean_stop`.
-  Testing also found it at a node that [starts afresh](../closed/W348-lone-node-denies-while-starting-afresh.md) beside a peer, until the import had got there. The same fix covers that (`afresh_beside_a_peer_denies_before_the_import`).
+  Testing also found it at a node that [starts afresh](W348-lone-node-denies-while-starting-afresh.md) beside a peer, until the import had got there. The same fix covers that (`afresh_beside_a_peer_denies_before_the_import`).
 - **Not built:** The whole doubt at every node with peers, which would stop its 404s for a lifetime after every lost disk. To refuse to start, since a node is promised to come back from an empty disk.
   To keep the list as names, which takes whole IDs and three times the room. To do so after every start, since a kill can take a submission that was never accepted, whose 404 is right.
 - **Cost:** A network of one whose pool is wiped on purpose refuses those stamps until that file is removed. So does any node that has lost unconfirmed submissions with its pool. Its peers still give digests.

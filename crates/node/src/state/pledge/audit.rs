@@ -1,0 +1,157 @@
+//! Holding the pool that a start has found against the last run's pledge.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Instant, UNIX_EPOCH};
+use tidewire_store::{Reader, Store, UnnamedLoss, Unread, WATERMARK};
+use tidewire_transaction::{Entry, Lifetime, Slice};
+use tracing::{error, warn};
+
+use super::book::{Book, Loss, NO_SLICE, NO_SLICES, NO_SUM, Row, Span, hull};
+use super::file::{self, Found, Head};
+use crate::POOL_FOLDER;
+use crate::state::downtime::Uptime;
+use crate::state::{Record, network_file, set_aside};
+
+/// Returns this run's first head and book. A pool that has gone back is recorded as [replaced](set_aside).
+pub(super) fn audit(
+    data_dir: &Path,
+    store: &Store,
+    record: &Record,
+    clock: (&Lifetime, u64),
+) -> io::Result<(Head, Book)> {
+    let start = Start::new(store.reader(), record, clock);
+    let head = Head {
+        pool_tag: store.tag(),
+        unsynced_in: None,
+        identities: identities(data_dir),
+        complete_before: start.log_end,
+        last: None,
+        expired_before: Slice(0),
+        filed_before: Slice(0),
+    };
+    let (old, mut book) = match file::read(data_dir, start.since) {
+        Found::Intact(old, book) => (old, *book),
+        Found::Damaged => {
+            error!("`{}` is damaged, so no peer is known to hold any of the pool", file::NAME);
+            return Ok((head, start.book_of_everything()));
+        }
+        // The last run, if there was one, kept no pledge.
+        Found::Nothing if record.has_had_peers && record.saved.strays.is_empty() => return Ok((head, Book::default())),
+        Found::Nothing => return Ok((head, start.book_of_everything())),
+    };
+
+    let (pool, is_same_file) = (&start.pool, old.identities[0] == head.identities[0]);
+    let may_lag = old.unsynced_in.is_some_and(|boot| Some(boot) != this_boot() || !is_same_file);
+    if may_lag && !is_same_file {
+        warn!("this folder is a copy of one that was in use; import the original if that has accepted anything since");
+    }
+    // A copy that has taken the pool's place may be from any moment of that lag.
+    let is_copy =
+        may_lag && is_same_file && old.identities[1] != head.identities[1] && pool.stats().damaged_files() == 0;
+    let lacking = old.last.filter(|last| look_up(pool, last).is_none() && !has_expired(pool, last));
+    let has_gone_back = is_copy || lacking.is_some_and(|last| last.position >= pool.stats().damaged_before);
+    let is_another = old.pool_tag != head.pool_tag;
+    if has_gone_back && !is_another {
+        set_aside::note_replacement(data_dir, &network_file::text_of_tag(old.pool_tag))?;
+    }
+
+    let is_replaced = is_another || has_gone_back;
+    start.find_rows(&mut book, if is_replaced { Loss::Vanished } else { Loss::Damaged }, is_another);
+    if is_replaced {
+        start.doubt_the_rest(&mut book, may_lag, is_another);
+    }
+    if may_lag {
+        book.add_span(start.all_from(old.complete_before));
+    }
+    book.tidy();
+    let last = old.last.filter(|_| !is_replaced && lacking.is_none());
+    Ok((Head { last, filed_before: old.filed_before, ..head }, book))
+}
+
+/// The pool, as this run has found it.
+struct Start {
+    pool: Reader,
+    log_end: u64,
+    /// All that a client could have used so far.
+    any_stamp: Range<Slice>,
+    since: Instant,
+}
+
+impl Start {
+    fn new(pool: Reader, record: &Record, (lifetime, now_ms): (&Lifetime, u64)) -> Self {
+        let latest_ms = now_ms.max(record.saved.time_ms.unwrap_or(0)).saturating_add(2 * lifetime.max_clock_error_ms);
+        let (log_end, any_stamp) = (pool.end().position() + 1, Slice(0)..Slice::containing(latest_ms).next());
+        Self { pool, log_end, any_stamp, since: Instant::now() }
+    }
+
+    fn book_of_everything(&self) -> Book {
+        let mut book = Book::default();
+        book.add_span(self.all_from(0));
+        // This lasts only if the folder shows an earlier pool.
+        book.doubt(Loss::Vanished, self.any_stamp.clone());
+        book
+    }
+
+    /// All that the pool has from this position on, or had until damage took it.
+    fn all_from(&self, position: u64) -> Span {
+        let kept = self.pool.kept();
+        let held = std::iter::successors(kept.first_slice_from(Slice(0)), |slice| kept.first_slice_from(slice.next()));
+        let lost = if self.pool.stats().damage_found > 0 { self.any_stamp.clone() } else { NO_SLICES };
+        let slices = held.map(|slice| slice..slice.next()).fold(lost, hull);
+        Span { positions: position..self.log_end, slices, sum: NO_SUM, since: self.since }
+    }
+
+    /// Notes where the pool has each row now, or why it has not. The last run may have deleted some just before it ended.
+    fn find_rows(&self, book: &mut Book, loss: Loss, is_another_pool: bool) {
+        let is_over = |row: &Row| row.loss.is_none() && !is_another_pool && has_expired(&self.pool, &row.entry);
+        let found = |row: &Row| match look_up(&self.pool, &row.entry) {
+            Some(entry) => Some(Row { entry, loss: None, since: self.since }),
+            None => (!is_over(row)).then_some(Row { loss: row.loss.or(Some(loss)), ..*row }),
+        };
+        book.rows = book.rows.iter().filter_map(found).collect();
+    }
+
+    /// A pool that has been replaced may have taken along all that is in no row.
+    fn doubt_the_rest(&self, book: &mut Book, may_lag: bool, is_another_pool: bool) {
+        let found_at = if is_another_pool { 0 } else { self.log_end };
+        book.doubt_spans(Loss::Vanished, &UnnamedLoss { positions: 0..u64::MAX, slices: Slice(0)..NO_SLICE, found_at });
+        if may_lag {
+            book.doubt(Loss::Vanished, self.any_stamp.clone());
+        }
+        if is_another_pool {
+            // Its positions are its own. It may be one that has vanished before, and is back.
+            book.spans.clear();
+            if !book.vanished.is_empty() {
+                book.add_span(self.all_from(0));
+            }
+        }
+    }
+}
+
+/// Where the pool has it now. What cannot be looked up counts as where it was.
+pub(super) fn look_up(pool: &Reader, entry: &Entry) -> Option<Entry> {
+    pool.kept().entry(&entry.id).unwrap_or(Some(*entry))
+}
+
+/// Whether this pool has deleted something that late in the log, and something with that late a stamp.
+fn has_expired(pool: &Reader, entry: &Entry) -> bool {
+    let after = entry.position.saturating_sub(1);
+    pool.has_cleared_away(Unread { after, admitted_from_ms: 0, stamped_from: entry.id.slice() })
+}
+
+pub(super) fn this_boot() -> Option<u32> {
+    Uptime::boot_id().map(|id| crc32fast::hash(id.as_bytes()))
+}
+
+/// A file keeps its inode and its time of birth through a reboot or a renaming, and no copy has both.
+pub(super) fn identities(data_dir: &Path) -> [u32; 2] {
+    [data_dir.join(file::NAME), data_dir.join(POOL_FOLDER).join(WATERMARK)].map(|path| {
+        let Ok(about) = fs::metadata(path) else { return 0 };
+        let born = about.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        crc32fast::hash(format!("{} {}", about.ino(), born.as_nanos()).as_bytes())
+    })
+}
