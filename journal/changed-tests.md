@@ -1122,3 +1122,4 @@ The second reader wrote none of these changes, and judged them by reading.
 | `a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_admits_the_loss`, now `…_denies_the_loss_only_on_its_operators_word` | It demanded the 404 that is W471. It now demands 503 for the payment, 404 for other stamps, and 404 for the payment after `forget missing` | Stricter. The old demand was the wrong answer |
 | `even_if_the_node_has_restarted_since_it_mended_that` | It took that 404 for the sign that the repair was over. It now takes a 404 for another stamp, and demands 503 for the payment | The same checks of the follower |
 | The case `import_search` | Its imitation of a loss of power took back the pool's last write, whose OK it had waited for. It now takes back the pledge of that OK too | The same seeds, steps and checks. A real loss of power amid that write comes before the pledge. With only the pool taken back it was a rollback, which the node rightly reported |
+| `any_number_of_descendants_can_be_held_back` | No longer expected to fail. It gives each record its size, 64 B | The same 70 million positions |
