@@ -3,7 +3,7 @@
 deny it, also after a restart, and all must be given again once it is imported.
 
 With --alone it is a network of one. With --unsealed the bit is flipped after a kill, so no index has the ID. With --removed the segment
-goes with its `.count`. With --many the node has accepted more than its pledge lists one by one.
+goes with every note of its slices. With --many the node has accepted more than its pledge lists one by one.
 """
 
 import json
@@ -54,7 +54,7 @@ if "--unsealed" not in sys.argv:
 if "--removed" in sys.argv:
     node.stop()
     number = next(it for it in node.segments() if payment in it.read_bytes()).name[:12]
-    for path in [*node.pool.glob(f"{number}*.segment"), *node.pool.glob(f"{number}*.count")]:
+    for path in [*node.pool.glob(f"{number}*.segment"), *node.pool.glob(f"{number}*.count"), *node.pool.glob("shares-*")]:
         path.unlink()
 else:
     node.damage(payment)

@@ -1,4 +1,4 @@
-"""W471: The same as `damaged_only_copy_is_denied`, if its segment is removed with its `.count`, and was among very many."""
+"""W471: The same as `damaged_only_copy_is_denied`, if its segment is removed without a trace, and was among very many."""
 
 import runpy
 import sys

@@ -81,7 +81,9 @@ impl Folder {
 
     /// Syncs all that the pool's records rest on, and the names. Whoever has just moved or restored the folder may not have.
     pub fn sync_files(&self, manifest: &Manifest) -> io::Result<()> {
-        let is_needed = |name: &String| is_own_name(name, |it| manifest.lists(it)) && !manifest::is_entry(name);
+        let is_needed = |name: &String| {
+            is_own_name(name, |it| manifest.lists(it)) && !manifest::is_entry(name) && !shares::is_spare(name)
+        };
         let names = self.disk.list()?.into_iter().filter(is_needed);
         // One that cannot be opened is missed by whatever needs it.
         let files = names.filter_map(|name| Some((self.disk.open(&name).ok()?, name)));

@@ -293,8 +293,10 @@ pub(crate) fn begin_deletion(disk: &dyn Disk, file: SegmentName) -> io::Result<(
     }
 }
 
-/// Removes a segment's entries. The folder is not synced.
+/// Removes a segment's entries, and their [spare](folder::shares). The folder is not synced.
 pub(crate) fn strike(disk: &dyn Disk, segment: u64) -> io::Result<()> {
+    // One that stays is only a small file too many.
+    let _ = disk.remove(&folder::shares::spare_name(segment));
     remove_entries(disk, |entry| entry.file.number == segment)
 }
 

@@ -65,6 +65,7 @@ pub(crate) fn is_own_name(name: &str, is_own_segment: impl Fn(SegmentName) -> bo
         || gap_number(name).or(closed_gap_number(name)).is_some()
         || quarantined_number(name.strip_suffix(REACH_SUFFIX).unwrap_or(name)).is_some()
         || manifest::is_entry(name)
+        || super::shares::is_spare(name)
         || runs::is_run(name)
         || Cleared::from_name(name).is_some()
         || name.ends_with(label::SUFFIX)

@@ -2,7 +2,10 @@
 //! and the [landmarks](crate::landmarks) follow it.
 //!
 //! If the file is gone or cut short at a start, nothing else tells a full pool [what to keep room for](crate::lost).
-//! No answer rests on it, so it need neither be written nor be synced.
+//! Whoever removes a segment may take its entry along, since their names begin alike. So the entry has a second name, its *spare*,
+//! which takes no room.
+//!
+//! Without it a loss counts as one [with any stamp](crate::UnnamedLoss), so it need neither be written nor be synced.
 
 use std::ops::Range;
 
@@ -23,6 +26,7 @@ pub(crate) const ROW_SIZE: usize = 16;
 /// No row begins with it. It makes the length odd. What the first format had in this place, and a converted pool may still have, is even.
 const END: u8 = 0xff;
 const OFFSET: u32 = Times::SIZE as u32;
+const SPARE_PREFIX: &str = "shares-";
 
 impl Folder {
     pub fn save_shares(&self, entry: Entry, listings: &[Listing], landmarks: &Landmarks) {
@@ -37,6 +41,8 @@ impl Folder {
         });
         landmarks.encode(checksum, OFFSET + bytes.len() as u32, &mut bytes);
         let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
+        let spare = spare_name(entry.file.number);
+        let _ = self.remove(&spare).and_then(|()| self.disk.link(&entry.to_string(), &spare));
     }
 
     /// Adds them to an entry that has its shares.
@@ -59,20 +65,36 @@ impl Folder {
     }
 
     /// There are none if an older release has sealed the segment.
-    pub fn saved_shares(&self, entry: Entry) -> Vec<(Slice, Share)> {
-        let Some((shares, _)) = self.read_shares(entry) else { return Vec::new() };
+    pub fn saved_shares(&self, segment: u64, entry: Option<Entry>) -> Vec<(Slice, Share)> {
+        let spare = || self.read_shares_in(&spare_name(segment), segment);
+        let Some((shares, _)) = entry.and_then(|entry| self.read_shares(entry)).or_else(spare) else {
+            return Vec::new();
+        };
         let decode = |mut row: &[u8]| (Slice(row.get_u64()), Share { count: row.get_u32(), body_bytes: row.get_u32() });
         shares[Checksum::SIZE..].as_chunks::<ROW_SIZE>().0.iter().map(|row| decode(row)).collect()
     }
 
     /// The bytes of the shares, if they are intact, and those that follow.
     fn read_shares(&self, entry: Entry) -> Option<(Vec<u8>, Vec<u8>)> {
-        let file = read_small(self.disk(), &entry.to_string())?;
+        self.read_shares_in(&entry.to_string(), entry.file.number)
+    }
+
+    fn read_shares_in(&self, name: &str, segment: u64) -> Option<(Vec<u8>, Vec<u8>)> {
+        let file = read_small(self.disk(), name)?;
         let bytes = file.get(Times::SIZE..)?;
         let end = (Checksum::SIZE..bytes.len()).step_by(ROW_SIZE).find(|&at| bytes[at] == END)?;
         let (shares, rest) = bytes.split_at(end + size_of_val(&END));
-        self.checksum(entry.file.number).verify(OFFSET, shares).map(|_| (shares.into(), rest.into()))
+        self.checksum(segment).verify(OFFSET, shares).map(|_| (shares.into(), rest.into()))
     }
+}
+
+pub(crate) fn spare_name(segment: u64) -> String {
+    format!("{SPARE_PREFIX}{segment:x}")
+}
+
+pub(crate) fn is_spare(name: &str) -> bool {
+    let number = name.strip_prefix(SPARE_PREFIX).and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    number.is_some_and(|number| spare_name(number) == name)
 }
 
 /// Whether it takes more than a crash to explain the entry of a segment with so many slices. That leaves it short, or with zeros

@@ -562,7 +562,7 @@ fn a_start_keeps_no_room_for_what_has_come_back_since_the_list_was_saved() {
 /// N138
 #[test]
 fn a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile() {
-    for length in [None, Some(0), Some(50_000)] {
+    for (length, takes_entry) in [(None, false), (Some(0), false), (Some(50_000), false), (None, true)] {
         let disk = SimulatedDisk::default();
         let mut store = open(&disk, START_MS);
         let held = fill_until(&mut store, Room::Full(Shortage::PoolFull));
@@ -570,6 +570,12 @@ fn a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile() {
         drop(store);
         let name = &disk.segments()[0];
         length.map_or_else(|| disk.remove(name).unwrap(), |length| disk.tamper(name, |bytes| bytes.truncate(length)));
+        let is_its_entry = |it: &String| it.ends_with(".count") && it[..12] == name[..12];
+        disk.list()
+            .unwrap()
+            .into_iter()
+            .filter(|it| takes_entry && is_its_entry(it))
+            .for_each(|it| disk.remove(&it).unwrap());
         drop(open(&disk, START_MS));
 
         let mut store = open(&disk, START_MS);
