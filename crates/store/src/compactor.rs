@@ -247,7 +247,9 @@ impl Compactor {
         let kept_from = catalog.kept_from();
         let closed = catalog.ancestry.expire_before(kept_from);
         drop(catalog);
-        closed.into_iter().for_each(|segment| folder.close_gap(segment));
+        closed
+            .into_iter()
+            .for_each(|segment| _ = folder.close_gap(segment).map_err(|error| self.shared.note_failure(error)));
         false
     }
 

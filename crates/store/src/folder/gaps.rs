@@ -20,12 +20,13 @@ impl Folder {
 
     /// It no longer bears on the order of parents. The last of such stays on record, for followers that have yet to pass it.
     /// One that stays open only costs the next run a check.
-    pub fn close_gap(&self, segment: u64) {
-        let _ = self.disk.rename(&gap_name(segment), &closed_gap_name(segment));
+    pub fn close_gap(&self, segment: u64) -> Result<(), DiskError> {
+        self.move_durably(&gap_name(segment), &closed_gap_name(segment))?;
         let names = self.disk.list().unwrap_or_default();
         let last = names.iter().filter_map(|name| closed_gap_number(name)).max();
         let earlier = names.iter().filter(|name| closed_gap_number(name).is_some_and(|number| Some(number) < last));
         earlier.for_each(|name| _ = self.disk.remove(name));
+        Ok(())
     }
 
     /// The last segment whose gap an earlier run has closed.

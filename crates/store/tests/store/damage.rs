@@ -298,3 +298,28 @@ fn an_index_that_passes_its_checksums_with_wild_numbers_is_mended() {
         assert_holds(&open(&disk, START_MS), &transactions);
     }
 }
+
+#[test]
+fn a_loss_of_power_while_a_gap_is_closed_leaves_the_loss_on_record() {
+    let (pristine, name, transactions) = closed_pool(true);
+    let disk = SimulatedDisk::holding(pristine.image());
+    let mut store = open(&disk, START_MS);
+    disk.tamper(&name, |bytes| bytes[50] ^= 1);
+    assert_eq!(store.reader().get(transactions[0].id()).unwrap(), None);
+    store.tidy().unwrap();
+    drop(store);
+
+    let (disk, later_ms) = (SimulatedDisk::holding(disk.image()).recording(), START_MS + 2 * SPAN_MS);
+    store = open(&disk, later_ms);
+    eventually("the gap is closed", || {
+        store.expire_before(floor_at(later_ms));
+        store.tidy().unwrap();
+        tidewire_store::Disk::list(&disk).unwrap().iter().any(|name| name.ends_with(".closed-gap"))
+    });
+    for (moment, image) in disk.history().iter().enumerate() {
+        for seed in 0..16 {
+            let left = SimulatedDisk::holding(image.after_power_loss(0.5, &mut seeded(seed)));
+            assert!(open(&left, later_ms).reader().stats().damaged_before > 0, "moment {moment}, seed {seed}");
+        }
+    }
+}
