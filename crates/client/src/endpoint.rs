@@ -2,15 +2,10 @@
 
 use hyper::Uri;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::{ClientConfig, RootCertStore};
 use std::sync::Arc;
-use std::time::Duration;
 
-use crate::Error;
-
-/// A follower sends nothing, so only TCP's own probes can tell it that the node's machine has forgotten the connection.
-const KEEPALIVE: Duration = Duration::from_secs(15);
+use crate::{Dialler, Error};
 
 /// A URL to which the API's paths can be appended.
 #[derive(Debug, Clone)]
@@ -46,7 +41,7 @@ impl Endpoint {
     }
 
     /// The system's certificates are read only if they will be needed, since a container may have none.
-    pub fn connector(&self) -> Result<HttpsConnector<HttpConnector>, Error> {
+    pub fn connector(&self, dialler: Dialler) -> Result<HttpsConnector<Dialler>, Error> {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but the links use it already")]
         let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
         let tls = tls.with_safe_default_protocol_versions().expect("ring has the default versions");
@@ -54,12 +49,8 @@ impl Endpoint {
             true => tls.with_native_roots().map_err(Error::Certificates)?,
             false => tls.with_root_certificates(RootCertStore::empty()),
         };
-        let mut tcp = HttpConnector::new();
-        tcp.set_nodelay(true);
-        tcp.set_keepalive(Some(KEEPALIVE));
-        tcp.enforce_http(false);
         let builder = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
-        Ok(builder.https_or_http().enable_http1().wrap_connector(tcp))
+        Ok(builder.https_or_http().enable_http1().wrap_connector(dialler))
     }
 }
 

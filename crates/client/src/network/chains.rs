@@ -115,8 +115,9 @@ impl Network {
         node: &Node,
         batch: &[Transaction],
         options: SubmitOptions,
+        tag: Option<u64>,
     ) -> Result<(Vec<Reply>, Duration), Setback> {
-        let mut replies = self.send(node, batch, options).await?;
+        let mut replies = self.send(node, batch, options, tag).await?;
         let missing: Vec<_> = replies.iter().flat_map(Reply::missing).copied().collect();
         let began = Instant::now();
         let Ok(Some(accepted_at)) = self.send_chains(node, &missing).await else {
@@ -124,7 +125,7 @@ impl Network {
         };
         let refused = replies.iter_mut().zip(batch).filter(|(reply, _)| !reply.missing().is_empty());
         let (places, children): (Vec<_>, Vec<_>) = refused.map(|(reply, child)| (reply, child.clone())).unzip();
-        match self.send(node, &children, options).await {
+        match self.send(node, &children, options, tag).await {
             Ok(again) => places.into_iter().zip(again).for_each(|(place, reply)| *place = reply),
             Err(setback) => places.into_iter().for_each(|place| place.is_stale = setback.leaves_doubt()),
         }
@@ -159,8 +160,10 @@ impl Network {
             let mut rest = &chain[..];
             while !rest.is_empty() && restored.failed_at.is_none_or(|at| at < began) {
                 let batch = &rest[..self.shared.batch_size.count(rest.iter().map(Transaction::size))];
-                let replies =
-                    self.send(node, batch, options).await.inspect_err(|_| restored.failed_at = Some(Instant::now()))?;
+                let replies = self
+                    .send(node, batch, options, None)
+                    .await
+                    .inspect_err(|_| restored.failed_at = Some(Instant::now()))?;
                 let judged = replies.iter().take_while(|reply| !reply.is_limited()).count();
                 restored.note(&replies);
                 if replies.iter().flat_map(Reply::missing).any(|id| left_out.contains(id)) {

@@ -20,7 +20,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::streams::{Candidate, check_alive, ended, first_that, open_since, opening_time};
+use super::streams::{Candidate, check_alive, ended, first_cursor, first_that, open_since, opening_time};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
 use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start};
@@ -137,24 +137,10 @@ struct Reader {
 impl Network {
     /// Follows what the nodes admit. Nothing is asked of them until [`Follower::next`].
     pub fn follow(&self, options: FollowOptions) -> Follower {
-        let FollowOptions { after, from, stop_at_end, partial, bodies, sample, key, keys, shard, binary } = options;
+        let after = options.after.clone();
         let gave_it = |after: &Position| self.shared.nodes.iter().position(|node| node.client.address() == after.node);
         let node = after.as_ref().and_then(gave_it).unwrap_or(0);
-        let (follow, heartbeats, portable) = (!stop_at_end, true, true);
-        let query = AdmissionsQuery {
-            after: None,
-            from,
-            follow,
-            partial,
-            bodies,
-            sample,
-            key,
-            keys,
-            shard,
-            binary,
-            heartbeats,
-            portable,
-        };
+        let query = query_for(options);
         let (network, position, delivered) = (self.clone(), Arc::new(Mutex::new(after)), Delivered::default());
         let (now, may_have_missed) = (Instant::now(), Arc::<AtomicBool>::default());
         let reader = Reader {
@@ -176,6 +162,43 @@ impl Network {
             delivered,
         };
         Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed }
+    }
+
+    /// A position that a node has fixed during this call. A follower that starts after it gives nothing that this node had
+    /// admitted before the call, and all that it admits after the call has returned, however far away it is.
+    ///
+    /// The options are that follower's, since a position is good only for its own shard and keys.
+    pub async fn position_now(&self, options: &FollowOptions) -> Result<Position, Unavailable> {
+        let query = query_for(FollowOptions { from: Start::Now, stop_at_end: false, ..options.clone() });
+        let mut tries = Tries::new(self.patience);
+        loop {
+            for (_, node) in self.round() {
+                match within(opening_time(&query), first_cursor(&node.client, &query)).await {
+                    Ok(cursor) => return Ok(Position { cursor, node: node.client.address().into() }),
+                    Err(setback) => tries.note(node, setback),
+                }
+            }
+            tries.rest().await?;
+        }
+    }
+}
+
+fn query_for(options: FollowOptions) -> AdmissionsQuery {
+    let FollowOptions { after: _, from, stop_at_end, partial, bodies, sample, key, keys, shard, binary } = options;
+    let (follow, heartbeats, portable) = (!stop_at_end, true, true);
+    AdmissionsQuery {
+        after: None,
+        from,
+        follow,
+        partial,
+        bodies,
+        sample,
+        key,
+        keys,
+        shard,
+        binary,
+        heartbeats,
+        portable,
     }
 }
 

@@ -7,6 +7,8 @@
 //!
 //! And only if it is needed: each node that answers finds the stamp too old. If the new envelope is invalid, as when a parent
 //! has grown too old for it, that says nothing of the earlier one, which is then all that is left to try.
+//!
+//! It also gets one if a node says that its bytes are `taken`: another client has made them too, for a payment of its own.
 
 use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
@@ -24,6 +26,10 @@ pub(super) struct Pending {
     sent: Vec<Transaction>,
     /// A time by which it is too old, and when that was heard.
     pub outdated: Option<(u64, Moment)>,
+    /// The stamp of an envelope that has turned out to be another client's, until it has a new one.
+    taken_ms: Option<u64>,
+    /// The addresses of the nodes that have accepted it, if one is not enough.
+    holders: Vec<String>,
     round: Round,
     outcome: Option<Result<Receipt, SubmitError>>,
     pub tries: Tries,
@@ -48,13 +54,48 @@ impl Pending {
                 (Transaction::size_of(parents.len(), payload.len()), Some((parents, payload)), Vec::new())
             }
         };
-        let (outdated, round, outcome) = Default::default();
-        Self { contents, sent, outdated, round, outcome, tries: Tries::new(patience), size }
+        let (outdated, taken_ms, holders, round, outcome) = Default::default();
+        Self { contents, sent, outdated, taken_ms, holders, round, outcome, tries: Tries::new(patience), size }
     }
 
     /// Its envelope, unless it has none yet, or has its outcome.
     pub fn to_send(&self) -> Option<&Transaction> {
-        self.sent.last().filter(|_| self.outcome.is_none())
+        self.sent.last().filter(|_| self.outcome.is_none() && !self.is_taken())
+    }
+
+    /// Whether it is a payload, and no node can hold an envelope of it.
+    pub fn may_be_wrapped_anew(&self) -> bool {
+        self.contents.is_some()
+    }
+
+    pub fn is_taken(&self) -> bool {
+        self.taken_ms.is_some()
+    }
+
+    /// Has it stamped so much later than the envelope that was taken.
+    pub fn give_way(&mut self, by_ms: u64) {
+        self.outdated = self.taken_ms.map(|stamp_ms| (stamp_ms + by_ms, Moment::now()));
+        self.tries.forget_round();
+    }
+
+    /// For an OK. Returns whether that is for this payment, and enough nodes have now given one.
+    pub fn count_copy(&mut self, node: &Node, reply: &Reply, copies: usize) -> bool {
+        if reply.taken && self.may_be_wrapped_anew() {
+            self.taken_ms = self.sent.pop().map(|it| it.id().created_ms);
+            self.tries.record(node, Setback::Busy("other clients have made the same bytes".into()));
+            return false;
+        }
+        let address = node.client.address();
+        if copies > 1 && !self.holders.iter().any(|it| it == address) {
+            self.holders.push(address.into());
+        }
+        let is_enough = copies == 1 || self.holders.len() >= copies;
+        if !is_enough {
+            self.note_accepted();
+            self.tries
+                .record(node, Setback::NotReady(format!("only {} of {copies} nodes have it", self.holders.len())));
+        }
+        is_enough
     }
 
     /// Whether a node has turned it down for its stamp or its parents, and so may take others.
@@ -92,6 +133,7 @@ impl Pending {
 
     pub async fn wrap(&mut self, network: &Network, now_ms: u64) {
         let Some((parents, payload)) = &self.contents else { return };
+        self.taken_ms = None;
         match network.envelope(now_ms, parents, payload).await {
             Ok(transaction) => self.sent.push(transaction),
             Err(invalid) => self.outcome = Some(Err(invalid)),

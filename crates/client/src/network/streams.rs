@@ -1,5 +1,6 @@
 //! Opening the streams among which a follower chooses.
 
+use compact_str::CompactString;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
@@ -34,6 +35,12 @@ pub(super) async fn first_that(
         }
     }
     None
+}
+
+pub(super) async fn first_cursor(client: &Client, query: &AdmissionsQuery) -> Result<CompactString, Error> {
+    let mut stream = client.admissions(query).await?;
+    stream.next().await?;
+    stream.cursor().map(Into::into).ok_or_else(ended)
 }
 
 pub(super) fn ended() -> Error {

@@ -89,6 +89,7 @@ impl Network {
         node: &Node,
         batch: &[Transaction],
         options: SubmitOptions,
+        tag: Option<u64>,
     ) -> Result<Vec<Reply>, Setback> {
         let has_parents = batch.iter().any(|transaction| transaction.parents().len() > 0);
         let refused_at = *node.refused_parameter_at.lock().expect("no holder panics");
@@ -96,15 +97,16 @@ impl Network {
             has_parents && !options.wait_for_parents && refused_at.is_none_or(|at| at.elapsed() >= REFUSAL_LIFE);
         let is_invalid = |reply: &Reply| matches!(reply.answer, Answer::Invalid { .. });
         if has_parameter {
-            let replies = self.send_as_told(node, batch, options, Duration::ZERO).await?;
+            let replies = self.send_as_told(node, batch, options, tag, Duration::ZERO).await?;
             // Only a request without the parameter can show whether that is what the node finds invalid.
             if !replies.iter().all(is_invalid) {
                 return Ok(replies);
             }
         }
         let parent_wait = if has_parents { PARENT_WAIT } else { Duration::ZERO };
-        let replies =
-            self.send_as_told(node, batch, SubmitOptions { wait_for_parents: true, ..options }, parent_wait).await?;
+        let replies = self
+            .send_as_told(node, batch, SubmitOptions { wait_for_parents: true, ..options }, tag, parent_wait)
+            .await?;
         if has_parameter && !replies.iter().all(|reply| is_invalid(reply) || reply.is_limited()) {
             *node.refused_parameter_at.lock().expect("no holder panics") = Some(Instant::now());
         }
@@ -116,11 +118,12 @@ impl Network {
         node: &Node,
         batch: &[Transaction],
         options: SubmitOptions,
+        tag: Option<u64>,
         parent_wait: Duration,
     ) -> Result<Vec<Reply>, Setback> {
         let (began, size) = (Instant::now(), batch.iter().map(Transaction::size).sum());
         let limit = ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO };
-        let answers = node.upload(size, limit, node.client.submit_with(batch, options)).await;
+        let answers = node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await;
         let lacks_a_parent = |reply: &Reply| !reply.missing().is_empty();
         // That wait says nothing of the line.
         let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));

@@ -26,6 +26,9 @@ pub struct Flags {
     /// Start with what is admitted from `now` on, since "5m ago", or since a time by the node's clock: 2027-01-01T12:00:00Z, or milliseconds since 1970
     #[arg(long, value_name = "WHEN", value_parser = parse_start, conflicts_with = "after")]
     from: Option<Start>,
+    /// Print the position of this moment at a node, and end. With --after, that gives only what the node admits later
+    #[arg(long, conflicts_with_all = ["after", "from"])]
+    position: bool,
     /// Show only the transactions to which the network's rule gives this key, such as a payee's account
     #[arg(long, value_name = "HEX", value_parser = |hex: &str| HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map(Box::<[u8]>::from))]
     key: Option<Box<[u8]>>,
@@ -58,7 +61,7 @@ pub fn run(flags: Flags) -> ExitCode {
 }
 
 fn watch(flags: Flags) -> Result<Outcome> {
-    let Flags { after, from, key, keys, shard, by_key, no_follow, partial, sample, output, network } = flags;
+    let Flags { after, from, position, key, keys, shard, by_key, no_follow, partial, sample, output, network } = flags;
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
     let (from, key) = (from.unwrap_or_default(), key.map(Vec::from));
@@ -66,18 +69,13 @@ fn watch(flags: Flags) -> Result<Outcome> {
     let shard = shard.map(|shard| Shard { by_key, ..shard });
     // A node that knows either knows the binary form too. But that has no position for each line.
     let binary = !output.json && (keys.is_some() || shard.is_some());
-    let follower = network.follow(FollowOptions {
-        after,
-        from,
-        stop_at_end: no_follow,
-        partial,
-        bodies,
-        sample,
-        key,
-        keys,
-        shard,
-        binary,
-    });
+    let options =
+        FollowOptions { after, from, stop_at_end: no_follow, partial, bodies, sample, key, keys, shard, binary };
+    if position {
+        writeln!(io::stdout(), "{}", runtime.block_on(network.position_now(&options))?)?;
+        return Ok(Outcome::Done);
+    }
+    let follower = network.follow(options);
     runtime.block_on(async {
         tokio::select! {
             printed = print(follower, &output) => printed.map(|()| Outcome::Done),
