@@ -25,6 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewire_client::{Admission, Admissions, AdmissionsQuery, Client, ClockCheck, ClockVerdict, Moment};
 use tidewire_transaction::{Lifetime, TransactionId};
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
@@ -75,6 +76,9 @@ pub async fn run(node: Client, legacy_address: &str, limits: Limits) -> Result<I
             return Err(error);
         }
         warn!("starting over: {error:#}");
+        if error.is::<Elapsed>() {
+            node.dial_anew();
+        }
         sleep(RETRY_INTERVAL).await;
     }
 }

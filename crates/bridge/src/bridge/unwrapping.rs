@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use std::time::Duration;
 use tidewire_client::Admission;
 use tidewire_transaction::{Transaction, TransactionId};
+use tracing::warn;
 
 use super::{ANSWER_TIMEOUT, Bridge, within};
 use crate::Payment;
@@ -34,7 +35,7 @@ impl Bridge<'_> {
             }
             let created_ms = transaction.id().created_ms;
             if !self.limits.allow(&payment) {
-                self.passed_over += 1;
+                self.pass_over(&transaction, "it is beyond that network's limits");
                 continue;
             }
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
@@ -58,10 +59,15 @@ impl Bridge<'_> {
                 self.misdated_at_ms = admitted_at_ms;
             }
             if is_misdated || admitted_at_ms >= self.connected_at_ms && payment.is_recent(admitted_at_ms, ttl_ms) {
-                self.passed_over += 1;
+                self.pass_over(&transaction, "its time is too far from now");
             }
         }
         self.legacy.send(&payments).await
+    }
+
+    fn pass_over(&mut self, transaction: &Transaction, reason: &str) {
+        warn!(transaction = %transaction.id(), "not carried to the legacy network: {reason}");
+        self.passed_over += 1;
     }
 
     /// A payment, behind any misdated ancestors. A legacy node takes no child without them.
