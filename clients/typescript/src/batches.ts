@@ -27,11 +27,12 @@ export class Uplink {
     node: Node,
     batch: Item[],
     untilRelayed: boolean,
+    tag = "",
   ): Promise<[Item, Verdict][]> {
     const began = performance.now();
     const transactions = batch.map((it) => it.transaction);
     try {
-      const verdicts = await node.submit(transactions, { untilRelayed });
+      const verdicts = await node.submit(transactions, { untilRelayed, tag });
       if (performance.now() - began < TIMEOUT_MS / 2) this.#bytesMax = Math.min(2 * this.#bytesMax, BATCH_BYTES_MAX);
       return batch.map((it, place) => [it, verdicts[place] ?? { code: "busy", detail: "no answer" }]);
     } catch (error) {

@@ -92,6 +92,29 @@ export class Follower {
     this.#keys = options.keys && concat(options.keys);
   }
 
+  /**
+   * Has a node fix the start during this call, and returns that cursor. Call it before iterating.
+   *
+   * The follower then gives nothing that the node had admitted before the call, and all that it admits after it.
+   */
+  async beginNow(): Promise<string> {
+    const deadline = performance.now() + (this.#options.patienceMs ?? 30_000);
+    for (let [tries, refusals] = [1, 0]; ; tries++) {
+      const page = await this.#page({ from: "now" }).catch(NodeError.of);
+      this.#options.signal?.throwIfAborted();
+      if (!(page instanceof NodeError)) {
+        this.#cursor = page.next;
+        return page.next;
+      }
+      refusals = page.isFinal ? refusals + 1 : 0;
+      if (refusals === this.#nodes.all.length) throw new Rejected(page.message);
+      this.#nodes.advance();
+      if (tries % this.#nodes.all.length > 0) continue;
+      if (performance.now() >= deadline) throw new Unavailable(`no node has served in time: ${page.message}`);
+      await sleep(1000);
+    }
+  }
+
   async *[Symbol.asyncIterator](): AsyncGenerator<Page> {
     const { follow = true, patienceMs = 30_000, signal } = this.#options;
     const tried = new Set<Node>();

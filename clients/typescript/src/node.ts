@@ -37,6 +37,8 @@ export interface Verdict {
   code: string;
   detail?: string;
   relayed?: boolean;
+  /** Another submitter has made the same bytes, and had their first OK. */
+  taken?: boolean;
   missing?: string[];
   limit?: { name: string; retry_after_ms: number };
 }
@@ -50,6 +52,7 @@ interface Request {
   timeoutMs?: number;
   /** The first lines will do. */
   inPart?: boolean;
+  tag?: string;
   signal?: AbortSignal | undefined;
 }
 
@@ -94,12 +97,12 @@ export class Node {
   }
 
   /** It waits for no parent. */
-  async submit(batch: readonly Transaction[], { untilRelayed = false } = {}): Promise<Verdict[]> {
+  async submit(batch: readonly Transaction[], { untilRelayed = false, tag = "" } = {}): Promise<Verdict[]> {
     const body = concat(
       batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]),
     );
     const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
-    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body })).results;
+    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body, tag })).results;
   }
 
   /** An answer without the member `expected` is not a node's, but that of a proxy or a wrong address. */
@@ -122,6 +125,7 @@ export class Node {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
     const headers = new Headers(this.#token ? { Authorization: `Bearer ${this.#token}` } : {});
+    if (request.tag) headers.set("Tidewire-Submitter", request.tag);
     if (body) headers.set("Content-Type", typeof body === "string" ? "application/json" : "application/octet-stream");
     const timeout = new AbortController();
     const startTimer = () => setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);

@@ -8,7 +8,12 @@ import { nameAtExit, noteFinished, noteUnderWay, spareAtExit } from "./unheeded.
 
 const REST_MAX_MS = 8000;
 
-/** A payment on its way. Its `id` can be a parent at once. */
+/**
+ * A payment on its way. Its `id` can be a parent at once.
+ *
+ * If another client has made the very same bytes first, it is stamped anew, and `id` and `transaction` change before the
+ * result. The earlier ID is still good as a parent.
+ */
 export interface Submission {
   readonly id: string;
   readonly transaction: Transaction;
@@ -34,6 +39,8 @@ export class Pending {
   /** What a node lacked at its last verdict, and could not be given. */
   missing: string[] = [];
   dueAt = 0;
+  restamps = 0;
+  readonly holders = new Set<string>();
   #tries = 0;
   /** The rests grow only with the tries since. */
   #triesUntilALimit = 0;
@@ -41,18 +48,19 @@ export class Pending {
   readonly #lastObstacles = new Map<Node, Setback["obstacle"]>();
 
   constructor(
-    readonly transaction: Transaction,
+    public transaction: Transaction,
     public deadline: number,
     /** Any other may have been sent before, so a refused request does not show that it will not spread. */
     public isNew: boolean,
   ) {
     const { id } = transaction;
+    const currentId = () => this.transaction.id;
     let isHeeded = false;
     const result = new Promise<string>((resolve, reject) => {
       this.finish = (error) => {
         noteFinished(this);
-        if (error && !isHeeded) nameAtExit(id, error);
-        return error ? reject(error) : resolve(id);
+        if (error && !isHeeded) nameAtExit(this.transaction.id, error);
+        return error ? reject(error) : resolve(this.transaction.id);
       };
     });
     noteUnderWay(this);
@@ -64,10 +72,17 @@ export class Pending {
       transaction,
       get result() {
         isHeeded = true;
-        spareAtExit(id);
+        spareAtExit(currentId());
         return result;
       },
     };
+  }
+
+  restamp(transaction: Transaction): void {
+    noteFinished(this);
+    this.transaction = transaction;
+    Object.assign(this.submission, { id: transaction.id, transaction });
+    noteUnderWay(this);
   }
 
   get isUntried(): boolean {

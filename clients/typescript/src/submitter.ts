@@ -25,12 +25,17 @@ const GLANCE_TIMEOUT_MS = 700;
 const SERVING_LIFE_MS = 5000;
 const POLL_MS = 10;
 const DOUBTFUL_IN_TURN = 4;
+const RESTAMPS_MAX = 12;
+/** A browser would not send a request whose header the node or its proxy has not allowed. */
+const MAY_SEND_A_TAG = "process" in globalThis;
 
 type DeadEnd = typeof Rejected | typeof Outdated;
 
 export interface SubmitterOptions {
   /** By default a payment is sent until a second node has it. A network of one has to be content with `"accepted"`. */
   until?: "relayed" | "accepted";
+  /** So many of the nodes must accept it themselves. Over 1, that replaces a peer's word. */
+  copies?: number;
   /** A payment is given up once every node has been tried, and nothing ahead of it has got through for so long. A minute by default. */
   patienceMs?: number;
 }
@@ -39,6 +44,8 @@ export interface SubmitterOptions {
 export class Submitter {
   readonly #nodes: Rotation;
   readonly #untilRelayed: boolean;
+  readonly #copies: number;
+  readonly #tag = MAY_SEND_A_TAG ? crypto.getRandomValues(new BigUint64Array(1))[0]?.toString(16) : "";
   readonly #patienceMs: number;
   readonly #outbox = new Outbox();
   readonly #clock = new Clock();
@@ -57,11 +64,15 @@ export class Submitter {
   #taker: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
 
-  constructor(nodes: readonly (Node | string)[], { until = "relayed", patienceMs = 60_000 }: SubmitterOptions = {}) {
+  constructor(nodes: readonly (Node | string)[], options: SubmitterOptions = {}) {
+    const { until = "relayed", copies = 1, patienceMs = 60_000 } = options;
     if (until !== "relayed" && until !== "accepted") throw new RangeError('`until` must be "relayed" or "accepted"');
     this.#nodes = new Rotation(nodes);
     this.#answering = this.#nodes.current;
-    this.#untilRelayed = until === "relayed";
+    if (!(copies >= 1 && copies <= new Set(this.#nodes.all.map((it) => it.url)).size))
+      throw new RangeError("`copies` must be from 1 to the number of nodes");
+    this.#copies = copies;
+    this.#untilRelayed = until === "relayed" && copies === 1;
     this.#patienceMs = patienceMs;
   }
 
@@ -231,7 +242,8 @@ export class Submitter {
     const unjudged = new Set(batch.filter((it) => !it.wasJudged));
     for (const pending of batch) pending.wasJudged = true;
     this.#serving = undefined;
-    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed).catch((error) => {
+    const tag = batch.every((it) => it.isNew) ? this.#tag : "";
+    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed, tag).catch((error) => {
       for (const pending of NodeError.of(error).isFinal ? unjudged : []) pending.wasJudged = false;
       throw error;
     });
@@ -241,7 +253,16 @@ export class Submitter {
     if (verdicts.some(([, it]) => it.code === "accepted")) this.#taker = node;
     const reached = verdicts.find(([, it]) => it.limit)?.[1].limit;
     if (reached) this.#paces.note(node, reached.retry_after_ms);
-    const answered = this.#settle(verdicts);
+    const own: [Pending, Verdict][] = [];
+    for (const [pending, verdict] of verdicts) {
+      if (verdict.taken && pending.isNew && unjudged.has(pending)) {
+        await this.#giveWay(pending, verdict);
+        continue;
+      }
+      own.push([pending, verdict]);
+      if (verdict.code === "accepted") pending.holders.add(node.url);
+    }
+    const answered = this.#settle(own);
     const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
     const judged = new Set(answered.flatMap(([it, { limit }]) => (limit ? [] : it.transaction.id)));
     const isUnjudged = (id: string) => !judged.has(id);
@@ -282,6 +303,21 @@ export class Submitter {
     return false;
   }
 
+  /** Another client has made the same bytes, for a payment of its own. They stay good as a parent. */
+  async #giveWay(pending: Pending, { relayed = true }: Verdict): Promise<void> {
+    const taken = pending.transaction;
+    this.#outbox.keep(taken, { isUnconfirmed: !relayed });
+    pending.wasJudged = false;
+    if (++pending.restamps > RESTAMPS_MAX) {
+      return this.#finish(pending, new Outdated("other clients keep making the same bytes. Submit the payload anew"));
+    }
+    // Its rivals stamp anew too.
+    const stampMs = taken.createdMs + 1 + Math.random() * 2 ** pending.restamps;
+    pending.restamp(await this.#stamps.stamp(taken.raw.slice(), stampMs));
+    this.#pending.delete(taken.id);
+    this.#pending.set(pending.transaction.id, pending);
+  }
+
   #newDeadline(): number {
     return performance.now() + this.#patienceMs;
   }
@@ -290,7 +326,8 @@ export class Submitter {
   #settle(answered: [Pending, Verdict][]): [Pending, Verdict][] {
     let isFirst = true;
     return answered.filter(([pending, { code, detail, relayed = true }]) => {
-      if (code === "accepted" && relayed && this.#areConfirmed(pending.parents)) {
+      const isStored = code === "accepted" && pending.holders.size >= this.#copies;
+      if (isStored && relayed && this.#areConfirmed(pending.parents)) {
         if (isFirst) this.#renewPatienceBehind(pending);
         isFirst = false;
         this.#room.noteServed(this.#clock.age(pending.transaction.createdMs));

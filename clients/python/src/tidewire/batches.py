@@ -29,11 +29,11 @@ class Uplink:
             batch.append(transaction)
         return batch
 
-    def send(self, node: Node, batch: list[Transaction], until_relayed: bool) -> list[Json]:
+    def send(self, node: Node, batch: list[Transaction], until_relayed: bool, tag: str | None = None) -> list[Json]:
         """A limit that refuses the whole batch is the answer to each member."""
         began = time.monotonic()
         try:
-            results = node.submit(batch, until_relayed=until_relayed)
+            results = node.submit(batch, until_relayed=until_relayed, tag=tag)
         except NodeError as error:
             if error.status == 429:
                 limit = {"retry_after_ms": 1000 * error.retry_after}

@@ -75,6 +75,29 @@ class Follower:
         self._has_backlog = self._had_more = False
         self._first_page_took = 0.0
 
+    def begin_now(self) -> str:
+        """Has a node fix the start during this call, and returns that cursor. Call it before iterating.
+
+        The follower then gives nothing that the node had admitted before the call, and all that it admits after it.
+        """
+        deadline = time.monotonic() + self._patience
+        while True:
+            troubles = []
+            for _ in range(len(self._nodes)):
+                try:
+                    cursor: str = self._page({"from": "now"})["next"]
+                except NodeError as error:
+                    troubles.append(error)
+                    self._nodes.append(self._nodes.pop(0))
+                else:
+                    self._cursor = cursor
+                    return cursor
+            if all(it.is_final for it in troubles):
+                raise Rejected(str(troubles[0]))
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"no node has served in time: {troubles[0]}")
+            time.sleep(1)
+
     def __iter__(self) -> Iterator[Page]:
         failing_since: float | None = None
         tried: set[Node] = set()

@@ -10,4 +10,3 @@ class Condition(threading.Condition):
 
     __enter__: Any = property(attrgetter("_lock.__enter__"))
     __exit__: Any = property(attrgetter("_lock.__exit__"))
-    is_held_here: Any = property(attrgetter("_lock._is_owned"))

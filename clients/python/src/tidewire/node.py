@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
+from .dialler import Dialler
 from .errors import NodeError
 from .transaction import Transaction
 
@@ -52,6 +53,12 @@ class Node:
         self._token = token and token.removeprefix("\ufeff").strip()
         if self._token and not (self._token.isascii() and self._token.isprintable()):
             raise ValueError("a token must be one line of printable ASCII")
+        self._dialler = Dialler()
+        self._opener = urllib.request.build_opener(self._dialler)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Its opener cannot be pickled, as `multiprocessing` would."""
+        return type(self), (self.url, self._token)
 
     def status(self, timeout: float = TIMEOUT) -> Json:
         return self.request("/v1/status", "time_ms", timeout=timeout)
@@ -72,11 +79,11 @@ class Node:
                     time.sleep(error.retry_after)
         return [Lookup(it["id"], it["state"], it.get("peers_asked"), it.get("peers_holding")) for it in results]
 
-    def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False) -> list[Json]:
-        """The node's answer to each, with its `code`. It waits for no parent."""
+    def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None) -> list[Json]:
+        """The node's answer to each, with its `code`. It waits for no parent. An OK that another `tag` has had says `taken`."""
         body = b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
         query = {"wait_for_parents": False, "until": "relayed" if until_relayed else None}
-        results: list[Json] = self.request("/v1/batches", "results", query, body)["results"]
+        results: list[Json] = self.request("/v1/batches", "results", query, body, tag=tag)["results"]
         return results
 
     def request(
@@ -86,9 +93,11 @@ class Node:
         query: Mapping[str, object] | None = None,
         body: bytes | Json | None = None,
         timeout: float = TIMEOUT,
+        *,
+        tag: str | None = None,
     ) -> Json:
         """An answer without the member `expected` is not a node's, but that of a proxy or a wrong address."""
-        text = self.download(path, query, body, timeout)
+        text = self.download(path, query, body, timeout, tag=tag)
         with contextlib.suppress(ValueError):
             if isinstance(answer := json.loads(text), dict) and expected in answer:
                 return answer
@@ -102,6 +111,7 @@ class Node:
         timeout: float = TIMEOUT,
         *,
         in_part: bool = False,
+        tag: str | None = None,
     ) -> bytes:
         """The whole answer, or `in_part` its first lines. The timeout is of silence."""
         pairs = {
@@ -110,15 +120,20 @@ class Node:
         data = json.dumps(body).encode() if isinstance(body, dict) else body
         request = urllib.request.Request(f"{self.url}{path}?{urllib.parse.urlencode(pairs)}".rstrip("?"), data)
         request.add_header("Content-Type", "application/json" if isinstance(body, dict) else "application/octet-stream")
+        if tag:
+            request.add_header("Tidewire-Submitter", tag)
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         timeout += min(len(data or b"") / SLOWEST_BYTES_PER_SECOND, UPLOAD_TIME_MAX)
         try:
-            with urllib.request.urlopen(request, timeout=timeout) as response:
+            with self._opener.open(request, timeout=timeout) as response:
                 return read(response, in_part)
         except urllib.error.HTTPError as error:
+            if error.code >= 500:
+                self._dialler.move_on()
             raise self._refusal(error) from None
         except (OSError, http.client.HTTPException, ValueError) as error:
+            self._dialler.move_on()
             raise NodeError(f"{self.url}: {error}") from error
 
     def _refusal(self, error: urllib.error.HTTPError) -> NodeError:

@@ -23,31 +23,18 @@ class Submission(Future[str]):
 
     `result()` waits for it and returns the ID, or raises `Rejected`, `Unconfirmed` or `Outdated`. Callbacks run one after
     another, on a thread that sends nothing, so they may submit and wait.
+
+    If another client has made the very same bytes first, it is stamped anew, and `id` and `transaction` change before the
+    result. The earlier ID is still good as a parent.
     """
 
-    def __init__(
-        self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None], changed: Condition
-    ) -> None:
+    def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
         super().__init__()
         self._condition = Condition()
         self.transaction = transaction
         self.id = transaction.id
-        self._dispatch, self._changed = dispatch, changed
+        self._dispatch = dispatch
         self.set_running_or_notify_cancel()
-
-    def result(self, timeout: float | None = None) -> str:
-        return super().result(self._make_way(timeout))
-
-    def exception(self, timeout: float | None = None) -> BaseException | None:
-        return super().exception(self._make_way(timeout))
-
-    def _make_way(self, timeout: float | None) -> float | None:
-        """A signal's handler may have interrupted `submit`, whose lock the sender needs. Returns the time that is left."""
-        if not self._changed.is_held_here():
-            return timeout
-        self._changed.notify_all()
-        self._changed.wait_for(self.done, timeout)
-        return 0
 
     def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
         super().add_done_callback(lambda done: self._dispatch(lambda: fn(done)))
@@ -92,6 +79,8 @@ class Pending:
     # The rests grow only with the tries since.
     tries_until_a_limit: int = 0
     refusals: int = 0
+    restamps: int = 0
+    holders: set[str] = field(default_factory=set)
     last_obstacles: dict[Node, Obstacle] = field(default_factory=dict)
 
     @property
