@@ -1124,3 +1124,8 @@ The second reader wrote none of these changes, and judged them by reading.
 | The case `import_search` | Its imitation of a loss of power took back the pool's last write, whose OK it had waited for. It now takes back the pledge of that OK too | The same seeds, steps and checks. A real loss of power amid that write comes before the pledge. With only the pool taken back it was a rollback, which the node rightly reported |
 | `any_number_of_descendants_can_be_held_back` | No longer expected to fail. It gives each record its size, 64 B | The same 70 million positions |
 | `a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile`, and the case `full_node_never_gets_back_what_left_no_trace` | One more form, in which the `.count` goes too. The case is no longer expected to fail | Stricter |
+
+## When bridges of 0.2.0 had to stop first
+
+`old_and_new_bridge_double_a_child` was expected to fail, with one bridge of 0.2.0. The guide now rules that out (W358). The case is now its former control,
+`bridges_that_are_upgraded_together_make_one_child`, which has the same cut and demands one transaction for each child.

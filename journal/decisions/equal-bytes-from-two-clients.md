@@ -1,23 +1,30 @@
-# Equal bytes from two clients are one transaction
+# Equal bytes from two clients
 
 **Status:** current.
 
-**Problem.** Since [W272](../bugs/closed/W272-equal-payloads-become-one-payment.md), one client stamps equal payloads a millisecond apart. Two clients can still make the same bytes, and both are told `accepted`.
-That takes equal payloads and parents, and either the same millisecond or a parent whose stamp is ahead of both clocks. The second can last for as long as `max-clock-error`, so two runs of `submit` in a row can meet it.
+**Problem.** Since [W272](../bugs/closed/W272-equal-payloads-become-one-payment.md), one client stamps equal payloads a millisecond apart. Two clients could still make the same bytes, and both were told `accepted`.
+That takes equal payloads and parents, and either the same millisecond or a parent whose stamp is ahead of both clocks. A trial on 0.2.1 met it in 6 of 40 pairs of simultaneous runs of `submit`.
 
-**Choice.** That is no bug, and stays.
+**The first choice was to call it no bug.** The same bytes are the same transaction, each answer is true, and a ledger must count by the payload anyway.
+It rested on a wrong guess: that a node cannot tell a second client from a retry. It cannot by the bytes, but a client can say who it is.
 
-- The same bytes are the same transaction, wherever and however often they are submitted. Every retry and failover rests on that, and a node cannot tell a second client from a retry.
-- Each answer is true: those bytes are synced, have that ID, and reach every node.
-- No ledger loses a payment by it. A payment that was wrapped anew has two IDs, so a ledger must count by what is in the payload. It books two equal payloads once, whether they come as one transaction or as two. Two payments must differ in their payloads, as by a serial number.
+**Choice.** Each client draws 64 random bits, and sends them as `Tidewire-Submitter` with a batch whose transactions it has all just made.
+The node remembers which tag had the first OK of each of the last 57,000 or more. Another tag's OK says `taken`, and that client stamps its payment anew at once.
 
-W272 was a bug because one client promises a transaction for each call, and knows what it has made. [The guide](../../docs/developers.md#what-the-clients-do) promises nothing of the kind across clients.
+- It does so only if no node can hold its own earlier try. Otherwise two clients that are each first at one node could both give way, and two payments would be three.
+- Saved transactions and ancestors go without a tag, since they may be the very payment of another process.
+- The tag is noted at the OK, and not on arrival. A client that is refused must not displace one that is accepted.
+- The new stamp is later by a random 1 to 2ⁿ ms at the n-th time, so that many rivals part in a few rounds.
+- It is a header because 0.2.1 refuses a parameter that it does not know. A browser sends none, since an earlier node would refuse its preflight.
 
 | Other option | Why not |
 |---|---|
 | A nonce in the envelope | The format has no such field, and wallets are written against it |
 | A nonce in the payload | That is the user's signed payment |
 | A random offset of the stamp | It makes a merge rarer and not impossible, and uses up the allowed clock error |
-| The node says that it is a repeat, and the client stamps anew | A request that a proxy has sent twice looks the same, and would become two transactions. Two nodes can also each be the first |
+| The node says only that it is a repeat | A request that a proxy has sent twice looks the same, and would become two transactions. The case `repeated_request_is_no_second_payment` holds that history |
+| A lock file for stamps | It helps only on one machine, and Node has no such lock |
 
-All were judged by reading, and none was built.
+Those were judged by reading. The cost of the choice was not measured: it is one hash and one table look-up for each tagged OK, and 2 MB.
+
+**What no design closes** is [W530](../bugs/open/W530-equal-payments-at-two-nodes.md): two clients at two nodes.

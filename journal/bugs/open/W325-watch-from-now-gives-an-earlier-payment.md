@@ -1,7 +1,7 @@
 # W325: a follower from "now" gives a payment that was accepted just before it was made
 
 - **Kind:** Wrong answers
-- **Summary:** A follower from "now" can give a payment from just before it was made, by as long as its first answer is on its way back. It skips none.
+- **Summary:** A follower from "now" can give a payment from just before it was made, unless a node has fixed its start, as with `watch --position`. After a move to another node it can give some from minutes before. It skips none.
 - **State:** open only for the time that the first answer takes on its way back. The fix of [N91](../closed/N91-follower-from-now-skips-its-first-moments.md) caused it.
 - **Found by:** testing of the clients' fixes.
 - **How it showed:** After `tidewire submit`, `tidewire watch --from now` gave that payment in 12 of 20 runs. With 0.3 s between them it gave none.
@@ -11,5 +11,8 @@
   - *Rejected:* a second request with `from=MS`, since behind a load balancer another clock would answer it. And only a tighter margin, which takes more requests and leaves three times the doubt.
   - *It made three bugs,* which testing of the fix found: N126, N127 and N130.
 - **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page, and the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
+- **Another witness:** A call that returns once the node has answered leaves no doubt: `position_now` in Rust, `watch --position`, `begin_now` and `beginNow`. "Now" cannot be made to mean that, since programs make a follower and pay at once. The case is `distant_follower_starts_where_its_node_says`.
+- **After a move:** The new node gives whole ranges of stamps in which it differs from the cursor. To leave out what it had admitted before the start was rejected by reading. The first node may have admitted such a payment only after the start, as after a partition,
+  and then it is owed: workers that hand over at "now" would lose it. Only the first node knows which, it may be dead, and a cursor has no room for its IDs. A repeat is the lesser harm.
 - **Test:** The case `watch_from_now_gives_an_earlier_payment`; `what_the_answer_shows_to_be_earlier_is_left_out_but_nothing_after_the_start`; `nor_is_it_earlier_though_the_first_request_is_slow` in `clients/tests/reading.py`. The case `distant_watch_from_now_gives_an_earlier_payment` is expected to fail.
 - **Cost:** 24 bytes for each page, and a reading of the clock for each group of submissions.

@@ -1,16 +1,14 @@
-"""W358: One of two bridges is of 0.2.0. Both pass over a payment dated an hour and 3 s ahead, which is spent 5 s later.
+"""W358: Two bridges pass over a payment dated an hour and 3 s ahead, which is spent 5 s later.
 
-Their nodes are cut apart by then. The old wraps the child without its parent, and the new with it. In the control both are new.
+Their nodes are cut apart by then. As the guide demands, neither is of 0.2.0, so both must make the same bytes of the child.
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 from bridging import BRIDGE, BRIDGE_NODE, LOG, Legacy, carriers, payment
 from delay import Line
-from harness import CONTROL, NODES, Node, need, now, say, spawn, until
+from harness import NODES, Node, need, now, say, spawn, until
 
 
 def start_node(*flags: str) -> Node:
@@ -23,9 +21,8 @@ line.delay_s = 0.4
 second = start_node("--peer", start_node("--peer", line.address).address)
 start_node("--peer", first.address)
 need(until(lambda: all(it.is_ready() for it in NODES)))
-old = Path(os.environ["TIDEWIRE_PREVIOUS"]).with_name("bridge")
-for program, node in (BRIDGE, first), (BRIDGE if CONTROL else old, second):
-    spawn(program, "run", "--api", node.api, "--legacy", legacy.address, stderr=LOG.open("a"))
+for node in first, second:
+    spawn(BRIDGE, "run", "--api", node.api, "--legacy", legacy.address, stderr=LOG.open("a"))
 legacy.pay(probe := payment(now()))
 need(until(lambda: carriers(first, probe)))
 time.sleep(16)
