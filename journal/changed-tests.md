@@ -1129,3 +1129,16 @@ The second reader wrote none of these changes, and judged them by reading.
 
 `old_and_new_bridge_double_a_child` was expected to fail, with one bridge of 0.2.0. The guide now rules that out (W358). The case is now its former control,
 `bridges_that_are_upgraded_together_make_one_child`, which has the same cut and demands one transaction for each child.
+## With the time service as a witness
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| The cases `fast_clock_deletes_though_all_peers_refute_it` and `stalled_node_with_a_fast_clock_deletes` | 200 for a living payment that the node's fast clock calls expired. Now 200 or 503 throughout, all on its disk at the same moment, and 200 for all once its wall clock is put right | A disputed time now gets 503 (W106). The steps and limits until then are the same. The first now also forbids a 404 on the way, and the second also looks at the disk |
+| `a_node_serves_by_the_latest_of_its_own_time_and_its_peers_word`, `a_quorum_that_falls_behind_a_confirmed_clock_leaves_the_time_in_dispute` | Three rows had a quorum overrule the node's clock. They now demand the dispute | The same inputs, and an exact time for each |
+| `the_first_word_and_one_that_ends_a_dispute_are_news_at_once` | Its dispute ended by a quorum against the node. It now ends by a quorum against one peer | The first no longer ends a dispute. The same two events must be news, and no other |
+| `half_of_the_outbound_votes_or_else_…`, and the stories of `netgroup_against_a_seed_and_a_stranger` | The node now has a time service | The same verdicts. A new test demands `busy` without one (W337) |
+| `whatever_any_peers_say_a_right_clock_serves_nothing_that_has_expired` | One outbound liar. Now up to five | Stricter |
+| `a_node_serves_nothing_expired_though_most_peers_share_a_wrong_time`, `nor_is_what_a_stranger_has_named`, the case `node_accepts_by_a_refuted_clock` | No longer expected to fail. The second also restarts the node | Stricter |
+| Every case | It cannot read the machine's time service | The same verdict on any machine |
+| `check_unit` in `deploy/tests` | The unit's filter has a third line | Every call that was seen must still be allowed, and one of the new ones must be seen |
+| `addresses_are_checked_and_spelled_one_way` | A final dot was dropped, and is now kept (N493) | It has seven more spellings |

@@ -159,7 +159,7 @@ Seen by reading the rules, and played by no attacker:
   more than half a core for each million. While more keeps coming there, a real miss in that slice waits some 30 comparisons for each million.
 - **A wrong time, from half of the votes.** That [makes the node `busy`](bugs/closed/T13-one-netgroup-is-outvoted.md), since it looks just like a wrong clock that the other half share. It also answers 503 for what has expired by their time.
   Peers that were drawn from one netgroup have one vote, so if the honest ones all were, one outbound liar is enough. Without outbound peers, half of the inbound ones are.
-- **An earlier time, from most of two or more outbound votes.** [The node serves by it](bugs/open/W106-expiry-waits-for-wrong-peers.md).
+- **An earlier time, from most of two or more outbound votes.** [The node serves by it](bugs/closed/W106-expiry-waits-for-wrong-peers.md).
 - **Overload, staged by three in four outbound peers.** They can put a node behind by delivering slowly, and then outvote the rest. It
   says `busy` until 20 s after it last lagged, and reopens by degrees. If it is short of processor time, late receipts will do.
 - **A slower rise in the load.** Strangers that are a third of most listeners' diallers, and lag under a flood of over 400 kB/s, can hold each node to 15% more than its clients' usual rate.

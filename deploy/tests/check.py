@@ -223,9 +223,10 @@ def check_unit(network):
     unit.write_text(text.replace("/usr/local/bin/tidewire", str(network.binary)))
     assert "tidewire" not in (said := run("systemd-analyze", "verify", unit)), said
     run("systemd-analyze", "security", "--offline=true", "--threshold=13", unit)
-    allowed, denied = (calls_in(*sets.split()) for sets in re.findall(r"SystemCallFilter=~?(.*)", text))
+    allowed, denied, excepted = (calls_in(*sets.split()) for sets in re.findall(r"SystemCallFilter=~?(.*)", text))
     made = set(re.findall(r"^\d+ +(\w+)\(", (network.folder / "calls").read_text(), re.MULTILINE))
-    assert "fdatasync" in made and made <= allowed - denied, made - (allowed - denied)
+    assert "fdatasync" in made and made & excepted and "ProtectClock=" not in text
+    assert made <= allowed - denied | excepted, made - (allowed - denied | excepted)
 
 
 def calls_in(*sets):

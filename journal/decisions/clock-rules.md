@@ -1,8 +1,8 @@
 # A life is measured only by a clock that somebody has witnessed
 
-**Status:** current.
+**Status:** current, but for what [time-service](time-service.md) changes in rules 2 to 4.
 
-- **The problem.** [L10](../bugs/open/L10-one-wrong-clock.md), [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md) and [W181](../bugs/closed/W181-second-boot-in-1970.md) each had a proof that no fix was possible.
+- **The problem.** [L10](../bugs/open/L10-one-wrong-clock.md), [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md) and [W181](../bugs/closed/W181-second-boot-in-1970.md) each had a proof that no fix was possible.
   Each proof rested on our own contract: a node with no peer must accept, a payment must be gone on time, and the only answers are 200 and 404. A trial then found two more losses with default settings.
 - **The choice.** Where two histories give a node the same inputs, keeping a payment comes before expiring it on time, and a refusal before a wrong answer. [The range of credible times](trusting-the-clock.md) stays, and gains four rules.
 
@@ -37,7 +37,7 @@ A trial patch had the same four rules. These are the differences.
 
 ## What is left
 
-[L10](../bugs/open/L10-one-wrong-clock.md) and [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md) have the rules that were added since, which narrow these. In each row the node and its client read and hear exactly the same in both histories.
+[L10](../bugs/open/L10-one-wrong-clock.md) and [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md) have the rules that were added since, which narrow these. In each row the node and its client read and hear exactly the same in both histories.
 
 | Form | One history | The other | Expected to fail |
 |---|---|---|---|

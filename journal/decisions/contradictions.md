@@ -18,14 +18,14 @@ Either the code was mended, or the promise is marked as broken and its bug is a 
 | `clock` comes before `missing_parents` | Not for a stamp that grew too old in its wait | Mended: [W165](../bugs/closed/W165-missing-parents-for-an-aged-stamp.md). A node that has not caught up may not say `clock`, and there the parent did not come in time |
 | A refuted node is `busy` where it could not keep the promise | The runbook: it accepts nothing. The API's page: it accepts in one case | Both now say what the contract does. In that case nothing can be lost |
 | A node with no peers is not busy | It is for 6 s after a silent cut | Broken: [T24](../bugs/open/T24-busy-though-no-honest-peer-hears.md) |
-| What has expired is gone within seconds | Up to a lifetime later, and peers can still pull it | It goes by the time that has really passed, so it is not late after a jump. No client sees what is kept for peers, and no node whose clock is right takes it. The rest is broken: [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md), [W181](../bugs/closed/W181-second-boot-in-1970.md) |
+| What has expired is gone within seconds | Up to a lifetime later, and peers can still pull it | It goes by the time that has really passed, so it is not late after a jump. No client sees what is kept for peers, and no node whose clock is right takes it. The rest is broken: [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md), [W181](../bugs/closed/W181-second-boot-in-1970.md) |
 | A full node catches up as expiry makes room | It keeps what has expired for a stranger, or after a reboot | The first is broken: [N16](../bugs/closed/N16-newcomer-among-full-pools.md). The second ends once peers confirm the time, and without them there is nothing to catch up on |
 | `wait=` answers once its time is up | `busy` after 15 s for a client that has closed its side | Mended: [T103](../bugs/closed/T103-wait-of-a-half-closed-client.md) |
 | Every payment arrives within 30 s of a heal | If the line can carry it; minutes beside a peer that has long been full | No relay can beat its line. The minutes are broken: [T9](../bugs/open/T9-other-broken-promises.md) |
 | It reconciles with each peer every second or so | Every 2 to 12 s | That is Kestrel's outline of a design, and not among its promises. [ARCHITECTURE.md](../../ARCHITECTURE.md#the-idea) says how ours differs |
 | One honest link is enough, and nobody is `busy` | It must be outbound, and peers can bring about `busy` | Broken: [T9](../bugs/open/T9-other-broken-promises.md), [T22](../bugs/open/T22-siege-behind-a-thin-uplink.md), [T29](../bugs/open/T29-siege-while-short-of-time.md) |
 | It takes most outbound peers to make a node `busy` by the time | One liar can | Broken: [T13](../bugs/closed/T13-one-netgroup-is-outvoted.md) |
-| A lie costs time, and never correctness | Lies revive what has expired, and lose an only copy | The first is broken: [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md). The second takes an operator who removes the pool on the word of hostile peers alone, which no relay can prevent |
+| A lie costs time, and never correctness | Lies revive what has expired, and lose an only copy | The first is broken: [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md). The second takes an operator who removes the pool on the word of hostile peers alone, which no relay can prevent |
 | Slowness closes no link | Links that lag or were given much are closed | The limit of 1 MiB is part of the promise. The reset by a thin uplink is broken: [T100](../bugs/open/T100-thin-uplink-resets-links.md) |
 | A sweep waits for 20 s at most | Up to 90 s | Broken: [T83](../bugs/open/T83-starved-node-does-not-sweep.md) |
 | No peer starves the others, or takes CPU without bound | Strangers can take a core | Broken: [T26](../bugs/open/T26-strangers-splits-take-a-core.md) |

@@ -15,7 +15,7 @@ A review of `16d6c9c3` found these. [As before](contradictions.md), the stronger
 | X19 | No payment gets a second ID unawares | Wrap it anew once it is too old; an unbooked `expired` payment is never booked | The clients and the advice on `expired` were mended already. The guide now gives the clients' rule |
 | X20 | A second node has the payment | A receipt proves no sync, and a peer can lie | [Peers now sync first](synced-before-said.md). Broken by liars: [W363](../bugs/open/W363-forged-receipt.md) |
 | X21 | A move repeats seconds; silence is 2 to 2.7 s | Minutes; 2 to 3 s | The promises now say seconds too, beside what older differences add. `LEASE_MAX` is 2.7 s |
-| X22 | A refuted clock means `busy` | Not if most outbound peers agree with it | Broken, and half are enough: [W337](../bugs/open/W337-accepts-by-a-refuted-clock.md) |
+| X22 | A refuted clock means `busy` | Not if most outbound peers agree with it | Broken, and half are enough: [W337](../bugs/closed/W337-accepts-by-a-refuted-clock.md) |
 | X23 | A restart cures a failed sync | The unit said to start afresh | The unit and the runbook agree, also on a moved folder |
 | X24 | Faults cost only time, with any settings; a portable cursor is good at any node | Each node needs a `key-file`; cursors belong to one node | A `key-file` only works round T33. Each deployment file offers one, and none sets it: a cloned volume would share the key, and [settle the original's debts](who-settles-a-debt.md) with a wrong 404. The manifest's comment is corrected |
 | X25 | A tenth of a core carries the peak, and a heal takes 30 s | With a fifth, 640 nodes did not heal | Broken: [T7](../bugs/open/T7-heal-short-of-processor-time.md), [T37](../bugs/open/T37-long-heal-collapses.md). The runbook's sizing says so |

@@ -17,7 +17,7 @@ It deletes, and passes over a parent, by the earliest. It accepts only what last
 Evidence against a clock counts until it is withdrawn, outvoted or a lifetime old. Evidence for it counts only while its source still says so. [The API](../../docs/api.md#time) has the details.
 
 A time is credible if half of the votes stand for it, since a node that shares an error with one of its two peers hears just what a right node with one wrong peer does.
-That costs [needless `busy`](../bugs/closed/T13-one-netgroup-is-outvoted.md) and [late expiry](../bugs/open/W106-expiry-waits-for-wrong-peers.md). It also ends what is said below, under "Who votes", of ties and of clocks that were once confirmed.
+That costs [needless `busy`](../bugs/closed/T13-one-netgroup-is-outvoted.md) and [late expiry](../bugs/closed/W106-expiry-waits-for-wrong-peers.md). It also ends what is said below, under "Who votes", of ties and of clocks that were once confirmed.
 
 ## What was wrong
 

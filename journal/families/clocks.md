@@ -6,4 +6,4 @@ A payment expired early or came back, because a clock was stepped, paused or sha
 
 **What it taught.** Expiry destroys data, and acceptance promises a life, so they need opposite bounds on the time. Evidence about a clock has to last as long as the payments that depend on it.
 
-**What ended it.** A node [deletes by the earliest credible time and accepts by the latest](../decisions/clock-rules.md), and keeps the evidence in [one record](../decisions/small-files.md). What no witness can contradict is still open ([L10](../bugs/open/L10-one-wrong-clock.md), [W106](../bugs/open/W106-expiry-waits-for-wrong-peers.md)).
+**What ended it.** A node [deletes by the earliest credible time and accepts by the latest](../decisions/clock-rules.md), and keeps the evidence in [one record](../decisions/small-files.md). What no witness can contradict is still open ([L10](../bugs/open/L10-one-wrong-clock.md), [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md)).

@@ -7,4 +7,4 @@
 - **Fix:** [The one rule](../../decisions/trusting-the-clock.md#one-range-of-times). Hiding and deleting stand still until the peers' time has caught up.
 - **Test:** The case `fast_clock_deletes_though_all_peers_refute_it`, and `protocol: nothing_is_hidden_or_deleted_early_by_two_clocks_that_gain_while_peers_refute_them`.
 - **Again:** The case still failed in about a third of its runs. The relay's thread overslept, and the node then met [L69](L69-stalled-with-a-fast-clock.md).
-- **Cost:** [W106](../open/W106-expiry-waits-for-wrong-peers.md).
+- **Cost:** [W106](W106-expiry-waits-for-wrong-peers.md).

@@ -1,8 +1,8 @@
 # W265: a rebooted network of one served what had expired while it was down
 
 - **Kind:** Wrong answers
-- **Summary:** After a reboot, a node that has never had a peer serves what expired while it was down.
-- **State:** open. Its fix was worse, and has been undone.
+- **Summary:** After a reboot, a node that has never had a peer, and whose clock no time service kept, serves what expired while it was down.
+- **State:** fixed where [a time service](../../decisions/time-service.md) kept the clock before the reboot (`rebooted_lone_node_with_a_time_service_serves_nothing_expired`). Otherwise open: no answer is right, and serving is the lesser harm.
 - **Found by:** testing of what the documents admitted and did not list.
 - **How it showed:** With a `ttl` of 20 s and 30 s of downtime, the node served a payment until 30 s after its expiry.
 - **Cause:** A node that no peer has told the time takes a reboot's downtime for none, since its clock may have been put right. That is reason enough to keep a payment, but it also served by that time.

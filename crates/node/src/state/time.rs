@@ -30,7 +30,8 @@ pub(super) fn add_downtime(saved: &mut Saved, lifetime: &Lifetime, wall_ms: u64)
 pub(super) fn earliest_ms(saved: &Saved) -> Option<u64> {
     let Evidence { certain_ms, testimonies, age_ms, .. } = &saved.evidence;
     let counts = |source| match source {
-        TimeSource::Own | TimeSource::Uptime | TimeSource::Promise | TimeSource::Peers(_, Stance::Floor) => false,
+        TimeSource::Own | TimeSource::Synchronised | TimeSource::Uptime | TimeSource::Promise => false,
+        TimeSource::Peers(_, Stance::Floor) => false,
         TimeSource::Peers(voters, _) => voters.are_outbound || voters.are_most,
     };
     let words = testimonies.iter().filter(|it| counts(it.source)).map(|it| it.time_ms);

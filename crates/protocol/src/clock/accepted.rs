@@ -3,8 +3,8 @@
 //! Such a clock may have been behind, along with all that confirmed it. Once it is put right, what it stamped has expired for
 //! the whole network, though its OK promised a `ttl`. The node cannot spread that, but neither deletes nor denies it.
 //!
-//! A reboot or a sleep makes the time leap just so. So that holds only for a clock that peers have not confirmed, or have since
-//! given reason to doubt.
+//! A reboot or a sleep makes the time leap just so. So that holds only for a clock that neither peers nor a time service
+//! have confirmed, or that peers have since given reason to doubt.
 
 use std::ops::Range;
 
@@ -32,7 +32,13 @@ impl Clock {
         let is_left = |it: &&AcceptedBy| self.read(it.clock.saturating_add(self.step_min_ms())) < self.expiry_ms;
         let stamps = |it: &AcceptedBy| self.lifetime.oldest_alive_ms(self.read(it.clock))..it.before_ms;
         let ranges = self.unconfirmed().filter(is_left).map(stamps).filter(|it| !it.is_empty());
-        ranges.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
+        ranges.chain(self.hidden_in_doubt_ms()).reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
+    }
+
+    /// The stamps that a sleep or a reboot has hidden on the hardware clock's word alone, if no peer has ever told the time.
+    pub fn hidden_in_doubt_ms(&self) -> Option<Range<u64>> {
+        let from_ms = self.bounds.doubtful_from_ms.filter(|_| self.told == Told::Never && self.reckoned.is_some())?;
+        Some(self.lifetime.oldest_alive_ms(from_ms)..self.lifetime.oldest_alive_ms(self.expiry_ms))
     }
 
     /// Returns whether the wall clock is not among them yet.
@@ -43,7 +49,7 @@ impl Clock {
             clock: self.wall,
             before_ms,
             lapses_at: self.now.instant + longest_life(&self.lifetime),
-            is_confirmed: self.told == Told::SinceBoot,
+            is_confirmed: self.told == Told::SinceBoot || self.is_synchronised(),
         };
         let same = self.accepted_by.iter().position(|it| (it.clock - new.clock).abs() <= self.step_min_ms() / 2);
         match self.accepted_by.get_mut(same.unwrap_or(CLOCKS_MAX - 1)) {
@@ -72,7 +78,8 @@ impl Clock {
     pub(super) fn review_acceptances(&mut self) {
         self.accepted_by.retain(|it| self.now.instant < it.lapses_at);
         let (wall, tolerance) = (self.wall, self.tolerance);
-        let is_confirmed = self.poll.confirmed().is_some_and(|peers| !tolerance.is_behind(wall, peers.latest));
+        let is_confirmed = self.is_synchronised()
+            || self.poll.confirmed().is_some_and(|peers| !tolerance.is_behind(wall, peers.latest));
         for it in self.accepted_by.iter_mut().filter(|it| tolerance.is_same(it.clock, wall)) {
             it.is_confirmed = (it.is_confirmed || is_confirmed) && self.poll.later_than(wall).is_none();
         }

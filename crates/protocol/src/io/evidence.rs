@@ -76,6 +76,8 @@ pub struct Testimony {
 pub enum TimeSource {
     /// A setting of the wall clock, by which the node would have accepted.
     Own,
+    /// Such a setting that a time service kept right.
+    Synchronised,
     /// A time that the node has reached by leaving out a downtime. Its wall clock need never have shown that.
     Uptime,
     /// The setting by which it has last accepted, if its reckoning lagged behind that.
