@@ -86,6 +86,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [digests-and-names](decisions/digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |
 | [trusting-the-clock](decisions/trusting-the-clock.md) | Peers may refute a node's clock, but not set it |
 | [time-service](decisions/time-service.md) | The machine's time service and its boot clock are witnesses, and no quorum of peers has a node serve what it calls expired |
+| [lost-peers](decisions/lost-peers.md) | A lost peer that is back always stays, if need be as one guest beside the slots |
 | [clock-rules](decisions/clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
 | [one-record](decisions/one-record.md) | One checksummed record in place of thirteen files |
 | [small-files](decisions/small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows |

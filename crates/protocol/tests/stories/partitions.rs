@@ -162,3 +162,83 @@ fn seeds_that_never_answer_do_not_push_a_lost_peer_out() {
     network.run_for(seconds(10));
     assert!(network.peers(node, |_| true).contains(&ALICE));
 }
+
+/// A gateway that only dials has all its links in the far site, and then learns of its own. Returns it too.
+fn gateway_between_sites(slots: usize, own_count: usize, discovers: bool) -> (Network, usize) {
+    let mut network = Network::default();
+    for (first, count) in [(0, slots), (slots, own_count)] {
+        for node in first..first + count {
+            let config = Config {
+                listens: true,
+                advertised: Some(address_of(node)),
+                discovers,
+                outbound: 2,
+                ..Config::default()
+            };
+            network.join(config, &Vec::from_iter((first..node).rev().take(2)));
+        }
+    }
+    let gateway = network.join(Config { outbound: slots, discovers, ..Config::default() }, &Vec::from_iter(0..slots));
+    network.run_for(seconds(5));
+    (slots..gateway).for_each(|node| network.introduce(gateway, node));
+    assert_eq!(network.peers(gateway, |_| true), BTreeSet::from_iter(0..slots));
+    (network, gateway)
+}
+
+/// Pauses all its peers, and returns them once it has replaced them.
+fn lose_peers(network: &mut Network, gateway: usize) -> BTreeSet<usize> {
+    let peers = network.peers(gateway, |_| true);
+    peers.iter().for_each(|&peer| network.pause(peer));
+    network.run_for(seconds(30));
+    assert_eq!(network.peers(gateway, |_| true).difference(&peers).count(), peers.len(), "they are not replaced");
+    peers
+}
+
+fn assert_reaches(network: &mut Network, gateway: usize, site: &BTreeSet<usize>) {
+    network.run_for(seconds(20));
+    let payment = network.transaction();
+    network.accept(gateway, &payment);
+    network.run_for(seconds(10));
+    assert!(site.iter().all(|&node| network.holds(node, &payment)), "it does not reach {site:?}");
+}
+
+/// N491. Those that died may come back too, before the heal or after it.
+#[test]
+fn a_partition_heals_though_stand_ins_have_died_meanwhile() {
+    for (slots, rounds) in [(1, 1), (1, 5), (2, 1), (2, 4), (3, 2), (8, 1), (8, 3)] {
+        for (discovers, are_back_first) in [(false, false), (true, false), (false, true), (true, true)] {
+            let (mut network, gateway) = gateway_between_sites(slots, (rounds + 1) * slots, discovers);
+            network.cut_off(0..slots);
+            network.run_for(seconds(30));
+            let dead = Vec::from_iter((0..rounds).flat_map(|_| lose_peers(&mut network, gateway)));
+            for is_heal in [!are_back_first, are_back_first] {
+                if is_heal {
+                    network.heal()
+                } else {
+                    dead.iter().for_each(|&node| network.resume(node))
+                }
+                network.run_for(seconds(10));
+            }
+            assert_reaches(&mut network, gateway, &BTreeSet::from_iter(0..slots));
+            assert!(network.peers(gateway, |_| true).len() <= slots + 1);
+        }
+    }
+}
+
+/// N146. Here it is the stand-ins that are beyond the cut, and the seniors that come back first.
+#[test]
+fn a_lost_stand_in_that_is_back_stays_beside_the_senior_of_its_slot() {
+    for slots in [1, 2, 8] {
+        let (mut network, gateway) = gateway_between_sites(slots, slots, false);
+        let seniors = lose_peers(&mut network, gateway);
+        let stand_ins = network.peers(gateway, |_| true);
+        network.cut_off(stand_ins.clone());
+        network.run_for(seconds(15));
+        seniors.iter().for_each(|&node| network.resume(node));
+        network.run_for(seconds(15));
+        network.heal();
+        assert_reaches(&mut network, gateway, &stand_ins);
+        let peers = network.peers(gateway, |_| true);
+        assert!(peers.is_superset(&seniors) && peers.len() == slots + 1, "{peers:?}");
+    }
+}
