@@ -1,6 +1,6 @@
 # W354: a node gave a digest without a payment of which its own GET said that it exists
 
-- **State:** fixed, unless its holder was a stranger ([W356](../open/W356-strangers-name-lapses.md)). `16d6c9c3` has it.
+- **State:** fixed, unless its holder was a stranger ([W356](W356-strangers-name-lapses.md)). `16d6c9c3` has it.
 - **Found by:** Testing of the record of clients' requests.
 - **How it showed:** A dialler proved a payment to its listener, and was killed. The listener refused digests. Its other peer gave digests and whole listings without that payment.
 - **Cause:** A listener told its peers of an inbound peer's names only while that was linked.

@@ -51,7 +51,7 @@ impl Checks {
     fn missing_in(&self, node: &mut Node<impl Pool, impl Standing>, range: SliceRange, few: usize) -> Described {
         let (now, Node { holdings, pulls, standing, .. }) = (node.context.now, node);
         let is_heeded = |link| self.naming.is_linked(link) && !standing.is_stranger(now, link);
-        let mut missing = Vec::from_iter(holdings.named.to_tell(now, range, is_heeded).take(few));
+        let mut missing = Vec::from_iter(holdings.named.to_tell(range, is_heeded).take(few));
         missing.sort_unstable();
         let mut claimed = BTreeMap::new();
         for (link, slice, count) in self.naming.due(now, range, few) {

@@ -238,7 +238,7 @@ impl Barrier {
         round.ends_at = round.ends_at.min(now + ARRIVAL_WAIT);
         for (stamps, tickets) in std::mem::take(&mut round.reads) {
             let alive = stamps.within(holdings.span());
-            let is_clear = holdings.named.awaited(now, alive).next().is_none()
+            let is_clear = holdings.named.awaited(alive).next().is_none()
                 && !needed.iter().any(|link| round.legs[link].is_open_in(alive))
                 && !round.legs.values().any(|leg| leg.shows_more(holdings, alive));
             if is_clear || now >= round.ends_at {

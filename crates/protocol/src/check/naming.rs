@@ -166,7 +166,7 @@ impl Naming {
         }
         let Some(namer) = self.peers.get_mut(&link).filter(|_| !awaited.is_empty()) else { return };
         let room = context.room_for_checks() / size_of::<u32>();
-        if let Some(pull) = namer.pull(now, &peer.salt, holdings, &awaited, (limit, room)) {
+        if let Some(pull) = namer.pull(&peer.salt, holdings, &awaited, (limit, room)) {
             let elements: usize = pull.slices.iter().map(|it| 1 + it.description.words().len()).sum();
             let asked = pull.slices.iter().map(|it| it.slice).collect();
             namer.question = Some(Question { asked_at: now, slices: asked, limit, ration });
@@ -229,7 +229,6 @@ impl Namer {
     /// Asks for so many IDs from the newest of these slices, in at most `room` elements.
     fn pull(
         &mut self,
-        now: Instant,
         link_salt: &Salt,
         holdings: &mut Holdings<impl Pool>,
         wanted: &[(Slice, u64)],
@@ -241,8 +240,7 @@ impl Namer {
         let (mut slices, mut elements, enough) =
             (Vec::new(), 0, (ELEMENTS_PER_ID * limit).min(Description::ELEMENTS_MAX));
         for &(slice, count) in wanted.iter().rev().take(Pull::SLICES_MAX) {
-            let Some(description) = describe(now, holdings, &salt, (slice, count), self.undecodable.contains(&slice))
-            else {
+            let Some(description) = describe(holdings, &salt, (slice, count), self.undecodable.contains(&slice)) else {
                 self.claims.remove(&slice);
                 continue;
             };
@@ -260,13 +258,12 @@ impl Namer {
 /// What the node has admitted in a slice, or has the name of, for a peer that has so many there. `None` if that cannot be read,
 /// or is too much for one filter and the difference too large for a sketch.
 fn describe(
-    now: Instant,
     holdings: &mut Holdings<impl Pool>,
     salt: &Salt,
     (slice, theirs): (Slice, u64),
     was_undecodable: bool,
 ) -> Option<Description> {
-    let named = holdings.named.awaited(now, SliceRange::of_slice(slice));
+    let named = holdings.named.awaited(SliceRange::of_slice(slice));
     let mut elements = Vec::from_iter(named.map(|id| salt.element(Key::of(&id.hash))));
     let ours = holdings.pool.count(slice) as usize + elements.len();
     let syndromes = SPARE_SYNDROMES + ours.abs_diff(theirs as usize) * 5 / 4;
