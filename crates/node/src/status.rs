@@ -132,6 +132,9 @@ pub struct Link {
     /// The operator has pinned the peer.
     #[serde(default)]
     pub pinned: bool,
+    /// What is wrong with the path to the peer, in words, if the node has noticed anything.
+    #[serde(default)]
+    pub trouble: Option<String>,
     /// All that has come over it.
     pub received_bytes: u64,
     /// All that has gone over it.

@@ -85,6 +85,7 @@ impl Driver {
             upstream: peer.is_upstream,
             downstream: peer.is_downstream,
             pinned: peer.is_pinned,
+            trouble: facts.trouble.lock().map(String::from),
             received_bytes: facts.received.load(Relaxed),
             sent_bytes: facts.sent.load(Relaxed),
         })

@@ -25,6 +25,10 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Too small", small_pool(report)),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("Links", Some(links(report))),
+        (
+            "Path",
+            report.links.iter().find_map(|it| Some(warning(&format!("to {}: {}", name(it), it.trouble.as_ref()?)))),
+        ),
         ("Listener", (report.reachable == Some(false)).then(|| warning(UNREACHABLE))),
         ("Pinned", pins(report)),
         ("Banned", (report.bans > 0).then(|| format!("{}; see `tidewire peers bans`", report.bans))),
