@@ -44,7 +44,7 @@ pub struct Config {
     pub dial_from: Option<Source>,
     /// Whether a link that loses packets may ask the kernel for BBR.
     pub bbr: bool,
-    /// The protocol's settings. Their `listens` and `advertised` are overruled by those above.
+    /// The protocol's settings. Their `listens`, `advertised` and `has_proxy` are overruled by those above.
     pub relay: RelayConfig,
     /// The network's own rule for what is valid. Without one, any payload is.
     pub validator: Option<Arc<dyn Validator>>,

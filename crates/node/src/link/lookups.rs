@@ -4,10 +4,12 @@
 //! and for long, since only a few look-ups run at once. So the dial fails, and the late answer is kept for the next.
 //!
 //! Anybody can introduce names whose server is silent. So each name that the operator has given has a thread of its own.
+//!
+//! Names that are outside the DNS never get to the resolver, which would tell a name server whom the node wants.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tidewire_protocol::{Address, DIAL_TIMEOUT, Policy};
@@ -51,6 +53,12 @@ impl Lookups {
     }
 
     pub(super) async fn find(&self, name: &Address) -> Result<Vec<SocketAddr>, LinkError> {
+        match name.loopback_port() {
+            Some(port) => return Ok(vec![(Ipv4Addr::LOCALHOST, port).into(), (Ipv6Addr::LOCALHOST, port).into()]),
+            None if name.needs_a_proxy() => return Err(LinkError::NeedsProxy),
+            None if name.is_invalid() => return Err(LinkError::InvalidName),
+            None => {}
+        }
         if let Some((_, found)) = self.with_late(|late| late.get(name).cloned()) {
             // The name may have moved since, which the next dial has to learn.
             let (lookups, name) = (self.clone(), name.clone());
@@ -115,6 +123,17 @@ mod tests {
         assert!(lookups.find(&name).await.is_err());
         lookups.reserve_threads(&Policy { pinned: vec![name.clone().into()], ..Policy::default() });
         assert!(lookups.find(&name).await.is_ok() || lookups.find(&name).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn names_outside_the_dns_never_get_to_the_resolver() {
+        let lookups = Lookups { resolver: |name| panic!("{name} is looked up"), ..Lookups::at_most(1) };
+        let find = async |name: &str| lookups.find(&name.parse().unwrap()).await;
+        for name in ["a.onion:1", "A.ONION.:1", "a.b32.i2p:1", "a.alt:1"] {
+            assert!(matches!(find(name).await, Err(LinkError::NeedsProxy)), "{name}");
+        }
+        assert!(matches!(find("a.invalid.:1").await, Err(LinkError::InvalidName)));
+        assert!(find("a.localhost.:1").await.unwrap().iter().all(|it| it.ip().is_loopback()));
     }
 
     #[tokio::test]

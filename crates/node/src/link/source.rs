@@ -31,26 +31,22 @@ impl FromStr for Source {
             let (first, last) = text.rsplit_once('-')?;
             let first: SocketAddr = first.parse().ok()?;
             let ports = first.port()..=last.parse().ok()?;
-            (first.port() > 0 && !ports.is_empty()).then_some(Self { ip: first.ip(), ports })
+            (first.port() > 0 && !ports.is_empty()).then_some(Self { ip: first.ip().to_canonical(), ports })
         };
-        text.parse().ok().map(|ip| Self { ip, ports: 0..=0 }).or_else(with_ports).ok_or(BadSource)
+        text.parse()
+            .ok()
+            .map(|ip: IpAddr| Self { ip: ip.to_canonical(), ports: 0..=0 })
+            .or_else(with_ports)
+            .ok_or(BadSource)
     }
 }
 
 impl Source {
-    /// Connects to the first of these addresses that answers. Those of the other IP version are out of reach.
-    pub(super) async fn connect(&self, addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-        let mut outcome = Err(io::Error::other(format!("it has no address that {} can reach", self.ip)));
-        for &address in addresses.iter().filter(|address| address.is_ipv4() == self.ip.is_ipv4()) {
-            outcome = self.connect_to(address).await;
-            if outcome.is_ok() {
-                break;
-            }
+    /// An address of the other IP version is out of reach.
+    pub(super) async fn connect(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        if address.is_ipv4() != self.ip.is_ipv4() {
+            return Err(io::Error::other(format!("{} cannot reach {}", self.ip, address.ip())));
         }
-        outcome
-    }
-
-    async fn connect_to(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let first = rand::rng().random_range(self.ports.clone());
         let others = self.ports.clone().cycle().skip_while(|&port| port != first).skip(1);
         let mut outcome = self.connect_from(first, address).await;
@@ -97,11 +93,11 @@ mod tests {
         let _taken = TcpListener::bind((source.ip, 7001)).await.unwrap();
         let mut links = Vec::new();
         for address in addresses {
-            let pair = [source.connect(&[address]).await.unwrap(), source.connect(&[address]).await.unwrap()];
+            let pair = [source.connect(address).await.unwrap(), source.connect(address).await.unwrap()];
             let mut ends = pair.each_ref().map(|link| link.local_addr().unwrap());
             ends.sort();
             assert_eq!(ends, [7000, 7002].map(|port| SocketAddr::new(source.ip, port)));
-            assert!(source.connect(&[address]).await.is_err());
+            assert!(source.connect(address).await.is_err());
             links.push(pair);
         }
     }

@@ -21,6 +21,8 @@ pub struct Config {
     pub advertised: Option<Address>,
     /// Whether it learns addresses from peers and passes them on. If not, it dials its seeds alone.
     pub discovers: bool,
+    /// Whether it dials through a proxy. If not, it takes no address from a listener that only a proxy can find.
+    pub has_proxy: bool,
     /// The links that it dials and keeps.
     pub outbound: usize,
     /// The most links that it accepts.
@@ -55,6 +57,7 @@ impl Default for Config {
             listens: false,
             advertised: None,
             discovers: true,
+            has_proxy: false,
             outbound: 32,
             max_inbound: 120,
             max_upload: None,

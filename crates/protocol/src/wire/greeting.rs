@@ -56,11 +56,11 @@ impl Wire for Hello {
 impl Wire for Address {
     fn write(&self, out: &mut Writer) {
         match &self.0 {
-            Form::Ip(IpAddr::V4(ip), _) => (IPV4, ip.octets()).write(out),
-            Form::Ip(IpAddr::V6(ip), _) => (IPV6, ip.octets()).write(out),
+            Form::Ip(IpAddr::V4(ip), ..) => (IPV4, ip.octets()).write(out),
+            Form::Ip(IpAddr::V6(ip), ..) => (IPV6, ip.octets()).write(out),
             Form::Name(name, _) => write_text(out, name),
         }
-        let (Form::Ip(_, port) | Form::Name(_, port)) = &self.0;
+        let (Form::Ip(_, port, _) | Form::Name(_, port)) = &self.0;
         port.write(out);
     }
 
