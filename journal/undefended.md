@@ -94,7 +94,7 @@ A hostile peer can slow every 404: to 1 s if it has only dialled in, and to 2.5 
 Any peer can stop the 404 of an ID that it knows. By sending a wave ahead of its origin, it can keep others from forwarding that wave, but not from speaking for their own pools.
 
 A digest or a whole listing tells all peers which stamps a client has asked about. **A peer can stop those for a slice, until it expires, by naming an ID there and never sending it.**
-A stranger that has never delivered anything can do so only while it stays, and for 30 s more.
+A stranger that has never delivered anything can do so too, but only at the node that it has dialled ([W356](bugs/closed/W356-strangers-name-lapses.md)).
 No node could tell that from a holder that has died. It stops no other ID's 404, nor `/readyz`, nor a request with `partial=true`. The node's own peers refuse too: until expiry if the liar was an outbound peer,
 and otherwise only while it stays linked and has been of use. Inbound peers together can have 4,096 IDs kept, and take no room from outbound ones. [Removing `missing.txt`](../docs/operating.md) forgets them.
 
@@ -191,3 +191,12 @@ Seen by reading the rules, and played by no attacker:
 - **A full node's peers can use its uplink** to reach each other, with any bytes that parse, as they could by pulling from it. They take turns with honest circuits. Each stranger also adds half a second until two honest peers [meet again](bugs/closed/T43-strangers-dilute-the-crossings.md).
   A far end learns the round trip to the other, and can test whether that has a key which it knows. An outbound peer that says that it is full has one more link drawn, once.
 - **Who a full node's peers are.** While it has at most 33, each of them can tell how many, and test whether a key that it knows is among them. No address is given.
+
+## Two limits that are no loss and no wrong answer
+
+**A child of an invalid parent enters once that parent has expired.** The contract demands that a peer's child does not wait for an expired parent, or a new node could never catch up.
+Such a node has never seen the parent, so an invalid one, an invented one and an honest one are the same to it. Every answer stays true: the child is valid by its own bytes, and the parent is in none.
+A node that happens to have seen the invalid parent could refuse the child. It would then differ from its peers until the child expired, and deny what they hold, which would be a wrong answer. So the check is the ledger's.
+
+**Questions show where a payee polls, and a listener knows a dialler again through Tor.** Both give away metadata, and neither changes what is stored or answered. Each prevents a wrong answer or a lasting refusal:
+without the question, a 404 could deny what a peer has just accepted, and without recognition, what a dialler had shown before a restart would stay in doubt until it expired. A payee avoids the first by following the feed.
