@@ -24,7 +24,7 @@ const ROUNDED_TO: u64 = 256;
 /// While the range stays the same, its last ID is renewed so often.
 const LAST_INTERVAL: Duration = Duration::from_secs(10);
 
-const _: () = assert!(ALONE_MAX + CONFIRMED_ONCE_MAX <= Holding::IDS_MAX);
+const _: () = assert!(ALONE_MAX + CONFIRMED_ONCE_MAX <= Holding::NAMES_MAX);
 
 pub(super) struct Claimant {
     claim: Claim,

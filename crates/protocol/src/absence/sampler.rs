@@ -1,66 +1,82 @@
-//! A few IDs from the node's log, by which a peer can tell after its departure that a backlog has not come.
+//! The IDs by which a peer can tell, after the node's departure, whether all that it was shown has come.
 //!
-//! A backlog is a run of the log: what was admitted during a cut. So the node keeps what it had last admitted 1, 2, 4 and so on
-//! seconds ago. A transaction with a late stamp can differ the moment that it is admitted, so it also keeps the last of those from
-//! each source.
+//! A backlog is a run near the end of the log: what the flood brought during a cut, or what the node has just pulled from across
+//! one. So a new link gets a [reservoir](super::reservoir) of both, and an old link that of the pulls. The flood is too much to
+//! list for ever. Of that an old link gets only what was latest 1, 2, 4 and so on seconds ago, and each source's last late stamp.
 //!
-//! **Invariant:** they all fit one message.
+//! **Invariant:** the size is fixed, and an admission costs a few steps.
 
-use std::collections::{BTreeSet, VecDeque};
-use tidewire_transaction::TransactionId;
+use std::collections::VecDeque;
 
-use crate::wire::Holding;
+use super::reservoir::{self, Reservoir};
+use crate::wire::{HalfId, Holding};
 use crate::{Instant, LinkId};
 
-/// The longest period is 128 s, which outlasts the longest cut that has a promised time to heal.
-const PERIODS: usize = 8;
+/// The longest is 8 s, since a link that is silent for 10 s ends.
+const PERIODS: usize = 4;
 const SOURCES_MAX: usize = 8;
-/// Of the last run.
-pub(super) const RECALLED_MAX: usize = 7;
 
-const _: () = assert!(1 + 2 * PERIODS + SOURCES_MAX + RECALLED_MAX <= Holding::IDS_MAX);
+const _: () = assert!(2 * reservoir::SIZE_MAX + 2 * PERIODS + SOURCES_MAX < Holding::SAMPLES_MAX);
+
+/// An ID, and when it was admitted.
+type Sample = (HalfId, Instant);
+
+/// How a transaction came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// From a client or an import.
+    Own,
+    Flooded(LinkId),
+    Pulled(LinkId),
+}
 
 #[derive(Default)]
 pub(super) struct Sampler {
-    latest: Option<TransactionId>,
+    /// What came in any way but a pull. The two are apart so that the other side's backlog cannot push out the node's own.
+    flooded: Reservoir,
+    pulled: Reservoir,
     /// For each length of period, what was latest at the end of the last two.
-    periods: [[Option<TransactionId>; 2]; PERIODS],
+    periods: [[Option<Sample>; 2]; PERIODS],
     second: u64,
-    /// By the link that brought it, or none for the node's own clients. The most recent comes last.
-    late: VecDeque<(Option<LinkId>, TransactionId)>,
-    recalled: Vec<TransactionId>,
+    /// The most recent comes last.
+    late: VecDeque<(Origin, Sample)>,
 }
 
 impl Sampler {
-    /// `recalled` are from the end of the last run's log, which a crash may have kept from leaving.
-    pub fn new(mut recalled: Vec<TransactionId>) -> Self {
-        recalled.truncate(RECALLED_MAX);
-        Self { recalled, ..Self::default() }
-    }
-
-    pub fn admitted(&mut self, id: TransactionId, source: Option<LinkId>, is_late: bool) {
-        self.latest = Some(id);
+    /// It `is_late` unless its stamp is about the present, so it may differ at once.
+    pub fn admitted(&mut self, now: Instant, id: HalfId, origin: Origin, is_late: bool) {
+        if matches!(origin, Origin::Pulled(_)) {
+            return self.pulled.add(now, id);
+        }
+        self.flooded.add(now, id);
         if is_late {
-            self.late.retain(|(other, _)| *other != source);
+            self.late.retain(|(other, _)| *other != origin);
             self.late.drain(..self.late.len().saturating_sub(SOURCES_MAX - 1));
-            self.late.push_back((source, id));
+            self.late.push_back((origin, (id, now)));
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let second = now.since_start().as_secs();
+        let (second, latest) = (now.since_start().as_secs(), self.flooded.iter().next());
         let last = std::mem::replace(&mut self.second, second);
         for (_, period) in self.periods.iter_mut().enumerate().filter(|(at, _)| last >> at != second >> at) {
-            *period = [self.latest, period[0]];
+            *period = [latest, period[0]];
         }
     }
 
-    pub fn samples(&self) -> BTreeSet<TransactionId> {
-        let by_time = self.periods.iter().flatten().chain([&self.latest]).flatten();
-        by_time.chain(self.late.iter().map(|(_, id)| id)).chain(&self.recalled).copied().collect()
+    /// For stamps that a peer has not been told of before.
+    pub fn first_samples(&self) -> impl Iterator<Item = HalfId> {
+        self.flooded.iter().chain(self.pulled.iter()).map(|(id, _)| id)
+    }
+
+    /// For stamps that it has been told of, no earlier than that time.
+    pub fn samples_since(&self, since: Instant) -> impl Iterator<Item = Sample> {
+        let few = self.periods.iter().flatten().flatten().chain(self.late.iter().map(|(_, sample)| sample)).copied();
+        self.pulled.iter().take_while(move |(_, at)| *at >= since).chain(few).chain(self.flooded.iter().take(1))
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.late.len() <= SOURCES_MAX && self.recalled.len() <= RECALLED_MAX);
+        [&self.flooded, &self.pulled].into_iter().for_each(Reservoir::check_invariants);
+        assert!(self.late.len() <= SOURCES_MAX);
     }
 }

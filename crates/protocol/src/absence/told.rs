@@ -1,13 +1,16 @@
 //! What one peer has been told, and the receipts that it is owed.
 //!
-//! **Invariant:** both lists are bounded. A sample that is forgotten is only sent again, and a receipt that does not fit is left
-//! to the peer's comparisons.
+//! **Invariant:** a sample goes ahead of the first echo that differs in its slice after its admission. The receipts are bounded,
+//! and one that does not fit is left to the peer's comparisons.
 
-use std::collections::VecDeque;
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Slice, TransactionId};
 
 use super::claimant::Claimant;
+use super::sampler::Sampler;
+use super::spans::Spans;
+use crate::types::range::touches;
 use crate::wire::{HalfId, Holding};
+use crate::{Instant, SliceRange};
 
 /// A tick of a heal at 650,000 a second.
 const RECEIPTS_MAX: usize = 32 * Holding::KEPT_MAX;
@@ -16,8 +19,8 @@ const RECEIPTS_MAX: usize = 32 * Holding::KEPT_MAX;
 pub(super) struct Told {
     /// The version of the claim, or 0.
     claim: u64,
-    /// Oldest first.
-    samples: VecDeque<HalfId>,
+    /// When an echo last answered for each slice.
+    echoed: Spans,
     receipts: Vec<HalfId>,
 }
 
@@ -35,15 +38,33 @@ impl Told {
         is_new.then(|| Holding::Claim(claimant.claim().clone())).into_iter().chain(kept).collect()
     }
 
-    /// Those of these that it has not had.
-    pub fn take_samples(&mut self, ids: impl Iterator<Item = TransactionId>) -> Option<Holding> {
-        let new = Vec::from_iter(ids.filter(|id| !self.samples.contains(&HalfId::of(id))));
-        self.samples.extend(new.iter().map(HalfId::of));
-        self.samples.drain(..self.samples.len().saturating_sub(Holding::IDS_MAX));
-        (!new.is_empty()).then_some(Holding::Samples(new))
+    /// What goes ahead of an echo that is the `same` in some ranges and differs in others. Each list is in order.
+    pub fn take_samples(
+        &mut self,
+        now: Instant,
+        sampler: &Sampler,
+        (same, differing): (&[SliceRange], &[SliceRange]),
+    ) -> Option<Holding> {
+        let differs_in = |slice: Slice| touches(differing, SliceRange::of_slice(slice));
+        let mut ids = Vec::new();
+        if differing.iter().any(|&range| !self.echoed.includes(range)) {
+            ids.extend(
+                sampler.first_samples().filter(|it| differs_in(it.slice) && self.echoed.time_of(it.slice).is_none()),
+            );
+        }
+        if let Some(since) = differing.iter().filter_map(|&range| self.echoed.earliest_in(range)).min() {
+            let is_new =
+                |(id, at): &(HalfId, Instant)| differs_in(id.slice) && Some(*at) >= self.echoed.time_of(id.slice);
+            ids.extend(sampler.samples_since(since).filter(is_new).map(|(id, _)| id));
+        }
+        same.iter().chain(differing).for_each(|&range| self.echoed.enter(now, range));
+        ids.sort_unstable();
+        ids.dedup();
+        (!ids.is_empty()).then_some(Holding::Samples(ids))
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.samples.len() <= Holding::IDS_MAX && self.receipts.len() <= RECEIPTS_MAX);
+        self.echoed.check_invariants();
+        assert!(self.receipts.len() <= RECEIPTS_MAX);
     }
 }

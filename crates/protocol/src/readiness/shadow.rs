@@ -6,19 +6,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_transaction::{Entry, Slice, TransactionId};
+use tidewire_transaction::{Entry, Slice};
 
 use super::deliveries::is_old;
 use super::differences::Weight;
 use super::identity::Identity;
 use super::witness::Witness;
 use super::{Readiness, Shown};
-use crate::absence::{Admitted, Departure, GapTracker, OpenGap};
+use crate::absence::{Admitted, Departure, GapTracker, OpenGap, Origin};
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::links::Peer;
-use crate::types::range::LEAD_TIME;
-use crate::wire::{Claim, Features, Holding, Method, Parts, Query};
+use crate::types::range::{FLOOD_TIME, LEAD_TIME};
+use crate::wire::{Claim, Features, HalfId, Holding, Method, Parts, Query};
 use crate::{Address, Gap, GapCause, Instant, LinkId, Message, Pool, SliceRange};
 
 /// A stamp so many slices behind the flood's last may be compared before a sample of its second is taken.
@@ -47,8 +47,8 @@ pub struct Verdicts {
 }
 
 impl<P: Pool> Admitted for Holdings<P> {
-    fn includes(&mut self, id: &TransactionId) -> bool {
-        self.pool.contains(id) == Ok(true)
+    fn includes(&mut self, id: HalfId) -> bool {
+        self.pool.count(id.slice) > 0 && self.pool.find(id).is_ok_and(|it| !it.is_empty())
     }
 
     fn count_in(&mut self, range: SliceRange) -> u64 {
@@ -60,8 +60,8 @@ impl Readiness {
     pub fn start_shadow(&mut self, now: Instant, saved: &SavedGaps, pool: &mut impl Pool) {
         let mut log_end = std::collections::VecDeque::new();
         _ = pool.visit_log(0, |entry| {
-            log_end.truncate(GapTracker::<Identity>::LOG_END - 1);
-            log_end.push_front(entry.id);
+            log_end.drain(..log_end.len().saturating_sub(GapTracker::<Identity>::LOG_END - 1));
+            log_end.push_back(entry.id);
             true
         });
         self.shadow = Some(GapTracker::new(now, &saved.claim, &saved.gaps, log_end.make_contiguous()));
@@ -73,12 +73,12 @@ impl Readiness {
     pub fn entered(&mut self, now: Instant, entry: &Entry, source: Option<(LinkId, bool)>) {
         let Some(tracker) = &mut self.shadow else { return };
         let slice = entry.id.slice();
-        tracker.admitted(
-            now,
-            entry,
-            source.map(|it| it.0),
-            slice >= self.present || slice.0 + LATE_FROM < self.present.0,
-        );
+        let origin = match source {
+            None => Origin::Own,
+            Some((link, true)) => Origin::Pulled(link),
+            Some((link, false)) => Origin::Flooded(link),
+        };
+        tracker.admitted(now, entry, origin, slice >= self.present || slice.0 + LATE_FROM < self.present.0);
     }
 
     /// A peer has sent its receipts for these first hops.
@@ -102,17 +102,17 @@ impl Readiness {
             super::unproven::join(&mut ranges);
             ranges
         };
-        let samples = tracker.take_samples(link, &ranges(|_, it| !matches!(it, Parts::Same | Parts::Refused)));
-        samples.into_iter().for_each(|it| context.send(link, Message::Holding(Box::new(it))));
         let same = ranges(|query, it| *it == Parts::Same && query.method != Method::Count);
+        let differing = ranges(|_, it| !matches!(it, Parts::Same | Parts::Refused));
+        let samples = tracker.take_samples(context.now, link, (&same, &differing));
+        samples.into_iter().for_each(|it| context.send(link, Message::Holding(Box::new(it))));
         self.confirmed(link, context.now, &same);
         self.shadow.iter_mut().for_each(|it| it.covered(link, context.now, &same));
     }
 
-    pub fn receive_holding(&mut self, now: Instant, holdings: &mut Holdings<impl Pool>, link: LinkId, it: Holding) {
+    pub fn receive_holding(&mut self, now: Instant, holdings: &Holdings<impl Pool>, link: LinkId, it: Holding) {
         let (Some(tracker), Some(witness)) = (&mut self.shadow, self.witnesses.get(&link)) else { return };
-        let admissible = holdings.span();
-        tracker.receive(now, (holdings, admissible), (link, witness.identity.key), it);
+        tracker.receive(now, holdings.span(), (link, witness.identity.key), it);
     }
 
     /// Gives a peer the node's claim if that has changed, and its receipts.
@@ -153,8 +153,8 @@ impl Readiness {
         }
     }
 
-    pub(super) fn shadow_pulled(&mut self, link: LinkId, slice: Slice) {
-        self.shadow.iter_mut().filter(|_| is_old(slice, self.present)).for_each(|it| it.delivered_old(link));
+    pub(super) fn shadow_pulled(&mut self, link: LinkId, slice: Slice, count: usize) {
+        self.shadow.iter_mut().filter(|_| is_old(slice, self.present)).for_each(|it| it.delivered_old(link, count));
     }
 
     /// As [`covered`](Self::covered).
@@ -191,12 +191,18 @@ impl Readiness {
         }
     }
 
+    fn flooded_slices(&self) -> SliceRange {
+        let width = (FLOOD_TIME + LEAD_TIME).as_millis() as u64 / Slice::MS;
+        SliceRange { start: Slice(self.present.0.saturating_sub(width)), end: self.present }
+    }
+
     /// What a peer would leave if it went now.
     fn gaps_of(&self, now: Instant, link: LinkId, it: &Witness) -> Vec<OpenGap<Identity>> {
         let (Some(tracker), credit) = (&self.shadow, self.credit_of(now, it)) else { return Vec::new() };
         let is_believed = credit.least == Some(Weight::Any) || credit.least.is_some() && !it.is_stranger;
         let awaited_to = credit.is_awaited.then(|| self.latest_stamp());
-        let departure = Departure { peer: it.identity.clone(), is_believed, awaited_to, present: self.present };
+        let departure =
+            Departure { peer: it.identity.clone(), is_believed, awaited_to, flooded: self.flooded_slices() };
         let mut gaps = tracker.would_leave(now, link, &departure);
         let undescribed = |stamps, until| OpenGap::undescribed((now, self.present), it.identity.clone(), stamps, until);
         gaps.extend(it.was_out_of_sight.then(|| undescribed(self.all_stamps(), None)));
@@ -220,7 +226,7 @@ impl Readiness {
     fn gaps_of_circuit(&self, now: Instant, link: LinkId) -> Vec<OpenGap<Identity>> {
         let (Some(tracker), Some(way)) = (&self.shadow, self.uncrossed.way_of(link)) else { return Vec::new() };
         let (peer, is_believed) = (Identity::of_way(way), self.uncrossed.is_borne_out(link));
-        let departure = Departure { peer, is_believed, awaited_to: None, present: self.present };
+        let departure = Departure { peer, is_believed, awaited_to: None, flooded: self.flooded_slices() };
         Vec::from_iter(
             tracker.would_leave(now, link, &departure).into_iter().filter(|it| it.cause() != GapCause::NoClaim),
         )

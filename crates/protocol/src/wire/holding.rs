@@ -12,8 +12,8 @@ use crate::SliceRange;
 pub enum Holding {
     /// This is what I may be the only one to hold. It replaces my last claim, and a link starts with one.
     Claim(Claim),
-    /// I hold these, in ranges in which my next answer differs.
-    Samples(Vec<TransactionId>),
+    /// I hold these, in zones in which my next echo differs. They are in ascending order.
+    Samples(Vec<HalfId>),
     /// I have admitted these from you, in the range of your claim. They are in ascending order.
     Kept(Vec<HalfId>),
 }
@@ -30,16 +30,18 @@ pub struct Claim {
 }
 
 impl Holding {
-    /// The most names in a claim, and the most samples in a message.
-    pub const IDS_MAX: usize = 32;
+    /// The most names in a claim.
+    pub const NAMES_MAX: usize = 32;
+    /// The most IDs in one `Samples`.
+    pub const SAMPLES_MAX: usize = 8192;
     /// The most transactions in one `Kept`.
     pub const KEPT_MAX: usize = 2048;
 }
 
 layout! { Holding, "type":
-    [120] => [Self::Claim(Claim { stamps, last: None, names })] stamps, names: Rest(Holding::IDS_MAX, Usual);
-    [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::IDS_MAX, Usual);
-    [122] => [Self::Samples(ids)] ids: Rest(Holding::IDS_MAX, Usual);
+    [120] => [Self::Claim(Claim { stamps, last: None, names })] stamps, names: Rest(Holding::NAMES_MAX, Usual);
+    [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::NAMES_MAX, Usual);
+    [122] => [Self::Samples(ids)] ids: Rest(Holding::SAMPLES_MAX, Usual);
     [123] => [Self::Kept(ids)] ids: Rest(Holding::KEPT_MAX, Usual);
 }
 

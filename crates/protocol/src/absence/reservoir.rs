@@ -1,0 +1,47 @@
+//! A bounded sample of a run of the log that is complete at its end, and thinner the further back it goes.
+//!
+//! **Invariant:** it has all of the last [`COMPLETE`] IDs. Of any stretch of the last million, it has at least one in
+//! (its distance from the end / 64), by hash.
+
+use std::collections::VecDeque;
+
+use crate::Instant;
+use crate::wire::HalfId;
+
+pub(super) const COMPLETE: usize = 1024;
+/// Each further level takes one in four of what leaves the last, so the sixth reaches back by 1.4 million: 200 s of the peak.
+const THINNED_LEVELS: usize = 6;
+const THINNED_EACH: usize = 256;
+/// 24 B each.
+pub(super) const SIZE_MAX: usize = COMPLETE + THINNED_LEVELS * THINNED_EACH;
+
+#[derive(Default)]
+pub(super) struct Reservoir {
+    /// Each with when it was admitted, oldest first.
+    levels: [VecDeque<(HalfId, Instant)>; 1 + THINNED_LEVELS],
+}
+
+impl Reservoir {
+    pub fn add(&mut self, now: Instant, id: HalfId) {
+        let mut next = (id, now);
+        for (depth, level) in self.levels.iter_mut().enumerate() {
+            if u64::from_le_bytes(next.0.prefix).trailing_zeros() < 2 * depth as u32 {
+                return;
+            }
+            let is_full = level.len() == if depth == 0 { COMPLETE } else { THINNED_EACH };
+            let oldest = level.pop_front_if(|_| is_full);
+            level.push_back(next);
+            let Some(oldest) = oldest else { return };
+            next = oldest;
+        }
+    }
+
+    /// Newest first.
+    pub fn iter(&self) -> impl Iterator<Item = (HalfId, Instant)> {
+        self.levels.iter().flat_map(|level| level.iter().rev().copied())
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.levels.iter().map(VecDeque::len).sum::<usize>() <= SIZE_MAX);
+    }
+}
