@@ -64,6 +64,7 @@ function judge(status) {
   const doubts = warnings(status);
   if (status.busy) return ["bad", "Busy", [sentence(`it is turning submissions away: ${status.busy}`), ...doubts]];
   if (status.not_ready) return ["doubt", status.catch_up ? "Catching up" : "Not ready", [sentence(status.not_ready), ...doubts]];
+  doubts.unshift(...status.may_lack.map(({ reason }) => sentence(`it may lack some transactions, and refuses a digest of them: ${reason}`)));
   if (doubts.length) return ["doubt", "Ready, but needs a look", doubts];
   const isAlone = status.links.length === 0;
   return ["good", "Ready", [isAlone ? "It is a network of one, and has room." : "It has peers, has caught up with them, and has room."]];

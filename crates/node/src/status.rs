@@ -69,6 +69,9 @@ pub struct Report {
     /// Whether it may lack something, and so refuses a digest or a listing of the whole pool.
     #[serde(default)]
     pub partial: bool,
+    /// What it may lack, and why. It is empty unless it is `partial`.
+    #[serde(default)]
+    pub may_lack: Vec<MayLack>,
     /// How far it has come, while it is catching up.
     pub catch_up: Option<CatchUp>,
     /// How many transactions are on their way to it.
@@ -91,6 +94,29 @@ pub struct Report {
     pub clock_refuted: bool,
     /// Why `/readyz` would fail, or null.
     pub not_ready: Option<String>,
+}
+
+/// Timestamps with which a node may lack something, so that it refuses a digest of them.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct MayLack {
+    /// Why, for a person to read.
+    pub reason: String,
+    /// The first of them.
+    pub from_ms: u64,
+    /// The one after the last, or null if there is no last.
+    pub to_ms: Option<u64>,
+}
+
+impl MayLack {
+    /// Which transactions, in words.
+    pub fn stamps(&self) -> String {
+        match (self.from_ms, self.to_ms) {
+            (0, None) => "transactions with any timestamp".into(),
+            (0, Some(to_ms)) => format!("transactions created before {to_ms}"),
+            (from_ms, None) => format!("transactions created from {from_ms} on"),
+            (from_ms, Some(to_ms)) => format!("transactions created from {from_ms} to {to_ms}"),
+        }
+    }
 }
 
 /// How many links are of each kind.

@@ -57,6 +57,12 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     metrics.add_traffic(&api, &snapshot);
     metrics.add_relay(&api, &snapshot);
     metrics.add_peering(&api, &snapshot);
+    let is_partial = !api.may_lack(&snapshot.status, snapshot.stands_alone).is_empty();
+    metrics.gauge(
+        "partial",
+        "Whether it may lack something, and so refuses a digest of the whole pool",
+        u8::from(is_partial),
+    );
     metrics.add_validator(&api);
     Some(api.tokens.get()).filter(|tokens| tokens.are_shared()).inspect(|it| metrics.add_customers(&it.customers));
     metrics.add_pool(&api, api.pool.stats());

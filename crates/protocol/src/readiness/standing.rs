@@ -1,5 +1,6 @@
 //! What the status and the [questions](crate::denial) take from readiness.
 
+use std::ops::Range;
 use tidewire_transaction::Slice;
 
 use super::record::Record;
@@ -9,7 +10,7 @@ use super::word::DOUBT_MAX;
 use super::{Debt, Readiness};
 use crate::denial::{Role, Standing};
 use crate::wire::Word;
-use crate::{Instant, LinkId, SliceRange};
+use crate::{Instant, LinkId, PeerDoubt, SliceRange};
 
 impl Readiness {
     /// Whether it has caught up, or has waited long enough for peers that deliver nothing.
@@ -152,6 +153,21 @@ impl Readiness {
         } else {
             hull(it.unproven.map(|(stamps, _)| stamps).into_iter().chain(self.debts.hull().filter(|_| it.is_back)))
         }
+    }
+
+    /// Why a digest would be refused because of this peer, and for which of the `alive` stamps. Any one that is no stranger can
+    /// stop a digest, though it takes most of them to make the node unready.
+    pub fn peer_doubt(&self, now: Instant, link: LinkId, alive: SliceRange) -> Option<(PeerDoubt, Range<u64>)> {
+        let Witness { record, word, .. } = self.witnesses.get(&link).filter(|it| !it.is_stranger)?;
+        let shown = || hull(record.counts().map(|it| it.range)).filter(|_| record.is_lacking(now));
+        let doubts = [
+            (PeerDoubt::Unanswering, record.is_unanswering(now).then(|| self.all_stamps())),
+            (PeerDoubt::HoldsMore, shown()),
+            (PeerDoubt::MayLack, word.heard.own_caveat()),
+        ];
+        let living = doubts.map(|(doubt, stamps)| Some(doubt).zip(hull(stamps.map(|it| it.within(alive)))));
+        let stamps = hull(living.iter().flatten().map(|&(_, stamps)| stamps))?;
+        living.into_iter().flatten().next().map(|(doubt, _)| (doubt, stamps.start.start_ms()..stamps.end.start_ms()))
     }
 
     /// Whether the node is waiting for this peer.

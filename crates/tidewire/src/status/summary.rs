@@ -24,6 +24,7 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
         ("Too small", small_pool(report)),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
+        ("May lack", may_lack(report)),
         ("Links", Some(links(report))),
         (
             "Path",
@@ -48,6 +49,13 @@ fn dead_letters(count: u64) -> Option<String> {
     (count > 0).then(|| {
         warning(&format!("{} expired, and may have reached nobody; see `tidewire dead-letters`", Count(count)))
     })
+}
+
+/// A node that is not ready has given its reason already.
+fn may_lack(Report { may_lack, not_ready, .. }: &Report) -> Option<String> {
+    let (first, others) = may_lack.split_first().filter(|_| not_ready.is_none())?;
+    let more = if others.is_empty() { String::new() } else { format!(" (and {} more: see --json)", others.len()) };
+    Some(warning(&format!("{}: {}{more}", first.stamps(), first.reason)))
 }
 
 fn small_pool(&Report { needed_disk_bytes, max_disk_bytes, .. }: &Report) -> Option<String> {
