@@ -21,6 +21,8 @@ pub(super) struct Told {
     claim: u64,
     /// When an echo last answered for each slice.
     echoed: Spans,
+    /// Where the peer's own first differing echo did, until that has had its samples. A listener may never probe a dialler.
+    unsampled: Option<Vec<SliceRange>>,
     receipts: Vec<HalfId>,
 }
 
@@ -29,13 +31,23 @@ impl Told {
         self.receipts.extend((self.receipts.len() < RECEIPTS_MAX).then(|| HalfId::of(id)));
     }
 
-    /// The claim if that has changed, and the receipts.
-    pub fn take_news(&mut self, claimant: &Claimant) -> Vec<Holding> {
+    /// The peer's echo differs in these ranges, which are in order. So it is about to be offered what it lacks there.
+    pub fn heard_echo(&mut self, differing: Vec<SliceRange>) {
+        if !differing.is_empty() {
+            self.unsampled.get_or_insert(differing);
+        }
+    }
+
+    /// The claim if that has changed, the samples for its first echo, and the receipts.
+    pub fn take_news(&mut self, now: Instant, claimant: &Claimant, sampler: &Sampler) -> Vec<Holding> {
         let is_new = std::mem::replace(&mut self.claim, claimant.version()) != claimant.version();
+        let mut news = Vec::from_iter(is_new.then(|| Holding::Claim(claimant.claim().clone())));
+        let differing = self.unsampled.as_mut().map(std::mem::take).unwrap_or_default();
+        news.extend(self.take_samples(now, sampler, (&[], &differing)));
         let mut receipts = std::mem::take(&mut self.receipts);
         receipts.sort_unstable();
-        let kept = receipts.chunks(Holding::KEPT_MAX).map(|ids| Holding::Kept(ids.to_vec()));
-        is_new.then(|| Holding::Claim(claimant.claim().clone())).into_iter().chain(kept).collect()
+        news.extend(receipts.chunks(Holding::KEPT_MAX).map(|ids| Holding::Kept(ids.to_vec())));
+        news
     }
 
     /// What goes ahead of an echo that is the `same` in some ranges and differs in others. Each list is in order.

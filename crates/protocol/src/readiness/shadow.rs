@@ -117,15 +117,18 @@ impl Readiness {
 
     /// Gives a peer the node's claim if that has changed, and its receipts.
     pub(super) fn tell_holding(&mut self, context: &mut Context, link: LinkId) {
-        let news = self.shadow.iter_mut().flat_map(|it| it.take_news(link));
-        news.for_each(|it| context.send(link, Message::Holding(Box::new(it))));
+        let Some(tracker) = &mut self.shadow else { return };
+        for news in tracker.take_news(context.now, link) {
+            context.send(link, Message::Holding(Box::new(news)));
+        }
     }
 
     // Events of readiness.
 
     pub(super) fn shadow_link_up(&mut self, now: Instant, link: LinkId, peer: Option<&Peer>) {
         let has_feature = peer.is_some_and(|it| it.features.has(Features::HOLDING));
-        self.shadow.iter_mut().for_each(|it| it.link_up(now, link, has_feature));
+        let flooded_from = self.flooded_slices().start;
+        self.shadow.iter_mut().for_each(|it| it.link_up(now, link, has_feature, flooded_from));
     }
 
     pub(super) fn shadow_shown(
@@ -137,6 +140,12 @@ impl Readiness {
     ) {
         let is_owed_all = self.shadow.is_some() && self.witnesses.get(&link).is_some_and(|it| self.is_awaited(it));
         let Some(tracker) = &mut self.shadow else { return };
+        if shown.is_echo {
+            let slices = shown.slices.iter().map(|it| SliceRange::of_slice(it.0));
+            let mut differing = Vec::from_iter(shown.ranges.iter().map(|it| it.0.range).chain(slices));
+            super::unproven::join(&mut differing);
+            tracker.heard_echo(link, differing);
+        }
         for &(Query { range, .. }, theirs) in shown.ranges.iter().filter(|(_, theirs)| theirs.count > 0) {
             let is_surplus = theirs.count > holdings.count(range) && range.within(live) != range;
             tracker.differs(now, link, range, is_surplus.then_some(theirs.count));
@@ -214,7 +223,7 @@ impl Readiness {
         if let Some(was_sending) = self.would_not_say(now, it) {
             gaps.push(undescribed(self.all_stamps(), until(was_sending)).awaited_if(true));
         } else if self.is_unprobed_supplier(now, it) {
-            gaps.push(undescribed(self.all_stamps(), until(!it.record.has_answered)));
+            gaps.push(undescribed(self.all_stamps(), until(!it.record.has_answered && !tracker.has_sampled(link))));
         }
         // Without a claim, the submissions that it has announced are all that is known of those that it holds alone.
         let burst = it.record.submissions.filter(|_| is_believed && !tracker.has_claimed(link));

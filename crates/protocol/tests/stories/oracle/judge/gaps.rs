@@ -19,7 +19,8 @@ impl Judge<'_> {
         }
         for (node, duties) in duties.iter().enumerate().filter(|_| is_on) {
             let all = in_at_least(1, duties.iter().map(|it| it.1.clone()).collect());
-            if all.is_clear() || self.life(node) != Life::Running || self.would_refuse_all(node) {
+            if all.is_clear() || self.life(node) != Life::Running || self.is_older(node) || self.would_refuse_all(node)
+            {
                 continue;
             }
             let peers = Vec::from_iter(self.nodes[node].status.peers.iter().map(|it| network.peer_on(it.link, node)));
@@ -28,6 +29,11 @@ impl Judge<'_> {
                 self.fail(Rule::GapMissing, node, &format!("has no gap for a duty by {rule:?}:"), &(set & &exposed));
             }
         }
+    }
+
+    /// Such a node has no gaps, and goes on by its debts.
+    fn is_older(&self, node: usize) -> bool {
+        self.world.ingredients.iter().any(|it| matches!(*it, Ingredient::Older(older) if older == node))
     }
 
     /// Whether it has not caught up, and would not have without its debts either.
@@ -43,7 +49,10 @@ impl Judge<'_> {
             let Verdicts { debts_ms, awaits_debt, .. } = &self.nodes[it].verdicts;
             *awaits_debt || debts_ms.iter().any(|range| range.contains(&stamp))
         };
-        let has_gap = |&it: &usize| self.nodes[it].verdicts.gaps.iter().any(|gap| gap.created_ms.contains(&stamp));
+        let has_gap = |it: &usize| {
+            self.nodes[*it].verdicts.gaps.iter().any(|gap| gap.created_ms.contains(&stamp))
+                || self.is_older(*it) && has_debt(it)
+        };
         let asked = || peers.iter().chain([&node]);
         asked().any(has_debt) && !asked().any(has_gap) && !peers.iter().any(|&it| self.nodes[it].held.contains(place))
     }
