@@ -79,6 +79,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
+| [evidence](decisions/evidence.md) | The gaps that are to replace debts and snapshots: the holder's claim, samples, and the plan for the switch |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

@@ -1,14 +1,23 @@
 # W187: `/readyz` is 200 at a node that knows that it may be behind
 
 - **Kind:** Wrong answers
-- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. It denies none of that.
-- **State:** fixed where a peer is delivering a backlog. Open in the three forms below. The node denies nothing that it may lack in any of them.
+- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. Its body then names what the node may lack, the status is `partial`, and none of that is denied.
+- **State:** fixed where a peer is delivering a backlog. In the three forms below the status code is still 200, but the node [says what it may lack](#saying-so), and denies none of it.
 - **Found by:** reading the documents against the promises. They gave it as an exception.
 - **How it showed:** One of three outbound peers slowly delivered a backlog, and the node stayed ready. On real nodes, `/readyz` was 200 in 29 of 29 askings meanwhile, and now in none.
 - **Cause:** That was chosen, so that no liar could keep a node out of service.
 - **Fix:** The node is [unready while such a peer delivers](../../decisions/spreading-doubt.md#ready-while-behind) (`readiness/behind.rs`).
 - **Test:** `protocol: a_node_is_not_ready_while_one_outbound_peer_of_three_delivers_a_backlog` and the one after it, and the case `ready_while_one_peer_of_three_delivers_a_backlog`.
 - **Cost:** A lying outbound peer can take a node out of service for 30 s, and then for a twentieth of the time. With 100 valid old transactions a second, it can for as long as it has those.
+
+## Saying so
+
+A 200 said only `ready`. And `partial` was false while one peer's doubt, silence or undelivered payment refused every digest, so long as another peer was sure. That is how most nodes see [T33](T33-unproven-for-a-lifetime.md).
+
+Now `/readyz` has a line for each range that the node may lack, and the status has each with its reason in `may_lack` (`node/src/api/may_lack.rs`). `partial` is true whenever that list is not empty. The case `ready_node_does_not_say_what_it_refuses` found 10 of 10 refusals unexplained on 0.2.1, and finds none. The stories are the four `every_no::the_status_names_…`.
+
+No refusal was added, and pages and heartbeats keep their `partial`: followers leave a node while that lasts, and one silent peer of 150 is no reason to.
+A status asks nobody. So it still misses a refusal that only the asking brings about: a peer that is out of budget, or has fallen silent since it was last compared with.
 
 ## After the holder's death
 
@@ -19,7 +28,7 @@ In two more such runs none was ready. Since that wait is bounded again, its test
 
 ## Left
 
-In each, two histories look the same to the node, and in one of them it lacks nothing or is being lied to. A client that needs more finds it as `partial` in `/v1/status`, and in each page.
+In each, two histories look the same to the node, and in one of them it lacks nothing or is being lied to. A client that needs more finds it in the body of `/readyz`, and as `partial` in `/v1/status` and in each page.
 
 | It is ready while | One history | The other |
 |---|---|---|
