@@ -16,7 +16,7 @@ LAYERS = [
     {"links", "holdings", "uploads"},
     {"intake", "admission", "denial", "absence"},
     {"flood", "reconcile", "pull"},
-    {"readiness", "check"},
+    {"replay", "readiness", "check"},
     {"repair"},
     {"relay"},
     {"memory_pool"},

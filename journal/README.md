@@ -58,7 +58,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [circuits](decisions/circuits.md) | Linking round a full node, or through it |
 | [ways-of-circuits](decisions/ways-of-circuits.md) | Knowing a circuit's far end again after a restart |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
-| [stream](decisions/stream.md) | A backlog comes as a stream, and comparisons yield to it |
+| [replay](decisions/replay.md), which supersedes [stream](decisions/stream.md) | A backlog comes from a peer's log, and comparisons yield to it |
 | [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
 | [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few |

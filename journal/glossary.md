@@ -52,6 +52,7 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | **pull** | A request for a slice, less what a sketch or a filter says the sender has. It is *speculative* if the peer may have nothing new there |
 | **filter** | A sorted, compressed list of 32-bit salted hashes. Not a Bloom filter |
 | **backlog**, **catch-up** | All that a node has missed in a partition or an absence, and the pulling of it. The peers that send it are its *suppliers* |
+| **replay**, **lane**, **landmark** | Fetching a backlog by following a peer's log. A lane is one cursor in one log, and no relation of the transport's lanes. A landmark is one transaction in 512, by its ID |
 | **ready** | Of a node that has caught up after a start or an absence, and says so on `/readyz` |
 | **deny** | To answer as if a transaction did not exist: by a 404, by `clock` for a repeat, or by a digest or a whole listing without it. A 503 denies nothing |
 | **whole** | Of a node that has present proof that it lacks nothing, and so may say that a transaction is absent |

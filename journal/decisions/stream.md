@@ -1,13 +1,13 @@
 # A backlog comes as a stream, and comparisons yield to it
 
-**Status:** current, with [later rules and figures](one-thing-at-a-time.md). It replaces the turns of [yielding](yielding.md), and the waits of `strain.rs` that [T7](../bugs/open/T7-heal-short-of-processor-time.md) and [T37](../bugs/open/T37-long-heal-collapses.md) describe.
+**Status:** superseded by [the replay](replay.md), which keeps its priorities and its window. It had [later rules and figures](one-thing-at-a-time.md). It replaces the turns of [yielding](yielding.md), and the waits of `strain.rs` that [T7](../bugs/open/T7-heal-short-of-processor-time.md) and [T37](../bugs/open/T37-long-heal-collapses.md) describe.
 
 - **The problem.** On a fifth of a core each, 80 real nodes took over 30 s to heal a cut of 90 s, and with a little less they never did. Most of their time went on finding out, link by link and slice by slice, what was plain from the counts.
 - **The choice.** Three priorities: the flood, then the backlog, then comparisons. The backlog is asked for in runs of whole slices, from a few peers, oldest first. Meanwhile comparisons have one slow pace for all links together.
 - **The numbers.** The aim was 20 s, and it is missed: the heal takes 31 to 36 s, and `c1710f9c` takes 29 to 42. The collapse that the stream showed at first is gone, and a run takes about 15% less processor time.
 
 A *supplier* is a peer whose counts show a backlog. A *chunk* is one pull for a run of slices, with a filter of what the node has in each, so every release can serve it.
-The rules head `pull/stream.rs`.
+The rules head `pull/stream.rs`, as of `v0.2.1`.
 
 ## When comparisons yield
 

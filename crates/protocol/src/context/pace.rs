@@ -70,6 +70,11 @@ impl Conditions {
     pub fn is_strained(&self) -> bool {
         self.is_short_of_time || self.is_overloaded
     }
+
+    /// Whether the node has fallen behind with time to spare, and so must go on looking for a better peer.
+    pub fn may_be_withheld(&self) -> bool {
+        self.is_recovering && !self.is_short_of_time
+    }
 }
 
 /// In transactions a second.

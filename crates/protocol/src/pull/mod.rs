@@ -4,7 +4,6 @@
 //! |-------------|----------------------------------------------------------|
 //! | `claim`     | what a differing slice is worth, and how it is asked for |
 //! | `pulls`     | which of those are pulled when, and from whom            |
-//! | `stream`    | which ranges of a backlog are fetched from whom          |
 //! | `expiry`    | how close to expiry the node compares and pulls          |
 //! | `mending`   | how a full node pulls the slices that damage has hit     |
 //! | `responder` | what a peer's pulls are answered with                    |
@@ -18,6 +17,5 @@ pub(crate) mod mending;
 pub(crate) mod pulls;
 pub(crate) mod responder;
 mod spreading;
-pub(crate) mod stream;
 
 pub(crate) use crate::holdings::sketcher;

@@ -115,7 +115,7 @@ impl Responder {
         };
         let outcomes = pull.slices.iter().map(serve).collect();
         let round_trip = links.get(link).map(|peer| peer.round_trip().least()).unwrap_or_default();
-        self.answered(context.now, link, round_trip, &answer);
+        self.answered(context.now, link, round_trip, answer.bytes);
         let count = answer.entries.len();
         let served = answer.entries.get(count / 2).map(|&typical| (answer.bytes, count, typical));
         uploads.add(context, link, Purpose::Pull(outcomes), answer.entries).map(|()| served)
@@ -214,12 +214,12 @@ impl Responder {
         Answer { entries: Vec::new(), limit, bytes: 0, bytes_max, leaves_out_in_flight: false }
     }
 
-    /// It is on its way, over a path with this round trip.
-    fn answered(&mut self, now: Instant, link: LinkId, round_trip: Duration, answer: &Answer) {
+    /// An answer of so many bytes is on its way, over a path with this round trip.
+    pub fn answered(&mut self, now: Instant, link: LinkId, round_trip: Duration, bytes: usize) {
         let served = self.served.entry(link).or_default();
         served.memory = WINDOW_MEMORY + 2 * round_trip;
-        served.add(now, answer.bytes);
-        self.served_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, answer.bytes);
+        served.add(now, bytes);
+        self.served_lately.entry(link).or_insert(Rate::new(RETURN_MEMORY)).add(now, bytes);
     }
 
     /// Adds to an answer what a pull's sender lacks in one slice, until that is full.

@@ -160,6 +160,10 @@ impl Spreading {
         }
     }
 
+    pub fn is_congested(&self, now: Instant) -> bool {
+        now < self.congested_until
+    }
+
     pub fn forget_congestion(&mut self) {
         self.congested_until = Instant::default();
     }

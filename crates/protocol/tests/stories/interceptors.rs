@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use tidewire_protocol::wire::{
-    Check, Description, Echo, Fingerprint, Held, Naming, Outcome, Page, Parts, Pull, Reason, SliceFingerprint,
+    Check, Description, Echo, Fingerprint, Held, Landmark, Landmarks, Naming, Outcome, Page, Parts, Pull, Reason,
+    Replay, SliceFingerprint,
 };
 use tidewire_protocol::{Message, Salt};
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, TransactionId};
 
 use crate::network::Network;
 
@@ -30,6 +31,7 @@ pub fn never_announce(_to: usize, message: Message) -> Option<Message> {
 pub fn never_pull(_to: usize, message: Message) -> Option<Message> {
     match message {
         Message::Pull(pull) => Some(Message::Pull(Pull { limit: 0, ..pull })),
+        Message::Replay(step) if matches!(*step, Replay::AskLandmarks { .. }) => None,
         other => Some(other),
     }
 }
@@ -54,6 +56,7 @@ pub fn is_delivery(message: &Message) -> bool {
 /// Whether a message asks for bodies that the flood has not brought.
 pub fn asks_for_backlog(message: &Message) -> bool {
     matches!(message, Message::Pull(_))
+        || matches!(message, Message::Replay(step) if matches!(**step, Replay::Get { .. }))
 }
 
 /// Whether a message is part of the answer to that.
@@ -121,8 +124,10 @@ impl Network {
     }
 
     /// A node agrees with no probe, and in every range it claims a false hash, and so many more than it holds.
+    /// Its landmarks are false too.
     pub fn lie(&mut self, node: usize, surplus: u64) {
         let falsify = move |it: &mut Fingerprint| *it = Fingerprint { count: it.count + surplus, hash: 1 };
+        let now_ms = self.now_ms();
         self.make_contrary(node);
         self.intercept(node, move |_, mut message| {
             if let Message::Echo(Echo { zones: answers, .. }) | Message::Parts(answers) = &mut message {
@@ -134,9 +139,22 @@ impl Network {
                     Parts::Same | Parts::Refused => {}
                 });
             }
-            Some(message)
+            Some(false_landmarks(now_ms, message))
         });
     }
+}
+
+/// Turns any sample of a log into one of a backlog that does not exist, stamped in the minute before this time.
+pub fn false_landmarks(now_ms: u64, message: Message) -> Message {
+    if !matches!(&message, Message::Replay(step) if matches!(**step, Replay::Landmarks(_) | Replay::NoLandmarks)) {
+        return message;
+    }
+    let landmark = |at: u64| {
+        let id = TransactionId { created_ms: now_ms - 60_000 + 400 * at, hash: [0; 32] };
+        Landmark { position: 2048 * at, weight: 4, id }
+    };
+    let landmarks = (0..Landmarks::MAX as u64).map(landmark).collect();
+    Replay::Landmarks(Landmarks { free_places: u8::MAX, start: 0, landmarks }).into()
 }
 
 /// What the first of these greetings asks for.

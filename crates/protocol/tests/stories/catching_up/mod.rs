@@ -2,6 +2,7 @@
 //! denies nothing that it lacks, the backlog is there in 30 s, and new payments keep coming.
 
 mod faults;
+mod liars;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,6 +52,8 @@ struct CatchUp {
     /// The bodies of the backlog that each peer has sent the node.
     supplied: BTreeMap<usize, usize>,
     healed_at: Instant,
+    /// What others do at each step.
+    meddle: Box<dyn FnMut(&mut Network)>,
 }
 
 impl Setup {
@@ -76,7 +79,18 @@ impl Setup {
         network.run_for(seconds(1));
         network.take_overheard();
         let (lacking, healed_at, (awaited, slowest, supplied)) = (backlog.clone(), network.now(), Default::default());
-        CatchUp { network, node, origin: ALICE, backlog, lacking, awaited, slowest, supplied, healed_at }
+        CatchUp {
+            network,
+            node,
+            origin: ALICE,
+            backlog,
+            lacking,
+            awaited,
+            slowest,
+            supplied,
+            healed_at,
+            meddle: Box::new(|_| {}),
+        }
     }
 
     fn join(self, network: &mut Network) {
@@ -120,6 +134,7 @@ impl CatchUp {
         let payment = network.transaction();
         let ticket = network.submit(self.origin, &payment);
         self.awaited.extend((network.verdict(ticket) == Some(Verdict::Held)).then(|| (network.now(), payment)));
+        (self.meddle)(network);
         network.run_for(STEP);
         for (reader, link, message) in network.take_overheard() {
             if let (true, Message::Bodies { transactions, .. }) = (reader == node && message.is_backlog(), message) {
@@ -167,11 +182,17 @@ impl CatchUp {
         supplier
     }
 
-    /// The rest comes in time, as did all new payments. Then the node is soon ready, and no honest peer was taken for a liar.
+    /// The rest comes in time, as did all new payments. Then the node is soon ready.
     #[track_caller]
-    fn assert_ends_well(&mut self) {
+    fn assert_ends_in_time(&mut self) {
         self.assert_ends_within(HEAL);
         assert!(self.slowest < DELIVERY, "a new payment took {:?}", self.slowest);
+    }
+
+    /// The same, and no peer was taken for a liar.
+    #[track_caller]
+    fn assert_ends_well(&mut self) {
+        self.assert_ends_in_time();
         for node in 0..=self.node {
             let violation = self.network.close_reasons(node).iter().find(|it| matches!(it, CloseReason::Violation(_)));
             assert_eq!(violation, None, "node {node} took a peer for a liar");

@@ -1,0 +1,76 @@
+# A backlog comes from a peer's log
+
+**Status:** current. It replaces [the stream](stream.md). The rules head `replay/mod.rs`, and [the protocol](../../docs/protocol.md#replaying-a-log) has the messages.
+
+- **The problem.** The stream fetched by stamp from several peers. That made holes, orphans and a wait at every hop, and three rounds of rules had not cured it. Eighty real nodes on 16 cores took 32 to 69 s to heal a cut of 90 s.
+- **The choice.** A peer's log already has parents first. A node follows it with a cursor, admits in the order of asking, and serves its own followers as its log grows.
+- **The numbers.** A trial of this design took 16 to 28 s on those 80 nodes. What is built differs from the trial, and has been measured [less](#what-is-built-measured).
+
+## The trial
+
+These figures are the trial's, on `v0.2.1`. It had met no liar, thin line, cap, expiry, damage or test suite.
+
+| 80 real nodes, 16 cores, three seeds | The stream | The trial |
+|---|---|---|
+| `wallets-partition`: heal | 40, 32, 50 s | 20, 16, 24 s |
+| `partition-uneven-capped`: heal | 69, 60, 65 s | 24, 21, 28 s |
+| Delivery at p99, in both | 6 to 20 s | 1.8 to 4.2 s |
+
+| 40 real nodes, 8 cores, one seed | Heal, s | Bytes for each gained |
+|---|---|---|
+| Wallets, the stream | 35.4 | 1.24 |
+| Wallets, the trial | 24.3 | 1.08 |
+| … with the ordinary orphanage in place of its own | 26.6 | 1.48 |
+| … without four savings: one hash, one look-up, rows in memory, larger batches | 33.1, disturbed | 1.15 |
+| … always with a competing supplier | 29.0 | |
+| Three sides: the stream; the trial | 45.7; 28.5 | 1.06; 1.08 |
+
+## What was changed, and why
+
+| The trial | Now | Why |
+|---|---|---|
+| Every landmark, on each new link | A sample of 128, after a comparison differs | A pool of two hours has 100,000. The sample is densest at its ends, and the node keeps no landmarks of its own |
+| A get walks the log again | The peer remembers three lists | Expiry or damage between the two would shift every bit |
+| Tags under the node's naming salt | Under a salt for each replay | Every peer knows the first, and 40 bits collide after a million tries |
+| A failure starts anew from the landmarks | Each lane goes back to its last safe position | A coarse sample would have it list millions again |
+| No comparisons meanwhile | A peer's claims wait for its own lane, or while its own landmarks arrive | False landmarks stopped all comparisons |
+| Three places, whoever holds them | A node insists after 2 s, and a short uplink has one place | Strangers could hold them, and a sole holder sent three copies |
+| A window of at least 5,000 | The stream's window, in bytes, which lists open too | A thin line |
+| Lanes for live stamps, and 96 MB for children without quotas | The flood, the pulls and the orphanage, as before | Strangers could hold that memory. **Neither was built and measured,** so the trial's 2 s for new payments is not claimed |
+| The sender does not hash, and the receiver does not look up | Both do | Damage is never served, and nothing is admitted twice |
+| Not along circuits, and oldest first | Along circuits too, and the last half minute first | A node that copied ten million held that after 22 s, where the stream took 1.4 |
+
+## Wrong guesses
+
+- **"A replay that brings 200 a second may hold all pulls, for 20 s at a time."** A stranger with 20 kB/s of old junk then kept all of an honest backlog out for 30 s. Now a hold is judged for each peer, by what it relieves.
+- **"Pulls and lanes will seldom meet."** On 1 Mbit/s they fetched half of a backlog twice, and took 35 s for 21. Each now keeps out of the slices that the other has asked for.
+  A lane that only waited then never got a turn, so its own peer's pulls wait for its first 3 s.
+- **"Take the link's shortest round trip for the window."** A node that waits 200 ms for a processor then never opened it, and fetched 1,000 a second. It is used only where backlogs cross, as in the stream.
+- **"Landmarks find a peer that is fetching the same backlog."** At 700 a second that takes seconds for each hop, and meanwhile all pull from the sole holder. A simulated heal took 31 s for the stream's 23. Such a peer now adds its newest transaction to its sample.
+- **"Orphans show that a lane delivers."** Descendants of a lost parent opened a window of 12 MB, and came six times.
+- **"Few transactions need no replay."** 660 of 4 kB have one landmark or none, and pulls took 33 s where the stream took 29. Pulls that bring much now start a lane by themselves.
+- **"Fewer landmarks cost nothing."** A backlog may begin 12 s before its first, so a hold that began there let pulls run ahead of the lane for good.
+
+## What it costs
+
+- **A descendant of the backlog waits for all of it.** A log cannot be asked for one wallet's chain. In the trial that wait rose from 5.7 to 18.7 s, and in a simulated heal with an eighth of a core from 8 to 23 s.
+  The same holds at an empty node for a payment whose parent is over half a minute old. The stream asked for those parents by name.
+- **Six bytes for each transaction listed,** and a lane begins about 6,000 before the first that it lacks.
+- **One connection for each lane,** where the stream had four from the start. That matters on a path that loses packets.
+- **A backlog under about 2,000,** and any from a peer of 0.2.1, comes by ordinary pulls.
+- **Memory:** 15 MB for followers' lists, 20 MB of tags, and up to 32 MB of bodies that wait for their turn.
+- **More code,** not less: the stream had 1,900 lines.
+
+## What is built, measured
+
+These are single runs on a machine that was overloaded, of an early form that lacked most of the cures above. The 80 nodes have not been run on it.
+
+| | The stream | The replay |
+|---|---|---|
+| Simulated, 32 nodes with chains and a fifth of a core: heal; bytes for each gained | 16.5 s; 1.19 | 16.7 s; 1.15 |
+| Simulated, an eighth of a core: heal; new payments | 29.4 s; 4.5 s | 26.7 s; 2.8 s |
+| Real, one node copies ten million from one peer | 418,000 a second | 469,000 |
+| Real, 18 nodes with chains on four cores | 50 s | 52 s |
+| Real, 10 nodes, of which two die and two trickle: heal; p99; `busy` | 22.1 s; 4.7 s; 0.03% | 17.7 s; **8.9 s; 3.8%** |
+| Real TCP, 8 nodes, a cut of 45 s: the last node | 10.0 s | 5.5 s |
+| … with 1% of packets lost | 15.9 s | **22.8 s** |
