@@ -1142,3 +1142,11 @@ The second reader wrote none of these changes, and judged them by reading.
 | Every case | It cannot read the machine's time service | The same verdict on any machine |
 | `check_unit` in `deploy/tests` | The unit's filter has a third line | Every call that was seen must still be allowed, and one of the new ones must be seen |
 | `addresses_are_checked_and_spelled_one_way` | A final dot was dropped, and is now kept (N493) | It has seven more spellings |
+
+## With the log reader
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| Every test of the store that calls `assert_holds` | It now also demands that the log and its landmarks list just what is held | Only checks were added |
+| `hashes_that_begin_alike_are_sorted_and_a_repeat_replaces_its_row` | It also demands the order of the log | The same |
+| The simulator's `it_answers_as_the_simplest_pool_does_and_a_crash_takes_just_the_unsynced` | It also compares logs and landmarks. Its 300 transactions are picked so that some are landmarks | The same seed, steps and checks, on other transactions |
