@@ -1139,6 +1139,7 @@ The second reader wrote none of these changes, and judged them by reading.
 | `half_of_the_outbound_votes_or_else_…`, and the stories of `netgroup_against_a_seed_and_a_stranger` | The node now has a time service | The same verdicts. A new test demands `busy` without one (W337) |
 | `whatever_any_peers_say_a_right_clock_serves_nothing_that_has_expired` | One outbound liar. Now up to five | Stricter |
 | `a_node_serves_nothing_expired_though_most_peers_share_a_wrong_time`, `nor_is_what_a_stranger_has_named`, the case `node_accepts_by_a_refuted_clock` | No longer expected to fail. The second also restarts the node | Stricter |
+| The audit's `spanned` | Its check of readiness is no longer expected to fail (T324) | Stricter |
 | Every case | It cannot read the machine's time service | The same verdict on any machine |
 | `check_unit` in `deploy/tests` | The unit's filter has a third line | Every call that was seen must still be allowed, and one of the new ones must be seen |
 | `addresses_are_checked_and_spelled_one_way` | A final dot was dropped, and is now kept (N493) | It has seven more spellings |

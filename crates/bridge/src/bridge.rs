@@ -125,6 +125,7 @@ async fn connect_and_carry(
         waiting: VecDeque::new(),
         held: Held::default(),
         batch_bytes: BATCH_BYTES_MIN,
+        margin: wrapping::MARGIN_MAX,
         epoch: Epoch::default(),
         damage_found: Some(damage_found),
         read_from: Instant::now(),
@@ -194,6 +195,8 @@ struct Bridge<'a> {
     held: Held,
     /// The next batch is full at this size.
     batch_bytes: usize,
+    /// How long it may take to arrive.
+    margin: Duration,
     epoch: Epoch,
     /// How much the node had found before the bridge began to read its pool. `None` if it has lost something since.
     damage_found: Option<u64>,
