@@ -1141,7 +1141,7 @@ The second reader wrote none of these changes, and judged them by reading.
 | `a_node_serves_nothing_expired_though_most_peers_share_a_wrong_time`, `nor_is_what_a_stranger_has_named`, the case `node_accepts_by_a_refuted_clock` | No longer expected to fail. The second also restarts the node | Stricter |
 | The audit's `spanned` | Its check of readiness is no longer expected to fail (T324) | Stricter |
 | Every case | It cannot read the machine's time service | The same verdict on any machine |
-| `check_unit` in `deploy/tests` | The unit's filter has a third line | Every call that was seen must still be allowed, and one of the new ones must be seen |
+| `check_unit` in `deploy/tests` | The unit's filter has a third line, which allows two calls. That raises systemd's exposure score to 1.4, so the limit of 1.3 is now held against the unit with that line closed | The same limit for all else. It also demands that the unit has no capability, that every call which was seen is allowed, and that one of the two is seen |
 | `addresses_are_checked_and_spelled_one_way` | A final dot was dropped, and is now kept (N493) | It has seven more spellings |
 
 ## With the log reader

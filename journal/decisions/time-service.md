@@ -33,6 +33,6 @@ A trial built the first three, and showed that they close those cases. These are
 
 ## Sandboxes
 
-`ProtectClock=yes` forbids `adjtimex` even for reading, so the unit loses it and allows the call. With no capability, the node still cannot set the clock.
+`ProtectClock=yes` forbids `adjtimex` even for reading, so the unit loses it and allows the call. With no capability, the node still cannot set the clock. `systemd-analyze security` does not know that, and now gives 1.4.
 Where a filter refuses the call with an error, the node has no witness. Every case of `audit/cases` runs under such a filter, so that no verdict depends on the machine's own service, and a preloaded library stands for one.
 No real time service was tested, since the test machine has none, and the unit was checked only by `systemd-analyze`.
