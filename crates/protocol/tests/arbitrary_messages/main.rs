@@ -3,12 +3,13 @@
 mod trial;
 
 use proptest::prelude::*;
-use tidewire_protocol::Event;
+use tidewire_protocol::wire::Replay;
+use tidewire_protocol::{Event, Message};
 
 use trial::{START_MS, Trial};
 
 /// Raise this with each new kind of message, or the older ones are tried less often.
-const STEPS: usize = 2050;
+const STEPS: usize = 2170;
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
@@ -40,6 +41,20 @@ fn the_peers_are_plausible_enough_to_reach_every_machine() {
         }
     }
     panic!("{missing:?} never happened");
+}
+
+#[test]
+fn the_peers_are_plausible_enough_to_have_their_logs_followed() {
+    let is_followed = |seed| {
+        let mut trial = Trial::new(seed);
+        (0..STEPS).any(|_| {
+            trial.step();
+            let is_get = |it: &Message| matches!(it, Message::Replay(step) if matches!(**step, Replay::Get { .. }));
+            trial.peers.values().flat_map(|peer| peer.unread.back()).any(is_get)
+        })
+    };
+    let count = (0..40).filter(|&seed| is_followed(seed)).count();
+    assert!(count >= 4, "only {count} of 40 trials got that far");
 }
 
 fn run(seed: u64) -> Trial {

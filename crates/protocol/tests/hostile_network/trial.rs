@@ -24,8 +24,9 @@ impl World {
         let (ttl_ms, max_clock_error_ms) =
             if random.random_ratio(1, 3) { (300_000, 20_000) } else { (7_200_000, 120_000) };
         let (lifetime, honest) = (Lifetime { ttl_ms, max_clock_error_ms }, *[2, 2, 3, 4].choose(&mut random).unwrap());
-        let (nodes, have_liars_gone, scripts, forged, unsent, wires) = Default::default();
-        let mut world = Self { nodes, honest, have_liars_gone, random, lifetime, scripts, forged, unsent, wires };
+        let (nodes, have_liars_gone, are_logs_false, scripts, forged, unsent, wires) = Default::default();
+        let mut world =
+            Self { nodes, honest, have_liars_gone, are_logs_false, random, lifetime, scripts, forged, unsent, wires };
         let stock = HOT_STAMPS.map(|stamp| {
             let size: u32 = world.pick([0, 0, 0, 100, 760, 3000, 8190, 8190, 32_760, 45_000]);
             (0..size).map(|number| Transaction::new(stamp, &[], &number.to_le_bytes()).unwrap()).collect()
