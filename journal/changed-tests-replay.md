@@ -28,3 +28,32 @@ In `debts.rs`, `digests.rs`, `readiness.rs`, `slow_peers.rs`, `vouching.rs`, `bu
 |---|---|---|---|
 | `a_listener_that_dies_among_late_stamps_leaves_a_newcomer_nothing_unproven`, `at_whatever_moment_she_dies` | Only their own check that a death before 7 s falls within the catch-up. That was the stream's speed, and the replay is done sooner | That check holds until 3.5 s, which the line needs in any case. The first story gains deaths at 4.2 and 5.1 s | The line, load, seeds, moments and every demand on the node are the same. The second story tries every 0.3 s up to 11.4, so it still meets the end of the catch-up. A thinner line would have changed the workload |
 | `two_chains_under_one_stamp_cross_in_time_though_one_holder_often_refuses` | It dropped a get's bodies and its end with them, which is a peer that never answers, and not one that refuses | `as_refusal` turns the end of a get into an empty one | The same answers are refused as before: the first, and two of twelve |
+| `what_a_peer_has_shown_is_not_denied_during_a_partition_of_90_s` | It took a node's first bytes after the heal for the holder's. They now come from the other wiped node, 1.2 s before the holder has its link again. Until then the node is ready by the allowance of 30 s, as it was on the stream | It first waits until the holder has both links, and forbids denials meanwhile | On the stream no bytes came before that, so the check begins at the same point |
+| `a_burst_leaves_a_listener_that_dials_nobody_in_little_more_than_one_copy` (renamed), `a_node_that_joins_empty_on_a_slow_line_gets_new_payments_in_time` (renamed) | They passed, and were expected to fail (T98, T315) | They have to pass | Stricter |
+| `a_peer_that_lies_in_its_echoes_wastes_no_more_than_the_budget` | Only after `Network::lie` had been given false landmarks too | It has its own liar back, and its limit | It is as it was in 0.2.1. The new lie has its own story, which **misses** that limit ([H451](bugs/open/H451-false-landmarks-cost-lists.md)) |
+
+## What was the system's fault
+
+These stories are unchanged, and the replay was mended.
+
+| Story | What it showed | The fix |
+|---|---|---|
+| `scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each` | 62 kB for 20 lost payments, against 8. Twenty ranges that differed by one passed for a backlog. Worse, a node asked back whoever asked it for landmarks, so the two never stopped | Ranges that differ by a few misses do not count. A node does not ask back a peer that it has just asked |
+| `wiped_nodes_do_not_vouch_for_each_other_however_long_the_catch_up_and_whoever_dialled` | A wiped node was ready after 30 s, and lacked 29,178. It followed another wiped node all the while, but had not compared with it, so nothing counted as progress | A backlog from a trusted peer is progress, while no peer is sure |
+
+## New stories, and what they found
+
+`stories/catching_up/` has one node fetch 40,000 chained payments over a line that needs 8 s, and asks it every 50 ms for some that it lacks. The stories of faults were written first, and run on the stream.
+On the replay's first draft, none of them or of the liars' got a wrong answer. These failed, and were mended before the switch:
+
+| The attack | Stream | First draft | At the switch |
+|---|---|---|---|
+| A stranger shows eight landmarks, and feeds tiny valid transactions with old stamps. Its lane was never slow, and held up all other peers | 2 to 11 s, without the landmarks | Nothing came in 30 s | 2 to 14 s |
+| Seven of eight peers boast, and send 100 kB/s | 9.5 s | 15,000 in 30 s | 12.8 s |
+| They list 30 names at a time | | 27.9 s | 17.9 s |
+| They say that a list's transactions have no size | | 2.2 copies | 1.0 |
+| Arbitrary messages | | A deadline in the past, in one run of two | |
+
+Two of our attacks first did nothing, and passed. The stranger's true landmarks made its lane look slow, so a second one began. And the strangers who were to hold the followers' places had been silenced before their greeting. The story now asserts that they are linked.
+
+Each attack on the pulls has a twin on the replay in `arbitrary_messages` and so in the fuzzer, in `hostile_network`, and in `lab/hostile`. `hostile_network` has a second test for that, so that the first keeps its worlds.

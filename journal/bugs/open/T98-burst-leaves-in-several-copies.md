@@ -27,7 +27,7 @@ It was removed. Whether the rule ever applied in those runs was not checked. The
 
 ## Traced
 
-`thin_uplinks::a_burst_should_leave_a_listener_that_dials_nobody_in_little_more_than_one_copy` is expected to fail, with 67 s. There are two causes.
+`thin_uplinks::a_burst_should_leave_a_listener_that_dials_nobody_in_little_more_than_one_copy` was expected to fail, with 67 s. There are two causes.
 For the first 6 s all three diallers are first hops, and each asks for a copy. Then each insists on pulling the same slices. Only a node that counts as drained puts that off, and that takes outbound peers.
 
 Two rules were tried, by the switches of `d824da75`. Neither kept the 39 s that are promised, or gained in every run, so they were removed.
@@ -40,3 +40,7 @@ Two rules were tried, by the switches of `d824da75`. Neither kept the 39 s that 
 | Both | | 49 s, 1.8; 82 s, 2.0 | 76 s |
 
 With `tr`, bodies took only about half of the line in the story, whose payments all have one stamp.
+
+## With the replay
+
+The story keeps its limit, since a node whose uplink is short has one follower. It is now `a_burst_leaves_a_listener_that_dials_nobody_in_little_more_than_one_copy`. This stays open until the case passes on real nodes.

@@ -126,8 +126,13 @@ impl Network {
     /// A node agrees with no probe, and in every range it claims a false hash, and so many more than it holds.
     /// Its landmarks are false too.
     pub fn lie(&mut self, node: usize, surplus: u64) {
-        let falsify = move |it: &mut Fingerprint| *it = Fingerprint { count: it.count + surplus, hash: 1 };
         let now_ms = self.now_ms();
+        self.lie_in_comparisons(node, surplus, move |message| false_landmarks(now_ms, message));
+    }
+
+    /// The same, with no other lie than what `also` makes of each message.
+    pub fn lie_in_comparisons(&mut self, node: usize, surplus: u64, also: impl Fn(Message) -> Message + 'static) {
+        let falsify = move |it: &mut Fingerprint| *it = Fingerprint { count: it.count + surplus, hash: 1 };
         self.make_contrary(node);
         self.intercept(node, move |_, mut message| {
             if let Message::Echo(Echo { zones: answers, .. }) | Message::Parts(answers) = &mut message {
@@ -139,7 +144,7 @@ impl Network {
                     Parts::Same | Parts::Refused => {}
                 });
             }
-            Some(false_landmarks(now_ms, message))
+            Some(also(message))
         });
     }
 }

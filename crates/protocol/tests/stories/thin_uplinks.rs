@@ -73,10 +73,9 @@ fn so_does_a_listener_that_is_linked_both_ways() {
 }
 
 /// The three are linked with each other, so one copy would do. That takes the line 26 s.
-/// A known issue: `journal/bugs/open/T98-burst-leaves-in-several-copies.md`.
+/// T98.
 #[test]
-#[should_panic(expected = "it took Some")]
-fn a_burst_should_leave_a_listener_that_dials_nobody_in_little_more_than_one_copy() {
+fn a_burst_leaves_a_listener_that_dials_nobody_in_little_more_than_one_copy() {
     let mut network = Network::new(&[&[], &[ALICE, 2, 3], &[ALICE, 1, 3], &[ALICE, 1, 2]], |_, _| {});
     network.limit_uplink(ALICE, 125_000);
     network.run_for(seconds(5));
