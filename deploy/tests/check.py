@@ -227,7 +227,8 @@ def check_unit(network):
     closed.write_text(unit.read_text().replace("SystemCallFilter=adjtimex clock_adjtime\n", "ProtectClock=yes\n"))
     run("systemd-analyze", "security", "--offline=true", "--threshold=13", closed)
     assert "\nCapabilityBoundingSet=\n" in text
-    allowed, denied, excepted = (calls_in(*sets.split()) for sets in re.findall(r"SystemCallFilter=~?(.*)", text))
+    *groups, excepted = (set(words.split()) for words in re.findall(r"SystemCallFilter=~?(.*)", text))
+    allowed, denied = (calls_in(*sets) for sets in groups)
     made = set(re.findall(r"^\d+ +(\w+)\(", (network.folder / "calls").read_text(), re.MULTILINE))
     assert "fdatasync" in made and made & excepted and "ProtectClock=" not in text
     assert made <= allowed - denied | excepted, made - (allowed - denied | excepted)
