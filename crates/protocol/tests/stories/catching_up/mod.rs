@@ -1,6 +1,7 @@
 //! One node fetches a large backlog, and something goes wrong meanwhile. Each story is judged by what clients see: the node
 //! denies nothing that it lacks, the backlog is there in 30 s, and new payments keep coming.
 
+mod departures;
 mod faults;
 mod liars;
 
