@@ -7,9 +7,10 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::TIMEOUT;
+use super::events::BACKLOG_FROM;
 use super::record::OVERDUE;
-use crate::Instant;
 use crate::types::range::{FLOOD_TIME, LEAD_TIME};
+use crate::{Instant, Message};
 
 /// What is pulled from so far before the end of the flood's slices is not just one of its usual misses.
 const OLD_FROM: Duration = LEAD_TIME.saturating_add(FLOOD_TIME).saturating_add(OVERDUE);
@@ -36,6 +37,8 @@ pub(super) struct Deliveries {
     has_earned_enough: bool,
     earned_by_bytes_until: Instant,
     supplied_at: Instant,
+    /// How many old ones it has brought by pulls, and their bytes, since it last agreed with the node or rested for a heal's time.
+    run: (u64, usize),
     /// Since when the node has lacked something that it has shown.
     lacking_since: Option<Instant>,
     distrusted_until: Instant,
@@ -45,6 +48,8 @@ pub(super) struct Deliveries {
 
 impl Deliveries {
     pub fn pulled(&mut self, now: Instant, count: usize, bytes: u32) {
+        let (so_far, bytes_so_far) = if self.is_delivering(now) { self.run } else { (0, 0) };
+        self.run = (so_far + count as u64, bytes_so_far + bytes as usize);
         self.pulled_at = Some(now);
         self.earned_by_bytes_until = now + (self.earned_by_bytes_until - now + EARNED_BY_BYTE * bytes).min(TIMEOUT);
         self.supplied(now, count);
@@ -66,6 +71,17 @@ impl Deliveries {
     /// All that it held has come. So it is pouring only if it goes on at that pace, and not with each straggler.
     pub fn covered(&mut self, now: Instant) {
         self.poured_until = self.poured_until.min(now + (POURING_FROM - SUPPLYING_FROM));
+    }
+
+    /// Its probe has agreed with the node's whole history.
+    pub fn agreed(&mut self) {
+        self.run = (0, 0);
+    }
+
+    /// Whether it has lately brought more than a few misses, and nothing has shown that to be all. Any one will do if it
+    /// `has_shown_more`.
+    pub fn is_amid_backlog(&self, now: Instant, has_shown_more: bool) -> bool {
+        self.is_delivering(now) && (has_shown_more || self.run.0 > BACKLOG_FROM || self.run.1 >= Message::HISTORY_FROM)
     }
 
     /// It has said that it has sent all, and sent nothing. That counts against it only if something is then overdue.

@@ -102,7 +102,7 @@ impl World {
     }
 }
 
-/// `SEEDS=0..500` runs others.
+/// W450. `SEEDS=0..500` runs others.
 #[test]
 fn a_node_denies_none_of_a_backlog_whose_only_holder_has_left_while_sending_it() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
