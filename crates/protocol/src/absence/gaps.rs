@@ -3,13 +3,14 @@
 //! **Invariant:** the list is bounded, and no number of departures takes a stamp out of it. If there are too many gaps, they are
 //! merged, which only makes them harder to end.
 
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Slice, TransactionId};
 
 use super::needs::Admitted;
 use super::open_gap::OpenGap;
 use crate::{Instant, SliceRange};
 
-/// Three for each of a listener's 152 links by default, and some to spare. Each takes 8 kB at most.
+/// Three for each of a listener's 152 links by default, and some to spare. Most take under 4 kB, and one with a whole message of
+/// samples takes 250 kB.
 pub(super) const GAPS_MAX: usize = 512;
 
 pub(super) struct Gaps<P> {
@@ -54,6 +55,10 @@ impl<P: PartialEq> Gaps<P> {
         for gap in self.open.iter_mut().filter(|it| it.peer().is_some_and(&is_it)) {
             ranges.iter().for_each(|&range| gap.covered(asked_at, range));
         }
+    }
+
+    pub fn bound_at(&mut self, now: Instant, end: Slice) {
+        self.open.iter_mut().for_each(|it| it.bound_at(now, end));
     }
 
     /// Takes the next IDs of an import, or none once the pool holds them all.

@@ -81,6 +81,11 @@ impl Readiness {
         tracker.admitted(now, entry, origin, slice >= self.present || slice.0 + LATE_FROM < self.present.0);
     }
 
+    /// The pool has lost something in a slice, or has got something back there.
+    pub fn damaged(&mut self, now: Instant, slice: Slice) {
+        self.shadow.iter_mut().for_each(|it| it.damaged(now, slice));
+    }
+
     /// A peer has sent its receipts for these first hops.
     pub fn receipted<'a>(&mut self, link: LinkId, entries: impl Iterator<Item = &'a Entry>) {
         let (Some(tracker), Some(it)) = (&mut self.shadow, self.witnesses.get(&link)) else { return };
@@ -214,14 +219,15 @@ impl Readiness {
             Departure { peer: it.identity.clone(), is_believed, awaited_to, flooded: self.flooded_slices() };
         let mut gaps = tracker.would_leave(now, link, &departure);
         let undescribed = |stamps, until| OpenGap::undescribed((now, self.present), it.identity.clone(), stamps, until);
-        gaps.extend(it.was_out_of_sight.then(|| undescribed(self.all_stamps(), None)));
+        // By the node's clock of that time, the peer's stamps lay beyond the latest.
+        gaps.extend(it.was_out_of_sight.then(|| undescribed(SliceRange::ALL, None)));
         gaps.extend(self.unnamed_by(it).map(|stamps| undescribed(stamps, None)));
         if credit.least.is_none() || it.has_handed_over {
             return gaps;
         }
         let until = |is_lasting: bool| (!is_lasting).then(|| self.wait_for(it));
         if let Some(was_sending) = self.would_not_say(now, it) {
-            gaps.push(undescribed(self.all_stamps(), until(was_sending)).awaited_if(true));
+            gaps.push(undescribed(self.all_stamps(), until(was_sending)).awaited());
         } else if self.is_unprobed_supplier(now, it) {
             gaps.push(undescribed(self.all_stamps(), until(!it.record.has_answered && !tracker.has_sampled(link))));
         }
