@@ -29,7 +29,7 @@ The trial let any agreement clear all that was 5 s old. By reading, a node that 
 | The pledge, then the pool's sync, or both at once | The pledge names what the pool lacks, which passes for a rollback |
 | **The pool's sync, then the pledge** | The pool has something that has had no OK. That is harmless until its repeat gets one |
 
-So a repeat's OK waits for the pledge too, unless this run has written it. The trial had left that open (`pool_goes_back_behind_the_ok_of_a_repeat`).
+So a repeat's OK waits for the pledge too, unless that has been written. The pledge remembers where earlier runs may have ended between the two. The trial had left that open (`pool_goes_back_behind_the_ok_of_a_repeat`).
 The thread that has synced the pool writes the pledge, which spares a wake-up. The relay's thread never does.
 
 ## A loss of power on one volume
@@ -78,4 +78,5 @@ These were not run one by one with the part taken out. Each of the cases fails o
 - That the file should have a new name. It keeps that of 0.2.1's note, which that release overwrites when it stops. So going back to it and forward again leaves no outdated pledge.
 - That the ranges needed no way out but the operator. The case `pages_stand_still_in_a_rewritten_segment` flips a bit among 120,000 payments that no peer has, and sends that payment again. The node then refused listings for good.
   So each range has a sum of its members' hashes, which shows when they are all back. It proves nothing, and so errs towards refusing, if peers' payments lie among them or some have expired.
+- That any repeat from an earlier run could be pledged anew. It takes no first hop, so only a comparison strikes it off again. In the outside check of the promises, nodes that kept crashing filed dead letters of payments that all their peers had.
 - That expiry could rewrite the list like any other change. A network of one lists all that it holds, and would have written up to 1.7 MB five times a second. The head now says how far expiry has come.

@@ -1,9 +1,9 @@
 //! *Dead letters*: transactions that the node has accepted, and that have expired with no sign that a peer has them.
 //!
-//! No node takes them any more, and only their payer may stamp them anew. So they are copied to a folder, for the operator to hand
-//! back. When that is full, the oldest go. Its files never change, so a command can read and remove them while the node runs.
+//! No node takes them any more, and only their payer may stamp them anew. So they are copied to files in the data folder, for the operator to
+//! hand back. When those take too much, the oldest go. The files never change, so a command can read and remove them while the node runs.
 //!
-//! A file is called `NUMBER-COUNT.letters`. For each transaction it has the ID (40 bytes), the size (4) and the bytes.
+//! A file is called `NUMBER-COUNT.dead-letters`. For each transaction it has the ID (40 bytes), the size (4) and the bytes.
 
 use bytes::{Buf, BufMut, Bytes};
 use std::fs;
@@ -17,8 +17,8 @@ use tracing::{error, warn};
 
 use super::small_file;
 
-const FOLDER: &str = "dead-letters";
-const SUFFIX: &str = ".letters";
+const DRAFT: &str = "dead-letters.new";
+const SUFFIX: &str = ".dead-letters";
 /// They may take this fraction of `max-pool-size`, outside it.
 const POOL_FRACTION: u64 = 32;
 /// But at least so much.
@@ -33,13 +33,13 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// How many there are.
 #[derive(Default)]
 pub(super) struct Tally {
-    /// In the folder, or waiting for room there.
+    /// In the files, or waiting for room there.
     kept: AtomicU64,
     /// Those since the start whose bytes could not be kept, or have had to make room.
     dropped: AtomicU64,
 }
 
-/// The node's end of the folder.
+/// The node's end of them.
 pub(super) struct DeadLetters {
     folder: PathBuf,
     size_max: u64,
@@ -63,7 +63,21 @@ pub struct LetterFile {
 
 /// The files of dead letters in a node's folder, oldest first. The node may be running.
 pub fn dead_letters(data_dir: &Path) -> io::Result<Vec<LetterFile>> {
-    list(&data_dir.join(FOLDER))
+    let mut files = Vec::new();
+    for entry in if_there(fs::read_dir(data_dir))?.into_iter().flatten() {
+        let entry = entry?;
+        let numbers = |name: &str| {
+            let (number, count) = name.strip_suffix(SUFFIX)?.split_once('-')?;
+            Some((number.parse::<u32>().ok()?, count.parse::<u32>().ok()?))
+        };
+        if let Some((number, count)) = entry.file_name().to_str().and_then(numbers) {
+            // One that has just gone is listed all the same, so that its reader looks for the file that has replaced it.
+            let size = if_there(entry.metadata())?.map_or(0, |about| about.len());
+            files.push(LetterFile { path: entry.path(), number: number.into(), count: count.into(), size });
+        }
+    }
+    files.sort_unstable_by_key(|file| file.number);
+    Ok(files)
 }
 
 impl LetterFile {
@@ -102,7 +116,7 @@ impl Tally {
 impl DeadLetters {
     pub fn new(data_dir: &Path, max_pool_size: u64) -> Self {
         let (unwritten, unwritten_count, is_failing, looked_at, unreported, reported_at, tally) = Default::default();
-        let (folder, size_max) = (data_dir.join(FOLDER), (max_pool_size / POOL_FRACTION).max(SIZE_MIN));
+        let (folder, size_max) = (data_dir.into(), (max_pool_size / POOL_FRACTION).max(SIZE_MIN));
         Self { folder, size_max, unwritten, unwritten_count, is_failing, looked_at, unreported, reported_at, tally }
     }
 
@@ -137,7 +151,7 @@ impl DeadLetters {
         if self.looked_at.is_none_or(|at| at.elapsed() >= LOOK_INTERVAL) {
             self.looked_at = Some(Instant::now());
             // A folder that cannot be listed for now keeps its count.
-            if let Ok(files) = list(&self.folder) {
+            if let Ok(files) = dead_letters(&self.folder) {
                 self.tally.kept.store(files.iter().map(|file| file.count).sum::<u64>() + self.unwritten_count, Relaxed);
             }
         }
@@ -187,14 +201,14 @@ impl DeadLetters {
     }
 
     fn write(&mut self) -> io::Result<()> {
-        fs::create_dir_all(&self.folder).and_then(|()| small_file::sync_folder_of(&self.folder))?;
-        let mut files = list(&self.folder)?;
+        let mut files = dead_letters(&self.folder)?;
         let number = files.last().map_or(0, |newest| newest.number + 1);
         let small = files.pop_if(|newest| newest.size < FILE_SIZE as u64);
         let earlier = small.as_ref().map(|file| if_there(fs::read(&file.path))).transpose()?.flatten();
         let count = self.unwritten_count + small.as_ref().filter(|_| earlier.is_some()).map_or(0, |file| file.count);
         let bytes = [earlier.as_deref().unwrap_or_default(), &self.unwritten].concat();
-        small_file::replace(&self.folder.join(format!("{number:012}-{count}{SUFFIX}")), &bytes)?;
+        let path = self.folder.join(format!("{number:012}-{count}{SUFFIX}"));
+        small_file::replace_by(&self.folder.join(DRAFT), &path, &bytes)?;
 
         // A file that stays only repeats some letters, or takes some more room.
         let _ = small.map(|file| file.remove());
@@ -210,24 +224,6 @@ impl DeadLetters {
         }
         Ok(())
     }
-}
-
-fn list(folder: &Path) -> io::Result<Vec<LetterFile>> {
-    let mut files = Vec::new();
-    for entry in if_there(fs::read_dir(folder))?.into_iter().flatten() {
-        let entry = entry?;
-        let numbers = |name: &str| {
-            let (number, count) = name.strip_suffix(SUFFIX)?.split_once('-')?;
-            Some((number.parse::<u32>().ok()?, count.parse::<u32>().ok()?))
-        };
-        if let Some((number, count)) = entry.file_name().to_str().and_then(numbers) {
-            // One that has just gone is listed all the same, so that its reader looks for the file that has replaced it.
-            let size = if_there(entry.metadata())?.map_or(0, |about| about.len());
-            files.push(LetterFile { path: entry.path(), number: number.into(), count: count.into(), size });
-        }
-    }
-    files.sort_unstable_by_key(|file| file.number);
-    Ok(files)
 }
 
 fn first_record(bytes: &Bytes) -> Option<Transaction> {
@@ -283,13 +279,13 @@ mod tests {
     #[test]
     fn what_cannot_be_written_waits_in_memory_within_a_bound() {
         let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join(FOLDER), "").unwrap();
-        let mut letters = DeadLetters::new(folder.path(), 1 << 40);
+        let absent = folder.path().join("absent");
+        let mut letters = DeadLetters::new(&absent, 1 << 40);
         (0..500).for_each(|number| letters.add(&payment(number, 60_000)));
         letters.tick();
-        fs::remove_file(folder.path().join(FOLDER)).unwrap();
+        fs::create_dir(&absent).unwrap();
         letters.tick();
-        assert_eq!((stamps_in(folder.path()), letters.tally().counts()), (Vec::from_iter(0..280), (280, 220)));
+        assert_eq!((stamps_in(&absent), letters.tally().counts()), (Vec::from_iter(0..280), (280, 220)));
     }
 
     #[test]

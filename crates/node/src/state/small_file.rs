@@ -29,9 +29,13 @@ pub(crate) fn insist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 /// A loss of power leaves the old file or the new, and once this has returned, the new.
-pub(crate) fn replace(path: &Path, bytes: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    fill_or_remove(File::create(&draft)?, &draft, bytes)?;
+pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
+    replace_by(&path.with_extension("new"), path, text.as_bytes())
+}
+
+/// The same through a draft of this name.
+pub(crate) fn replace_by(draft: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    fill_or_remove(File::create(draft)?, draft, bytes)?;
     fs::rename(draft, path)?;
     sync_folder_of(path)
 }

@@ -40,7 +40,9 @@ pub(super) fn audit(
             return Ok((head, start.book_of_everything()));
         }
         // The last run, if there was one, kept no pledge.
-        Found::Nothing if record.has_had_peers && record.saved.strays.is_empty() => return Ok((head, Book::default())),
+        Found::Nothing if record.has_had_peers && record.saved.strays.is_empty() => {
+            return Ok((head, Book { tail: Some(start.all_from(0)), ..Book::default() }));
+        }
         Found::Nothing => return Ok((head, start.book_of_everything())),
     };
 
@@ -67,6 +69,7 @@ pub(super) fn audit(
     if may_lag {
         book.add_span(start.all_from(old.complete_before));
     }
+    book.add_tail(start.all_from(if is_replaced { 0 } else { old.complete_before }));
     book.tidy();
     let last = old.last.filter(|_| !is_replaced && lacking.is_none());
     Ok((Head { last, filed_before: old.filed_before, ..head }, book))
@@ -91,6 +94,7 @@ impl Start {
     fn book_of_everything(&self) -> Book {
         let mut book = Book::default();
         book.add_span(self.all_from(0));
+        book.add_tail(self.all_from(0));
         // This lasts only if the folder shows an earlier pool.
         book.doubt(Loss::Vanished, self.any_stamp.clone());
         book

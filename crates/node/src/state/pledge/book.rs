@@ -26,6 +26,8 @@ pub(super) struct Book {
     pub vanished: Range<Slice>,
     /// The same of those that damage may have taken.
     pub damaged: Range<Slice>,
+    /// Where earlier runs may have ended between the pool's sync and the pledge. That has had no OK, but its repeat would get one.
+    pub tail: Option<Span>,
     /// What would show that all of both are back, if anything would.
     pub proof: Option<Proof>,
 }
@@ -70,7 +72,7 @@ pub(super) struct Agreement {
 
 impl Default for Book {
     fn default() -> Self {
-        Self { rows: Vec::new(), spans: Vec::new(), vanished: NO_SLICES, damaged: NO_SLICES, proof: None }
+        Self { rows: Vec::new(), spans: Vec::new(), vanished: NO_SLICES, damaged: NO_SLICES, tail: None, proof: None }
     }
 }
 
@@ -83,14 +85,24 @@ impl Book {
     /// It says nothing of what the pool lacked.
     pub fn apply_agreement(&mut self, Agreement { as_of, slices }: &Agreement) {
         self.rows.retain(|row| row.loss.is_some() || row.since > *as_of || !slices.contains(&row.entry.id.slice()));
-        for span in self.spans.iter_mut().filter(|span| span.since <= *as_of) {
+        for span in self.spans.iter_mut().chain(&mut self.tail).filter(|span| span.since <= *as_of) {
             if slices.start <= span.slices.start {
                 span.slices.start = span.slices.start.max(slices.end);
             } else if span.slices.end <= slices.end {
                 span.slices.end = span.slices.end.min(slices.start);
             }
         }
+        self.drop_empty_spans();
+    }
+
+    fn drop_empty_spans(&mut self) {
         self.spans.retain(|span| !span.slices.is_empty());
+        self.tail.take_if(|span| span.slices.is_empty());
+    }
+
+    pub fn add_tail(&mut self, span: Span) {
+        self.tail = Some(self.tail.take().into_iter().fold(span, Span::and));
+        self.drop_empty_spans();
     }
 
     /// Puts the rows in the order of the log, each once, and keeps them within their bound.
@@ -109,6 +121,7 @@ impl Book {
     /// The same book in a few numbers: no rows, and at most one span.
     pub fn outline(&self) -> Self {
         let mut outline = Self { vanished: self.vanished.clone(), damaged: self.damaged.clone(), ..Self::default() };
+        outline.tail.clone_from(&self.tail);
         outline.spans.extend(self.spans.iter().cloned().reduce(Span::and));
         self.rows.iter().for_each(|row| outline.fold_in(row));
         outline
@@ -187,7 +200,8 @@ impl Book {
     pub fn expire_before(&mut self, slice: Slice) {
         self.rows.retain(|row| row.entry.id.slice() >= slice);
         self.spans.iter_mut().for_each(|span| span.slices.start = span.slices.start.max(slice));
-        self.spans.retain(|span| !span.slices.is_empty());
+        self.tail.take_if(|span| span.slices.end <= slice);
+        self.drop_empty_spans();
         for doubted in [&mut self.vanished, &mut self.damaged].into_iter().filter(|it| it.end <= slice) {
             *doubted = NO_SLICES;
         }

@@ -142,6 +142,8 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
 
 fn put_book(bytes: &mut Vec<u8>, book: &Book) {
     [&book.vanished, &book.damaged].into_iter().for_each(|slices| put_range(bytes, slices.start.0..slices.end.0));
+    bytes.put_u8(book.tail.is_some().into());
+    book.tail.iter().for_each(|span| put_span(bytes, span));
     bytes.put_u8(book.proof.is_some().into());
     if let Some(Proof { span, returns_from }) = &book.proof {
         put_span(bytes, span);
@@ -204,12 +206,13 @@ fn take_book(mut bytes: &[u8], since: Instant) -> Option<Book> {
 /// A book, but for its rows.
 fn take_ranges(bytes: &mut &[u8], since: Instant) -> Option<Book> {
     let (vanished, damaged) = (take_slices(bytes)?, take_slices(bytes)?);
+    let tail = if bytes.try_get_u8().ok()? == 0 { None } else { Some(take_span(bytes, since)?) };
     let proof = match bytes.try_get_u8().ok()? {
         0 => None,
         _ => Some(Proof { span: take_span(bytes, since)?, returns_from: bytes.try_get_u64().ok()? }),
     };
     let spans = (0..bytes.try_get_u32().ok()?).map(|_| take_span(bytes, since)).collect::<Option<_>>()?;
-    Some(Book { rows: Vec::new(), spans, vanished, damaged, proof })
+    Some(Book { rows: Vec::new(), spans, vanished, damaged, tail, proof })
 }
 
 fn take_span(bytes: &mut &[u8], since: Instant) -> Option<Span> {

@@ -46,8 +46,8 @@ use upkeep::Upkeep;
 pub(crate) struct Pledge {
     shared: Arc<Shared>,
     upkeep: Option<JoinHandle<()>>,
-    /// What lies before this position is of earlier runs.
-    run_start: u64,
+    /// The positions of the book's [tail](Book::tail), as of the start.
+    tail: Range<u64>,
     /// Where the last that it has taken in this run ends.
     taken_before: u64,
 }
@@ -126,6 +126,7 @@ impl Pledge {
     ) -> io::Result<(Self, SetAside)> {
         let (data_dir, lifetime) = (&config.data_dir, &config.relay.lifetime);
         let (head, book) = audit::audit(data_dir, store, record, (lifetime, now_ms))?;
+        let tail = book.tail.as_ref().map_or(0..0, |span| span.positions.clone());
         let may_matter = is_first || !book.outline().vanished.is_empty();
         let set_aside = if may_matter { SetAside::find(data_dir, lifetime, now_ms) } else { SetAside::default() };
         let device = |path: &Path| fs::metadata(path).map(|about| about.dev()).ok();
@@ -152,7 +153,7 @@ impl Pledge {
         let mut upkeep = Upkeep::new(shared.clone(), store.reader(), set_aside.clone(), folder);
         upkeep.round();
         let upkeep = Some(thread::Builder::new().name("pledge".into()).spawn(move || upkeep.run())?);
-        Ok((Self { shared, upkeep, run_start: head.complete_before, taken_before: 0 }, set_aside))
+        Ok((Self { shared, upkeep, tail, taken_before: 0 }, set_aside))
     }
 
     /// The pool has taken this from a client or from the operator.
@@ -165,7 +166,7 @@ impl Pledge {
 
     /// Whether the repeat of something that the pool has synced has yet to be written. The last run may have ended between the two.
     pub fn take_repeat(&mut self, entry: Entry) -> bool {
-        if entry.position < self.run_start {
+        if self.tail.contains(&entry.position) {
             self.take(entry);
             return true;
         }
@@ -275,6 +276,13 @@ impl Shared {
         writer.write_for_ok(count)?;
         self.written_before.fetch_max(end, SeqCst);
         Ok(())
+    }
+
+    /// Says that the pledge is complete up to the log's end, but for what waits for a sync.
+    fn catch_up(&self, head: &mut Head) {
+        let news = self.news.lock();
+        let end = news.taken.iter().map(|entry| entry.position).fold(news.log_end, u64::min);
+        head.complete_before = head.complete_before.max(end);
     }
 
     /// Strikes off what peers have been seen to hold.

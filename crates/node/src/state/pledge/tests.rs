@@ -185,13 +185,14 @@ fn what_a_leap_of_the_clock_has_cut_short_is_a_dead_letter_once_whatever_peers_h
 }
 
 #[test]
-fn a_repeat_waits_for_the_pledge_unless_this_run_has_written_it() {
+fn a_repeat_waits_for_the_pledge_unless_some_run_has_written_it() {
     let (mut run, all) = (Run::new(), payments(0..2));
     let pledged = run.accept(&all[..1])[0];
     let unpledged = run.store.insert(&all[1], NOW_MS);
     run.pledge.take(unpledged);
     assert_eq!([pledged, unpledged].map(|entry| run.pledge.take_repeat(entry)), [false, true]);
-    assert!(run.restart(|_| {}).pledge.take_repeat(unpledged));
+    let mut run = run.restart(|_| {}).restart(|_| {});
+    assert_eq!([pledged, unpledged].map(|entry| run.pledge.take_repeat(entry)), [false, true]);
 }
 
 #[test]

@@ -71,6 +71,7 @@ impl Upkeep {
         self.losses.review(&self.shared, self.set_aside.is_there());
         let mut writer = self.shared.writer.lock();
         self.shared.apply_signs(&mut writer);
+        self.shared.catch_up(&mut writer.head);
         (writer.head.unsynced_in, writer.is_armed) = (None, false);
         // If this fails or is lost, the next start takes the stop for a crash.
         let _ = writer.write(0);
@@ -128,9 +129,7 @@ impl Upkeep {
         let (mut writer, is_due) = (self.shared.writer.lock(), Instant::now() >= self.sync_at);
         if is_due && writer.head.unsynced_in.is_some() {
             // Or after a loss of power all that has come from peers since the last OK would count as pledged.
-            let news = self.shared.news.lock();
-            let end = news.taken.iter().map(|entry| entry.position).fold(news.log_end, u64::min);
-            writer.head.complete_before = writer.head.complete_before.max(end);
+            self.shared.catch_up(&mut writer.head);
         }
         let mut outcome = Ok(());
         if self.written != Some(writer.head) || writer.file.is_outdated() {
