@@ -52,7 +52,22 @@ A node that has given no OK in its run says so in the pledge, and its first OK h
 
 ## What it costs
 
-The trial measured an OK on one volume at 0.80, 0.96 and 0.72 ms before its one write, and 0.72, 0.69 and 0.79 after.
+These are 0.2.1 against `639d8b0f`, with thin LTO, on three cores of a machine whose other cores and disk were very busy. The rows of one client had both nodes running, and changed between them after every ten OKs.
+The others ran them alternately. A network of one, unless it says otherwise.
+
+| | 0.2.1 | With the pledge |
+|---|---|---|
+| One client, on the disk: the median OK, in ms | 9.4, 8.3, 8.0, 0.78 | 8.0, 8.8, 8.0, 0.81 |
+| The same: the tenth percentile | 0.65, 0.58, 0.75, 0.43 | 0.53, 0.61, 0.57, 0.42 |
+| One client, in memory: the median | 0.078, 0.080 | 0.085, 0.083 |
+| 64 clients, on the disk: thousands a second | 5.8, 19.4, 14.7, 12.6 | 11.1, 19.1, 16.1, 11.2 |
+| The same in memory, where the client is the limit | 36.4, 32.9, 32.6, 19.4 | 28.8, 35.5, 28.6, 18.6 |
+| Batches of 1,000 in memory: µs of CPU for each | 4.12, 4.22, 3.98 | 4.50, 4.35, 4.20 |
+| The same at 75,000 a second, with a peer | 4.92, 4.88, 4.78 | 5.35, 5.28, 5.30 |
+| The pool in memory and the folder on the disk: the median | 0.08 in all four | 0.39, 0.35, 6.7, 5.3 |
+
+So on one volume an OK takes some 5 µs longer, which no disk's sync lets one see, and a gateway takes 7 to 11 MB more. On two volumes it takes one sync of the folder's disk more.
+The figures for CPU include the other changes between those commits. Since then, striking off receipts no longer copies the list or searches it.
 
 ## What each part gains by itself
 

@@ -79,7 +79,12 @@ impl Default for Book {
 impl Book {
     /// Strikes off what peers have given receipts for. These are positions, in order.
     pub fn apply_receipts(&mut self, receipts: &[u64]) {
-        self.rows.retain(|row| row.loss.is_some() || receipts.binary_search(&row.entry.position).is_err());
+        self.rows.sort_by_key(|row| row.entry.position);
+        let mut receipts = receipts.iter().peekable();
+        self.rows.retain(|row| {
+            while receipts.next_if(|&&position| position < row.entry.position).is_some() {}
+            row.loss.is_some() || receipts.peek() != Some(&&row.entry.position)
+        });
     }
 
     /// It says nothing of what the pool lacked.
@@ -105,6 +110,13 @@ impl Book {
         self.drop_empty_spans();
     }
 
+    /// All of it but the rows.
+    pub fn ranges(&self) -> Self {
+        let Self { spans, vanished, damaged, tail, proof, .. } = self;
+        let (vanished, damaged) = (vanished.clone(), damaged.clone());
+        Self { rows: Vec::new(), spans: spans.clone(), vanished, damaged, tail: tail.clone(), proof: proof.clone() }
+    }
+
     /// Puts the rows in the order of the log, each once, and keeps them within their bound.
     pub fn tidy(&mut self) {
         self.rows.sort_by_key(|row| row.entry.position);
@@ -120,9 +132,8 @@ impl Book {
 
     /// The same book in a few numbers: no rows, and at most one span.
     pub fn outline(&self) -> Self {
-        let mut outline = Self { vanished: self.vanished.clone(), damaged: self.damaged.clone(), ..Self::default() };
-        outline.tail.clone_from(&self.tail);
-        outline.spans.extend(self.spans.iter().cloned().reduce(Span::and));
+        let spans = Vec::from_iter(self.spans.iter().cloned().reduce(Span::and));
+        let mut outline = Self { spans, proof: None, ..self.ranges() };
         self.rows.iter().for_each(|row| outline.fold_in(row));
         outline
     }

@@ -46,23 +46,26 @@ impl LossWatch {
             return;
         }
         let since = Instant::now();
-        shared.writer.lock().change(|book| {
-            for row in &mut book.rows {
-                match found.get(&row.entry.id) {
-                    Some(&Some(entry)) if row.loss.is_some() => *row = Row { entry, loss: None, since },
-                    Some(None) => row.loss = row.loss.or(Some(Loss::Damaged)),
-                    _ => {}
-                }
+        let mut writer = shared.writer.lock();
+        let (before, book) = (writer.book.clone(), &mut writer.book);
+        for row in &mut book.rows {
+            match found.get(&row.entry.id) {
+                Some(&Some(entry)) if row.loss.is_some() => *row = Row { entry, loss: None, since },
+                Some(None) => row.loss = row.loss.or(Some(Loss::Damaged)),
+                _ => {}
             }
-            if is_proven && book.proof == proof {
-                book.clear_doubts();
-            } else if is_given_up {
-                book.vanished = NO_SLICES;
-            }
-            for loss in unnamed {
-                book.doubt_spans(Loss::Damaged, &UnnamedLoss { found_at: loss.found_at.max(self.run_start), ..loss });
-            }
-        });
+        }
+        if is_proven && book.proof == proof {
+            book.clear_doubts();
+        } else if is_given_up {
+            book.vanished = NO_SLICES;
+        }
+        for loss in unnamed {
+            book.doubt_spans(Loss::Damaged, &UnnamedLoss { found_at: loss.found_at.max(self.run_start), ..loss });
+        }
+        if *book != before {
+            writer.note_change();
+        }
     }
 
     /// Those that are lacking in a slice that has changed, and those that were held in one that is damaged.

@@ -272,6 +272,8 @@ impl Shared {
         writer.added += count;
         if writer.added >= ROWS_MAX / 2 {
             self.apply_signs(&mut writer);
+            // The new rows may no longer be the last.
+            writer.file.note_outdated();
         }
         writer.write_for_ok(count)?;
         self.written_before.fetch_max(end, SeqCst);
@@ -296,25 +298,25 @@ impl Shared {
         if receipts.is_empty() && agreements.is_empty() && writer.added < ROWS_MAX / 2 {
             return;
         }
-        receipts.sort_unstable();
+        // They come in long runs, which this sort merges.
+        receipts.sort();
         writer.added = 0;
-        writer.change(|book| {
-            book.apply_receipts(&receipts);
-            agreements.iter().for_each(|agreement| book.apply_agreement(agreement));
-            book.tidy();
-        });
+        let book = &mut writer.book;
+        let before = (book.rows.len(), book.ranges());
+        book.apply_receipts(&receipts);
+        agreements.iter().for_each(|agreement| book.apply_agreement(agreement));
+        book.tidy();
+        if (book.rows.len(), book.ranges()) != before {
+            writer.note_change();
+        }
     }
 }
 
 impl Writer {
-    /// The next write has the change.
-    fn change(&mut self, change: impl FnOnce(&mut Book)) {
-        let before = self.book.clone();
-        change(&mut self.book);
-        if self.book != before {
-            self.outline = self.book.outline();
-            self.file.note_outdated();
-        }
+    /// The book has changed in some other way than by new rows. The next write has that.
+    fn note_change(&mut self) {
+        self.outline = self.book.outline();
+        self.file.note_outdated();
     }
 
     fn write_for_ok(&mut self, new_rows: usize) -> io::Result<()> {
