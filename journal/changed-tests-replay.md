@@ -31,6 +31,8 @@ In `debts.rs`, `digests.rs`, `readiness.rs`, `slow_peers.rs`, `vouching.rs`, `bu
 | `what_a_peer_has_shown_is_not_denied_during_a_partition_of_90_s` | It took a node's first bytes after the heal for the holder's. They now come from the other wiped node, 1.2 s before the holder has its link again. Until then the node is ready by the allowance of 30 s, as it was on the stream | It first waits until the holder has both links, and forbids denials meanwhile | On the stream no bytes came before that, so the check begins at the same point |
 | `a_burst_leaves_a_listener_that_dials_nobody_in_little_more_than_one_copy` (renamed), `a_node_that_joins_empty_on_a_slow_line_gets_new_payments_in_time` (renamed) | They passed, and were expected to fail (T98, T315) | They have to pass | Stricter |
 | `a_peer_that_lies_in_its_echoes_wastes_no_more_than_the_budget` | Only after `Network::lie` had been given false landmarks too | It has its own liar back, and its limit | It is as it was in 0.2.1. The new lie has its own story, which **misses** that limit ([H451](bugs/open/H451-false-landmarks-cost-lists.md)) |
+| The unit test `children_leave_oldest_first_once_nothing_older_is_coming_or_they_have_waited_long` | It tested the stream's room for early children, which is gone | It is deleted. The window's test has moved to `replay/window.rs` | The model test in `replay/tests.rs` demands that all come once and parents first, whatever fails |
+| Stories that use `never_pull` or `asks_for_backlog` | Nothing, but their fault would have been gone | The first also drops `AskLandmarks`, and the second knows `Get` | The same fault, on the new messages |
 
 ## What was the system's fault
 

@@ -1,6 +1,6 @@
 # In a heal with chains, the backlog gets the line and orphans are kept
 
-**Status:** current. It continues [one thing at a time](one-thing-at-a-time.md#chains).
+**Status:** partly superseded. Its rules for the stream's suppliers went with [the replay](replay.md), and the rest now heed that. It continues [one thing at a time](one-thing-at-a-time.md#chains).
 
 - **The problem.** One node on 100 Mbit/s took 40 to 50 s to make up 90 s of chained payments, where its line needs 20 ([T37](../bugs/open/T37-long-heal-collapses.md)). The stories' even load hid that.
 - **The choice.** The stream waits only for what a child really needs. Far ahead of it little is fetched, and what comes even so is kept.

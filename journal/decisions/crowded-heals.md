@@ -1,6 +1,6 @@
 # On crowded processors, a heal's time goes to the backlog
 
-**Status:** current. It continues [chains in a heal](chains-in-a-heal.md).
+**Status:** partly superseded. Its rules for the stream's suppliers went with [the replay](replay.md), and the rest now heed that. It continues [chains in a heal](chains-in-a-heal.md).
 
 - **The problem.** With a fifth of a core for each node, chains took 33 to 47 s to heal ([T37](../bugs/open/T37-long-heal-collapses.md)).
 - **The choice.** In a congested catch-up, new orphans are rationed, proofs wait, and windows are no wider than their paths need.

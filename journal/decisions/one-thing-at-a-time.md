@@ -1,6 +1,6 @@
 # A node that is short of time does one thing at a time
 
-**Status:** current. It continues [the stream](stream.md).
+**Status:** partly superseded. Its rules for the stream's suppliers went with [the replay](replay.md), and the rest now heed that. It continues [the stream](stream.md).
 
 - **The problem.** With the stream, 80 crowded nodes healed no faster than before, and chains took 48 s or never ended.
 - **The choice.** While the flood's answers queue, the stream keeps to one supplier. While the stream delivers, nothing in history is compared or claimed. And no node subscribes across a cut before it can admit what would come.

@@ -63,7 +63,7 @@ These figures are the trial's, on `v0.2.1`. It had met no liar, thin line, cap, 
 
 ## What is built, measured
 
-These are single runs on a machine that was overloaded, of an early form that lacked most of the cures above. The 80 nodes have not been run on it.
+These are single runs on a machine that was overloaded, of early forms that lacked many of the cures above.
 
 | | The stream | The replay |
 |---|---|---|
@@ -73,4 +73,16 @@ These are single runs on a machine that was overloaded, of an early form that la
 | Real, 18 nodes with chains on four cores | 50 s | 52 s |
 | Real, 10 nodes, of which two die and two trickle: heal; p99; `busy` | 22.1 s; 4.7 s; 0.03% | 17.7 s; **8.9 s; 3.8%** |
 | Real TCP, 8 nodes, a cut of 45 s: the last node | 10.0 s | 5.5 s |
-| … with 1% of packets lost | 15.9 s | **22.8 s** |
+| … with 1% of packets lost | 15.9 s | **22.8 s,** and 19.0 with more lanes |
+
+**The switch does not reach the trial's figures.** These are 80 real nodes on 16 quiet cores, one run each with seed 7101. `56f5dd59` is the switch shortly before it landed. The stream was not run beside them.
+
+| | The trial | `56f5dd59` | Pulls, in each |
+|---|---|---|---|
+| Wallets: heal; p99 | 23.1 s; 2.7 s | 30.1 s; 6.7 s | 9,900; 91,000 |
+| Uneven and capped: heal; copies | 25.5 s; 1.07 | **39.1 s; 1.14** | 433; 70,000 |
+| Fleet: heal | 15.4 s | 23.4 s | 1,500; 41,000 |
+
+So comparisons and pulls go on beside the replay, and live descendants pass through the orphanage: 4.9 million, against 66,000.
+A trace of 16 starved nodes showed that the four savings are not the cause. Waiting for a processor passed for a queue, so windows shrank to 12 to 60 kB, and 121 of 219 lanes were refused as if the uplink were short.
+Nodes also asked each other for landmarks without end, which `f74eb554` stops.

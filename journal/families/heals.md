@@ -6,4 +6,4 @@ A backlog came late or never, above all if its payments spent each other.
 
 **What it taught.** Clients choose stamps, so an old stamp does not mean a settled slice. And work that grows with a backlog feeds on itself, unless new payments go first.
 
-**What ended it.** Not yet. History now gets only the time that live relay leaves. And comparisons [yield to history](../decisions/stream.md), since they grow to fill whatever time there is. A heal on crowded processors still takes over 30 s.
+**What ended it.** Not yet. History now gets only the time that live relay leaves. And comparisons [yield to history](../decisions/stream.md), since they grow to fill whatever time there is. A backlog now comes [from a peer's log](../decisions/replay.md), which has parents first. A heal on crowded processors still takes over 30 s.

@@ -5,7 +5,7 @@
 - **State:** open, and narrowed. The duplicates were 3.7 to 7.4 times the backlog. In four runs they are now 1.2, 0.9, 1.9 and 2.4 times, where the case allows 1.
 - **Found by:** Testing of delivery.
 - **How it showed:** Four nodes were parted for 60 s, while each side chained 1,500 tx/s under the same stamp. Each lacked 36 MB, and got 92 to 337 MB of duplicates.
-- **Cause:** The slice is too large for the stream, so it is walked. A walk names only a place, and the peer sends all from there, held or not. A trace of each pull showed three wastes:
+- **Cause:** The slice was too large for the stream, so it was walked. [The replay](../../decisions/replay.md) now lists it, whatever its stamps, but walks remain for what that leaves. A walk names only a place, and the peer sends all from there, held or not. A trace of each pull showed three wastes:
   1. After the backlog had come, ten passing orphans made another peer send the whole slice again.
   2. Each of ten guesses at a place brought 8,192 bodies or more.
   3. Several peers walked at once, and a last step overshot by 32,768.
