@@ -80,4 +80,5 @@ These run side by side, so the slowest sets the rate: 650,000 a second at best o
 
 - **"The look-ups and the sealed index make a replay dear."** Neither shows in a copy. In a heal of 16 nodes, replayed bodies took 4.5% of the relay's thread, and the flood most of the rest.
 - **"Reloading forgotten names costs 13%."** The profile said so, and remembering them all changed nothing.
+- **"An index that is in use should stay in memory."** A stranger who polled eight segments would have shut every other follower out of the sealed ones. They now take turns.
 - **"The store's seeded faults fail because of the reader."** They failed without it too, for [W430](../bugs/closed/W430-closed-gap-lost-with-the-power.md).

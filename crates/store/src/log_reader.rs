@@ -25,7 +25,8 @@ use crate::sorted_index::SortedIndex;
 const CACHED_MAX: usize = 8;
 /// Those of them that are being read, each by a thread of its own.
 const READING_MAX: usize = 4;
-/// One that has not been visited for so long may make way for another. Its follower has had time to come back for it.
+/// One that has been in memory for so long makes way for one that is needed, however often it is visited. Its follower has had time
+/// for a list, and no stranger can keep it for good. To be replaced by reading ahead, it must have had no visit for as long.
 const REPLACED_AFTER: Duration = Duration::from_millis(300);
 const DROPPED_AFTER: Duration = Duration::from_secs(5);
 const THREAD_NAME: &str = "store-lister";
@@ -53,7 +54,7 @@ pub(crate) struct LogReader {
 struct Cached {
     /// Weak, so that a deleted file gives up its room at once.
     file: Weak<dyn File>,
-    /// Reading ahead counts only the first time, so that it keeps no follower waiting for room.
+    read_at: Instant,
     visited_at: Instant,
     index: Index,
 }
@@ -65,9 +66,21 @@ enum Index {
     Sorted(SortedIndex),
 }
 
+/// Why a segment's index is asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    Now,
+    Ahead,
+}
+
 impl Cached {
     fn is_being_read(&self) -> bool {
         matches!(&self.index, Index::Reading(thread) if !thread.is_finished())
+    }
+
+    fn makes_way_for(&self, need: Need) -> bool {
+        let since = if need == Need::Now { self.read_at } else { self.visited_at };
+        !self.is_being_read() && since.elapsed() >= REPLACED_AFTER
     }
 
     fn is_of(&self, segment: &Segment) -> bool {
@@ -78,7 +91,7 @@ impl Cached {
     fn settled(self) -> Option<Self> {
         match self.index {
             Index::Reading(thread) if thread.is_finished() => {
-                Some(Self { index: Index::Sorted(thread.join().ok()??), ..self })
+                Some(Self { index: Index::Sorted(thread.join().ok()??), read_at: Instant::now(), ..self })
             }
             _ => Some(self),
         }
@@ -99,7 +112,7 @@ impl LogReader {
                 position: segment.position(place).0,
                 size: place.size,
             };
-            let is_through = match self.index_of(&segment) {
+            let is_through = match self.index_of(&segment, Need::Now) {
                 Some(Index::Rows(rows)) => Some(rows.log_from(origin).map(entry).all(&mut visit)),
                 Some(Index::Sorted(sorted)) => Some(sorted.log_from(origin).map(entry).all(&mut visit)),
                 _ if segment.is_sealed() => None,
@@ -108,7 +121,7 @@ impl LogReader {
             self.cached.entry(segment.number()).and_modify(|it| it.visited_at = Instant::now());
             from = Position::new(segment.number() + 1, 0);
             if is_through != Some(true) {
-                self.segment_at(&mut from).inspect(|ahead| _ = self.index_of(ahead));
+                self.segment_at(&mut from).inspect(|ahead| _ = self.index_of(ahead, Need::Ahead));
                 return is_through.map_or(Reached::Unread, |_| Reached::Stop);
             }
         }
@@ -150,34 +163,34 @@ impl LogReader {
     }
 
     /// What is in memory of a segment that the writer is done with. If nothing is, it begins to read that, if it may.
-    fn index_of(&mut self, segment: &Arc<Segment>) -> Option<&Index> {
+    fn index_of(&mut self, segment: &Arc<Segment>, need: Need) -> Option<&Index> {
         let number = segment.number();
         if !segment.is_sealed() && self.shared.catalog().first_finished_from(number).is_none() {
             return None;
         }
         let cached = self.cached.remove(&number).and_then(Cached::settled);
-        let cached =
-            cached.filter(|it| it.is_being_read() || it.is_of(segment)).or_else(|| self.begin_to_read(segment))?;
+        let cached = cached
+            .filter(|it| it.is_being_read() || it.is_of(segment))
+            .or_else(|| self.begin_to_read(segment, need))?;
         Some(&self.cached.entry(number).or_insert(cached).index)
     }
 
-    fn begin_to_read(&mut self, segment: &Arc<Segment>) -> Option<Cached> {
+    fn begin_to_read(&mut self, segment: &Arc<Segment>, need: Need) -> Option<Cached> {
         if segment.is_sealed() && self.cached.values().filter(|it| it.is_being_read()).count() >= READING_MAX {
             return None;
         }
-        let (spare, file) = (self.make_room()?, Arc::downgrade(segment.file()));
+        let (spare, file) = (self.make_room(need)?, Arc::downgrade(segment.file()));
         let (shared, segment) = (self.shared.clone(), segment.clone());
         let index = match segment.finished_rows() {
             Some(rows) => Index::Rows(rows),
             None => Index::Reading(spawn(move || shared.ask(&segment, |it| spare.refilled(it)).ok())?),
         };
-        Some(Cached { file, visited_at: Instant::now(), index })
+        Some(Cached { file, read_at: Instant::now(), visited_at: Instant::now(), index })
     }
 
     /// Returns memory for one more index, unless all that there may be are in use.
-    fn make_room(&mut self) -> Option<SortedIndex> {
-        let unused =
-            self.cached.iter().filter(|(_, it)| !it.is_being_read() && it.visited_at.elapsed() >= REPLACED_AFTER);
+    fn make_room(&mut self, need: Need) -> Option<SortedIndex> {
+        let unused = self.cached.iter().filter(|(_, it)| it.makes_way_for(need));
         let Some((&oldest, _)) = unused.min_by_key(|(_, it)| it.visited_at).filter(|_| self.cached.len() >= CACHED_MAX)
         else {
             return (self.cached.len() < CACHED_MAX).then(SortedIndex::default);

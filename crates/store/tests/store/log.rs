@@ -258,6 +258,21 @@ fn more_followers_than_the_cache_has_room_for_all_come_to_the_end() {
 }
 
 #[test]
+fn visitors_that_keep_coming_back_to_all_that_is_cached_do_not_shut_out_another() {
+    let (disk, entries) = closed_pool(6000);
+    let store = open(&disk, START_MS);
+    let segments = entries.chunk_by(|one, next| one.position >> 26 == next.position >> 26);
+    let starts = Vec::from_iter(segments.map(|segment| segment[0].position));
+    let is_listed = |&from: &u64| store.visit_log(from, |_| false) == Reached::Stop;
+    let are_all_listed = || starts[..8].iter().filter(|from| is_listed(from)).count() == 8;
+    eventually("they fill the cache", are_all_listed);
+    eventually("the other is served", || {
+        are_all_listed();
+        is_listed(&starts[10])
+    });
+}
+
+#[test]
 fn a_start_finds_the_landmarks_without_reading_a_segment() {
     let (disk, entries) = closed_pool(1200);
     let store = open(&disk, START_MS);
