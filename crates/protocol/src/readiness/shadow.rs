@@ -65,7 +65,6 @@ impl Readiness {
             true
         });
         self.shadow = Some(GapTracker::new(now, &saved.claim, &saved.gaps, log_end.make_contiguous()));
-        self.answer_by_gaps();
     }
 
     // Events of the rest of the node.
@@ -252,29 +251,6 @@ impl Readiness {
 
     fn gaps(&self) -> impl Iterator<Item = &OpenGap<Identity>> {
         self.shadow.iter().flat_map(GapTracker::gaps)
-    }
-
-    /// Has every reader of the debts go by the gaps.
-    pub(super) fn answer_by_gaps(&mut self) {
-        use super::unproven::Unproven;
-        let as_debt = |gap: &OpenGap<Identity>| {
-            let part =
-                |range| if gap.is_awaited() { Unproven::of_count(range, u64::MAX) } else { Unproven::all_of(range) };
-            let debtor = gap.peer().cloned().unwrap_or_else(|| super::Debt::forgotten().debtor);
-            super::Debt {
-                is_borne_out: self.bereft_of.contains(&debtor.key),
-                debtor,
-                end: gap.ranges().last().map_or(Slice(0), |it| it.end),
-                unproven: gap.ranges().map(part).collect(),
-                lapses: gap.is_wait().then_some(Slice(self.present.0 + 64)),
-                is_gap: true,
-                ..super::Debt::default()
-            }
-        };
-        if self.shadow.is_some() {
-            self.debts.set_gaps(self.gaps().map(as_debt).collect());
-            self.find_debtors();
-        }
     }
 
     /// The time as of which a peer has to be covered, if it has left a gap.
