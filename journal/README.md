@@ -153,6 +153,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [bridge](decisions/bridge.md), [bridge-without-a-clock](decisions/bridge-without-a-clock.md) | How bridges that cannot talk make one transaction of one payment, and why the stamp no longer moves |
 | [validator](decisions/validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [spam](decisions/spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
+| [grants](decisions/grants.md) | Adding and revoking sponsors while a network runs: the formats, a book that no accident makes reuse a voucher, and the plan for the node |
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](decisions/cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](decisions/allocator.md), [profiled-builds](decisions/profiled-builds.md) | What other allocators did not gain, and what the compiler did |

@@ -1151,3 +1151,9 @@ The second reader wrote none of these changes, and judged them by reading.
 | Every test of the store that calls `assert_holds` | It now also demands that the log and its landmarks list just what is held | Only checks were added |
 | `hashes_that_begin_alike_are_sorted_and_a_repeat_replaces_its_row` | It also demands the order of the log | The same |
 | The simulator's `it_answers_as_the_simplest_pool_does_and_a_crash_takes_just_the_unsynced` | It also compares logs and landmarks. Its 300 transactions are picked so that some are landmarks | The same seed, steps and checks, on other transactions |
+
+## With the voucher book
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| `no_unit_is_used_twice_through_kills_power_losses_rot_clock_steps_and_restores`, before its first commit | It kept the clock from being behind only for the first *attempt* to open a restored book. In seed 7 that attempt died before any write, and the clock then stepped back. Now the clock is not behind until one attempt has succeeded | That history leaves the same disk and clock as rolling back both, which no book can detect, and which a test of its own shows. Seeds, limits and checks are the same. With the book's real fault put back (a floor that is not saved), it fails at seed 9. Nobody else has checked this change yet |

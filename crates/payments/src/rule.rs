@@ -1,11 +1,11 @@
 //! What a node checks.
 
 use data_encoding::HEXLOWER;
-use ed25519_zebra::batch;
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use tidewire::{Refusal, Transaction, Validator};
+use tidewire_grants::signature::all_hold;
 
 use crate::keys::PublicKey;
 use crate::payment::check_terms;
@@ -48,13 +48,8 @@ impl Validator for SponsoredPayments {
     }
 
     fn all_pass(&self, transactions: &[Transaction]) -> bool {
-        let mut batch = batch::Verifier::new();
-        for transaction in transactions {
-            let Ok(signatures) = self.signatures(transaction) else { return false };
-            signatures.iter().for_each(|signed| signed.queue(&mut batch));
-        }
-        // Whoever could foresee these random numbers could make two wrong signatures cancel out.
-        batch.verify(rand::thread_rng()).is_ok()
+        let signatures: Result<Vec<_>, _> = transactions.iter().map(|it| self.signatures(it)).collect();
+        signatures.is_ok_and(|signatures| all_hold(signatures.iter().flatten().map(Signed::unchecked)))
     }
 
     fn key_size(&self) -> Option<usize> {

@@ -1,0 +1,76 @@
+//! What a book keeps on its disk, in two copies.
+//!
+//! One copy is synced before the other is touched, and a bound is used only when both have it. So a power loss tears at
+//! most one, and either alone has a bound above all used slices.
+
+use sha2::{Digest, Sha256};
+use std::io;
+use tidewire_transaction::Slice;
+
+use super::OpenError;
+use crate::field;
+
+/// Where a book is kept. Whoever holds one is the only one who can write there.
+pub trait Disk {
+    /// Names this place, and differs for any copy of it.
+    fn place(&self) -> [u8; 32];
+    /// All that it holds.
+    fn read(&mut self) -> io::Result<Vec<u8>>;
+    /// Until the next sync, a power loss may keep any part of this.
+    fn write(&mut self, at: usize, bytes: &[u8]) -> io::Result<()>;
+    /// Returns once all writes would survive a power loss, those of an earlier process too.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+const MAGIC: &[u8; 16] = b"tidewire book 1\0";
+const CHECKED_SIZE: usize = 16 + 32 + 32 + 8;
+/// The copies are in different blocks.
+pub(super) const COPIES_AT: [usize; 2] = [0, 4096];
+
+#[derive(Clone, Copy)]
+pub(super) struct Record {
+    pub place: [u8; 32],
+    pub secret: [u8; 32],
+    /// No voucher has been signed for this slice or a later one.
+    pub bound: Slice,
+}
+
+impl Record {
+    /// Leaves both copies whole and synced, with at least this bound, so that the next power loss finds one to spare.
+    pub fn recover(disk: &mut impl Disk, bound_min: Slice) -> Result<Self, OpenError> {
+        disk.sync()?;
+        let bytes = disk.read()?;
+        let copies = COPIES_AT.into_iter().filter_map(|at| Some((at, Self::parse(bytes.get(at..)?)?)));
+        let (newest_at, record) = copies.max_by_key(|(_, record)| record.bound).ok_or(OpenError::Damaged)?;
+        if record.place != disk.place() {
+            return Err(OpenError::Copied);
+        }
+        let record = Self { bound: record.bound.max(bound_min), ..record };
+        // The newest may be the only whole one, so it is touched last.
+        let mut order = COPIES_AT;
+        order.sort_by_key(|&at| at == newest_at);
+        record.write(disk, order)?;
+        Ok(record)
+    }
+
+    pub fn save_first(&self, disk: &mut impl Disk) -> io::Result<()> {
+        if disk.read()?.is_empty() { self.save(disk) } else { Err(io::ErrorKind::AlreadyExists.into()) }
+    }
+
+    pub fn save(&self, disk: &mut impl Disk) -> io::Result<()> {
+        self.write(disk, COPIES_AT)
+    }
+
+    fn write(&self, disk: &mut impl Disk, order: [usize; 2]) -> io::Result<()> {
+        let mut bytes = [&MAGIC[..], &self.place, &self.secret, &self.bound.0.to_be_bytes()].concat();
+        bytes.extend(Sha256::digest(&bytes));
+        order.into_iter().try_for_each(|at| disk.write(at, &bytes).and_then(|()| disk.sync()))
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let (checked, rest) = bytes.split_first_chunk::<CHECKED_SIZE>()?;
+        let bound = Slice(u64::from_be_bytes(field(checked, 80)));
+        let is_whole = checked.starts_with(MAGIC) && rest.starts_with(&Sha256::digest(checked));
+        is_whole.then(|| Self { place: field(checked, 16), secret: field(checked, 48), bound })
+    }
+}

@@ -1,0 +1,113 @@
+//! The envelope of version 2, and a payment before its sponsor has endorsed it.
+
+use ed25519_zebra::SigningKey;
+use sha2::{Digest, Sha256};
+use tidewire_transaction::{Transaction, TransactionId};
+
+use crate::endorsement::TAIL_SIZE;
+use crate::keys::{self, PublicKey};
+use crate::network::Purpose;
+use crate::signature::{self, Unchecked};
+use crate::{Invalid, Network, Voucher, field, require};
+
+const VERSION: u8 = 2;
+/// The payer's key and signature.
+pub(crate) const PAYER_SIZE: usize = size_of::<PublicKey>() + signature::SIZE;
+
+/// The ID of a transaction of version 2. Only its envelope is checked.
+pub fn id_of(bytes: &[u8]) -> Result<TransactionId, Invalid> {
+    let envelope = Envelope::parse(bytes)?;
+    let mut hash: [u8; 32] = Sha256::digest(bytes).into();
+    hash[Voucher::PLACE].copy_from_slice(&envelope.voucher()?.to_bytes());
+    Ok(TransactionId { created_ms: envelope.created_ms, hash })
+}
+
+pub(crate) struct Envelope<'a> {
+    pub created_ms: u64,
+    pub payload: &'a [u8],
+}
+
+impl<'a> Envelope<'a> {
+    /// All rules but the version are those of version 1, so this has a copy judged as that.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Invalid> {
+        let (&version, rest) = bytes.split_first().ok_or(Invalid::Length("transaction"))?;
+        require(version == VERSION, Invalid::Version(version))?;
+        let plain = Transaction::parse([&[1], rest].concat().into())?;
+        Ok(Self { created_ms: plain.id().created_ms, payload: &bytes[bytes.len() - plain.payload().len()..] })
+    }
+
+    pub fn wrap(created_ms: u64, parents: &[TransactionId], payload: &[u8]) -> Result<Vec<u8>, Invalid> {
+        Ok([&[VERSION], &Transaction::new(created_ms, parents, payload)?.bytes()[1..]].concat())
+    }
+
+    pub fn voucher(&self) -> Result<Voucher, Invalid> {
+        self.payload.last_chunk().copied().map(Voucher::from_bytes).ok_or(Invalid::Length("payload"))
+    }
+}
+
+/// A payment with its payer's signature, which has been checked. No node takes it until a sponsor has endorsed it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Draft {
+    network: Network,
+    created_ms: u64,
+    bytes: Vec<u8>,
+}
+
+impl Draft {
+    /// Wraps and signs terms, which may be any bytes.
+    pub fn sign(
+        network: &Network,
+        created_ms: u64,
+        parents: &[TransactionId],
+        terms: &[u8],
+        payer: &SigningKey,
+    ) -> Result<Self, Invalid> {
+        let mut bytes = Envelope::wrap(created_ms, parents, &[terms, &keys::public(payer)].concat())?;
+        bytes.extend(network.sign(Purpose::Payment, &bytes, payer));
+        Self::with_room(network, created_ms, bytes)
+    }
+
+    /// Checks what a payer has sent.
+    pub fn check(network: &Network, bytes: &[u8]) -> Result<Self, Invalid> {
+        let envelope = Envelope::parse(bytes)?;
+        require(envelope.payload.len() >= PAYER_SIZE, Invalid::Length("payload"))?;
+        require(payers_signature(network, bytes).holds(), Invalid::PayerSignature)?;
+        Self::with_room(network, envelope.created_ms, bytes.to_vec())
+    }
+
+    fn with_room(network: &Network, created_ms: u64, bytes: Vec<u8>) -> Result<Self, Invalid> {
+        let size = bytes.len() + TAIL_SIZE;
+        require(size <= Transaction::SIZE_MAX, tidewire_transaction::Invalid::TooLarge(size).into())?;
+        Ok(Self { network: *network, created_ms, bytes })
+    }
+
+    /// What a payer sends to its sponsor.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Who signed it.
+    pub fn payer(&self) -> PublicKey {
+        field(&self.bytes, self.bytes.len() - PAYER_SIZE)
+    }
+
+    /// Its stamp.
+    pub fn created_ms(&self) -> u64 {
+        self.created_ms
+    }
+
+    /// Its length once it is endorsed.
+    pub fn endorsed_size(&self) -> u32 {
+        (self.bytes.len() + TAIL_SIZE) as u32
+    }
+
+    pub(crate) fn network(&self) -> &Network {
+        &self.network
+    }
+}
+
+/// The caller knows that the draft is long enough.
+pub(crate) fn payers_signature(network: &Network, draft: &[u8]) -> Unchecked {
+    let (signed, signature) = draft.split_last_chunk().expect("the length was checked");
+    network.unchecked(Purpose::Payment, signed, field(draft, draft.len() - PAYER_SIZE), signature)
+}

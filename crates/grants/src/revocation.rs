@@ -1,0 +1,34 @@
+//! The owner's word that an account is void in a period. It is a transaction, so any node's API takes it.
+
+use ed25519_zebra::SigningKey;
+use tidewire_transaction::Transaction;
+
+use crate::envelope::Envelope;
+use crate::network::Purpose;
+use crate::{Invalid, Network, Period, Void, Voucher, field, require, signature};
+
+/// The account and the period.
+const VOID_SIZE: usize = 2 + 8;
+const PAYLOAD_SIZE: usize = VOID_SIZE + signature::SIZE + Voucher::SIZE;
+/// It names no parents, so it never waits for one.
+const SIZE: usize = Transaction::size_of(0, PAYLOAD_SIZE);
+const SIGNED_SIZE: usize = Transaction::size_of(0, VOID_SIZE);
+
+/// Signs one, unless nodes would refuse it.
+pub fn revocation(network: &Network, created_ms: u64, void: Void, owner: &SigningKey) -> Result<Vec<u8>, Invalid> {
+    let signed = Envelope::wrap(created_ms, &[], &[&void.account.to_be_bytes()[..], &void.period.to_bytes()].concat())?;
+    let signature = network.sign(Purpose::Revocation, &signed, owner);
+    let bytes = [&signed[..], &signature, &Voucher::OWNERS.to_bytes()].concat();
+    check(network, &bytes).map(|_| bytes)
+}
+
+pub(crate) fn check(network: &Network, bytes: &[u8]) -> Result<Void, Invalid> {
+    let envelope = Envelope::parse(bytes)?;
+    require(envelope.voucher()? == Voucher::OWNERS, Invalid::NoEvidence)?;
+    require(bytes.len() == SIZE && envelope.payload.len() == PAYLOAD_SIZE, Invalid::Length("revocation"))?;
+    let account = u16::from_be_bytes(field(envelope.payload, 0));
+    require(account != Voucher::OWNERS.account, Invalid::OwnersAccount)?;
+    let period = Period::parse(field(envelope.payload, 2))?;
+    network.check_owners(Purpose::Revocation, &bytes[..SIGNED_SIZE], &field(bytes, SIGNED_SIZE))?;
+    Ok(Void { account, period })
+}
