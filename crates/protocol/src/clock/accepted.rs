@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use super::{Clock, Offset, Told, longest_life, offset};
+use super::{Clock, Offset, Told, earliest_possible, longest_life, offset};
 use crate::Instant;
 use crate::io::Acceptance;
 
@@ -37,7 +37,9 @@ impl Clock {
 
     /// The stamps that a sleep or a reboot has hidden on the hardware clock's word alone, if no peer has ever told the time.
     pub fn hidden_in_doubt_ms(&self) -> Option<Range<u64>> {
-        let from_ms = self.bounds.doubtful_from_ms.filter(|_| self.told == Told::Never && self.reckoned.is_some())?;
+        // A node without a record reckons from 1970, and knows of no leap.
+        let has_record = self.reckoned.is_some_and(|it| it >= earliest_possible(self.now.instant));
+        let from_ms = self.bounds.doubtful_from_ms.filter(|_| self.told == Told::Never && has_record)?;
         Some(self.lifetime.oldest_alive_ms(from_ms)..self.lifetime.oldest_alive_ms(self.expiry_ms))
     }
 
