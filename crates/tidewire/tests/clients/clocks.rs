@@ -45,7 +45,7 @@ async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
 
 /// One peer's word against its own clock is a dispute. Two settle it.
 #[tokio::test]
-async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_two_peers_refute_its_clock() {
+async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_its_clock_is_put_right() {
     let [mut first, mut second] = [(); 2].map(|()| Node::absent("--listen {ip}:17400 --no-discovery"));
     let mut node = Node::absent(&format!("--seed {} --seed {}", first.address(), second.address())).once_told();
     node.restart();
@@ -59,7 +59,11 @@ async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_on
     until_status(&second, "transactions", |count| count == 1).await;
     // A peer can fetch before the node has had its first answer, which tells the time.
     until_status(&node, "links", |links| (0..2).all(|link| links[link]["round_trip_ms"].is_number())).await;
-    assert!(holds(&node, &id).await && blames_the_clock(&submit_by_its_clock(&node).await));
+    assert!(node.client().transaction(&id).await.is_err_and(|error| error.to_string().contains("in dispute")));
+    assert!(blames_the_clock(&submit_by_its_clock(&node).await));
+    node.restart();
+    until_status(&node, "caught_up", |caught_up| caught_up == true).await;
+    assert!(holds(&node, &id).await);
 }
 
 /// T181.
