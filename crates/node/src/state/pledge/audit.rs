@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Instant, UNIX_EPOCH};
-use tidewire_store::{Reader, Store, UnnamedLoss, Unread, WATERMARK};
+use tidewire_protocol::Stray;
+use tidewire_store::{Cursor, Reader, Store, UnnamedLoss, Unread, WATERMARK};
 use tidewire_transaction::{Entry, Lifetime, Slice};
 use tracing::{error, warn};
 
@@ -23,6 +24,7 @@ pub(super) fn audit(
     record: &Record,
     clock: (&Lifetime, u64),
 ) -> io::Result<(Head, Book)> {
+    check_note_of_stop(data_dir, store)?;
     let start = Start::new(store.reader(), record, clock);
     let head = Head {
         pool_tag: store.tag(),
@@ -37,13 +39,17 @@ pub(super) fn audit(
         Found::Intact(old, book) => (old, *book),
         Found::Damaged => {
             error!("`{}` is damaged, so no peer is known to hold any of the pool", file::NAME);
-            return Ok((head, start.book_of_everything()));
+            return Ok((head, start.book_of_all_from(Slice(0))));
         }
         // The last run, if there was one, kept no pledge.
-        Found::Nothing if record.has_had_peers && record.saved.strays.is_empty() => {
-            return Ok((head, Book { tail: Some(start.all_from(0)), ..Book::default() }));
+        Found::Nothing if record.has_had_peers => {
+            let book = match Stray::first_slice_of(&record.saved.strays) {
+                Some(first) => start.book_of_all_from(first),
+                None => Book { tail: Some(start.all_from(0)), ..Book::default() },
+            };
+            return Ok((head, book));
         }
-        Found::Nothing => return Ok((head, start.book_of_everything())),
+        Found::Nothing => return Ok((head, start.book_of_all_from(Slice(0)))),
     };
 
     let (pool, is_same_file) = (&start.pool, old.identities[0] == head.identities[0]);
@@ -75,6 +81,17 @@ pub(super) fn audit(
     Ok((Head { last, filed_before: old.filed_before, ..head }, book))
 }
 
+/// In place of a pledge, a clean stop of 0.2.1 has left the pool's tag and where it ended.
+fn check_note_of_stop(data_dir: &Path, store: &Store) -> io::Result<()> {
+    let (tag, pool) = (network_file::tag_of(store), store.reader());
+    let note = fs::read_to_string(data_dir.join(file::NAME)).unwrap_or_default();
+    let end = note.strip_prefix(&tag).and_then(|rest| rest.strip_suffix('\n')?.trim().parse::<Cursor>().ok());
+    if end.is_some_and(|end| !pool.owns(end)) && pool.stats().damaged_files() == 0 {
+        set_aside::note_replacement(data_dir, &tag)?;
+    }
+    Ok(())
+}
+
 /// The pool, as this run has found it.
 struct Start {
     pool: Reader,
@@ -91,9 +108,10 @@ impl Start {
         Self { pool, log_end, any_stamp, since: Instant::now() }
     }
 
-    fn book_of_everything(&self) -> Book {
-        let mut book = Book::default();
-        book.add_span(self.all_from(0));
+    /// No peer is known to hold anything that is stamped in this slice or later.
+    fn book_of_all_from(&self, first: Slice) -> Book {
+        let (mut book, all) = (Book::default(), self.all_from(0));
+        book.add_span(Span { slices: all.slices.start.max(first)..all.slices.end, ..all });
         book.add_tail(self.all_from(0));
         // This lasts only if the folder shows an earlier pool.
         book.doubt(Loss::Vanished, self.any_stamp.clone());
