@@ -11,6 +11,8 @@ The changes for the replay of a peer's log have [a page of their own](changed-te
 
 The changes for safe defaults have [another](changed-tests-defaults.md).
 
+All the changes since 0.2.1 have had [a second reading](changed-tests-review.md).
+
 ## A scenario that was bent to fit
 
 From `26d6844` to `1d7bf38`. **`sim-discovery.toml`** demands that no link is missing at the end. As that proved slow to come, its warm-up went from 14 s to 29, 69 and 109 s, and its rate from 20 to 2.

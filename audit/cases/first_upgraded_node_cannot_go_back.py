@@ -11,7 +11,7 @@ import sys
 from harness import BINARY, CONTROL, NODES, Node, make, need, say, until
 
 OLD = os.environ.get("TIDEWIRE_0_2_1")
-need(OLD, "TIDEWIRE_0_2_1 must name the program of c1710f9c")
+need(OLD, "TIDEWIRE_0_2_1 must name the program of 0.2.1")
 seed = Node("seed", listens=True, program=OLD).start()
 other, trial = [Node(name, seed, listens=True, program=OLD).start() for name in ("other", "trial")]
 need(until(lambda: all(it.is_ready() for it in NODES)))

@@ -222,6 +222,7 @@ def check_unit(network):
     text, unit = (DEPLOY / "tidewire.service").read_text(), network.folder / "tidewire.service"
     unit.write_text(text.replace("/usr/local/bin/tidewire", str(network.binary)))
     assert "tidewire" not in (said := run("systemd-analyze", "verify", unit)), said
+    run("systemd-analyze", "security", "--offline=true", "--threshold=14", unit)
     # But for reading the clock's state, which systemd counts as setting it, the unit must be confined so well.
     closed = network.folder / "closed.service"
     closed.write_text(unit.read_text().replace("SystemCallFilter=adjtimex clock_adjtime\n", "ProtectClock=yes\n"))
