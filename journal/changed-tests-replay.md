@@ -33,6 +33,7 @@ In `debts.rs`, `digests.rs`, `readiness.rs`, `slow_peers.rs`, `vouching.rs`, `bu
 | `a_peer_that_lies_in_its_echoes_wastes_no_more_than_the_budget` | Only after `Network::lie` had been given false landmarks too | It has its own liar back, and its limit | It is as it was in 0.2.1. The new lie has its own story, which **misses** that limit ([H451](bugs/open/H451-false-landmarks-cost-lists.md)) |
 | The unit test `children_leave_oldest_first_once_nothing_older_is_coming_or_they_have_waited_long` | It tested the stream's room for early children, which is gone | It is deleted. The window's test has moved to `replay/window.rs` | The model test in `replay/tests.rs` demands that all come once and parents first, whatever fails |
 | Stories that use `never_pull` or `asks_for_backlog` | Nothing, but their fault would have been gone | The first also drops `AskLandmarks`, and the second knows `Get` | The same fault, on the new messages |
+| `on_an_uneven_line_a_backlog_of_large_payments_does_not_delay_new_ones_to_a_lone_listener`, `scattered_stamps_with_many_parents_cross_long_links_after_a_cut` (both renamed) | They passed, and were expected to fail (T293, T175) | They have to pass | Stricter |
 
 ## What was the system's fault
 
@@ -40,8 +41,10 @@ These stories are unchanged, and the replay was mended.
 
 | Story | What it showed | The fix |
 |---|---|---|
-| `scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each` | 62 kB for 20 lost payments, against 8. Twenty ranges that differed by one passed for a backlog. Worse, a node asked back whoever asked it for landmarks, so the two never stopped | Ranges that differ by a few misses do not count. A node does not ask back a peer that it has just asked |
+| `scattered_damage_is_fetched_again_for_a_few_hundred_bytes_each` | 62 kB for 20 lost payments, against 8. Twenty ranges that differed by one passed for a backlog. Worse, a node asked back whoever asked it for landmarks, so the two never stopped | Ranges that differ by a few misses do not count. A node does not ask back a peer that it has just asked, unless a replay is under way. Without that exception `nor_if_they_have_had_to_insist_on_the_newest_part_of_a_long_backlog` failed: a holder that saw no queue served two copies. It still may, so that story is marginal |
 | `wiped_nodes_do_not_vouch_for_each_other_however_long_the_catch_up_and_whoever_dialled` | A wiped node was ready after 30 s, and lacked 29,178. It followed another wiped node all the while, but had not compared with it, so nothing counted as progress | A backlog from a trusted peer is progress, while no peer is sure |
+| `nodes_that_fetch_a_backlog_deny_none_of_it_and_answer_for_other_stamps` | A node was ready in the middle of a heal. The holder had shown the backlog, another peer was passing it on, and readiness wanted both of one peer | It is behind while one peer is overdue and any is supplying. Our first form counted only outbound links, and the backlog came over the inbound one |
+| `a_lone_listener_with_an_idle_uplink_sends_none_of_its_diallers_elsewhere` | Sixteen slow diallers passed for a short uplink, and were served one by one | A node whose peers all only dial keeps its places. Serving all who insist was tried first, and failed three stories of thin uplinks |
 
 ## New stories, and what they found
 

@@ -85,10 +85,9 @@ fn an_orphan_whose_body_was_dropped_is_not_denied_beside_an_older_peer() {
     assert_eq!(super::run(&World { seed: 20_310_000, size: 6, ingredients }, None, false), Failures::new());
 }
 
-/// A known issue: `journal/bugs/open/T175-late-in-four-worlds.md`. About a third of the seeds are late.
+/// T175.
 #[test]
-#[should_panic(expected = "Late")]
-fn scattered_stamps_with_many_parents_should_cross_long_links_after_a_cut() {
+fn scattered_stamps_with_many_parents_cross_long_links_after_a_cut() {
     let tangle = Load { node: 6, count: 416, stamps: Stamps::Scattered, parents: Parents::Graph(64), size: 400 };
     let beside = Load { node: 3, count: 15_789, stamps: Stamps::Same, parents: Parents::Graph(3), size: 90 };
     let mut ingredients = vec![Dials(2, 1), Dials(3, 2), Dials(3, 4), Dials(5, 4), RoundTrip(400), Dials(6, 1)];
