@@ -76,6 +76,19 @@ Bodies were already read in sequence, 256 kB at a time. Admitting by the batch i
 These run side by side, so the slowest sets the rate: 650,000 a second at best on these cores. One link could carry a million. **The aim of 1.5 million was missed.**
 `tidewire-lab scale copy --peers 1` gave 469,000 a second for 10 million, where 0.2.1 gave 418,000 for 5 million. That is 80% of a line of 1.9 Gbit/s.
 
+With the replay as it landed, and more load on the machine, 31 million came at 267,000 a second, in 172 MB and with the right digests. Meanwhile a payment showed on the supplier within 17 ms at p99, and 59 ms at worst.
+A pool of 50 million was not run. **The follower held the whole last half minute only at the end of the copy,** where 0.2.1 did after 1.4 s. The likely cause is that some of those payments descend from older ones. It was not traced.
+
+## A starved heal
+
+In a trace of 16 starved nodes, windows shrank to 12 to 60 kB and most lanes were refused, as [the replay's page](replay.md#what-is-built-measured) says. Two cures were tried, for a node that is short of processor time.
+Neither showed a gain, so neither was taken.
+
+| Heal, s | As it is | A window of at least 0.7 s of traffic | Queues do not count as a short uplink | Both |
+|---|---|---|---|---|
+| Simulated, 32 nodes with 0.115 of a core, two seeds | 34.9; 33.6 | 35.3; 35.3 | 33.0; 33.4 | 35.0; 33.2 |
+| 12 real nodes, which were seldom short of time | 9.5 | | | 9.0 |
+
 ## Wrong guesses
 
 - **"The look-ups and the sealed index make a replay dear."** Neither shows in a copy. In a heal of 16 nodes, replayed bodies took 4.5% of the relay's thread, and the flood most of the rest.

@@ -72,8 +72,10 @@ These are single runs on a machine that was overloaded, of early forms that lack
 | Real, one node copies ten million from one peer | 418,000 a second | 469,000 |
 | Real, 18 nodes with chains on four cores | 50 s | 52 s |
 | Real, 10 nodes, of which two die and two trickle: heal; p99; `busy` | 22.1 s; 4.7 s; 0.03% | 17.7 s; **8.9 s; 3.8%** |
+| … again, with the replay as it landed | 21.6 s; **9.9 s; 5.5%** | 14.6 s; 7.0 s; **2.7%** |
+| Real, 10 nodes with chains, of which one is wiped: heal; p99 | 5.8 s; 0.7 s | 7.3 s; 2.6 s |
 | Real TCP, 8 nodes, a cut of 45 s: the last node | 10.0 s | 5.5 s |
-| … with 1% of packets lost | 15.9 s | **22.8 s,** and 19.0 with more lanes |
+| … with 1% of packets lost | 15.9 and 17.5 s | **22.8 s,** then 19.0, and 22.3 as it landed |
 
 **The switch does not reach the trial's figures.** These are 80 real nodes on 16 quiet cores, one run each with seed 7101. `56f5dd59` is the switch shortly before it landed. The stream was not run beside them.
 

@@ -8,4 +8,4 @@
 - **Cause:** Not traced. Without BBR, about 60 lanes were open and carried 0.9 MB/s. By reading, the stream's window takes the wait for a lost packet for a queue. Only the flood's window allows for such stalls (`measure/window.rs`).
 - **What is left:** To allow for them in the stream too. Nothing has been tried.
 - **Test:** The case `heal_over_a_lossy_path_is_late` is expected to fail.
-- **With [the replay](../../decisions/replay.md)** it has the same window, and begins with one connection where the stream had four. Eight nodes over real TCP with 1% of loss took 19.0 s, against the stream's 15.9, in one run each. Listeners took the loss for a short uplink, and refused their followers.
+- **With [the replay](../../decisions/replay.md)** it has the same window, and begins with one connection where the stream had four. Eight nodes over real TCP with 1% of loss took 22.8, 19.0 and 22.3 s in three successive builds, against the stream's 15.9 and 17.5. **So this form is a regression.** Listeners took the loss for a short uplink, and refused their followers.
