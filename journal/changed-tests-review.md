@@ -24,3 +24,5 @@ Part of [the review of every change to a test](changed-tests.md). The reader wro
 | `arbitrary_messages`, `hostile_network`, the oracle's gaps | As strict. The steps grew with the kinds of message, and the old trials stay |
 | `disk.rs`, `feeds.rs`, the store's tests, `deploy/tests/alerts.yml` | Stricter |
 | `import_search` | As strict. To take back the pool alone was a rollback, and no loss of power |
+| `a_node_that_starts_hours_ahead_…_once_its_clock_is_put_right` (later, `c0f41b3f`) | Weaker, by the amendment on a disputed time. It demands the exact refusal, and then the payment. Its comment that two peers settle the dispute is outdated |
+| `no_unit_is_used_twice_…` (later, `3f37ce6a`) | The old test was wrong, and the new one has the README's condition. **It excuses a little more than it must:** an attempt to open that dies after a synced write, and a clock that then steps back |

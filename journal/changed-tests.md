@@ -1158,7 +1158,7 @@ The second reader wrote none of these changes, and judged them by reading.
 
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
-| `no_unit_is_used_twice_through_kills_power_losses_rot_clock_steps_and_restores`, before its first commit | It kept the clock from being behind only for the first *attempt* to open a restored book. In seed 7 that attempt died before any write, and the clock then stepped back. Now the clock is not behind until one attempt has succeeded | That history leaves the same disk and clock as rolling back both, which no book can detect, and which a test of its own shows. Seeds, limits and checks are the same. With the book's real fault put back (a floor that is not saved), it fails at seed 9. Nobody else has checked this change yet |
+| `no_unit_is_used_twice_through_kills_power_losses_rot_clock_steps_and_restores`, before its first commit | It kept the clock from being behind only for the first *attempt* to open a restored book. In seed 7 that attempt died before any write, and the clock then stepped back. Now the clock is not behind until one attempt has succeeded | That history leaves the same disk and clock as rolling back both, which no book can detect, and which a test of its own shows. Seeds, limits and checks are the same. With the book's real fault put back (a floor that is not saved), it fails at seed 9. It has had [a second reading](changed-tests-review.md) |
 ## After the first full run with the time service
 
 `a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_two_peers_refute_its_clock` demanded 200 for a payment that had expired by the node's own clock. The rule for a disputed time now makes that 503.

@@ -999,3 +999,25 @@ Ordinary life, with 24 nodes at 500 a second for 7 minutes. No OK was missing at
 | 9401 | 4.7% | **5.3%** | **5.1%** | 3.9 s | None refuses |
 | 9402 | 2.5% | 4.9% | 3.5% | 2.0 s | None refuses |
 | 9403 | **7.5%** | **63.6%** | **62.8%** | 2.3 s | **All refuse** |
+
+## After 0.2.1: the pledge, the admin token and the upgrade
+
+By a tester who wrote none of them, on four crowded cores, with builds from before and after the replay. Each run is a single one.
+
+**Finds:** [W570](bugs/closed/W570-pool-goes-back-during-an-upgrade.md) and [W572](bugs/closed/W572-upgrade-makes-dead-letters.md), both in the first start after an upgrade, and [H571](bugs/open/H571-another-user-answers-for-the-control-socket.md). All were found by reading, and then shown on real nodes.
+
+| Check | Result |
+|---|---|
+| The record of clients' answers, seed 570, in 12 of its 28 trials | No loss or wrong answer, but for the next row. `crashes-rolling` **broke the promise on `busy`** in all three runs, with 5 to 6% of requests. 0.2.1 breaks it there too, with 7% |
+| `crashes-rolling`, while dead letters had a folder of their own | **1,002 OKs were missing** after a loss of power. The imitation takes any subfolder for the pool, and had put the letters there. None was missing in two runs with the letters in the data folder |
+| `storm` | **The checker crashed,** since `shares-*` are hard links. A copy that allows a file several names kept all, on the same seed. Nobody else has read that change |
+| Dead letters in `crashes-rolling` | **About 800, of payments that the record shows no loss of.** A node that crashes every few seconds for a whole `ttl`, here 20 s, ends no comparison. So it takes no cut or downtime of that length |
+| Four nodes under load, with 28 kills and stops, changing between this release and 0.2.1 | 54,320 OKs. No 404 in 1,086 reads, no pool called gone, and no dead letter |
+| 80,000 payments at a node that is cut off, with kills | Healed: no dead letter. Never healed: each of them once, and no other |
+| The 27 cases of W349, W372, W471, L472, T470 and other users' rights | Passed |
+| Eight cases beside 0.2.1, which CI skips | Passed |
+| The token, with 4 forms of the API's address and 6 of `--api`, and another server on the same port | It reached no other server. `--api 0.0.0.0` gets 403 from a node on `127.0.0.1` |
+| The audit's `backoffice` | **One node refused 11 times without a cause** (T113). 0.2.1 refused 17 times, and also failed a check of the set-up |
+| The audit's `upgrade` | **It was cut off** at the default 235 s, though it is listed with 350. All checks until then were kept, T323's too |
+
+Containers were tried only as namespaces, and a full disk only by the cases and `bad-disks`. The fixes of the clocks, the dialler and the clients got no new attack: `taken` was read, and `node-clocks` was run.

@@ -22,7 +22,7 @@ Now what expires in [the pledge](pledge.md) is copied to files of its own, logge
 - **A full disk does not hold deletion up,** since that may be what makes room. Up to 16 MiB wait in memory, where a crash loses them. They have been logged by then.
 - **Files never change.** A small one is written again under a new name, with the next letters. So `--remove` needs no lock and no route in the API, works on a stopped node too, and deletes only what it has printed.
 - **They lie in the data folder itself.** At first they had a folder of their own (`639d8b0f`). The outside check of the promises imitates a loss of power for just two folders, and took that one for the pool. A full disk may have no room for a folder either.
-- **Where it errs, it lists too many:** the last fifth of a second's receipts before a kill, the last second's traffic before a loss of power, and peers' payments among more than 32,768 of its own. Each takes a downtime or a cut of a whole `ttl` too.
+- **Where it errs, it lists too many:** the last fifth of a second's receipts before a kill, the last second's traffic before a loss of power, and peers' payments among more than 32,768 of its own. Each takes a downtime, a cut or a run of quick crashes of a whole `ttl` too.
   `delivered_payments_become_dead_letters` has none under load, through a cut, two kills and an import.
 
 ## A stop whose handover reached nobody
