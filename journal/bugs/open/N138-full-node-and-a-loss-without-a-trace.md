@@ -9,9 +9,9 @@
 - **Fix:** A sealed segment's `.count` has a second copy of its slices' shares (`store/src/folder/shares.rs`). A start keeps room for what the file lacks of those, and the node pulls them as in [N140](../closed/N140-full-node-and-a-cut-chain.md).
 - **Test:** The case `full_node_never_gets_a_removed_segment_back`, and `a_start_keeps_the_room_of_a_segment_that_has_gone_or_been_cut_meanwhile`.
 - **Cost:** 16 B of disk for each slice of a segment, which count towards `max-pool-size`. That is nothing at the peak, and 3% with one payment in a slice.
-- **Since 0.3.0:** Each `.count` has a second name, `shares-…`, which costs no bytes. So the case `full_node_never_gets_back_what_left_no_trace` passes: it had lacked all 1,000. And a start saves `lost` before it changes the manifest, so a kill within 5 s no longer matters.
+- **Since 0.3.0:** The shares of each `.count` are copied to `shares-…`, at 16 B more for each slice. Those are not counted towards `max-pool-size`, since an upgraded full pool would then grow as in N144. The first form was a hard link (`639d8b0f`), which cost nothing. But the check of the promises imitates a loss of power by each file's inode, and could not take two names. A copy also outlasts a bad sector. So the case `full_node_never_gets_back_what_left_no_trace` passes: it had lacked all 1,000. And a start saves `lost` before it changes the manifest, so a kill within 5 s no longer matters.
 - **Not built:** To put each segment's stamps and bytes in `roll`. Pulls for a loss go by the count in each slice, which a range lacks, and the roll's format would have changed.
 - **What is left,** by reading:
-  - a segment that is not sealed, or that an older release has sealed, or a file system without hard links;
+  - a segment that is not sealed, or that an older release has sealed;
   - what exceeds a 16th of the pool, since no more room is kept;
   - other payments of the same slices that the peer has admitted earlier, which can take the room. Only a second copy of every ID would be exact, at 40 B for each transaction.

@@ -2,8 +2,8 @@
 //! and the [landmarks](crate::landmarks) follow it.
 //!
 //! If the file is gone or cut short at a start, nothing else tells a full pool [what to keep room for](crate::lost).
-//! Whoever removes a segment may take its entry along, since their names begin alike. So the entry has a second name, its *spare*,
-//! which takes no room.
+//! Whoever removes a segment may take its entry along, since their names begin alike. So the shares are also in a file of their own,
+//! the *spare*.
 //!
 //! Without it a loss counts as one [with any stamp](crate::UnnamedLoss), so it need neither be written nor be synced.
 
@@ -39,10 +39,9 @@ impl Folder {
             }
             rows.put_u8(END);
         });
+        let _ = self.disk.create(&spare_name(entry.file.number)).and_then(|file| file.write(OFFSET.into(), &bytes));
         landmarks.encode(checksum, OFFSET + bytes.len() as u32, &mut bytes);
         let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
-        let spare = spare_name(entry.file.number);
-        let _ = self.remove(&spare).and_then(|()| self.disk.link(&entry.to_string(), &spare));
     }
 
     /// Adds them to an entry that has its shares.
