@@ -45,6 +45,7 @@ These stories are unchanged, and the replay was mended.
 | `wiped_nodes_do_not_vouch_for_each_other_however_long_the_catch_up_and_whoever_dialled` | A wiped node was ready after 30 s, and lacked 29,178. It followed another wiped node all the while, but had not compared with it, so nothing counted as progress | A backlog from a trusted peer is progress, while no peer is sure |
 | `nodes_that_fetch_a_backlog_deny_none_of_it_and_answer_for_other_stamps` | A node was ready in the middle of a heal. The holder had shown the backlog, another peer was passing it on, and readiness wanted both of one peer | It is behind while one peer is overdue and any is supplying. Our first form counted only outbound links, and the backlog came over the inbound one |
 | `a_lone_listener_with_an_idle_uplink_sends_none_of_its_diallers_elsewhere` | Sixteen slow diallers passed for a short uplink, and were served one by one | A node whose peers all only dial keeps its places. Serving all who insist was tried first, and failed three stories of thin uplinks |
+| `a_node_that_joins_empty_on_a_slow_line_gets_new_payments_in_time` | It had passed by chance, and took 1,880 ms for 1,860 once nodes asked less for landmarks. After 20 s a node stops heeding queues, so it pulled from all eight peers beside a lane that filled its line | Pulls go on waiting once a second lane has gained nothing twice in a row: 1,400 ms. We first blamed the interlude, and the window's growth, with which it took 3,620 |
 
 ## New stories, and what they found
 
@@ -61,4 +62,5 @@ On the replay's first draft, none of them or of the liars' got a wrong answer. T
 
 Two of our attacks first did nothing, and passed. The stranger's true landmarks made its lane look slow, so a second one began. And the strangers who were to hold the followers' places had been silenced before their greeting. The story now asserts that they are linked.
 
-Each attack on the pulls has a twin on the replay in `arbitrary_messages` and so in the fuzzer, in `hostile_network`, and in `lab/hostile`. `hostile_network` has a second test for that, so that the first keeps its worlds.
+Each attack on the pulls has a twin on the replay in `arbitrary_messages` and so in the fuzzer, and in `hostile_network`, which has a second test for that, so that the first keeps its worlds. The fuzzer itself was not run.
+In `lab/hostile` only the insiders that withhold or trickle reach the replay so far.

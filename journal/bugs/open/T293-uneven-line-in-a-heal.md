@@ -9,7 +9,7 @@
 - **Fix:** That allowance is for the time that pulls wait on their way out, so the node now measures that. It is an echo's round trip, less the path and the wait on the way back, which the peer's stamps show.
   A peer may owe what it delivers in that time and 200 ms, and 16 kB more, up to four times what it is sent and 512 kB (`Responder::owed_in_return`). Links on which backlogs cross get a ping each second, and two a second in all. A link without a recent echo keeps the old rule.
 - **Test:** The case `backlog_down_delays_new_payments_up` now passes, with 1.4 s at worst. So does the story `on_an_uneven_line_a_backlog_down_does_not_delay_new_payments_up`.
-- **What is left:** At a listener that dials nobody, two stories with larger payments take 31 s, and new payments 1.8 and 2.2 s. `on_an_uneven_line_a_backlog_of_large_payments_does_not_delay_new_ones_to_a_lone_listener` is expected to fail. That was not traced.
+- **What is left:** At a listener that dials nobody, two stories with larger payments take 31 s, and new payments 1.8 and 2.2 s. `on_an_uneven_line_a_backlog_of_large_payments_does_not_delay_new_ones_to_a_lone_listener` was expected to fail. That was not traced.
   On real nodes with a listener that does dial, the first new payment took 2.2 s. And even the rest are over half a second, as with [one backlog](T316-one-backlog-delays-new-payments.md).
 - **Cost:** The pings. T93's tighter case took 26 to 32 s with the constants that were tried, 30 with these, and 27 to 31 before. Its limit is 31, so it can still fail.
 
