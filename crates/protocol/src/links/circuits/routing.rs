@@ -30,6 +30,9 @@ use crate::{Instant, LinkId, Message, NodeKey, Salt};
 const FULL_AFTER: Duration = Duration::from_secs(1);
 /// One that has just got room may soon have used it up.
 const FULL_FOR: Duration = Duration::from_secs(10);
+/// It then takes no new circuits, and leaves the old ones so long to end by themselves. One that is cut amid a backlog leaves a
+/// debt, which only another circuit could settle.
+const DRAINS_FOR: Duration = Duration::from_secs(30);
 /// After a restart it carries until it has caught up, since only circuits settle what circuits have shown. But not for longer than this.
 const CATCH_UP_MAX: Duration = Duration::from_secs(30);
 /// Between two openings through outbound peers, and again through inbound ones, so that strangers cannot make the former rare.
@@ -66,6 +69,7 @@ pub(super) struct Routing {
     /// Since when the pool has been full, and until when the node tells its peers that it is.
     full_since: Option<Instant>,
     carries_until: Option<Instant>,
+    drains_until: Instant,
     /// When it started, if its last run was a carrier and it has not caught up since.
     resumed_at: Option<Instant>,
     /// When it last opened circuits, and through which inbound and outbound peer.
@@ -235,14 +239,15 @@ impl Links {
         routing.resumed_at.take_if(|at| has_caught_up || now - *at >= CATCH_UP_MAX);
         let renewed = routing.full_since.filter(is_lasting).or(routing.resumed_at).map(|_| now + FULL_FOR);
         routing.carries_until = renewed.or(routing.carries_until).filter(|&until| now < until);
-        let is_carrier = self.is_carrier();
+        routing.drains_until = routing.carries_until.map_or(routing.drains_until, |until| until + DRAINS_FOR);
+        let (is_drained, is_carrier) = (now >= routing.drains_until, self.is_carrier());
         self.tell_fullness(context);
         if is_carrier {
             self.tell_distances(context);
         }
         let is_over = |(_, leg): &(Hop, &Leg)| match leg.role {
             Role::Opening(_) => (now - leg.opened_at).as_millis() > 2 * u128::from(ROUND_TRIP_MAX_MS),
-            Role::Carrier { .. } => !is_carrier,
+            Role::Carrier { .. } => is_drained,
             Role::End(_) => false,
         };
         for hop in Vec::from_iter(self.circuits.legs().filter(is_over).map(|(hop, _)| hop)) {
