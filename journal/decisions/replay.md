@@ -50,6 +50,8 @@ These figures are the trial's, on `v0.2.1`. It had met no liar, thin line, cap, 
 - **"Orphans show that a lane delivers."** Descendants of a lost parent opened a window of 12 MB, and came six times.
 - **"Few transactions need no replay."** 660 of 4 kB have one landmark or none, and pulls took 33 s where the stream took 29. Pulls that bring much now start a lane by themselves.
 - **"Fewer landmarks cost nothing."** A backlog may begin 12 s before its first, so a hold that began there let pulls run ahead of the lane for good.
+- **"A lane that delivers may hold its peer's claims."** Where pulls stood in for the flood, lanes found 100 a second of their misses for ever, and a simulated heal took 45 s for the stream's 20.
+  After 8 s, a replay that has little left and brings under 30% of a fast repair now holds nothing. That heal takes 11 s.
 
 ## What it costs
 
