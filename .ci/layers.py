@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that each module of the protocol imports only from lower layers, and prints its lines without tests."""
+"""Checks that each module of the protocol imports only from lower layers, and keeps to its budget of lines."""
 
 import collections
 import re
@@ -22,6 +22,31 @@ LAYERS = [
     {"memory_pool"},
 ]
 LAYER = {module: number for number, modules in enumerate(LAYERS) for module in modules}
+# Lines without tests. Lower a budget when its module shrinks. The whole is meant to fall to 30,000.
+BUDGETS = {
+    "readiness": 5850,
+    "flood": 5000,
+    "links": 3700,
+    "holdings": 3250,
+    "pull": 2550,
+    "wire": 2450,
+    "replay": 2350,
+    "relay": 1950,
+    "reconcile": 1850,
+    "denial": 1600,
+    "clock": 1550,
+    "absence": 1300,
+    "repair": 1150,
+    "check": 1150,
+    "io": 1100,
+    "types": 950,
+    "admission": 900,
+    "context": 550,
+    "intake": 550,
+    "uploads": 400,
+    "measure": 350,
+    "memory_pool": 250,
+}
 TESTS_ONLY = {"lib", "testing", "specification"}
 
 
@@ -52,6 +77,7 @@ def main() -> str | None:
         for imported in {homes.get(name, name) for tree in trees for name in first_names(tree)} - {module}:
             if LAYER[imported] >= LAYER[module]:
                 breaches.add(f"{path.relative_to(SOURCE)} imports from {imported}")
+    breaches |= {f"{it} is over its budget of {BUDGETS[it]} lines" for it in lines if lines[it] > BUDGETS[it]}
     print(*(f"{count:6} {module}" for module, count in lines.most_common()), f"{lines.total():6} in all", sep="\n")
     return "\n".join(sorted(breaches)) or None
 

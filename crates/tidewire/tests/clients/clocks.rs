@@ -43,7 +43,7 @@ async fn a_start_hours_ahead_deletes_nothing_from_a_full_pool() {
     assert_eq!(node.client().status().await.unwrap().transactions, held);
 }
 
-/// One peer's word against its own clock is a dispute. Two settle it.
+/// Its peers' word against its own clock is a dispute, which only that clock can end.
 #[tokio::test]
 async fn a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_its_clock_is_put_right() {
     let [mut first, mut second] = [(); 2].map(|()| Node::absent("--listen {ip}:17400 --no-discovery"));
