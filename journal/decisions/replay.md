@@ -90,3 +90,19 @@ These are single runs on a machine that was overloaded, of early forms that lack
 So comparisons and pulls go on beside the replay, and live descendants pass through the orphanage: 4.9 million, against 66,000.
 A trace of 16 starved nodes showed that the four savings are not the cause. Waiting for a processor passed for a queue, so windows shrank to 12 to 60 kB, and 121 of 219 lanes were refused as if the uplink were short.
 Nodes also asked each other for landmarks without end, which `f74eb554` stops.
+
+## Looking for the gap to the trial
+
+Commit `844ac7f3` has four switches, each an upper bound on one cure. It is in the history, and none is in the product. The runs are as above: 80 real nodes, 16 quiet cores, seed 7101, one each.
+
+| Switches | Uneven and capped: heal; pulls; copies | Wallets: heal; pulls |
+|---|---|---|
+| None | 39.8 s; 68,000; 1.13, and 0.65% `busy` | |
+| `hold`: no comparing or pulling of history beside a large backlog | **46.0 s;** 39,000; 1.08 | **23.5 s;** 63,000 |
+| `floor, places`: the trial's window of 2 MB, and three places always | 36.7 s; 75,000; 1.12 | |
+| All, and `urgent`: no pulls of live stamps either | 35.5 s; 49,000 | 39.1 s; 42,000 |
+
+**A wrong guess:** that the comparisons beside the replay are the whole gap. Holding them reached the trial's time with wallets, and made the uneven heal later. With every switch on there were still a hundred times the trial's pulls,
+so some nodes get their backlog without a replay, or something else pulls. Count them by node and by cause first. The trial's lanes for live stamps and its room for waiting children are still untried.
+
+Two runs side by side, on 16 of 32 virtual cores each, took 35 to 49 s with an earlier form. Such cores are probably not independent, so run one heal at a time.

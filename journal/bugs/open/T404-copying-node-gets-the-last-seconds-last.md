@@ -1,0 +1,8 @@
+# T404: a node that copies a large pool holds the last half minute only at the end
+
+- **Kind:** Late payments
+- **Summary:** A node that joins empty holds all of the half minute before its start only when its copy ends: after 19 s for 5 million payments, and 117 s for 31 million. 0.2.1 took 1.4 s. *No fault needed.*
+- **State:** open. It came with [the replay](../../decisions/replay.md).
+- **How it showed:** In `tidewire-lab scale FOLDER copy`, on four busy cores. The digests were right.
+- **Cause:** Not traced. A lane for the last half minute goes first, and that cured it in the stories but not on real nodes.
+- **Test:** None but that benchmark.
