@@ -58,7 +58,7 @@ impl Insider {
             }
             // They work on requests, so the puppet must announce.
             (Way::Altering | Way::Lagging, Message::Ack { credit, .. }) => *credit = 0,
-            (Way::Lagging, Message::Request { .. } | Message::Pull(_)) => {
+            (Way::Lagging, Message::Request { .. } | Message::Pull(_) | Message::Replay(_)) => {
                 return self.lagging.add(stage.now.instant + LAGS[usize::from(is_even(link))], (link, message));
             }
             // The puppet hears late, and is prompt from then on, so nobody sees it lag.
@@ -80,7 +80,7 @@ impl Insider {
             }
             // On half of its links it stalls, and on the others it answers at once, with nothing.
             (Way::Withholding, _) if is_even(link) => return stage.tell(Input::Served(link)),
-            (Way::Altering, Reason::Requested { .. }) => {
+            (Way::Altering, Reason::Requested { .. } | Reason::Replayed { .. }) => {
                 body_batch.entries.iter().filter_map(|entry| self.bodies.get(&entry.id)).map(alter).collect()
             }
             // No name comes with what is pushed or pulled, so altering that would merely make a new transaction.

@@ -7,6 +7,7 @@ mod checks;
 mod circuits;
 mod questions;
 mod repair;
+mod replays;
 
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -63,6 +64,7 @@ impl Outsider {
             }
             Message::Offer(slices) if stage.role.way == Way::Lying => repair::outbid(stage, link, slices),
             Message::Pull(pull) => repair::put_off(stage, link, &pull),
+            Message::Replay(step) => replays::react(stage, link, *step),
             // The puppet will keep the subscription alive.
             Message::Subscribe { .. } | Message::Unsubscribe => stage.pass_on(link, message),
             Message::Bodies { mut transactions, .. } if stage.role.way == Way::Duplicating => {
@@ -190,6 +192,13 @@ impl Outsider {
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),
                 Way::Greedy | Way::Deaf => repair::take_everything(stage, link),
+                _ => {}
+            }
+            // Each abuse of the pulls has its twin.
+            match way {
+                Way::Lying => replays::ask_for_landmarks(stage, link),
+                Way::Sketches => replays::ask_for_work(stage, link),
+                Way::Greedy | Way::Deaf => replays::take_everything(stage, link),
                 _ => {}
             }
         }
