@@ -64,3 +64,5 @@ Two of our attacks first did nothing, and passed. The stranger's true landmarks 
 
 Each attack on the pulls has a twin on the replay in `arbitrary_messages` and so in the fuzzer, and in `hostile_network`, which has a second test for that, so that the first keeps its worlds. The fuzzer itself was not run.
 In `lab/hostile` only the insiders that withhold or trickle reach the replay so far.
+
+The simulator's hostile nodes do not attack the replay yet. Commit `33ad5edd` has a draft, which has been neither built nor run.
