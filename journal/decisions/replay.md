@@ -4,7 +4,7 @@
 
 - **The problem.** The stream fetched by stamp from several peers. That made holes, orphans and a wait at every hop, and three rounds of rules had not cured it. Eighty real nodes on 16 cores took 32 to 69 s to heal a cut of 90 s.
 - **The choice.** A peer's log already has parents first. A node follows it with a cursor, admits in the order of asking, and serves its own followers as its log grows.
-- **The numbers.** A trial of this design took 16 to 28 s on those 80 nodes. What is built differs from the trial, and has been measured [less](#what-is-built-measured).
+- **The numbers.** A trial of this design took 16 to 28 s on those 80 nodes. What is built differs from the trial, and [takes 29 to 40 s](#beside-the-stream), where the stream took 32 to 56 in the same runs.
 
 ## The trial
 
@@ -106,3 +106,8 @@ Commit `844ac7f3` has four switches, each an upper bound on one cure. It is in t
 so some nodes get their backlog without a replay, or something else pulls. Count them by node and by cause first. The trial's lanes for live stamps and its room for waiting children are still untried.
 
 Two runs side by side, on 16 of 32 virtual cores each, took 35 to 49 s with an earlier form. Such cores are probably not independent, so run one heal at a time.
+
+## Beside the stream
+
+[Four pairs of runs](../../docs/results.md#heals) of `af9f8042` and 0.2.1, in turn, on those 80 nodes. **With chains the replay as built is no faster:** 29.1, 36.0 and 34.8 s against 36.3, 33.4 and 32.2. It kept the limit on delivery in three runs of three, against one.
+The uneven heal took 40.0 s against 55.9, with more `busy`: 2.2% against 0.44. Seeds differ by 7 s, so the single runs above do not rank the switches.
