@@ -1021,3 +1021,15 @@ By a tester who wrote none of them, on four crowded cores, with builds from befo
 | The audit's `upgrade` | **It was cut off** at the default 235 s, though it is listed with 350. All checks until then were kept, T323's too |
 
 Containers were tried only as namespaces, and a full disk only by the cases and `bad-disks`. The fixes of the clocks, the dialler and the clients got no new attack: `taken` was read, and `node-clocks` was run.
+
+## The full runs after the switch to the replay
+
+| Commit | Run | Result |
+|---|---|---|
+| `d0ee536c` | `.ci/run`, on an overloaded machine | 18 Rust tests failed, and so did the unit's check and, as overloaded, the README's network. Among the causes were T400, T401 and T411 |
+| `ab6fe9a9` | `.ci/run` | Two marginal tests failed by [the first fix of T403](bugs/closed/T403-live-slice-shown-after-the-last-snapshot.md), and the case of W490 by a moment that its fix had left |
+| `78d8a44f` | The record of clients' answers, `storm`, seed 570 | Nothing broken. The checker is unchanged, since `shares-*` are now copies |
+| `78d8a44f` | `audit/run --trial upgrade --patience 500`, from 0.2.1 | Nothing broken |
+
+Failures that were seen once on busy cores, and not traced: `lookups::nor_do_they_use_up_the_time_that_a_peer_has_for_questions`, `feeds::a_time_that_has_yet_to_come_is_not_forgotten_on_resuming` (it then passed 40 of 40), and the cases of H83 and N9.
+`rehashing_below_the_lattice` took 22 and 25% of a core in a build of the dev profile, where 20 are allowed and a release build of 0.2.1 passed. It has not been run with a release build.
