@@ -1163,3 +1163,10 @@ The second reader wrote none of these changes, and judged them by reading.
 
 `a_node_that_starts_hours_ahead_relays_what_it_accepted_and_serves_it_once_two_peers_refute_its_clock` demanded 200 for a payment that had expired by the node's own clock. The rule for a disputed time now makes that 503.
 With the same steps it demands that 503, the same refusal of submissions, and then the payment once the clock is put right. Its name ends in `once_its_clock_is_put_right`.
+
+## With the envelope of version 2
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| `each_broken_rule_is_named`, and the wire's test of malformed bodies | The parser refused version 2 as unknown. It now knows that version, so they use 3 | A node without an owner still refuses version 2, which two new tests in `node/tests/node/validator.rs` demand of clients, imports, the flood, pulls and the replay |
+| The fuzz target `transaction`, and the tests of `crates/grants` | They take a parsed transaction, of either version | The same inputs and checks |

@@ -11,7 +11,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     let Ok(transaction) = Transaction::parse(Bytes::copy_from_slice(input)) else { return };
     let (id, parents) = (*transaction.id(), transaction.parents().collect::<Vec<_>>());
-    assert_eq!(Transaction::new(id.created_ms, &parents, transaction.payload()).as_ref(), Ok(&transaction));
+    let plain = Transaction::new(id.created_ms, &parents, transaction.payload()).unwrap();
+    assert_eq!(plain.bytes()[1..], input[1..]);
+    match transaction.voucher() {
+        Some(voucher) => assert!(input.ends_with(&voucher.to_bytes())),
+        None => assert_eq!(plain, transaction),
+    }
     assert_eq!(id.to_string().parse(), Ok(id));
 
     let lifetime = Lifetime::default();

@@ -7,12 +7,12 @@
 use ed25519_zebra::SigningKey;
 use sha2::{Digest, Sha256};
 use std::ops::Range;
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, Transaction};
 
-use crate::envelope::{Envelope, PAYER_SIZE};
+use crate::draft::PAYER_SIZE;
 use crate::network::Purpose;
 use crate::signature::{self, Unchecked};
-use crate::{Draft, Grant, Invalid, Voucher, field, require};
+use crate::{Draft, Grant, Invalid, Voucher, field, require, voucher_of};
 
 /// What a sponsor adds to a draft: the grant, its signature and the voucher.
 pub(crate) const TAIL_SIZE: usize = Grant::SIZE + signature::SIZE + Voucher::SIZE;
@@ -40,10 +40,11 @@ impl Endorsement {
     }
 
     /// Splits a payment into its draft and its endorsement.
-    pub fn split<'a>(bytes: &'a [u8], envelope: &Envelope) -> Result<(&'a [u8], Self), Invalid> {
-        require(envelope.payload.len() >= PAYER_SIZE + TAIL_SIZE, Invalid::Length("payload"))?;
-        let (draft, tail) = bytes.split_at(bytes.len() - TAIL_SIZE);
-        Ok((draft, Self::new(envelope.created_ms, draft, tail)))
+    pub fn split(payment: &Transaction) -> Result<(&[u8], Self), Invalid> {
+        voucher_of(payment)?;
+        require(payment.payload().len() >= PAYER_SIZE + TAIL_SIZE, Invalid::Length("payload"))?;
+        let (draft, tail) = payment.bytes().split_at(payment.size() - TAIL_SIZE);
+        Ok((draft, Self::new(payment.id().created_ms, draft, tail)))
     }
 
     fn new(created_ms: u64, draft: &[u8], tail: &[u8]) -> Self {

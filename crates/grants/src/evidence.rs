@@ -1,8 +1,9 @@
 //! Proof of a void, which any node can check without a pool or a clock.
 
+use tidewire_transaction::Transaction;
+
 use crate::endorsement::Endorsement;
-use crate::envelope::Envelope;
-use crate::{Invalid, Period, Rule, Void, field, require, revocation};
+use crate::{Invalid, Period, Rule, Void, field, parse, require, revocation};
 
 const REVOCATION: u8 = 1;
 const OVERLAP: u8 = 2;
@@ -21,7 +22,7 @@ impl Evidence {
     /// Checks what a peer has sent, or a file holds.
     pub fn check(rule: &Rule, bytes: &[u8]) -> Result<Self, Invalid> {
         let void = match bytes {
-            [REVOCATION, transaction @ ..] => revocation::check(rule.network(), transaction)?,
+            [REVOCATION, transaction @ ..] => revocation::check(rule.network(), &parse(transaction)?)?,
             [OVERLAP, pair @ ..] => {
                 require(bytes.len() == Self::SIZE_MAX, Invalid::Length("evidence"))?;
                 check_overlap(rule, [0, Endorsement::SIZE].map(|at| Endorsement(field(pair, at))))?
@@ -32,13 +33,13 @@ impl Evidence {
     }
 
     /// From a transaction with the owner's voucher.
-    pub fn of_revocation(rule: &Rule, transaction: &[u8]) -> Result<Self, Invalid> {
-        Self::check(rule, &[&[REVOCATION], transaction].concat())
+    pub fn of_revocation(rule: &Rule, transaction: &Transaction) -> Result<Self, Invalid> {
+        Self::check(rule, &[&[REVOCATION], &transaction.bytes()[..]].concat())
     }
 
     /// From two payments that the [watch](crate::Watch) has named, in either order.
-    pub fn of_overlap(rule: &Rule, one: &[u8], other: &[u8]) -> Result<Self, Invalid> {
-        let endorsement = |bytes| Endorsement::split(bytes, &Envelope::parse(bytes)?).map(|(_, it)| it.0);
+    pub fn of_overlap(rule: &Rule, one: &Transaction, other: &Transaction) -> Result<Self, Invalid> {
+        let endorsement = |payment| Endorsement::split(payment).map(|(_, it)| it.0);
         let (one, other) = (endorsement(one)?, endorsement(other)?);
         Self::check(rule, &[&[OVERLAP][..], &one.min(other), &one.max(other)].concat())
     }
@@ -82,7 +83,7 @@ mod tests {
                 for (terms, units) in [(&[0; 6][..], 18), (&[0; 7], 19)] {
                     let taken =
                         Vec::from_iter((offset..offset + units).map(|it| (grant.budget().account, late_ms / 64, it)));
-                    payments.push((payment(&grant, START_MS + late_ms, offset, terms), taken));
+                    payments.push((parsed(&payment(&grant, START_MS + late_ms, offset, terms)), taken));
                 }
             }
         }
@@ -99,7 +100,7 @@ mod tests {
     #[test]
     fn nothing_made_by_altering_one_sound_endorsement_is_evidence() {
         let (rule, bytes) = (rule(), payment(&grant(BUDGET), START_MS, 0, b"rent"));
-        let sound = Endorsement::split(&bytes, &Envelope::parse(&bytes).unwrap()).unwrap().1.0;
+        let sound = Endorsement::split(&parsed(&bytes)).unwrap().1.0;
         for bit in 0..8 * Endorsement::SIZE {
             let mut altered = sound;
             altered[bit / 8] ^= 1 << (bit % 8);
@@ -112,7 +113,7 @@ mod tests {
     fn an_overlap_between_two_grants_voids_only_the_time_that_they_share() {
         let Period { start, end } = BUDGET.period;
         let earlier = grant(Budget { period: Period { start: start - 50, end: start + 1 }, ..BUDGET });
-        let [one, other] = [earlier, grant(BUDGET)].map(|grant| payment(&grant, START_MS, 0, b""));
+        let [one, other] = [earlier, grant(BUDGET)].map(|grant| parsed(&payment(&grant, START_MS, 0, b"")));
         let evidence = Evidence::of_overlap(&rule(), &one, &other).unwrap();
         assert!(start + 1 < end);
         assert_eq!(evidence.void().period, Period { start, end: start + 1 });

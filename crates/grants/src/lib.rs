@@ -7,8 +7,8 @@
 //!   [`Void`], which the node keeps in its [`Voids`] and passes on.
 
 mod book;
+mod draft;
 mod endorsement;
-mod envelope;
 mod evidence;
 mod grant;
 pub mod keys;
@@ -21,18 +21,19 @@ mod testing;
 #[cfg(test)]
 mod vectors;
 mod voids;
-mod voucher;
 mod watch;
 
+use tidewire_transaction::Transaction;
+
 pub use book::{Book, BookFile, Denial, Disk, OpenError, Reservation};
-pub use envelope::{Draft, id_of};
+pub use draft::Draft;
 pub use evidence::Evidence;
 pub use grant::{Budget, Grant, Period};
 pub use network::Network;
 pub use revocation::revocation;
 pub use rule::Rule;
+pub use tidewire_transaction::Voucher;
 pub use voids::{Full, Void, Voids};
-pub use voucher::Voucher;
 pub use watch::Watch;
 
 /// The rule that some bytes break.
@@ -69,6 +70,15 @@ pub enum Invalid {
 
 fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {
     holds.then_some(()).ok_or(otherwise)
+}
+
+/// Refuses version 1, whose hash would read as a random voucher.
+fn voucher_of(transaction: &Transaction) -> Result<Voucher, Invalid> {
+    transaction.voucher().ok_or(Invalid::Version(transaction.version()))
+}
+
+fn parse(bytes: &[u8]) -> Result<Transaction, Invalid> {
+    Ok(Transaction::parse(bytes.to_vec().into())?)
 }
 
 /// The `N` bytes from `at`, of a record whose length is known.

@@ -3,9 +3,9 @@
 use ed25519_zebra::SigningKey;
 use tidewire_transaction::Transaction;
 
-use crate::envelope::Envelope;
+use crate::draft::wrap;
 use crate::network::Purpose;
-use crate::{Invalid, Network, Period, Void, Voucher, field, require, signature};
+use crate::{Invalid, Network, Period, Void, Voucher, field, parse, require, signature, voucher_of};
 
 /// The account and the period.
 const VOID_SIZE: usize = 2 + 8;
@@ -16,19 +16,19 @@ const SIGNED_SIZE: usize = Transaction::size_of(0, VOID_SIZE);
 
 /// Signs one, unless nodes would refuse it.
 pub fn revocation(network: &Network, created_ms: u64, void: Void, owner: &SigningKey) -> Result<Vec<u8>, Invalid> {
-    let signed = Envelope::wrap(created_ms, &[], &[&void.account.to_be_bytes()[..], &void.period.to_bytes()].concat())?;
+    let signed = wrap(created_ms, &[], &[&void.account.to_be_bytes()[..], &void.period.to_bytes()].concat())?;
     let signature = network.sign(Purpose::Revocation, &signed, owner);
     let bytes = [&signed[..], &signature, &Voucher::OWNERS.to_bytes()].concat();
-    check(network, &bytes).map(|_| bytes)
+    check(network, &parse(&bytes)?).map(|_| bytes)
 }
 
-pub(crate) fn check(network: &Network, bytes: &[u8]) -> Result<Void, Invalid> {
-    let envelope = Envelope::parse(bytes)?;
-    require(envelope.voucher()? == Voucher::OWNERS, Invalid::NoEvidence)?;
-    require(bytes.len() == SIZE && envelope.payload.len() == PAYLOAD_SIZE, Invalid::Length("revocation"))?;
-    let account = u16::from_be_bytes(field(envelope.payload, 0));
+pub(crate) fn check(network: &Network, transaction: &Transaction) -> Result<Void, Invalid> {
+    let (bytes, payload) = (transaction.bytes(), transaction.payload());
+    require(voucher_of(transaction)? == Voucher::OWNERS, Invalid::NoEvidence)?;
+    require(bytes.len() == SIZE && payload.len() == PAYLOAD_SIZE, Invalid::Length("revocation"))?;
+    let account = u16::from_be_bytes(field(payload, 0));
     require(account != Voucher::OWNERS.account, Invalid::OwnersAccount)?;
-    let period = Period::parse(field(envelope.payload, 2))?;
+    let period = Period::parse(field(payload, 2))?;
     network.check_owners(Purpose::Revocation, &bytes[..SIGNED_SIZE], &field(bytes, SIGNED_SIZE))?;
     Ok(Void { account, period })
 }

@@ -2,11 +2,12 @@
 
 use parking_lot::RwLock;
 use std::collections::HashMap;
+use tidewire_transaction::Transaction;
 
+use crate::draft::payers_signature;
 use crate::endorsement::Endorsement;
-use crate::envelope::{Envelope, payers_signature};
 use crate::signature::{Unchecked, all_hold};
-use crate::{Grant, Invalid, Network, Voucher, require, revocation};
+use crate::{Grant, Invalid, Network, Voucher, require, revocation, voucher_of};
 
 /// Checked grants that are remembered, at about 300 B each. Only the owner can make more, and then all are forgotten.
 const GRANTS_MAX: usize = 1 << 16;
@@ -30,25 +31,24 @@ impl Rule {
     }
 
     /// Judges a whole transaction.
-    pub fn check(&self, transaction: &[u8]) -> Result<(), Invalid> {
+    pub fn check(&self, transaction: &Transaction) -> Result<(), Invalid> {
         let Some([sponsors, payers]) = self.signatures(transaction)? else { return Ok(()) };
         require(sponsors.holds(), Invalid::SponsorSignature)?;
         require(payers.holds(), Invalid::PayerSignature)
     }
 
     /// Whether each would pass [`check`](Self::check). This is quicker than asking one by one.
-    pub fn all_pass<'a>(&self, transactions: impl IntoIterator<Item = &'a [u8]>) -> bool {
+    pub fn all_pass<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) -> bool {
         let signatures: Result<Vec<_>, _> = transactions.into_iter().map(|it| self.signatures(it)).collect();
         signatures.is_ok_and(|signatures| all_hold(signatures.into_iter().flatten().flatten()))
     }
 
     /// Checks all but the sponsor's and the payer's signature. Both ways of checking begin here, so they cannot drift apart.
-    fn signatures(&self, transaction: &[u8]) -> Result<Option<[Unchecked; 2]>, Invalid> {
-        let envelope = Envelope::parse(transaction)?;
-        if envelope.voucher()? == Voucher::OWNERS {
+    fn signatures(&self, transaction: &Transaction) -> Result<Option<[Unchecked; 2]>, Invalid> {
+        if voucher_of(transaction)? == Voucher::OWNERS {
             return revocation::check(&self.network, transaction).map(|_| None);
         }
-        let (draft, endorsement) = Endorsement::split(transaction, &envelope)?;
+        let (draft, endorsement) = Endorsement::split(transaction)?;
         let sponsors = endorsement.within(&self.grant(endorsement.grant())?)?;
         Ok(Some([sponsors, payers_signature(&self.network, draft)]))
     }
@@ -76,12 +76,13 @@ mod tests {
     use super::*;
     use crate::endorsement::TAIL_SIZE;
     use crate::testing::*;
-    use crate::{Draft, Evidence, Void, field, id_of, keys};
+    use crate::{Draft, Evidence, Void, field, keys, parse};
 
     #[track_caller]
     fn verdict(rule: &Rule, bytes: &[u8]) -> Result<(), Invalid> {
-        let alone = rule.check(bytes);
-        assert_eq!(rule.all_pass([bytes]), alone.is_ok());
+        let transaction = parse(bytes)?;
+        let alone = rule.check(&transaction);
+        assert_eq!(rule.all_pass([&transaction]), alone.is_ok());
         alone
     }
 
@@ -125,7 +126,7 @@ mod tests {
     fn a_payer_cannot_use_one_endorsement_for_two_signatures_of_one_payment() {
         let (secret, network) = (Scalar::from(7u8), network());
         let key = EdwardsPoint::mul_base(&secret).compress().0;
-        let signed = Envelope::wrap(START_MS, &[], &key).unwrap();
+        let signed = crate::draft::wrap(START_MS, &[], &key).unwrap();
         let [first, second] = [11u8, 12].map(Scalar::from).map(|nonce| {
             let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
             let hashed = [&commitment[..], &key, b"tidewire payment 1\0", network.id(), &signed].concat();
@@ -152,7 +153,7 @@ mod tests {
         let other = Rule::new(Network::new("trial", keys::public(&OWNER.into())).unwrap());
         let [one, two] = [b"1", b"2"].map(|terms| payment(&grant(BUDGET), START_MS, 0, terms));
         assert_eq!(verdict(&other, &one), Err(Invalid::OwnerSignature));
-        assert_eq!(Evidence::of_overlap(&other, &one, &two), Err(Invalid::OwnerSignature));
+        assert_eq!(Evidence::of_overlap(&other, &parsed(&one), &parsed(&two)), Err(Invalid::OwnerSignature));
         assert_eq!(Draft::check(other.network(), draft(START_MS, b"").bytes()), Err(Invalid::PayerSignature));
     }
 
@@ -169,7 +170,7 @@ mod tests {
         let terms = vec![0; 65_536 - 282];
         let bytes = payment(&grant(crate::Budget { units: u16::MAX, ..BUDGET }), START_MS, u16::MAX - 4096, &terms);
         assert_eq!((bytes.len(), verdict(&rule(), &bytes)), (65_536, Ok(())));
-        assert_eq!(Voucher::of(&id_of(&bytes).unwrap()), Voucher { account: 7, offset: u16::MAX - 4096 });
+        assert_eq!(Voucher::of(parsed(&bytes).id()), Voucher { account: 7, offset: u16::MAX - 4096 });
         assert!(Draft::sign(&network(), START_MS, &[], &[&terms[..], &[0]].concat(), &PAYER.into()).is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! One owner, sponsor and payer for all tests.
 
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use crate::endorsement::Endorsement;
 use crate::{Budget, Draft, Grant, Network, Period, Rule, Voucher, keys};
@@ -33,6 +33,10 @@ pub fn draft(created_ms: u64, terms: &[u8]) -> Draft {
 pub fn payment(grant: &Grant, created_ms: u64, offset: u16, terms: &[u8]) -> Vec<u8> {
     let voucher = Voucher { account: grant.budget().account, offset };
     Endorsement::sign(&draft(created_ms, terms), grant, voucher, &SPONSOR.into())
+}
+
+pub fn parsed(bytes: &[u8]) -> Transaction {
+    crate::parse(bytes).unwrap()
 }
 
 pub fn id(slice: Slice, voucher: Voucher, number: u64) -> TransactionId {

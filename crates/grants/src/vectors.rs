@@ -5,7 +5,8 @@ use ed25519_zebra::SigningKey;
 use serde_json::Value;
 
 use crate::endorsement::Endorsement;
-use crate::{Budget, Draft, Evidence, Grant, Network, Period, Rule, Void, Voucher, id_of, keys, revocation};
+use crate::testing::parsed;
+use crate::{Budget, Draft, Evidence, Grant, Network, Period, Rule, Void, Voucher, keys, parse, revocation};
 
 struct Vectors {
     all: Value,
@@ -83,15 +84,16 @@ fn the_vectors_get_their_ids_verdicts_and_voids() {
     let vectors = Vectors::load();
     let valid = || vectors.list("payments").iter().chain(vectors.list("revocations"));
     for it in valid() {
-        assert_eq!(vectors.rule.check(&bytes(&it["bytes"])), Ok(()));
-        assert_eq!(id_of(&bytes(&it["bytes"])).unwrap().to_string(), text(&it["id"]));
+        assert_eq!(vectors.rule.check(&parsed(&bytes(&it["bytes"]))), Ok(()));
+        assert_eq!(parsed(&bytes(&it["bytes"])).id().to_string(), text(&it["id"]));
     }
-    let sound = Vec::from_iter(valid().map(|it| bytes(&it["bytes"])));
-    assert!(vectors.rule.all_pass(sound.iter().map(Vec::as_slice)));
+    let sound = Vec::from_iter(valid().map(|it| parsed(&bytes(&it["bytes"]))));
+    assert!(vectors.rule.all_pass(&sound));
     for it in vectors.list("invalid_transactions") {
-        let (bytes, why) = (bytes(&it["bytes"]), &it["why"]);
-        assert!(format!("{:?}", vectors.rule.check(&bytes).unwrap_err()).starts_with(text(&it["rule"])), "{why}");
-        assert!(!vectors.rule.all_pass(sound.iter().chain([&bytes]).map(Vec::as_slice)), "{why}");
+        let (transaction, why) = (parse(&bytes(&it["bytes"])), &it["why"]);
+        let verdict = transaction.clone().and_then(|transaction| vectors.rule.check(&transaction));
+        assert!(format!("{:?}", verdict.unwrap_err()).starts_with(text(&it["rule"])), "{why}");
+        assert!(!transaction.is_ok_and(|it| vectors.rule.all_pass(sound.iter().chain([&it]))), "{why}");
     }
     for it in vectors.list("evidence") {
         assert_eq!(Evidence::check(&vectors.rule, &bytes(&it["bytes"])).map(|it| it.void()), Ok(void(it)));

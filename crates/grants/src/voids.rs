@@ -112,7 +112,7 @@ mod tests {
             (0..STEPS).flat_map(|start| (start + 1..=STEPS.min(start + 4)).map(move |end| Period { start, end }));
         let voids = periods.flat_map(|period| [1, 2, u16::MAX].map(|account| Void { account, period }));
         let signed = voids.map(|void| revocation(&network(), 0, void, &OWNER.into()).unwrap());
-        let all = Vec::from_iter(signed.map(|bytes| Evidence::of_revocation(&rule(), &bytes).unwrap()));
+        let all = Vec::from_iter(signed.map(|bytes| Evidence::of_revocation(&rule(), &parsed(&bytes)).unwrap()));
         let mut refusals = 0;
         for seed in 0..300 {
             let mut random = StdRng::seed_from_u64(seed);

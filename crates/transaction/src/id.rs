@@ -10,7 +10,7 @@ use crate::Slice;
 pub struct TransactionId {
     /// Milliseconds since 1970, as the client stamped them.
     pub created_ms: u64,
-    /// The SHA-256 of the whole transaction, which covers the stamp too.
+    /// The SHA-256 of the whole transaction, which covers the stamp too. In version 2, four bytes of it are the voucher.
     pub hash: [u8; 32],
 }
 

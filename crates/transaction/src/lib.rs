@@ -13,6 +13,7 @@ mod lifetime;
 mod slice;
 mod summary;
 mod transaction;
+mod voucher;
 
 pub use bundle::{Bundle, Bundler};
 pub use cache::prefetch;
@@ -21,6 +22,7 @@ pub use lifetime::Lifetime;
 pub use slice::{Entry, Slice};
 pub use summary::{SetHash, Summary};
 pub use transaction::{Invalid, Transaction};
+pub use voucher::Voucher;
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -7,7 +7,7 @@ use std::fs;
 use super::record::COPIES_AT;
 use super::*;
 use crate::testing::*;
-use crate::{Budget, Evidence, id_of};
+use crate::{Budget, Evidence};
 
 const NOON_MS: u64 = START_MS + 12 * 3_600_000;
 
@@ -161,8 +161,8 @@ fn a_full_slice_names_the_next_with_room_and_all_that_is_endorsed_is_valid() {
             Err(Denial::Later { stamp_ms: later }) => stamp_ms = later,
             outcome => {
                 let bytes = outcome.unwrap();
-                assert_eq!(rule().check(&bytes), Ok(()));
-                vouchers.push(((stamp_ms - NOON_MS) / 64, Voucher::of(&id_of(&bytes).unwrap()).offset));
+                assert_eq!(rule().check(&parsed(&bytes)), Ok(()));
+                vouchers.push(((stamp_ms - NOON_MS) / 64, Voucher::of(parsed(&bytes).id()).offset));
             }
         }
     }
@@ -220,7 +220,7 @@ fn rolling_back_the_book_and_the_clock_together_does_void_the_grant() {
         machine.borrow_mut().cached = backup.clone();
         endorse(&mut Book::open(&machine, NOON_MS - 5000).unwrap(), NOON_MS, &grant, NOON_MS, terms).unwrap()
     });
-    assert!(Evidence::of_overlap(&rule(), &one, &other).is_ok());
+    assert!(Evidence::of_overlap(&rule(), &parsed(&one), &parsed(&other)).is_ok());
 }
 
 #[test]

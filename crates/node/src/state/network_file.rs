@@ -154,6 +154,7 @@ fn rule_for_adoption(config: &Config, changes: &Changes) -> (Rule, Arc<AtomicBoo
 
 fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
+    crate::validator::check_plain(transaction).map_err(|refusal| refusal.to_string())?;
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
 }
 

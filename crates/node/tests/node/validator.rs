@@ -194,3 +194,66 @@ fn what_comes_along_a_circuit_meets_the_rule_too() {
     let _node = start(&rule, Some(&smuggler));
     eventually("it reaches the rule", || rule.begun.load(SeqCst) > 0);
 }
+
+fn with_voucher() -> Transaction {
+    Transaction::parse([&[2], &payment(100).bytes()[1..]].concat().into()).unwrap()
+}
+
+#[test]
+fn a_node_without_an_owner_refuses_version_2_from_clients_and_from_an_import() {
+    let (node, refused) = (TestNode::start_alone(|_| {}), with_voucher());
+    let answer = node.json("POST", "/v1/transactions", refused.bytes());
+    assert!(answer["code"] == "invalid" && answer["detail"].as_str().unwrap().contains("without an owner"), "{answer}");
+    for path in ["/v1/batches", "/v1/imports"] {
+        let answer = node.json("POST", path, &batch([&payment(100).bytes()[..], refused.bytes()]));
+        assert!(answer["results"][0]["code"] != "invalid" && answer["results"][1]["code"] == "invalid", "{answer}");
+    }
+}
+
+/// Answers each probe with a transaction of version 2.
+struct Foreigner(Reason, VecDeque<Output>);
+
+impl Interceptor for Foreigner {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        if let Input::Received { link, message: Message::Probe(_) } = input {
+            let message = Message::Bodies { reason: self.0, transactions: vec![with_voucher()] };
+            self.1.push_back(Output::Send { link, message });
+        }
+        self.1.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.1.pop_front()
+    }
+}
+
+/// Counts the links that have ended, and the transactions that have reached the protocol.
+struct Counter(Arc<[AtomicUsize; 2]>, VecDeque<Output>);
+
+impl Interceptor for Counter {
+    fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
+        match input {
+            Input::Closed(_) => _ = self.0[0].fetch_add(1, SeqCst),
+            Input::Received { message: Message::Bodies { .. }, .. } => _ = self.0[1].fetch_add(1, SeqCst),
+            _ => {}
+        }
+        self.1.extend(protocol(input));
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.1.pop_front()
+    }
+}
+
+#[test]
+fn a_node_without_an_owner_hangs_up_on_a_peer_that_floods_or_replays_version_2() {
+    for reason in [Reason::Pushed { receipt: None }, Reason::Pulled, Reason::Replayed { is_last: true }] {
+        let peer = TestNode::start_behind(Some(Box::new(Foreigner(reason, VecDeque::new()))), |_| {});
+        let counts = Arc::<[AtomicUsize; 2]>::default();
+        let _node = TestNode::start_behind(Some(Box::new(Counter(counts.clone(), VecDeque::new()))), |config| {
+            config.seeds = vec![peer.node.listen_address().unwrap().into()];
+        });
+        eventually("the transaction has come", || counts.iter().any(|count| count.load(SeqCst) > 0));
+        assert_eq!(counts[1].load(SeqCst), 0, "{reason:?}");
+    }
+}

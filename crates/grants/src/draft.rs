@@ -1,48 +1,20 @@
-//! The envelope of version 2, and a payment before its sponsor has endorsed it.
+//! A payment before its sponsor has endorsed it.
 
 use ed25519_zebra::SigningKey;
-use sha2::{Digest, Sha256};
 use tidewire_transaction::{Transaction, TransactionId};
 
 use crate::endorsement::TAIL_SIZE;
 use crate::keys::{self, PublicKey};
 use crate::network::Purpose;
 use crate::signature::{self, Unchecked};
-use crate::{Invalid, Network, Voucher, field, require};
+use crate::{Invalid, Network, field, parse, require, voucher_of};
 
-const VERSION: u8 = 2;
 /// The payer's key and signature.
 pub(crate) const PAYER_SIZE: usize = size_of::<PublicKey>() + signature::SIZE;
 
-/// The ID of a transaction of version 2. Only its envelope is checked.
-pub fn id_of(bytes: &[u8]) -> Result<TransactionId, Invalid> {
-    let envelope = Envelope::parse(bytes)?;
-    let mut hash: [u8; 32] = Sha256::digest(bytes).into();
-    hash[Voucher::PLACE].copy_from_slice(&envelope.voucher()?.to_bytes());
-    Ok(TransactionId { created_ms: envelope.created_ms, hash })
-}
-
-pub(crate) struct Envelope<'a> {
-    pub created_ms: u64,
-    pub payload: &'a [u8],
-}
-
-impl<'a> Envelope<'a> {
-    /// All rules but the version are those of version 1, so this has a copy judged as that.
-    pub fn parse(bytes: &'a [u8]) -> Result<Self, Invalid> {
-        let (&version, rest) = bytes.split_first().ok_or(Invalid::Length("transaction"))?;
-        require(version == VERSION, Invalid::Version(version))?;
-        let plain = Transaction::parse([&[1], rest].concat().into())?;
-        Ok(Self { created_ms: plain.id().created_ms, payload: &bytes[bytes.len() - plain.payload().len()..] })
-    }
-
-    pub fn wrap(created_ms: u64, parents: &[TransactionId], payload: &[u8]) -> Result<Vec<u8>, Invalid> {
-        Ok([&[VERSION], &Transaction::new(created_ms, parents, payload)?.bytes()[1..]].concat())
-    }
-
-    pub fn voucher(&self) -> Result<Voucher, Invalid> {
-        self.payload.last_chunk().copied().map(Voucher::from_bytes).ok_or(Invalid::Length("payload"))
-    }
+/// The beginning of a transaction of version 2.
+pub(crate) fn wrap(created_ms: u64, parents: &[TransactionId], payload: &[u8]) -> Result<Vec<u8>, Invalid> {
+    Ok([&[Transaction::WITH_VOUCHER], &Transaction::new(created_ms, parents, payload)?.bytes()[1..]].concat())
 }
 
 /// A payment with its payer's signature, which has been checked. No node takes it until a sponsor has endorsed it.
@@ -62,17 +34,18 @@ impl Draft {
         terms: &[u8],
         payer: &SigningKey,
     ) -> Result<Self, Invalid> {
-        let mut bytes = Envelope::wrap(created_ms, parents, &[terms, &keys::public(payer)].concat())?;
+        let mut bytes = wrap(created_ms, parents, &[terms, &keys::public(payer)].concat())?;
         bytes.extend(network.sign(Purpose::Payment, &bytes, payer));
         Self::with_room(network, created_ms, bytes)
     }
 
     /// Checks what a payer has sent.
     pub fn check(network: &Network, bytes: &[u8]) -> Result<Self, Invalid> {
-        let envelope = Envelope::parse(bytes)?;
-        require(envelope.payload.len() >= PAYER_SIZE, Invalid::Length("payload"))?;
+        let envelope = parse(bytes)?;
+        voucher_of(&envelope)?;
+        require(envelope.payload().len() >= PAYER_SIZE, Invalid::Length("payload"))?;
         require(payers_signature(network, bytes).holds(), Invalid::PayerSignature)?;
-        Self::with_room(network, envelope.created_ms, bytes.to_vec())
+        Self::with_room(network, envelope.id().created_ms, bytes.to_vec())
     }
 
     fn with_room(network: &Network, created_ms: u64, bytes: Vec<u8>) -> Result<Self, Invalid> {
