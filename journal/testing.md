@@ -1004,7 +1004,7 @@ Ordinary life, with 24 nodes at 500 a second for 7 minutes. No OK was missing at
 
 By a tester who wrote none of them, on four crowded cores, with builds from before and after the replay. Each run is a single one.
 
-**Finds:** [W570](bugs/closed/W570-pool-goes-back-during-an-upgrade.md) and [W572](bugs/closed/W572-upgrade-makes-dead-letters.md), both in the first start after an upgrade, and [H571](bugs/open/H571-another-user-answers-for-the-control-socket.md). All were found by reading, and then shown on real nodes.
+**Finds:** [W570](bugs/closed/W570-pool-goes-back-during-an-upgrade.md) and [W572](bugs/closed/W572-upgrade-makes-dead-letters.md), both in the first start after an upgrade, and [H571](bugs/closed/H571-another-user-answers-for-the-control-socket.md). All were found by reading, and then shown on real nodes.
 
 | Check | Result |
 |---|---|

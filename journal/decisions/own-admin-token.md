@@ -20,7 +20,7 @@ Only the last option was built. The others were rejected by reasoning, and none 
 - The client asks anew for each request, and keeps nothing. So a bridge also outlasts a wiped node, whose token is new.
 - It sends the request to the very address under which it found the token. `localhost` may stand for two servers.
 - A node on `0.0.0.0` or `[::]` is looked for only if the address is this machine's.
-- Whoever takes the name first learns nothing, and can hand out only a false token, or report a false reload ([H571](../bugs/open/H571-another-user-answers-for-the-control-socket.md)). The file still works.
+- Whoever takes the name first learns nothing, and is passed over, since the port is another user's ([H571](../bugs/closed/H571-another-user-answers-for-the-control-socket.md)). The file still works.
 
 What is left: the node could die, and another server take its port, in the instant between the two connections.
 

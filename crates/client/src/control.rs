@@ -2,6 +2,7 @@
 //!
 //! Its name is made from the API's address, and a node holds that name only while it holds the port. So a token that is found
 //! there may be sent to that very address, and to no other: not to a proxy, and not to another address of the same host name.
+//! Any user can take such a name, so a socket counts only if its user is the one who listens on the port.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -29,7 +30,10 @@ impl Control {
             // A node's IPv6 socket takes IPv4 too.
             let wildcards = ip.is_ipv4().then_some(IpAddr::from(Ipv4Addr::UNSPECIFIED)).into_iter();
             for bound_to in [ip].into_iter().chain(wildcards).chain([Ipv6Addr::UNSPECIFIED.into()]) {
-                if let Ok(stream) = UnixStream::connect(format!("\0tidewire/{bound_to}/{}", api.port())).await {
+                if let Ok(stream) = UnixStream::connect(format!("\0tidewire/{bound_to}/{}", api.port())).await
+                    && let Ok(answerer) = stream.peer_cred()
+                    && !is_another_users(api, answerer.uid()).await
+                {
                     return Some(Self { stream, api });
                 }
             }
@@ -48,6 +52,27 @@ impl Control {
             _ => Err(io::ErrorKind::UnexpectedEof.into()),
         }
     }
+}
+
+/// Whether the kernel lists another user's listener as the one that a connection to this address would reach.
+#[cfg(target_os = "linux")]
+async fn is_another_users(api: SocketAddr, user: u32) -> bool {
+    // Root could take the port as well, and the list takes milliseconds to read.
+    if user == 0 {
+        return false;
+    }
+    let sockets = tokio::task::spawn_blocking(|| [procfs::net::tcp(), procfs::net::tcp6()]).await;
+    let listeners =
+        sockets.into_iter().flatten().flatten().flatten().filter(|it| it.state == procfs::net::TcpState::Listen);
+    listeners.filter(|it| it.local_address.port() == api.port() && it.uid != user).any(|it| {
+        let ip = it.local_address.ip().to_canonical();
+        ip == api.ip().to_canonical() || ip.is_unspecified() && (ip.is_ipv6() || api.ip().to_canonical().is_ipv4())
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+async fn is_another_users(_: SocketAddr, _: u32) -> bool {
+    true
 }
 
 /// A packet for one of this machine's addresses would leave from that same address. None is sent.
