@@ -11,3 +11,4 @@
 - **Least harm:** All that had reached a peer comes back. A payer that cannot bear the loss of one machine waits for `until=relayed`. An operator who takes snapshots puts `pool` on a volume of its own, whose rollback is always noticed.
   A start that finds a copy of a folder which was in use logs a warning, since the original may have gone on.
 - **Not built:** To refuse after such a copy. It cannot be told from a crashed node's folder that has been moved to another disk, and a volume's snapshot is no copy.
+- **Test:** The case `snapshot_of_a_whole_folder_denies_a_later_payment` is expected to fail.

@@ -9,4 +9,4 @@
 - **Fix:** [A tag for each submitter](../../decisions/equal-bytes-from-two-clients.md), by which the node tells the second that its bytes are taken.
 - **Why no design closes the rest:** Two nodes that are cut apart must both accept, and neither client can learn of the other. Only the stamp is free, and it has 240,000 values, so any rule for choosing it lets two clients meet.
   A random stamp would make that rarer, at the price of the clock error that payers are allowed. Between linked nodes, the tag could travel with the first hop, but each OK would then wait for the whole network.
-- **Test:** The cases `two_clients_make_equal_payloads_one_payment` and `repeated_request_is_no_second_payment`.
+- **Test:** The cases `two_clients_make_equal_payloads_one_payment` and `repeated_request_is_no_second_payment`. `equal_payments_at_two_nodes_become_one` is expected to fail.
