@@ -95,7 +95,7 @@ def is_paid_by(network, listener):
 
 def has_recorded_debt(node):
     path = node.folder / "state"
-    return path.exists() and any(word in path.read_bytes() for word in (b" delivered ", b" claimed "))
+    return path.exists() and any(word in path.read_bytes() for word in (b"\ngap ", b"\ndebt "))
 
 
 def listed(node):

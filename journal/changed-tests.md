@@ -1170,3 +1170,18 @@ With the same steps it demands that 503, the same refusal of submissions, and th
 |---|---|---|
 | `each_broken_rule_is_named`, and the wire's test of malformed bodies | The parser refused version 2 as unknown. It now knows that version, so they use 3 | A node without an owner still refuses version 2, which two new tests in `node/tests/node/validator.rs` demand of clients, imports, the flood, pulls and the replay |
 | The fuzz target `transaction`, and the tests of `crates/grants` | They take a parsed transaction, of either version | The same inputs and checks |
+## Before the switch from debts to gaps
+
+No story names `Debt` or `Saved::debts` any more, but for the helpers in `stories/network/saved.rs`. Faults, loads, seeds and limits are unchanged. They were converted by someone who writes none of the switch.
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| All that read `saved.debts.is_empty()`, in `debts`, `balanced_debts`, `unproven`, `borne_out`, `bypass`, `deaths`, `places`, `uncrossed` and `stopping::last_pool` | Now `recalls_a_gap`: a copy of the node is started from its disk, and its status names stamps of which it gives no digest | An assertion that both are equal held at every call, in all 181 stories of those files. With nothing saved, 23 fail. With a saved list that never becomes empty, 24 do |
+| `but_a_payment_that_only_she_held…`, and the two `but_her_parities_do_not_hide…` | Any debt was enough. Those stamps must now include that of her payment | Stricter. They are among the 23 |
+| `a_debt_is_recorded_with_the_answer…` | Two debts on record. Now one or more for each of the two holders, and none for another node | It names the holders. One of them may have two records |
+| `places_are_kept_with_a_debt`, now `a_node_that_restarts_still_knows_where_its_debtor_ran` | The line had three numbers of a place, said `claimed`, and was read back the same. It is still read back the same. After a restart, an empty folder in that place settles the debt, and one in another does not | It fails if places are not read back. The word `claimed` is no longer checked |
+| Those that plant or reread debts | They call `damage_gaps`, `plant_debt_line`, `reread_gaps` or `put_gaps_back` | The same inputs |
+| The interceptor `name_nothing` | It gave no names or snapshots. It now gives no claims or samples either | Only more is withheld |
+| `arbitrary_messages` | Peers also send claims, samples and receipts, true and false. That redraws its trials | Only messages were added, with the same seeds and checks |
+| `all_wait_for_a_peer_that_dials_elsewhere` | The dialler was killed once a fingerprint of it was on record. Now once anything is, or it has subscribed | With debts the first comes 0.6 s before the second |
+| `holder_without_its_volume_settles_a_circuits_debt`, `corners.balanced`, and cases that only print | They read `gap` lines of `state` as well as `debt` lines. The first also demands a refused digest before it begins | The same lines today |

@@ -39,5 +39,5 @@ node.start()
 answers = until(lambda: all(it.ask("/v1/digest")[0] == 200 for it in (node, other)), 150, 1)
 for it in (node, other):
     say(it.status()["transactions"], "held; a new ID gets", it.get(make()), "and a digest", it.ask("/v1/digest")[0])
-say("the listener's debts:", [it[65:160] for it in node.recorded("debt")])
+say("the listener's debts:", [it[65:160] for it in node.recorded_gaps()])
 sys.exit(int(not answers))

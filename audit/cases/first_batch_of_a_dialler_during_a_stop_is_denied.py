@@ -28,7 +28,7 @@ holder.kill()
 slow.process.send_signal(signal.SIGCONT)
 state = (node.folder / "state").read_text()
 unsaved = [it for it in payments if id_of(it) not in state]
-say(len(unsaved), "have no saved name; debts:", len(node.recorded("debt")))
+say(len(unsaved), "have no saved name; debts:", len(node.recorded_gaps()))
 payment = (unsaved or payments)[0]
 node.start()
 is_denied = until(lambda: node.get(payment) == 404, 40, 0.5)

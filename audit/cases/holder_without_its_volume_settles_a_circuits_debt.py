@@ -31,12 +31,12 @@ need(until(lambda: far.status()["transactions"] > 1500, 60), "nothing crosses")
 holder.kill()
 time.sleep(2)
 lacking = [it for it in backlog[::-40] if far.lacks(id_of(it))]
-need(len(lacking) > 100 and far.recorded("debt"), "no debt is left")
+need(len(lacking) > 100 and far.recorded_gaps() and far.ask("/v1/digest")[0] == 503, "no debt is left")
 if not CONTROL:
     holder.pool.rename(ROOT / "volume")
     holder.pool.mkdir()
     holder.start()
-    say("the debt is settled:", until(lambda: not far.recorded("debt"), 20), "while the holder says", holder.get(lacking[0]))
+    say("the debt is settled:", until(lambda: not far.recorded_gaps(), 20), "while the holder says", holder.get(lacking[0]))
     holder.stop()
 if not IS_DIRECT:
     middle.stop()

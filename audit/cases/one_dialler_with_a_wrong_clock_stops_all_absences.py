@@ -41,5 +41,5 @@ while time.time() < ends_at:
     time.sleep(10)
     seen = list(ThreadPoolExecutor().map(answers, listeners))
     say("a new ID, the digest and readiness at each listener:", seen)
-say("the dialler's debts:", [it[65:].split(" 0/0/")[0][:110] for it in dialler.recorded("debt")])
+say("the dialler's debts:", [it[65:].split(" 0/0/")[0][:110] for it in dialler.recorded_gaps()])
 sys.exit(0 if set(seen) == {(404, 200, True)} else 1)

@@ -36,7 +36,7 @@ time.sleep(3)
 has_ended = until(is_sound, 60, 0.5)
 say("after the stranger has left (absent ID, digest, ready):", answers())
 if not has_ended:
-    say("debts:", str(seed.recorded("debt"))[:300])
+    say("debts:", str(seed.recorded_gaps())[:300])
     for it in nodes:
         it.stop(), it.start()
     until(is_sound, 40, 0.5)

@@ -41,5 +41,5 @@ if not CONTROL:
 time.sleep(8)
 done.set()
 is_over = until(lambda: answers() == [(404, 200)] * 3, 100, 1)
-say(answers(), "debts:", [len(it.recorded("debt")) for it in nodes])
+say(answers(), "debts:", [len(it.recorded_gaps()) for it in nodes])
 sys.exit(int(not is_over))

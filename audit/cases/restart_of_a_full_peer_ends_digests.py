@@ -44,5 +44,5 @@ ends_at = time.time() + WATCH_S
 while time.time() < ends_at:
     time.sleep(10)
     say("a new ID, the digest and readiness at the node with room:", seen := answers())
-say("the full node's debts:", [it[65:].split(" 0/0/")[0][:90] for it in full.recorded("debt")])
+say("the full node's debts:", [it[65:].split(" 0/0/")[0][:90] for it in full.recorded_gaps()])
 sys.exit(0 if seen == (404, 200, True) else 1)

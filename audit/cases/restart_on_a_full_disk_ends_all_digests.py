@@ -36,7 +36,7 @@ with contextlib.suppress(OSError):
 pay_for(35)
 if not CONTROL:
     full.stop()
-    say("debts in its `state`:", len(full.recorded("debt")))
+    say("debts in its `state`:", len(full.recorded_gaps()))
     full.start()
 (full.folder / "another-programs-file").unlink()
 pay_for(3)

@@ -45,7 +45,7 @@ try:
         filler.unlink()
         time.sleep(8)
     node.stop()
-    say(f"it has recorded {len(node.recorded('debt'))} debts")
+    say(f"it has recorded {len(node.recorded_gaps())} debts")
     filler.unlink(missing_ok=True)
     is_paying = False
     node.start()

@@ -29,7 +29,7 @@ if "--seed" in sys.argv:
         until(lambda: node.status()["peers"]["inbound"] >= 95, 15)
         time.sleep(0.3)
         node.kill()
-        say(f"killed, with {len(node.recorded('debt'))} debts")
+        say(f"killed, with {len(node.recorded_gaps())} debts")
         node.start()
 else:
     peers = []
@@ -47,7 +47,7 @@ else:
         node.stop()
         node.start("--max-pool-size", "16MiB")
         time.sleep(8)
-        say(f"restarted, with {len(node.recorded('debt'))} debts")
+        say(f"restarted, with {len(node.recorded_gaps())} debts")
     node.stop()
     node.start()
 
@@ -56,5 +56,5 @@ say("all nodes hold everything, and all peers are linked")
 is_kept = until(lambda: node.ask("/v1/digest")[0] == 200, 75, 0.5)
 say(f"ready: {node.is_ready()}, digest: {node.ask('/v1/digest')[0]}, a payment that nobody made: {node.get(make())}")
 say(f"peers that refuse a digest: {sum(it.ask('/v1/digest')[0] != 200 for it in peers)} of {len(peers)}")
-say("debts:", [it[:8] + it[64:120] for it in node.recorded("debt")[:3]])
+say("debts:", [it[:8] + it[64:120] for it in node.recorded_gaps()[:3]])
 sys.exit(0 if is_kept else 1)

@@ -66,5 +66,5 @@ refusing = lambda: [it for it in others + diallers if it.ask("/v1/digest")[0] !=
 until(lambda: not refusing(), 45, 1)
 say(f"{len(refusing())} nodes refuse; transactions held:", {it.status()["transactions"] for it in others + diallers})
 for node in refusing():
-    say(f"{node.folder.name} gives no digest, and {node.get(make(created=now() - 60_000))} for what is absent:", " ".join(node.recorded("debt")).split()[-6:-3])
+    say(f"{node.folder.name} gives no digest, and {node.get(make(created=now() - 60_000))} for what is absent:", " ".join(node.recorded_gaps()).split()[-6:-3])
 sys.exit(1 if refusing() else 0)

@@ -1,7 +1,7 @@
 //! A node does not vouch for stamps that are unproven, and that spreads no further than it must.
 
 use tidewire_protocol::wire::Caveat;
-use tidewire_protocol::{Config, Debt, Message, SliceRange};
+use tidewire_protocol::{Config, Message, SliceRange};
 use tidewire_transaction::{Lifetime, Slice};
 
 use crate::interceptors::behave;
@@ -53,7 +53,7 @@ fn what_is_unproven_is_not_denied_by_the_nodes_for_which_that_one_vouches() {
 /// Alice's list of debts was damaged, and then all of these start together.
 fn started_after_damage(seeds: &[&[usize]]) -> Network {
     let mut network = Network::new(seeds, |_, _| {});
-    network.pool(ALICE).saved.debts = [Debt::forgotten()].into();
+    network.damage_gaps(ALICE);
     (0..seeds.len()).for_each(|node| network.restart(node));
     network.run_for(seconds(40));
     assert!((0..seeds.len()).all(|node| network.is_whole(node)));
@@ -92,7 +92,7 @@ fn a_heal_leaves_one_nodes_caveat_with_that_node() {
 fn a_ring_keeps_no_caveat_alive() {
     let mut network = started_after_damage(&[&[3], &[ALICE], &[BOB], &[CAROL]]);
     assert!((0..4).all(|node| !has_all_proven(&network, node)));
-    network.pool(ALICE).saved.debts = [].into();
+    network.put_gaps_back(ALICE, &Default::default());
     network.restart(ALICE);
     network.run_for(seconds(20));
     assert!((0..4).all(|node| has_all_proven(&network, node)));
@@ -165,7 +165,7 @@ fn nor_for_stamps_that_have_expired() {
 /// All dial each other. Alice's list of debts was damaged so many seconds ago, and she is whole again.
 fn mesh_with_a_caveat_for(duration: u64) -> Network {
     let mut network = Network::mesh(3, |_, _| {});
-    network.pool(ALICE).saved.debts = [Debt::forgotten()].into();
+    network.damage_gaps(ALICE);
     network.restart(ALICE);
     network.run_for(seconds(duration));
     assert!(network.is_whole(ALICE) && !has_all_proven(&network, ALICE));

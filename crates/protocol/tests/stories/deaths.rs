@@ -134,7 +134,10 @@ fn but_her_parities_do_not_hide_a_payment_of_her_own() {
     story.network.run_for(seconds(50));
     for node in [BOB, DIALLERS[0]] {
         assert!(!story.network.holds(node, &hers[0]), "it has come");
-        assert!(!story.network.pool(node).saved.debts.is_empty(), "her debt has ended at node {node}");
+        assert!(
+            story.network.recalled_stamps(node).contains(&hers[0].id().created_ms),
+            "her debt has ended at node {node}"
+        );
         story.network.assert_undenied(node, &hers);
     }
 }
@@ -174,7 +177,7 @@ fn a_listener_that_dies_just_after_an_echo_leaves_no_debt() {
         story.kill(ALICE);
         (0..30).for_each(|_| share(&mut story));
         story.network.run_for(seconds(20));
-        story.network.pool(DIALLERS[0]).saved.debts.len()
+        story.network.recalls_a_gap(DIALLERS[0])
     });
-    assert_eq!(debts, [0; 6]);
+    assert_eq!(debts, [false; 6]);
 }

@@ -182,7 +182,7 @@ fn a_wait_that_began_by_a_clock_that_was_ahead_is_no_longer_for_that() {
     let mut network = apart(|_| {});
     let (key, later) = (network.key_of(ALICE), Slice::containing(network.now_ms() + 3_600_000).0);
     let wait = format!("{key} {} until:{later} {later} 0?{later}", address_of(ALICE));
-    network.pool(CAROL).saved.debts = [wait.parse().unwrap()].into();
+    network.plant_debt_line(CAROL, &wait);
     network.restart(CAROL);
     network.run_for(seconds(20));
     assert!(network.is_partial(CAROL));

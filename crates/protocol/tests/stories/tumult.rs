@@ -136,7 +136,7 @@ fn refusing_after_a_tumult(seed: u64) -> Vec<usize> {
             "seed {seed}: node {node} dials {outbound:?}, is dialled by {inbound:?}, is whole: {}",
             network.is_whole(node)
         );
-        network.pool(node).saved.debts.iter().for_each(|debt| println!("    {:.250}", debt.to_string()));
+        network.recorded_lines(node).iter().for_each(|line| println!("    {line:.250}"));
     }
     refusing
 }

@@ -2,7 +2,6 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewire_protocol::wire::Source;
 use tidewire_protocol::{Message, Room, SliceRange};
 use tidewire_transaction::{Slice, Transaction};
 
@@ -102,9 +101,8 @@ fn nor_by_a_peer_that_its_carrier_has_handed_over_to() {
     let (mut network, his) = amid_a_crossing(&[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB, 5], &[]]);
     network.cut_off([ALICE]);
     network.run_for(seconds(60));
-    let lines = String::from_iter(network.pool(BOB).saved.debts.iter().map(|it| format!("{it} ")));
-    let runs = lines.split(' ').filter_map(|it| it.strip_prefix("0/0/")?.strip_suffix("/9")?.parse().ok().map(Source));
-    network.forge(ERIN, BOB, Message::Inherited(runs.collect()));
+    let runs = network.runs_on_record(BOB);
+    network.forge(ERIN, BOB, Message::Inherited(runs));
     network.run_for(seconds(15));
     network.excuse_the_status();
     network.assert_undenied(ERIN, &his[1000..1100]);
@@ -179,7 +177,7 @@ fn denials_come_back_whichever_node_of_the_way_restarts() {
         }
         assert!(network.holds_all(BOB, &his), "{node}");
         assert!(denies_all(&network, BOB) && denies_all(&network, CAROL), "{node}");
-        assert!(network.pool(DAVE).saved.debts.is_empty(), "{node}");
+        assert!(!network.recalls_a_gap(DAVE), "{node}");
     }
 }
 
@@ -220,7 +218,7 @@ fn but_not_by_a_clone_of_the_holder_nor_while_that_cannot_read_its_pool() {
             (saved, (!is_clone).then_some(SliceRange { start: Slice(0), end: SliceRange::END_MAX }));
         network.restart_with(DAVE, |config| config.place = machine_of(if is_clone { 9 } else { DAVE }));
         network.run_for(seconds(150));
-        assert!(network.is_partial(BOB) && !network.pool(BOB).saved.debts.is_empty(), "{is_clone}");
+        assert!(network.is_partial(BOB) && network.recalls_a_gap(BOB), "{is_clone}");
         network.assert_undenied(BOB, &his[800..900]);
     }
 }

@@ -17,7 +17,7 @@ impl Trial {
         self.handle(Input::Asked { ticket, subject: Subject::Stamps(stamps) });
     }
 
-    fn any_range(&mut self) -> Option<SliceRange> {
+    pub(super) fn any_range(&mut self) -> Option<SliceRange> {
         self.queries(1).pop().map(|it| it.range).filter(|_| self.random.random())
     }
 

@@ -39,7 +39,7 @@ fn owed_after_a_stop(leaver: usize, seed: u64, mut midway: impl FnMut(&mut Netwo
     network.restart(leaver);
     network.cut_off([leaver]);
     network.run_for(seconds(3));
-    (is_complete, staying.into_iter().filter(|&node| !network.pool(node).saved.debts.is_empty()).collect())
+    (is_complete, staying.into_iter().filter(|&node| network.recalls_a_gap(node)).collect())
 }
 
 #[test]
