@@ -1185,3 +1185,7 @@ No story names `Debt` or `Saved::debts` any more, but for the helpers in `storie
 | `arbitrary_messages` | Peers also send claims, samples and receipts, true and false. That redraws its trials | Only messages were added, with the same seeds and checks |
 | `all_wait_for_a_peer_that_dials_elsewhere` | The dialler was killed once a fingerprint of it was on record. Now once anything is, or it has subscribed | With debts the first comes 0.6 s before the second |
 | `holder_without_its_volume_settles_a_circuits_debt`, `corners.balanced`, and cases that only print | They read `gap` lines of `state` as well as `debt` lines. The first also demands a refused digest before it begins | The same lines today |
+
+## When `import` stopped serving nodes before 0.2.1
+
+The case `import_into_a_release_that_does_not_name_its_network` demanded that an import into such a node succeed if the two shared a payment, or with `--same-network`. The amendment on earlier releases ends that. It now demands a refusal that says to upgrade, and that nothing was sent. Its checks of renamed networks and of starting afresh are unchanged.

@@ -1,4 +1,4 @@
-"""T195: an import into a node without `/v1/imports` fails. One that does not name its network must first show it (L88).
+"""L88: an import sends nothing to a node that does not name its network, whatever the two have in common (L100).
 
 A gateway makes this release look like that. A network of one can also start afresh once part of its pool has expired (L89).
 """
@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from harness import BINARY, Gateway, Node, framed, make, need, now, run, say
+from harness import BINARY, Gateway, Node, framed, make, now, run, say
 from importing import holds_just, run_import, stopped_node_with
 
 
@@ -23,17 +23,13 @@ def as_earlier_release(node: Node) -> Any:
     return Gateway(node, answer)
 
 
-def goes_back() -> list[bool]:
+def is_refused() -> list[bool]:
     payments, stranger, peer = [make() for _ in range(20)], Node("stranger").start(), Node("peer").start()
     source = stopped_node_with(payments)
     peer.accept(payments[:10])
-    verdicts = [run_import(source.folder, as_earlier_release(stranger))[0] == 1 and holds_just(stranger, [])]
-    for node, flags in (peer, []), (stranger, ["--same-network"]):
-        verdicts.append(run_import(source.folder, as_earlier_release(node), *flags)[0] == 0 and holds_just(node, payments))
-    need(source.start().json("/v1/imports", framed([make(created=now() - 600_000)]))["results"][0]["code"] == "accepted")
-    source.kill()
-    status, output = run_import(source.folder, as_earlier_release(peer))
-    return [*verdicts, status == 1 and "until its peers have fetched them" in output]
+    outcomes = [run_import(source.folder, as_earlier_release(node)) for node in (stranger, peer)]
+    refusals = [status == 1 and "upgrade it first" in output for status, output in outcomes]
+    return [*refusals, holds_just(stranger, []), holds_just(peer, payments[:10])]
 
 
 def is_refused_after_a_renaming(is_source_renamed: bool) -> bool:
@@ -62,6 +58,6 @@ def starts_afresh() -> bool:
     return status == 0 and "Expired: 1" in output and holds_just(node, living)
 
 
-verdicts = [*goes_back(), *map(is_refused_after_a_renaming, [True, False]), starts_afresh()]
+verdicts = [*is_refused(), *map(is_refused_after_a_renaming, [True, False]), starts_afresh()]
 say(verdicts)
 sys.exit(0 if all(verdicts) else 1)

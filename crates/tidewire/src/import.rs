@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewire_client::{BATCH_LENGTH_MAX, Transaction};
+use tidewire_client::BATCH_LENGTH_MAX;
 use tidewire_node::{Export, Exported, Flaw, OpenError, POOL_FOLDER, Provenance, SystemClock, WallClock};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -33,8 +33,6 @@ use terms::{Terms, time_of_peers};
 const BATCHES_IN_FLIGHT: usize = 6;
 /// A batch ends once it has so many bytes. Together those in flight leave most of the node's intake to its clients.
 const BATCH_BYTES: usize = 512 << 10;
-/// So many transactions are asked for, to see whether a node that does not name its network is of the source's.
-const SAMPLES_MAX: u64 = 8;
 /// How long a node that has only just started gets for a peer to tell it the time.
 const WAIT_FOR_PEERS: Duration = Duration::from_secs(5);
 /// And, after a reboot, to be sure of it and to record that.
@@ -62,13 +60,10 @@ pub struct Flags {
     /// Give up what has expired by the node's clock, even if nothing else bears that out
     #[arg(long)]
     clock_is_right: bool,
-    /// Take a node of an earlier release, which does not name its network, to be of PATH's
-    #[arg(long)]
-    same_network: bool,
 }
 
 pub fn run(flags: Flags) -> Result<ExitCode> {
-    let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right, same_network } = flags;
+    let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right } = flags;
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.act_as_operator(admin_token_file);
     let (export, data_dir) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
@@ -82,21 +77,12 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     let is_state_in_use =
         data_dir.iter().any(|it| matches!(Export::open(&it.join(POOL_FOLDER)), Err(OpenError::Locked)));
     let source = read_source();
-    let terms = Terms {
-        source,
-        has_foreign_records,
-        given_ttl: source_ttl,
-        is_same_network: same_network,
-        is_clock_right: clock_is_right,
-    };
+    let terms = Terms { source, has_foreign_records, given_ttl: source_ttl, is_clock_right: clock_is_right };
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
     let outcome = runtime.block_on(async {
         let node = Destination::open(client, &terms).await?;
-        if terms.is_network_in_doubt(&node.status) {
-            prove_same_network(&export, &terms.source, &node).await?;
-        }
         let (tally, flaws) = import(&Arc::new(export), &node).await?;
         anyhow::Ok((objections(terms, is_state_in_use.then_some(read_source), &tally, &node).await?, tally, flaws))
     });
@@ -137,36 +123,6 @@ fn other_pool(folder: &Path, pool: &Path) -> Result<Option<PathBuf>> {
         }
     }
     Ok(None)
-}
-
-/// A transaction that both hold shows it, unless either may have changed its network since. What has expired needs no proof,
-/// since no node takes it.
-async fn prove_same_network(export: &Export, source: &Provenance, node: &Destination) -> Result<()> {
-    let (mut samples, mut next_at, mut is_any_alive) = (Vec::<Transaction>::new(), 0, false);
-    export.read_in_detail(|found| {
-        is_any_alive |= !node.is_old(&found);
-        if found.bytes_read >= next_at
-            && !node.is_old(&found)
-            && source.has_kept_its_network
-            && node.is_of_present_run(&found)
-        {
-            next_at = found.bytes_read
-                + export.size().saturating_sub(found.bytes_read) / (SAMPLES_MAX - samples.len() as u64);
-            samples.push(found.transaction);
-        }
-        if (samples.len() as u64) < SAMPLES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
-    for sample in &samples {
-        if node.holds(sample).await {
-            return Ok(());
-        }
-    }
-    ensure!(
-        !is_any_alive,
-        "the node's release does not name its network, and no payment shows that it is that of these files, so nothing has been \
-         sent; if it has their network and validity rule, say --same-network"
-    );
-    Ok(())
 }
 
 /// Reads the files again for as long as that brings parents that some child was refused for.

@@ -175,14 +175,6 @@ fn adopted_path(config: &Config, store: &Store) -> PathBuf {
     config.data_dir.join(tag_of(store) + ADOPTED_SUFFIX)
 }
 
-/// Whether this is a whole data folder, which would show it if a pool there had ever had other settings, and does not.
-pub(super) fn has_never_adopted(data_dir: &Path) -> bool {
-    let is_no_mark = |file: io::Result<std::fs::DirEntry>| {
-        file.is_ok_and(|it| !it.file_name().to_string_lossy().ends_with(ADOPTED_SUFFIX))
-    };
-    data_dir.join(NAME).exists() && std::fs::read_dir(data_dir).is_ok_and(|mut files| files.all(is_no_mark))
-}
-
 fn settings(config: &Config) -> [(&'static str, String); 4] {
     let time = |time_ms| humantime::format_duration(Duration::from_millis(time_ms)).to_string();
     [

@@ -13,8 +13,6 @@ pub struct Provenance {
     /// The networks under which it was filled, each as a [status](crate::status::Report::network) names it. There are
     /// several only if pools have been mixed.
     pub networks: Vec<String>,
-    /// It is known never to have had other settings. Any other may share transactions with another network.
-    pub has_kept_its_network: bool,
     /// For how long after its stamp it has promised to keep a transaction.
     pub life: Option<Duration>,
     /// The earliest that it can be now, by what its node knew.
@@ -55,7 +53,6 @@ impl Provenance {
         let reckoned_ms = wall_ms.and(saved.time_ms).max(words.filter_map(|it| since(it.time_ms)).max());
         Self {
             networks,
-            has_kept_its_network: network_file::has_never_adopted(data_dir),
             life,
             earliest_ms: time::earliest_ms(&saved),
             reckoned_ms: promises.map(|it| it.time_ms.saturating_add(passed_ms)).chain(reckoned_ms).min(),

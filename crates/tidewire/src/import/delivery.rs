@@ -23,9 +23,6 @@ const THIN_LINE_BYTES: usize = 32 << 10;
 const GLANCE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-const TOO_OLD_TO_SUBMIT: &str = "the node's release has no imports, and takes nothing so old from a client; \
-    run a node on these files until its peers have fetched them";
-
 /// The node that an import goes to.
 #[derive(Clone)]
 pub struct Destination {
@@ -33,8 +30,6 @@ pub struct Destination {
     /// As the import began, and when that had come.
     pub status: Arc<Report>,
     told_at: Instant,
-    /// A release without them still accepts what it has synced, however old, and what is young enough for a client to submit.
-    has_imports: bool,
     /// Earlier stamps have expired by the node's clock, though it may not be sure of that.
     oldest_alive_ms: u64,
     /// The longer of the lives that the node and the source give a stamp.
@@ -45,25 +40,18 @@ pub struct Destination {
 impl Destination {
     /// Fails at once if the node cannot be reached, will not take an import from here, or is of another network.
     pub async fn open(client: Client, terms: &Terms) -> Result<Self> {
-        let has_imports = match patiently(&client, || client.lacking(&[])).await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. })) => false,
-            outcome => outcome.map(|_| true)?,
-        };
         let (status, told_at) = (status_of(&client).await?, Instant::now());
-        if let Some((source, node)) = terms.other_network(&status).zip(status.network.as_ref()) {
+        let node = status
+            .network
+            .as_ref()
+            .context("the node's release is too old, so nothing has been sent; upgrade it first")?;
+        patiently(&client, || client.lacking(&[])).await?;
+        if let Some(source) = terms.other_network(node) {
             bail!("these files are of the network {source}, and the node is of {node}, so nothing has been sent");
         }
         let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
         let (oldest_alive_ms, life_ms) = (status.time_ms.saturating_sub(life_ms), life_ms.max(terms.life_ms(&status)));
-        Ok(Self {
-            client,
-            status: status.into(),
-            told_at,
-            has_imports,
-            oldest_alive_ms,
-            life_ms,
-            is_line_thin: Arc::default(),
-        })
+        Ok(Self { client, status: status.into(), told_at, oldest_alive_ms, life_ms, is_line_thin: Arc::default() })
     }
 
     /// Its status now. It fails if the node has been restarted, since it may have come back with another pool.
@@ -75,22 +63,8 @@ impl Destination {
         Ok(status)
     }
 
-    /// Whether it shows that it has this transaction.
-    pub async fn holds(&self, transaction: &Transaction) -> bool {
-        matches!(timeout(PATIENCE, self.client.transaction(transaction.id())).await, Ok(Ok(Some(_))))
-    }
-
-    /// Whether the source has admitted it during the node's present run, in which that has had only one network.
-    pub fn is_of_present_run(&self, found: &Exported) -> bool {
-        found.admitted_at_ms >= self.status.time_ms.saturating_sub(self.status.uptime_ms)
-    }
-
-    pub fn is_old(&self, found: &Exported) -> bool {
+    fn is_old(&self, found: &Exported) -> bool {
         found.transaction.id().created_ms < self.oldest_alive_ms
-    }
-
-    fn time_ms(&self) -> u64 {
-        self.status.time_ms.saturating_add(self.told_at.elapsed().as_millis() as u64)
     }
 
     /// Whether the source's `ttl` and this machine's clock bear out a node that has refused a stamp as expired.
@@ -138,9 +112,6 @@ impl Destination {
     }
 
     async fn lacking_of(&self, batch: Vec<Exported>) -> Result<Vec<Exported>> {
-        if !self.has_imports {
-            return Ok(batch);
-        }
         let ids = Vec::from_iter(batch.iter().map(|found| *found.transaction.id()));
         let mut batch = Vec::from_iter(batch.into_iter().map(Some));
         Ok(patiently(&self.client, || self.client.lacking(&ids))
@@ -163,15 +134,8 @@ impl Destination {
                     Answer::Clock { time_ms } if self.has_expired(&found.transaction, time_ms) => {
                         tally.expire(&found);
                     }
-                    Answer::Clock { time_ms } => tally.refuse(&found, self.why_untimely(&found.transaction, time_ms)),
+                    Answer::Clock { time_ms } => tally.refuse(&found, why_untimely(&found.transaction, time_ms)),
                     Answer::Invalid { detail } => tally.refuse(&found, &detail),
-                    // Such a release gives no verdict on a stamp without a peer, and the source may have been its only one. The terms
-                    // see to it that something else bears its clock out.
-                    Answer::Busy { .. }
-                        if !self.has_imports && self.has_expired(&found.transaction, self.time_ms()) =>
-                    {
-                        tally.expire(&found);
-                    }
                     Answer::Busy { detail } => {
                         why_busy = Some(detail);
                         unsettled.push(found);
@@ -198,23 +162,19 @@ impl Destination {
             let mut room = if self.is_line_thin.load(Relaxed) { THIN_LINE_BYTES } else { usize::MAX };
             let next = || (room > 0).then(|| rest.next())?.inspect(|it| room = room.saturating_sub(it.size()));
             let (part, began) = (Vec::from_iter(std::iter::from_fn(next)), Instant::now());
-            let given = match self.has_imports {
-                true => patiently(&self.client, || self.client.import(&part, waits)).await?,
-                false => patiently(&self.client, || self.client.submit_batch(&part)).await?,
-            };
+            let given = patiently(&self.client, || self.client.import(&part, waits)).await?;
             ensure!(given.len() == part.len(), "the node has answered for {} of {}", given.len(), part.len());
             answers.extend(given);
             self.is_line_thin.fetch_or(began.elapsed() > PATIENCE, Relaxed);
         }
         Ok(answers)
     }
+}
 
-    fn why_untimely(&self, transaction: &Transaction, node_ms: u64) -> &'static str {
-        match node_ms.checked_sub(transaction.id().created_ms) {
-            None => "its stamp is far ahead of the node's clock",
-            Some(age_ms) if !self.has_imports && age_ms < self.status.ttl_ms => TOO_OLD_TO_SUBMIT,
-            Some(_) => "it has expired only there, by a shorter ttl or a later clock",
-        }
+fn why_untimely(transaction: &Transaction, node_ms: u64) -> &'static str {
+    match transaction.id().created_ms > node_ms {
+        true => "its stamp is far ahead of the node's clock",
+        false => "it has expired only there, by a shorter ttl or a later clock",
     }
 }
 

@@ -18,19 +18,13 @@ pub struct Terms {
     /// The source cannot vouch for those, though it can object.
     pub has_foreign_records: bool,
     pub given_ttl: Option<Duration>,
-    pub is_same_network: bool,
     pub is_clock_right: bool,
 }
 
 impl Terms {
-    /// A network of the source's that the node says is not its own.
-    pub fn other_network(&self, node: &Report) -> Option<&String> {
-        self.source.networks.iter().find(|&network| node.network.as_ref().is_some_and(|own| own != network))
-    }
-
-    /// Whether the source names its network, and the node is of a release that does not.
-    pub fn is_network_in_doubt(&self, node: &Report) -> bool {
-        node.network.is_none() && !self.source.networks.is_empty() && !self.is_same_network
+    /// A network of the source's that is not this one.
+    pub fn other_network(&self, own: &str) -> Option<&String> {
+        self.source.networks.iter().find(|&network| network != own)
     }
 
     /// How long after its stamp a transaction was to be kept. A source that does not say has the default `ttl`.
