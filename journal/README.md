@@ -130,6 +130,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [signatures-in-a-heal](decisions/signatures-in-a-heal.md) | Validating a backlog on every core |
 | [node-threads](decisions/node-threads.md), [node-encryption](decisions/node-encryption.md), [node-api](decisions/node-api.md) | Threads, encryption of links, and the API's memory |
 | [api-refusals](decisions/api-refusals.md) | Three cases in which the API refuses rather than mislead |
+| [prompt-receipts](decisions/prompt-receipts.md) | Why receipts for large batches took seconds |
 | [retry-storms](decisions/retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](decisions/clean-stop.md), [a-stop-claims-nothing](decisions/a-stop-claims-nothing.md) | How a stopping node hands over, and why it no longer says that its pool may be removed |
 | [changing-keys](decisions/changing-keys.md) | Changing the keys of a link, and the secrets of the hash tables |

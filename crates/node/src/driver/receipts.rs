@@ -3,7 +3,7 @@
 //! Only a receipt for that very transaction counts. The protocol remembers those of the last few seconds, so a repeat of
 //! anything older is announced again. So is a submission that waited longer than that for the node to have a peer.
 
-use std::collections::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet};
 use std::time::Duration;
 use tidewire_protocol::Relay;
 use tidewire_transaction::TransactionId;
@@ -78,7 +78,9 @@ impl Receipts {
     pub fn tick(&mut self, relay: &mut Relay<DiskPool>, answer_by: Option<Instant>) {
         let now = Instant::now();
         if self.aged_at.is_none_or(|at| now - at > 2 * PROMPT_FOR) {
-            (self.receipted, self.aged_at) = ([HashSet::new(), std::mem::take(&mut self.receipted[0])], Some(now));
+            let newer = std::mem::take(&mut self.receipted[0]);
+            let next = HashSet::with_capacity_and_hasher(newer.len(), Default::default());
+            (self.receipted, self.aged_at) = ([next, newer], Some(now));
         }
         let is_late = |(_, since): &(_, Instant)| {
             now - *since >= PROMPT_FOR || answer_by.is_some() || self.expects_stragglers_until > Some(now)

@@ -120,6 +120,10 @@ impl Credit {
         self.is_urgent |= !account.receipts.is_empty();
     }
 
+    pub fn is_hurried(&self, now: Instant, link: LinkId) -> bool {
+        self.links.get(&link).and_then(|it| it.hurried_at).is_some_and(|at| now - at <= HURRY_FOR)
+    }
+
     /// A part of a push has been kept, or not. Its receipt is given only if all before it were kept too.
     pub fn confirm_push(&mut self, link: LinkId, receipt: Option<Receipt>, fate: Fate) {
         let account = self.links.entry(link).or_default();

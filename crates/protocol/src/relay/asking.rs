@@ -30,7 +30,7 @@ impl<P: Pool> Relay<P> {
 
     pub(super) fn receive_inquiry(&mut self, link: LinkId, inquiry: Inquiry) -> Result<(), Violation> {
         if let (Inquiry::Reply { wave, remarks, .. }, Some(peer)) = (&inquiry, self.links.get(link)) {
-            if self.repeats.replied(self.context.now, link, *wave, remarks) {
+            if self.repeats.replied(self.context.now, (link, *wave), remarks, self.flood.first_hop_mut()) {
                 return Ok(());
             }
             if self.denial.is_prompt_for_a_read(self.context.now, (link, peer), *wave) {

@@ -335,3 +335,36 @@ fn nor_is_one_that_the_peer_has_as_an_orphan_of_another_link() {
         );
     }
 }
+
+/// Submits these at Bob for payers that wait, and returns how many a peer has kept within so long.
+fn relayed_within(network: &mut Network, payments: &[Transaction], time: std::time::Duration) -> usize {
+    payments.iter().for_each(|payment| network.accept(BOB, payment));
+    network.relay(BOB).hurry();
+    network.run_for(time);
+    network.relay(BOB).take_receipted().count()
+}
+
+/// T730. A peer kept only one full announcement of a stranger, and the others waited 3 s for another peer.
+#[test]
+fn a_burst_for_which_payers_wait_gets_its_receipts_over_a_cold_link() {
+    let mut network = Network::line_with(2, |_, config| (config.listens, config.upstream) = (true, 0));
+    network.run_for(seconds(5));
+    let burst = Vec::from_iter((0..4000).map(|_| network.transaction()));
+    assert_eq!(relayed_within(&mut network, &burst, milliseconds(900)), burst.len());
+    assert_eq!(network.events(ALICE, Event::AnnouncementSkipped), 0);
+}
+
+/// T731. So it is after a false match, and when a push has overtaken the announcement of its parents.
+#[test]
+fn a_peer_whose_receipt_does_not_vouch_for_admission_is_asked_at_once() {
+    let mut network = Network::line(2);
+    network.run_for(seconds(5));
+    network.intercept(ALICE, |_, message| match message {
+        Message::Ack { credit, receipts } => {
+            Some(Message::Ack { credit, receipts: receipts.into_iter().flat_map(|it| [it; 2]).collect() })
+        }
+        other => Some(other),
+    });
+    let payments = [network.transaction(), network.transaction()];
+    assert_eq!(relayed_within(&mut network, &payments, milliseconds(400)), payments.len());
+}
