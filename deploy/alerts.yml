@@ -62,6 +62,14 @@ groups:
           summary: "The pool of {{ $labels.instance }} will fill up: this traffic needs a max-pool-size of {{ $value | humanize1024 }}B"
           runbook: docs/runbook.md#the-size-of-the-pool
 
+      # A leaked key can use all of its budget at once.
+      - alert: TidewireGrantsExceedPool
+        expr: tidewire_pool_granted_disk_bytes > tidewire_pool_max_disk_bytes
+        labels: {severity: warning}
+        annotations:
+          summary: "The grants could overfill the pool of {{ $labels.instance }}: they need a max-pool-size of {{ $value | humanize1024 }}B"
+          runbook: docs/runbook.md#the-size-of-the-pool
+
       # Clients are refused from about 0.9.
       - alert: TidewirePoolNearlyFull
         expr: tidewire_pool_disk_bytes / tidewire_pool_max_disk_bytes > 0.85

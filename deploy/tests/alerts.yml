@@ -90,6 +90,18 @@ tests:
           - {labels: '{alertname="TidewireDeadLetters", instance="kept"}', value: 1}
           - {labels: '{alertname="TidewireDeadLetters", instance="lately"}', value: 1}
 
+  - name: grants that could overfill the pool are an alert
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_pool_granted_disk_bytes{instance="small"}', values: 40x2}
+      - {series: 'tidewire_pool_granted_disk_bytes{instance="large"}', values: 40x2}
+      - {series: 'tidewire_pool_max_disk_bytes{instance="small"}', values: 32x2}
+      - {series: 'tidewire_pool_max_disk_bytes{instance="large"}', values: 64x2}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="TidewireGrantsExceedPool", instance="small"}', value: 1}]
+
   - name: traffic that would fill the pool is an alert if it lasts
     interval: 1m
     input_series:

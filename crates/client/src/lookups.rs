@@ -35,6 +35,8 @@ pub enum LookupState {
     Absent,
     /// No node will take it any more, though it may have spread before.
     Expired,
+    /// Its sponsor's grant is void, so no node takes it any more, though it may have spread before.
+    Void,
     /// The node cannot tell now.
     Unknown,
 }

@@ -24,6 +24,16 @@ const GRANT_AT: usize = SIZE_AT + 4 + 32;
 const SIGNATURE_AT: usize = GRANT_AT + Grant::SIZE;
 const VOUCHER_AT: usize = SIGNATURE_AT + signature::SIZE;
 
+impl Grant {
+    /// The length of a payment without terms or parents.
+    pub const PAYMENT_SIZE_MIN: u64 = Transaction::size_of(0, PAYER_SIZE + TAIL_SIZE) as u64;
+
+    /// The bytes where a payment has its grant. A revocation is too short for them.
+    pub fn carried_by(payment: &Transaction) -> Option<&[u8; Self::SIZE]> {
+        payment.payload().last_chunk::<TAIL_SIZE>()?.first_chunk()
+    }
+}
+
 /// A transaction's stamp and size, the hash of its draft, and its tail. Nothing in it has been checked.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Endorsement(pub [u8; Self::SIZE]);

@@ -49,6 +49,11 @@ impl Evidence {
         self.void
     }
 
+    /// Whether it is the owner's word, and not an overlap.
+    pub fn is_revocation(&self) -> bool {
+        self.bytes[0] == REVOCATION
+    }
+
     /// For a peer or a file.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes

@@ -53,7 +53,8 @@ impl Rule {
         Ok(Some([sponsors, payers_signature(&self.network, draft)]))
     }
 
-    pub(crate) fn grant(&self, bytes: [u8; Grant::SIZE]) -> Result<Grant, Invalid> {
+    /// [`Grant::check`], but only once for each.
+    pub fn grant(&self, bytes: [u8; Grant::SIZE]) -> Result<Grant, Invalid> {
         if let Some(grant) = self.checked.read().get(&bytes) {
             return Ok(grant.clone());
         }

@@ -19,7 +19,7 @@ pub struct Void {
 }
 
 /// A set of voids that is never larger than its limit.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Voids {
     /// By account and first slice.
     known: BTreeMap<(u16, Slice), Evidence>,
@@ -41,7 +41,7 @@ impl Voids {
     /// Returns whether it is news, which is to be saved and passed on. It never forgets one void to make room for another.
     pub fn add(&mut self, evidence: Evidence) -> Result<bool, Full> {
         let (account, slices) = (evidence.void().account, evidence.void().period.slices());
-        if slices.end <= self.floor || self.reach(account, slices.start) >= slices.end {
+        if slices.end <= self.floor || self.includes(evidence.void()) {
             return Ok(false);
         }
         let later = self.known.range((account, slices.start)..(account, slices.end));
@@ -57,6 +57,22 @@ impl Voids {
     /// Whether that transaction is void.
     pub fn covers(&self, id: &TransactionId) -> bool {
         self.reach(Voucher::of(id).account, id.slice()) > id.slice()
+    }
+
+    /// Whether that void lies within one that is known.
+    pub fn includes(&self, Void { account, period }: Void) -> bool {
+        self.reach(account, period.slices().start) >= period.slices().end
+    }
+
+    /// Whether any account is void in this slice.
+    pub fn touches(&self, slice: Slice) -> bool {
+        self.evidence().any(|evidence| evidence.void().period.slices().contains(&slice))
+    }
+
+    /// The earliest slice from which an account is void all the way to `end`. That is `end` if it is not void just before.
+    pub fn void_from(&self, account: u16, end: Slice) -> Slice {
+        let latest_first = self.known.range((account, Slice(0))..(account, end)).rev();
+        latest_first.fold(end, |from, (&(_, start), evidence)| if end_of(evidence) >= from { start } else { from })
     }
 
     /// All that a new peer must be told, by account and time.

@@ -68,6 +68,18 @@ impl Watch {
         Ok(overlaps)
     }
 
+    /// Whether the next transaction in this slice needs no read, unless it overlaps another.
+    pub fn is_open(&self, slice: Slice) -> bool {
+        self.open.contains_key(&slice)
+    }
+
+    /// The overlapping pairs among all the entries of one slice, at most one for each account.
+    pub fn overlaps(entries: Vec<Entry>) -> Vec<[Entry; 2]> {
+        let mut overlaps = Vec::new();
+        Used::of(entries, &mut overlaps);
+        overlaps
+    }
+
     /// For a slice that has lost transactions, or whose reported overlap could not be made into evidence.
     pub fn forget(&mut self, slice: Slice) {
         if let Some(used) = self.open.remove(&slice) {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidewire_protocol::{Address, PeerAddress};
 
+use crate::owner::Owner;
 use crate::peering::Peering;
 use crate::state::network_file;
 use crate::{ApiToken, CustomerConfig, OpenError, Origin, RelayConfig, Source, StartError, Validator, identity};
@@ -46,7 +47,9 @@ pub struct Config {
     pub bbr: bool,
     /// The protocol's settings. Their `listens`, `advertised` and `has_proxy` are overruled by those above.
     pub relay: RelayConfig,
-    /// The network's own rule for what is valid. Without one, any payload is.
+    /// The public key of the network's owner, if it has one. Every payment must then carry a grant that the owner has signed.
+    pub owner: Option<[u8; 32]>,
+    /// The network's own rule for what is valid. Without one, any payload is. With an owner, it sees only payments that are granted.
     pub validator: Option<Arc<dyn Validator>>,
     /// How many threads apply it. By default one for each core, up to 16.
     pub validator_threads: Option<NonZeroUsize>,
@@ -74,6 +77,7 @@ impl Config {
             dial_from: None,
             bbr: true,
             relay: RelayConfig::default(),
+            owner: None,
             validator: None,
             validator_threads: None,
         }
@@ -92,7 +96,9 @@ impl Config {
         if let Some(listen) = self.listen.filter(|&listen| overlap(listen, self.api)) {
             return Err(StartError::Listen(listen, io::Error::other("the API has that port")));
         }
-        network_file::greeting_name(self)?;
+        let mut config = self.clone();
+        Owner::install(&mut config)?;
+        network_file::greeting_name(&config)?;
         Peering::check(self)?;
         self.key_file.as_deref().map_or(Ok(()), |path| identity::check(path, &self.data_dir))
     }

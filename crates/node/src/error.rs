@@ -28,6 +28,8 @@ pub enum StartError {
     Unread(PathBuf),
     #[error("the network and its validity rule together are called {0:?}")]
     RuleName(String, #[source] MalformedNetworkName),
+    #[error("the owner's key is no Ed25519 public key, or one for which anyone can sign")]
+    Owner,
     #[error("cannot use the key file {0}")]
     Key(PathBuf, #[source] io::Error),
     #[error("cannot read the bans in {0}; restore it, or delete it and {0}.tidewire-copy to start with none")]

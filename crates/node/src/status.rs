@@ -94,6 +94,70 @@ pub struct Report {
     pub clock_refuted: bool,
     /// Why `/readyz` would fail, or null.
     pub not_ready: Option<String>,
+    /// Only on a network with an owner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub owner: Option<Ownership>,
+}
+
+/// A network's owner, and what the node knows of its grants.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ownership {
+    /// The owner's public key, in hex.
+    pub key: String,
+    /// The name that signatures cover.
+    pub network: String,
+    /// Those whose stamps have not all expired, by account and time.
+    pub voids: Vec<Void>,
+    /// Those under which the node has admitted a payment since it started, and whose stamps have not all expired.
+    pub grants: Vec<GrantUse>,
+    /// What `max_disk_bytes` would have to be if those were used to the full for a whole `ttl`.
+    pub granted_disk_bytes: u64,
+}
+
+/// No node takes or passes on an account's payments with these stamps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Void {
+    /// Bytes 24 and 25 of a payment's ID name its account.
+    pub account: u16,
+    /// The first stamp.
+    pub from_ms: u64,
+    /// The one after the last.
+    pub to_ms: u64,
+    /// Where there are both causes, nodes may name either.
+    #[schema(inline)]
+    pub cause: VoidCause,
+}
+
+/// `revoked` by the owner, or `overlap` if the sponsor's key has used a voucher twice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's line says it")]
+pub enum VoidCause {
+    Revoked,
+    Overlap,
+}
+
+/// A grant, and its use.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[schema(as = Grant)]
+pub struct GrantUse {
+    /// The account that it is for.
+    pub account: u16,
+    /// The sponsor's public key, in hex.
+    pub sponsor: String,
+    /// The first stamp that it allows.
+    pub from_ms: u64,
+    /// The one after the last.
+    pub to_ms: u64,
+    /// Its budget.
+    pub bytes_per_second: u64,
+    /// What the payments with stamps in the last 16 s take of that.
+    pub used_bytes_per_second: u64,
+    /// The latest stamp that the node has admitted under it since it started.
+    pub newest_ms: u64,
+    /// Whether all that is left of its period is void.
+    pub void: bool,
 }
 
 /// Timestamps with which a node may lack something, so that it refuses a digest of them.

@@ -43,6 +43,7 @@ pub(crate) struct Catalog {
     pub ancestry: Ancestry,
     pub salvage: Salvage,
     pub lost: Lost,
+    pub is_void: Option<crate::IsVoid>,
     /// The segments that the start has found without [shares](crate::folder::shares), as an older release leaves them.
     pub without_shares: Vec<u64>,
     pub cleared: Cleared,
@@ -122,6 +123,7 @@ impl Catalog {
             ancestry: Ancestry::default(),
             salvage: Salvage::default(),
             lost: Lost::default(),
+            is_void: None,
             without_shares: Vec::new(),
             cleared: Cleared::default(),
             bygones: Bygones::default(),
@@ -460,6 +462,10 @@ impl Catalog {
 
     pub fn first_kept_from(&self, slice: Slice) -> Option<Slice> {
         self.slices.range(slice.max(self.kept_from)..).next().map(|(slice, _)| *slice)
+    }
+
+    pub fn last_kept_before(&self, slice: Slice) -> Option<Slice> {
+        self.slices.range(..slice).next_back().map(|(slice, _)| *slice).filter(|&slice| slice >= self.kept_from)
     }
 
     pub fn is_hidden(&self, slice: Slice) -> bool {

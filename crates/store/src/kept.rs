@@ -40,6 +40,11 @@ impl<'a> Kept<'a> {
         self.shared.catalog().first_kept_from(slice)
     }
 
+    /// The last slice before this one that holds anything.
+    pub fn last_slice_before(self, slice: Slice) -> Option<Slice> {
+        self.shared.catalog().last_kept_before(slice)
+    }
+
     /// As [`Store::count`](crate::Store::count).
     pub fn count(self, slice: Slice) -> u64 {
         self.shared.catalog().count(slice)

@@ -107,6 +107,12 @@ impl Config {
         size < self.max_size / 5 * 4
     }
 
+    /// The `max_size` that it takes to turn no client away while so many transactions of so many bytes in all are alive.
+    pub fn size_to_hold(count: u64, body_bytes: u64) -> u64 {
+        let [one, two] = [1, 2].map(|count| crate::index::Share { count, body_bytes: 0 }.disk_bytes());
+        Self::max_size_for(body_bytes.saturating_add(count.saturating_mul(two - one)))
+    }
+
     /// A [`Config::max_size`] that is just enough for clients to be served while the living take so much.
     pub(crate) fn max_size_for(alive: u64) -> u64 {
         // The oldest segment is partly dead, and covers a 16th of the lifetime at most.

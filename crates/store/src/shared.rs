@@ -84,6 +84,10 @@ impl Shared {
         self.catalog().is_hidden(slice)
     }
 
+    pub fn is_void(&self, id: &TransactionId) -> bool {
+        self.catalog().is_void.as_ref().is_some_and(|is_void| is_void(id))
+    }
+
     pub fn find(&self, id: &TransactionId) -> Result<Option<(Arc<Segment>, Place)>, ReadError> {
         if self.is_hidden(id.slice()) { Ok(None) } else { self.find_kept(id) }
     }

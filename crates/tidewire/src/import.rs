@@ -220,5 +220,7 @@ fn report(tally: &Tally, flaws: &[(String, Flaw)], objections: &[String]) -> Res
         (false, _) => ("Not complete", DAMAGED.into()),
     };
     let [imported, held, expired] = [tally.imported, tally.held, tally.expired].map(HumanCount);
-    print(format!("{verdict}. Imported: {imported}. There already: {held}. Expired: {expired}.\n")).map(|_| status)
+    let void = if tally.void > 0 { format!(" Void: {}.", HumanCount(tally.void)) } else { String::new() };
+    print(format!("{verdict}. Imported: {imported}. There already: {held}. Expired: {expired}.{void}\n"))
+        .map(|_| status)
 }

@@ -135,6 +135,9 @@ struct NetworkFlags {
     /// How far a submission's stamp may be from this node's clock
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_time)]
     max_clock_error: Duration,
+    /// The public key of the network's owner, in hex. Every payment must then carry a grant that the owner has signed
+    #[arg(long, value_name = "KEY", value_parser = parse_owner)]
+    owner: Option<[u8; 32]>,
     /// What the validity rule must know, such as keys, in a build whose rule needs that
     #[arg(long, value_name = "FILE")]
     rule_file: Option<PathBuf>,
@@ -160,7 +163,7 @@ struct TuningFlags {
     #[arg(long, value_name = "BITS", value_parser = value_parser!(u8).range(8..=28))]
     #[arg(default_value_t = RelayConfig::default().short_id_bits)]
     short_id_bits: u8,
-    /// How many threads apply the validity rule, in a build that has one [default: one for each core, up to 16]
+    /// How many threads apply the validity rule, with --owner or in a build that has one [default: one for each core, up to 16]
     #[arg(long, value_name = "N", value_parser = parse_threads)]
     validator_threads: Option<NonZeroUsize>,
 }
@@ -312,6 +315,7 @@ impl Flags {
             dial_from: links.dial_from,
             bbr: !links.no_bbr,
             relay,
+            owner: network.owner,
             validator: None,
             validator_threads: tuning.validator_threads,
         })
@@ -332,6 +336,10 @@ impl DataDir {
         let path = self.data_dir.or(users.map(|folder| folder.join("tidewire")));
         path.context("this user has no data folder; name one with --data-dir")
     }
+}
+
+fn parse_owner(text: &str) -> Result<[u8; 32]> {
+    tidewire_grants::keys::parse(text)
 }
 
 fn read_token(path: &Path) -> Result<ApiToken> {

@@ -133,6 +133,6 @@ fn understand(answer: &api::Answer, sent: &Submission) -> Answer {
         api::Answer::Accepted { .. } | api::Answer::MissingParents { .. } => Answer::Malformed,
         api::Answer::Busy { .. } => Answer::Busy,
         api::Answer::Clock { .. } => Answer::Clock,
-        api::Answer::Invalid { .. } => Answer::Invalid,
+        api::Answer::Invalid { .. } | api::Answer::Void { .. } => Answer::Invalid,
     }
 }

@@ -215,6 +215,7 @@ impl Pending {
                 self.contents = None;
             }
             Answer::Invalid { detail } => self.outcome = Some(Err(SubmitError::Invalid(detail))),
+            Answer::Void { detail } => self.outcome = Some(Err(SubmitError::Void(detail))),
             Answer::Busy { detail } => return Err(Setback::Busy(detail)),
             Answer::MissingParents { missing } => return Err(Setback::MissingParents(missing)),
             Answer::Clock { time_ms } => {

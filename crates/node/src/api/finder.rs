@@ -27,6 +27,7 @@ type Fetched<T> = Vec<Result<Option<T>, ReadError>>;
 pub(super) enum Miss {
     Absent,
     Expired,
+    Void,
     NotCaughtUp,
     AtPeer,
     Unsettled,
@@ -114,6 +115,9 @@ impl<T: Send + 'static> Finder<'_, T> {
 impl Miss {
     /// For one that the pool lacks. No peer can bring back what has expired, whatever else from that time is unverified.
     fn of(api: &Api, id: TransactionId, caught_up: CaughtUp) -> Self {
+        if api.is_void(&id) {
+            return Self::Void;
+        }
         let has_expired = api.pool.has_expired(id.created_ms);
         let (miss, stamp) = if has_expired { (Self::Expired, u64::MAX) } else { (Self::Absent, id.created_ms) };
         if caught_up.holds_at(stamp, &api.pool) { miss } else { Self::NotCaughtUp }
@@ -123,6 +127,7 @@ impl Miss {
         let not_ready = |reason: &str| Problem::not_ready(format_args!("{reason}; ask again later, or elsewhere"));
         match self {
             Self::Absent | Self::Expired => Problem::not_held(id),
+            Self::Void => Problem::void(id),
             Self::NotCaughtUp => not_ready(&format!("{NOT_CAUGHT_UP}, and may yet get it")),
             Self::AtPeer => not_ready("it exists, and has yet to reach this node"),
             Self::Unsettled => not_ready("this node could not find out whether its peers hold it"),

@@ -76,7 +76,7 @@ struct Lookup {
     peers_holding: Option<u32>,
 }
 
-/// `held` where a `GET` would give 200, `absent` for its 404, and `unknown` for its 503. `expired` if the stamp is past
+/// `held` where a `GET` would give 200, `absent` for its 404, `void` for its 410, and `unknown` for its 503. `expired` if the stamp is past
 /// expiry, so that no node will take it any more, though it may have spread before.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -84,6 +84,7 @@ enum LookupState {
     Held,
     Absent,
     Expired,
+    Void,
     Unknown,
 }
 
@@ -143,6 +144,7 @@ impl Lookup {
             // A peer that was counted may have left since.
             Err(Miss::Absent) if peers_holding.unwrap_or(0) == 0 => LookupState::Absent,
             Err(Miss::Expired) => LookupState::Expired,
+            Err(Miss::Void) => LookupState::Void,
             Err(_) => LookupState::Unknown,
         };
         Self { id: Hex(id), state, peers_asked, peers_holding }

@@ -64,6 +64,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
         u8::from(is_partial),
     );
     metrics.add_validator(&api);
+    metrics.add_grants(&api, &snapshot.budgets);
     Some(api.tokens.get()).filter(|tokens| tokens.are_shared()).inspect(|it| metrics.add_customers(&it.customers));
     metrics.add_pool(&api, api.pool.stats());
     metrics.prefix = "process";

@@ -26,6 +26,7 @@ pub(crate) struct Snapshot {
     pub catch_up: Option<CatchUp>,
     pub busy: Option<String>,
     pub not_ready: Option<String>,
+    pub budgets: crate::owner::Budgets,
 }
 
 impl Driver {
@@ -48,6 +49,13 @@ impl Driver {
             catch_up: self.vitals.catch_up(&status, totals),
             busy: self.vitals.why_busy(&status, shortage),
             not_ready: self.vitals.why_not_ready(&status, shortage).or_else(lacks_ancestors),
+            budgets: self
+                .relay
+                .pool()
+                .warden
+                .as_ref()
+                .map(|it| it.budgets(self.clocks.now().unix_ms))
+                .unwrap_or_default(),
             status,
         }
     }

@@ -37,6 +37,7 @@ impl Bench {
             lookups: Lookups::at_most(1),
             meter: Arc::default(),
             checker: None,
+            owner: None,
             inbox,
             turns: relay_turns(),
             leisure: Leisure::default(),

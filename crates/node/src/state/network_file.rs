@@ -154,16 +154,20 @@ fn rule_for_adoption(config: &Config, changes: &Changes) -> (Rule, Arc<AtomicBoo
 
 fn check(config: &Config, transaction: &Transaction) -> Result<(), String> {
     config.relay.lifetime.check(transaction).map_err(|rule| rule.to_string())?;
-    crate::validator::check_plain(transaction).map_err(|refusal| refusal.to_string())?;
+    if config.owner.is_none() {
+        crate::validator::check_plain(transaction).map_err(|refusal| refusal.to_string())?;
+    }
     config.validator.as_ref().map_or(Ok(()), |rule| rule.check(transaction)).map_err(|refusal| refusal.to_string())
 }
 
 /// A parent that was deleted as expired may count as alive again. Peers would wait for it, and never admit its child.
 fn check_parents(store: &Store, child: &Transaction, floor: Slice) -> Result<(), String> {
-    child.parents().filter(|parent| parent.slice() >= floor).try_for_each(|parent| match store.contains(&parent) {
-        Ok(true) => Ok(()),
-        Ok(false) => Err(format!("its parent {parent} is gone, and would not count as expired")),
-        Err(error) => Err(error.to_string()),
+    child.parents().filter(|parent| parent.slice() >= floor && !store.reader().is_void(parent)).try_for_each(|parent| {
+        match store.contains(&parent) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(format!("its parent {parent} is gone, and would not count as expired")),
+            Err(error) => Err(error.to_string()),
+        }
     })
 }
 

@@ -62,6 +62,7 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
     let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
     verdicts.push((pledge::NAME.into(), !pledge::is_damaged(data_dir)));
+    verdicts.push((super::void_file::NAME.into(), passes(super::void_file::NAME, &second_copy::is_sealed)));
     verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
     for name in [network_file::NAME, ban_file::NAME] {
         let copy = format!("{name}{}", second_copy::SUFFIX);

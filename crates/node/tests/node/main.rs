@@ -11,6 +11,7 @@ mod disk;
 mod expiry;
 mod extremes;
 mod feeds;
+mod grants;
 mod harness;
 mod lookups;
 mod operating;
@@ -25,6 +26,7 @@ mod slow_peers;
 mod stopping;
 mod submitting;
 mod validator;
+mod voids;
 mod waiting;
 
 use std::io::{Read, Write};

@@ -101,6 +101,7 @@ impl<P: Pool> Holdings<P> {
         look: impl FnOnce(&Tally) -> T,
     ) -> Result<T, Unreadable> {
         let (bucket, is_whole) = (range.start.0 / BUCKET, range.width() == BUCKET && range.start >= self.span.start);
+        self.require_settled(range)?;
         self.work += price::SLICE;
         if let Some(Bucket { fresh, by_salt, .. }) = self.tallies.buckets.get_mut(&bucket).filter(|_| is_whole)
             && let Some(kept) = by_salt.get_mut(&salt.0).filter(|it| it.tally.parities.len() >= groups)

@@ -268,6 +268,7 @@ pub(crate) fn lacking(
 ) -> Result<Option<Vec<Entry>>, Unreadable> {
     holdings.afford(slice)?;
     let element = |entry: &Entry| salt.element(Key::of(&entry.id.hash));
+    holdings.require_settled(crate::SliceRange::of_slice(slice))?;
     match description {
         Description::Filter(page, held) => {
             let is_lacking = |element| page.contains(element) && held.binary_search(&element).is_err();

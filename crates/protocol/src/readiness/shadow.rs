@@ -52,7 +52,7 @@ impl<P: Pool> Admitted for Holdings<P> {
     }
 
     fn count_in(&mut self, range: SliceRange) -> u64 {
-        self.count(range)
+        self.require_settled(range).map_or(0, |()| self.count(range))
     }
 }
 

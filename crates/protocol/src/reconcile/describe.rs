@@ -15,6 +15,7 @@ pub(crate) fn describe(
     (query, hash): (Query, Option<u32>),
     room: &mut usize,
 ) -> Result<Parts, Unreadable> {
+    holdings.require_settled(query.range)?;
     Ok(if hash.is_some() && hash == Some(holdings.fingerprint_for_peer(query, salt)?.hash) {
         Parts::Same
     } else if query.is_narrow() {

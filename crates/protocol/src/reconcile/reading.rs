@@ -116,6 +116,7 @@ impl Findings {
                 self.settle(query.range, (true, true));
                 Ok(())
             }
+            _ if !pair.holdings.pool.is_settled(query.range) => Err(Unreadable),
             Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                 query.range.slices().zip(slices).try_for_each(|(slice, theirs)| self.read_slice(pair, slice, theirs))
             }

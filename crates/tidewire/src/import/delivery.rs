@@ -135,6 +135,7 @@ impl Destination {
                         tally.expire(&found);
                     }
                     Answer::Clock { time_ms } => tally.refuse(&found, why_untimely(&found.transaction, time_ms)),
+                    Answer::Void { .. } => tally.void += 1,
                     Answer::Invalid { detail } => tally.refuse(&found, &detail),
                     Answer::Busy { detail } => {
                         why_busy = Some(detail);

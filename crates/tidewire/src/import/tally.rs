@@ -12,6 +12,8 @@ pub struct Tally {
     pub expired: u64,
     /// The latest stamp among those.
     pub newest_expired_ms: Option<u64>,
+    /// Those that no node takes any more, since their grant is void.
+    pub void: u64,
     /// Those whose parents the node lacks.
     pub orphans: u64,
     /// The same behind a torn write. They were never acknowledged, and a start would cut them off.
@@ -23,7 +25,7 @@ pub struct Tally {
 
 impl Tally {
     pub fn total(&self) -> u64 {
-        self.imported + self.held + self.expired + self.orphans + self.torn_off + self.refused
+        self.imported + self.held + self.expired + self.void + self.orphans + self.torn_off + self.refused
     }
 
     pub fn expire(&mut self, found: &Exported) {
@@ -43,6 +45,7 @@ impl AddAssign for Tally {
         self.held += other.held;
         self.expired += other.expired;
         self.newest_expired_ms = self.newest_expired_ms.max(other.newest_expired_ms);
+        self.void += other.void;
         self.orphans += other.orphans;
         self.torn_off += other.torn_off;
         self.refused += other.refused;

@@ -41,6 +41,7 @@ fn look_up(flags: Flags) -> Result<Outcome> {
                 LookupState::Held => ("held", Outcome::Done),
                 LookupState::Absent => ("absent", Outcome::Refused),
                 LookupState::Expired => ("expired", Outcome::Refused),
+                LookupState::Void => ("void", Outcome::Refused),
                 LookupState::Unknown => ("unknown", Outcome::Unavailable),
             };
             outcome = outcome.max(verdict);

@@ -23,6 +23,7 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Node", Some(format!("{:.8}, version {version}, up {}, {listening}", report.key, time(report.uptime_ms)))),
         ("Pool", Some(format!("{} transactions, {used} of {limit} ({share})", Count(*transactions)))),
         ("Too small", small_pool(report)),
+        ("Grants", grants(report)),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("May lack", may_lack(report)),
         ("Links", Some(links(report))),
@@ -61,6 +62,22 @@ fn may_lack(Report { may_lack, not_ready, .. }: &Report) -> Option<String> {
 fn small_pool(&Report { needed_disk_bytes, max_disk_bytes, .. }: &Report) -> Option<String> {
     (needed_disk_bytes > max_disk_bytes)
         .then(|| warning(&format!("if this traffic lasts, `max-pool-size` must be {}", Size(needed_disk_bytes))))
+}
+
+fn grants(Report { owner, max_disk_bytes, .. }: &Report) -> Option<String> {
+    let owner = owner.as_ref()?;
+    let live = || owner.grants.iter().filter(|grant| !grant.void);
+    let fullest = live().max_by_key(|it| it.used_bytes_per_second * 1000 / it.bytes_per_second.max(1));
+    let fullest = fullest.map(|it| {
+        format!(", account {} at {} of its budget", it.account, percent(it.used_bytes_per_second, it.bytes_per_second))
+    });
+    let text = format!("{} in use{}, {} void", live().count(), fullest.unwrap_or_default(), owner.voids.len());
+    Some(match owner.granted_disk_bytes {
+        needed if needed > *max_disk_bytes => {
+            warning(&format!("{text}; used to the full, they need a `max-pool-size` of {}", Size(needed)))
+        }
+        _ => text,
+    })
 }
 
 fn catch_up(&CatchUp { duration_ms, fetched, lacking }: &CatchUp) -> String {

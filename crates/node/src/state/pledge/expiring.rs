@@ -16,7 +16,7 @@ const READ_MAX: usize = 256;
 /// Files what is `due`, all of which is stamped before `end`, parents first. Returns the slice before which that is done.
 pub(super) fn file(due: &Book, end: Slice, pool: &Reader, folder: &mut DeadLetters) -> Slice {
     let (began, kept) = (Instant::now(), pool.kept());
-    let listed = BTreeSet::from_iter(due.rows.iter().map(|row| row.entry.id));
+    let listed = BTreeSet::from_iter(due.rows.iter().map(|row| row.entry.id).filter(|id| !pool.is_void(id)));
     let listed_slices = BTreeSet::from_iter(listed.iter().map(|id| id.slice()));
     let next_from = |from: Slice| {
         let in_span = |slices: &std::ops::Range<Slice>| {
@@ -33,6 +33,8 @@ pub(super) fn file(due: &Book, end: Slice, pool: &Reader, folder: &mut DeadLette
         {
             return slice;
         }
+        // No peer would have taken it, and its payer is told so by any node.
+        entries.retain(|entry| !pool.is_void(&entry.id));
         entries.sort_unstable_by_key(|entry| entry.position);
         let mut lacking = BTreeSet::from_iter(
             listed.iter().skip_while(|id| id.slice() < slice).take_while(|id| id.slice() == slice).copied(),
