@@ -123,6 +123,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [trying-the-last-fixes](decisions/trying-the-last-fixes.md) | What a user found in imports, upgrades, the rules of time and the clients |
 | [store-time-bomb](decisions/store-time-bomb.md) | An attack that makes every look-up read every file of the store |
 | [audit-of-durability](decisions/audit-of-durability.md) | Never delete data because of a fault that may be temporary |
+| [fair-busy](decisions/fair-busy.md) | Which customers are told `busy` first, and how soon it ends |
 | [customers](decisions/customers.md) | Tokens, limits and fair turns for many clients of one node |
 | [gateway-threads](decisions/gateway-threads.md) | 100,000 single submissions a second, with no more threads at an ordinary node |
 | [one-sync](decisions/one-sync.md) | An OK after one sync, in prepared space, and a quick receipt |

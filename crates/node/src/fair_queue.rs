@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use tidewire_protocol::CustomerId;
 use tidewire_transaction::Transaction;
 
 /// What any transaction costs beside its bytes, in bytes.
@@ -38,6 +39,11 @@ struct Flow<T> {
 }
 
 impl Share {
+    /// No other has the same while this one lasts.
+    pub fn customer(&self) -> CustomerId {
+        CustomerId(Arc::as_ptr(&self.0).addr() as u64)
+    }
+
     /// For a turn that has cost more than its weight.
     pub fn charge(&self, weight: u64) {
         self.0.fetch_add(weight, Relaxed);

@@ -103,7 +103,8 @@ impl Driver {
         let (mut now, mut room, mut opened) = (self.clocks.now(), TURN_WEIGHT, Vec::new());
         self.relay.pool_mut().check_syncs();
         while room > 0 {
-            let Some((_, weight, slots)) = intake.queue.lock().pop(room) else { break };
+            let Some((share, weight, slots)) = intake.queue.lock().pop(room) else { break };
+            self.relay.set_customer(share.customer());
             // Followers start by the time of admission, so that must not be from before the submission came.
             (now, room) = (self.clocks.now(), room.saturating_sub(weight));
             opened

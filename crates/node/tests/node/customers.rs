@@ -239,3 +239,17 @@ fn a_child_stops_waiting_when_its_sender_loses_the_right_to_submit_and_no_other_
     let kept = text(kept);
     assert!(!kept.contains("token") && !kept.contains("too many"), "{kept}");
 }
+
+#[test]
+fn a_full_uplink_refuses_the_customer_that_has_filled_it_and_serves_a_light_one() {
+    let peer = TestNode::start(|_| {});
+    let node = start(&["bulk", "urgent"].map(|name| customer(name, &[Scope::Submit], &[])), |config| {
+        config.seeds = vec![peer.node.listen_address().unwrap().into()];
+        config.relay.max_upload = 20_000.try_into().ok();
+    });
+    eventually("the link is up", || peer.json("GET", "/v1/status", b"")["peers"]["inbound"] == 1);
+    let submit = |name| ask(&node, name, "POST /v1/transactions", payment(400).bytes()).0;
+    assert_eq!(ask(&node, "bulk", "POST /v1/batches", &batch(1000, 1000)).0, 200);
+    eventually("the uplink is full", || submit("bulk") == 503);
+    assert_eq!([submit("urgent"), submit("bulk"), submit("urgent")], [200, 503, 200]);
+}

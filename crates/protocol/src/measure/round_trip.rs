@@ -55,6 +55,10 @@ impl RoundTrip {
         self.smoothed
     }
 
+    pub fn latest(&self) -> Duration {
+        self.latest
+    }
+
     /// How long the last answer spent in queues.
     pub fn queue(&self) -> Duration {
         self.latest.saturating_sub(self.least)

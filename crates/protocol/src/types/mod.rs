@@ -11,4 +11,4 @@ pub mod range;
 pub mod time;
 
 pub(crate) use ids::SeenIndex;
-pub use ids::{LinkId, NodeKey, Ticket};
+pub use ids::{CustomerId, LinkId, NodeKey, Ticket};

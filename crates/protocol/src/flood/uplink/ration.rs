@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::hearing::longest_transmission;
 use super::usual::Usual;
 use super::{LATE_FROM, STEP_LIFE};
 use crate::Instant;
@@ -41,7 +42,10 @@ pub(in crate::flood) struct Ration {
     pulled: Rate,
     spell: Option<Range<Instant>>,
     witness_pulled_at: Instant,
-    /// The most bytes a second that have been pulled in that spell. The line carries those too, though no receipt shows it.
+    /// By then a peer that lacks more will have asked for it.
+    pulls_end_at: Instant,
+    /// The bytes of that spell, and the most in a second.
+    pulled_in_spell: usize,
     pulled_most: f64,
     /// The operator's cap is holding back such a pull, which would take all of the line if it could.
     pub is_pull_capped: bool,
@@ -74,8 +78,11 @@ impl Ration {
         self.balance.iter_mut().for_each(|balance| *balance -= self.copies * bytes as f64);
     }
 
-    pub fn pulled_late(&mut self, now: Instant, bytes: usize, is_witness: bool) {
+    /// `round` is the bytes that it takes to send each peer one transaction of that kind.
+    pub fn pulled_late(&mut self, now: Instant, (bytes, round): (usize, usize), is_witness: bool) {
         self.pulled.add(now, bytes);
+        self.pulled_in_spell += bytes;
+        self.pulls_end_at = now + longest_transmission(round).clamp(STEP_LIFE, PAUSE_MAX);
         if is_witness {
             self.witness_pulled_at = now;
         }
@@ -87,18 +94,20 @@ impl Ration {
         self.copies = (line.leaving / (1.0 + line.first_copies)).clamp(1.0, COPIES_MAX);
         self.pulled.memory = STEP_LIFE;
         self.pulled.add(now, if self.is_pull_capped { (self.line * elapsed) as usize } else { 0 });
-        let (pulled, gain) =
-            (self.pulled.per_second(now), if line.is_clear && !self.is_lasting() { CLEAR_GAIN } else { GAIN });
+        let (pulled, have_paused) = (self.pulled.per_second(now), now >= self.pulls_end_at);
+        let gain = if line.is_clear && (have_paused || !self.is_lasting()) { CLEAR_GAIN } else { GAIN };
+        let freed = if have_paused { self.pulled_on_average() } else { 0.0 };
         self.line = match line.full {
             full if window_age.is_none() => full.unwrap_or(line.leaving + pulled),
             Some(full) => self.line + (full - self.line) * elapsed,
-            None => line.leaving.max(LINE_MAX.min(self.line * (1.0 + gain * elapsed))),
+            None => line.leaving.max(freed).max(LINE_MAX.min(self.line * (1.0 + gain * elapsed))),
         };
         if pulled > PULLED_FROM.max(PULLED_SHARE_FROM * self.line) {
             self.spell.get_or_insert(now..now).end = now;
         }
         self.spell.take_if(|spell| now - spell.end > PAUSE_MAX.min(spell.end - spell.start));
-        self.pulled_most = if self.spell.is_some() { self.pulled_most.max(pulled) } else { 0.0 };
+        (self.pulled_in_spell, self.pulled_most) =
+            if self.spell.is_some() { (self.pulled_in_spell, self.pulled_most.max(pulled)) } else { (0, 0.0) };
 
         let is_light = self.usual.per_second() < LIGHT_SHARE * self.pulled_most;
         let usual = if self.is_for_witness(now) && !is_light { 0.0 } else { self.usual.per_second() };
@@ -106,6 +115,11 @@ impl Ration {
         // A false alarm is over before the line has been measured.
         let applies = self.spell.is_some() && window_age.is_some_and(|age| age >= STEP_LIFE);
         self.balance = applies.then(|| rate.min(self.balance.unwrap_or(rate) + rate * elapsed));
+    }
+
+    /// The line has carried that, though no receipt shows it. A shorter average could be of one burst that is still leaving.
+    fn pulled_on_average(&self) -> f64 {
+        self.pulled_in_spell as f64 / self.pulled_for().max(LASTING_FROM).as_secs_f64()
     }
 
     /// For how long peers have been pulling late submissions.

@@ -1,0 +1,39 @@
+# Who is told `busy`, and for how long
+
+**Status:** current. It adds to [customers](customers.md) and [one-queue](one-queue.md).
+
+- **The problem.** On a full uplink, a customer that sent 20 payments a second was refused 68 to 79% of the time beside a bulk sender. And `busy` outlasted a thin spell by over half a minute ([T402](../bugs/closed/T402-busy-outlasts-a-thin-spell.md)).
+- **The choice.** While a limit is shut, the node has an overdraft of a quarter of what it has lately accepted. A customer may draw on it while it has had less than is still free. And once late pulls end, the line is taken to carry what they did.
+- **The numbers.** The light customer is never refused. `busy` ends in 11 to 13 s.
+
+## Sharing
+
+Four limits can refuse a client: the uplink's window, its ration, the pacer, and the network's fair rate. The overdraft stands before all four, and what is drawn counts against them, so none had to learn of customers.
+It is the rule that already shares the API's memory. A lone customer has always had more than the overdraft, so nothing changes for it.
+
+| Considered, and not built | Why not |
+|---|---|
+| Let through whoever has had under half of the heaviest | A hundred customers that begin together would add minutes to the line's queue |
+| Let through whoever is under the mean | A hundred tiny customers make the mean 1%, and one that asks for 5% is refused beside the bulk sender |
+| Equal fixed parts | A lone bulk sender would leave most of the line idle |
+
+**The cost.** With many eager customers, up to a quarter more is accepted before an overload is noticed. A light customer's payments still wait behind the others' on the line, for a second or so.
+
+## Ending
+
+In the story, a listener is offered 400 kB/s while its line carries 250, and then the line is whole. These are the seconds until it accepts everything again.
+
+| Diallers, and seconds of the thin line | 16, 45 | 24, 20 | 8, 45 | Other stories |
+|---|---|---|---|---|
+| Before | Over 20 | 13 | Over 20 | |
+| The line doubles whenever it is clear | 19 | 9 | 17 | Strangers fall 130 s behind |
+| The line counts the pulls as they are asked for | 7 | 8 | Over 20 | |
+| Both | 2 | 3 | 14 | |
+| Both, and a peer's last round trip counts if it is under its average | 2 | 3 | 2 | Three fail |
+| The same, but doubling only after 3 s with no late pull | 7 | 8 | 8 | Payments of 60 kB on a line of 30 kB/s are late |
+| Counting the pulls only then too | 12 | 12 | 11 | The same |
+| **Their average over the whole spell, after a pause that allows for their size** | 13 | 12 | 11 | All pass |
+
+**Wrong guesses.** That the slow growth was the cause: it grew from next to nothing, so doubling alone still took 19 s. And that the pacer's limit had to grow faster too: in eight worlds that changed nothing, so it was left out.
+
+**What is left.** With payments so large that one for each peer takes the thinnest line over 3 s, the pause is up to 20 s, and `busy` lasts that much longer.
