@@ -11,9 +11,9 @@ import subprocess
 import sys
 from collections.abc import Callable
 
-from harness import BINARY, ROOT, Node, free_address, is_listening, need, say, spawn, until
+from harness import BINARY, ROOT, Node, need, say
 
-NODE, SPONSOR, WALLET = (pathlib.Path(BINARY).with_name(f"payments-{it}") for it in ["node", "sponsor", "wallet"])
+NODE, WALLET = (pathlib.Path(BINARY).with_name(f"payments-{it}") for it in ["node", "wallet"])
 
 
 def run(api: str, *words: object, given: bytes = b"") -> bytes:
@@ -30,7 +30,7 @@ def by_submit(api: str, parents: list[str]) -> bytes:
 
 
 def by_the_payments_wallet(api: str, parents: list[str]) -> bytes:
-    terms = ["--key", ROOT / "alice", "--to", keys["bank"], "--amount", 5, "--sponsor", bank]
+    terms = ["--key", ROOT / "alice", "--to", keys["bank"], "--amount", 5, "--sponsor-key", ROOT / "bank"]
     return run(api, NODE, "submit", "--quiet", "--whole", given=run(api, WALLET, "pay", *terms, *(f"--parent={it}" for it in parents)))
 
 
@@ -46,11 +46,8 @@ def survives(pay: Callable[[str, list[str]], bytes], first: Node, second: Node) 
     return held == 31
 
 
-keys, bank = {name: run("", WALLET, "new-key", ROOT / name).decode().strip() for name in ["bank", "alice"]}, free_address()
+keys = {name: run("", WALLET, "new-key", ROOT / name).decode().strip() for name in ["bank", "alice"]}
 (ROOT / "sponsors").write_text(keys["bank"])
-(ROOT / "payers").write_text(keys["alice"])
-spawn(SPONSOR, "--key", ROOT / "bank", "--payers", ROOT / "payers", "--per-minute", 600, "--listen", bank, stdout=subprocess.DEVNULL)
-need(until(lambda: is_listening(bank)), "the sponsor did not start")
 firsts, seconds = (
     [Node("node").start(), Node("node").start(), Node("node", program=NODE).start("--rule-file", ROOT / "sponsors")] for _ in range(2)
 )

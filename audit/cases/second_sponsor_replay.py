@@ -1,51 +1,34 @@
 """H19: A stranger makes a second valid transaction of an overheard payment, and uses up its payer's limit, if the payer
 has two sponsors.
 
-The payer's signature does not name the sponsor. docs/validator.md says that both attacks fail.
+The stranger has the draft, and even the whole request that the first sponsor was sent. docs/grant-formats.md says that both fail.
 """
 
 import json
-import os
 import subprocess
 import sys
-import time
 
-from harness import BINARY, ROOT, Node, id_of, say, spawn, until
+from harness import BINARY, ROOT, Gateway, Node, framed, need, say
+from sponsoring import OWNER, Sponsor, tidewire
 
-Node.timeout_s = 15
 
-NODE, SPONSOR, WALLET = (
-    os.path.join(os.path.dirname(BINARY), f"payments-{name}") for name in ["node", "sponsor", "wallet"]
-)
-wallet = lambda *words: subprocess.run([WALLET, *map(str, words)], capture_output=True)
-keys = {name: wallet("new-key", ROOT / name).stdout.decode() for name in ["bank", "post", "alice", "bob"]}
-(ROOT / "sponsors").write_text(keys["bank"] + keys["post"])
-(ROOT / "payers").write_text(keys["alice"])
-node, bank, post = Node("node", program=NODE).start("--rule-file", ROOT / "sponsors"), Node("bank"), Node("post")
-for name, sponsor in [("bank", bank), ("post", post)]:
-    spawn(
-        SPONSOR,
-        "--key",
-        ROOT / name,
-        "--payers",
-        ROOT / "payers",
-        "--per-minute",
-        1,
-        "--listen",
-        sponsor.api,
-        stdout=-1,
-    ).stdout.readline()
-pay = lambda sponsor: wallet(
-    "pay", "--key", ROOT / "alice", "--to", keys["bob"].strip(), "--amount", 5, "--sponsor", sponsor.api
-)
+def pay(address: str) -> bytes:
+    command = [BINARY, "pay", "--print", "--payer-key", str(ROOT / "alice"), "--owner", OWNER, "--sponsor", address]
+    return subprocess.run([*command, "--patience", "10s"], input=b"rent", stdout=subprocess.PIPE, check=False).stdout
 
-until(lambda: time.time() % 60 < 55, 6)
-first = id_of(*node.accept([pay(bank).stdout]))
-overheard = node.ask(f"/v1/transactions/{first}")[1]
-status, replayed = post.ask("/v1/endorsements", overheard[:-96])
-answer = json.loads(node.ask("/v1/transactions", replayed)[1]) if status == 200 else {}
-say(
-    f"the replay at the second sponsor: {status}; at the node: {answer.get('code')}; another ID: {answer.get('id', first) != first}"
-)
-say("Alice's own first payment through the second sponsor:", " ".join(pay(post).stderr.decode().split()) or "endorsed")
-sys.exit(1 if answer.get("code") == "accepted" else 0)
+
+alice = f'[alice]\nkeys = ["{tidewire("key", "new", ROOT / "alice")}"]\nper-minute = 1\n'
+node = Node("node", "--owner", OWNER).start()
+bank, post = (Sponsor(name, alice).start(node.api) for name in ["bank", "post"])
+requests: list[str] = []
+wire = Node("the bank, as the eavesdropper reaches it")
+wire.api = bank.address
+[first] = node.accept([pay(Gateway(wire, requests.append).api)])
+path, body = requests[-1].split()[1], framed([first[:-176]])
+
+again = json.loads(bank.ask(path, body, token=None)[1])["results"][0]
+need(again.get("tail") == first[-176:].hex(), "the request was not overheard, or a repeat is not free")
+statuses = [post.ask(it, body, token=None)[0] for it in ["/v1/endorsements", path]]
+is_endorsed = bool(pay(post.address))
+say(f"the replays at the second sponsor: {statuses}; Alice's own first payment through it is endorsed: {is_endorsed}")
+sys.exit(statuses != [401, 409] or not is_endorsed)

@@ -12,9 +12,9 @@ import sqlite3
 import subprocess
 import sys
 
-from harness import BINARY, ROOT, Node, free_address, id_of, is_listening, need, say, spawn, until
+from harness import BINARY, ROOT, Node, id_of, need, say
 
-NODE, SPONSOR, WALLET = (pathlib.Path(BINARY).with_name(f"payments-{it}") for it in ["node", "sponsor", "wallet"])
+NODE, WALLET = (pathlib.Path(BINARY).with_name(f"payments-{it}") for it in ["node", "wallet"])
 LEDGER = os.environ.get("LEDGER", "examples/ledger.py")
 
 
@@ -37,11 +37,8 @@ def rows(name: str, table: str) -> list[str]:
 
 keys = {name: wallet("new-key", ROOT / name).decode().strip() for name in ["bank", "alice", "a", "b", "c"]}
 (ROOT / "sponsors").write_text(keys["bank"])
-(ROOT / "payers").write_text(keys["alice"])
-nodes, bank = [Node("node", program=NODE).start("--rule-file", ROOT / "sponsors") for _ in range(2)], free_address()
-spawn(SPONSOR, "--key", ROOT / "bank", "--payers", ROOT / "payers", "--per-minute", 600, "--listen", bank, stdout=subprocess.DEVNULL)
-need(until(lambda: is_listening(bank)), "the sponsor did not start")
-pay = ["pay", "--key", ROOT / "alice", "--amount", 5, "--sponsor", bank]
+nodes = [Node("node", program=NODE).start("--rule-file", ROOT / "sponsors") for _ in range(2)]
+pay = ["pay", "--key", ROOT / "alice", "--amount", 5, "--sponsor-key", ROOT / "bank"]
 quarters = [[wallet(*pay, "--to", keys[shop], "--serial", serial) for serial in range(10)] for shop in "abac"]
 
 with sqlite3.connect(ROOT / "earlier") as earlier:

@@ -214,7 +214,7 @@ def check_dashboard(network):
 def check_metrics(network):
     run("promtool", "check", "metrics", input=http(network.api["first"], "/metrics").decode())
     run("promtool", "check", "config", DEPLOY / "prometheus.yml")
-    run("promtool", "test", "rules", DEPLOY / "tests/alerts.yml")
+    run("promtool", "test", "rules", DEPLOY / "tests/alerts.yml", DEPLOY / "tests/sponsor-alerts.yml")
 
 
 def check_unit(network):
@@ -235,13 +235,20 @@ def check_unit(network):
     assert made <= allowed - denied | excepted, made - (allowed - denied | excepted)
 
 
+def check_sponsors_unit(network):
+    unit = network.folder / "tidewire-sponsor.service"
+    unit.write_text((DEPLOY / unit.name).read_text().replace("/usr/local/bin/tidewire", str(network.binary)))
+    assert "tidewire" not in (said := run("systemd-analyze", "verify", unit)), said
+    run("systemd-analyze", "security", "--offline=true", "--threshold=13", unit)
+
+
 def calls_in(*sets):
     names = re.findall(r"^ +([@\w-]+)$", run("systemd-analyze", "syscall-filter", *sets), re.MULTILINE)
     return set().union(*(calls_in(name) if name.startswith("@") else {name} for name in names))
 
 
 def main():
-    checks = [check_alerts, check_rules, check_dashboard, check_metrics, check_unit]
+    checks = [check_alerts, check_rules, check_dashboard, check_metrics, check_unit, check_sponsors_unit]
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as cleanup:
         network = Network(Path(sys.argv[1]).resolve(), Path(folder), cleanup)

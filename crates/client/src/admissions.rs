@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::Instant;
 
-use crate::Error;
+use crate::{Error, Void};
 
 /// Room for the largest body in base64.
 const LINE_BYTES_MAX: usize = 2 * Transaction::SIZE_MAX;
@@ -145,6 +145,8 @@ struct Line {
     partial: bool,
     #[serde(default)]
     overdue: bool,
+    /// Only when they have changed.
+    voids: Option<Vec<Void>>,
 }
 
 /// What a node may lack, from worst to best.
@@ -171,6 +173,8 @@ pub struct Admissions {
     cursor: Option<CompactString>,
     condition: Condition,
     is_overdue: bool,
+    /// What a heartbeat has last named, until that is taken.
+    voids: Option<Vec<Void>>,
     heard_at: Instant,
     /// The node's time when it answered, unless it is of an earlier release.
     opened_at_ms: Option<u64>,
@@ -191,6 +195,7 @@ impl Admissions {
             cursor: None,
             condition: Condition::Whole,
             is_overdue: false,
+            voids: None,
             heard_at: Instant::now(),
         }
     }
@@ -219,6 +224,11 @@ impl Admissions {
     /// Whether a heartbeat has said, since this was last called, that transactions may have expired unread.
     pub fn take_overdue(&mut self) -> bool {
         std::mem::take(&mut self.is_overdue)
+    }
+
+    /// All the voids that the node knows of, if a heartbeat has named them since this was last called.
+    pub fn take_voids(&mut self) -> Option<Vec<Void>> {
+        self.voids.take()
     }
 
     /// Where to resume after all that has been returned, once anything has.
@@ -306,12 +316,13 @@ impl Admissions {
 
     /// Returns its cursor.
     fn note_heartbeat(&mut self, line: Line) -> Result<CompactString, Error> {
-        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue } = line else {
+        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue, voids } = line else {
             return Err(Error::Malformed("a line lacks its ID or its time".into()));
         };
         let at_best = if partial { Condition::Partial } else { Condition::Whole };
         self.condition = if behind { Condition::Behind } else { at_best };
         self.is_overdue |= overdue;
+        self.voids = voids.or(self.voids.take());
         Ok(cursor)
     }
 }

@@ -41,10 +41,28 @@ impl Draft {
 
     /// Checks what a payer has sent.
     pub fn check(network: &Network, bytes: &[u8]) -> Result<Self, Invalid> {
+        let draft = Self::unchecked(network, bytes)?;
+        require(payers_signature(network, bytes).holds(), Invalid::PayerSignature).map(|()| draft)
+    }
+
+    /// The same for many. That is quicker than one by one, unless one has a wrong signature.
+    pub fn check_all(network: &Network, drafts: &[&[u8]]) -> Vec<Result<Self, Invalid>> {
+        let parsed = Vec::from_iter(drafts.iter().map(|bytes| Self::unchecked(network, bytes)));
+        match signature::all_hold(parsed.iter().flatten().map(|it| payers_signature(network, &it.bytes))) {
+            true => parsed,
+            false => drafts.iter().map(|bytes| Self::check(network, bytes)).collect(),
+        }
+    }
+
+    /// The key that some bytes name as their payer's, if they are a draft.
+    pub fn payer_named_in(bytes: &[u8]) -> Option<PublicKey> {
+        bytes.last_chunk::<PAYER_SIZE>().map(|payer| field(payer, 0))
+    }
+
+    fn unchecked(network: &Network, bytes: &[u8]) -> Result<Self, Invalid> {
         let envelope = parse(bytes)?;
         voucher_of(&envelope)?;
         require(envelope.payload().len() >= PAYER_SIZE, Invalid::Length("payload"))?;
-        require(payers_signature(network, bytes).holds(), Invalid::PayerSignature)?;
         Self::with_room(network, envelope.id().created_ms, bytes.to_vec())
     }
 
@@ -74,7 +92,8 @@ impl Draft {
         (self.bytes.len() + TAIL_SIZE) as u32
     }
 
-    pub(crate) fn network(&self) -> &Network {
+    /// The one network on which its signature holds.
+    pub fn network(&self) -> &Network {
         &self.network
     }
 }

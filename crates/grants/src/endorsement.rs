@@ -15,7 +15,7 @@ use crate::signature::{self, Unchecked};
 use crate::{Draft, Grant, Invalid, Voucher, field, require, voucher_of};
 
 /// What a sponsor adds to a draft: the grant, its signature and the voucher.
-pub(crate) const TAIL_SIZE: usize = Grant::SIZE + signature::SIZE + Voucher::SIZE;
+pub const TAIL_SIZE: usize = Grant::SIZE + signature::SIZE + Voucher::SIZE;
 const _: () =
     assert!(TAIL_SIZE - size_of::<crate::keys::PublicKey>() - signature::SIZE <= 80, "beyond a bare signature");
 

@@ -1,4 +1,4 @@
-//! Budgets that a network's owner gives to sponsors, and the evidence that ends one. `README.md` has the formats.
+//! Budgets that a network's owner gives to sponsors, and the evidence that ends one. `docs/grant-formats.md` has the formats.
 //!
 //! - The owner signs a [`Grant`]: so many units of an account in each slice of a period, for one sponsor's key.
 //! - A payer signs a [`Draft`]. The sponsor's [`Book`] adds the grant and a [`Voucher`] for units that it has not used.
@@ -13,6 +13,7 @@ mod evidence;
 mod grant;
 pub mod keys;
 mod network;
+pub mod request;
 mod revocation;
 mod rule;
 pub mod signature;
@@ -25,8 +26,9 @@ mod watch;
 
 use tidewire_transaction::Transaction;
 
-pub use book::{Book, BookFile, Denial, Disk, OpenError, Reservation};
+pub use book::{Book, BookFile, Denial, Disk, LAG_MS_MAX, LEAD_MS_MAX, OpenError, Reservation};
 pub use draft::Draft;
+pub use endorsement::TAIL_SIZE;
 pub use evidence::Evidence;
 pub use grant::{Budget, Grant, Period};
 pub use network::Network;

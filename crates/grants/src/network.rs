@@ -23,6 +23,7 @@ pub(crate) enum Purpose {
     Endorsement,
     Grant,
     Revocation,
+    Request,
 }
 
 impl Purpose {
@@ -32,6 +33,7 @@ impl Purpose {
             Self::Endorsement => b"tidewire endorsement 1\0",
             Self::Grant => b"tidewire grant 1\0",
             Self::Revocation => b"tidewire revocation 1\0",
+            Self::Request => b"tidewire request 1\0",
         }
     }
 }

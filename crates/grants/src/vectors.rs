@@ -1,4 +1,4 @@
-//! Checks `vectors.json`, which was made from the README's tables with another Ed25519 library.
+//! Checks `vectors.json`, which was made from the tables of `docs/grant-formats.md` with another Ed25519 library.
 
 use data_encoding::HEXLOWER as HEX;
 use ed25519_zebra::SigningKey;
@@ -74,6 +74,10 @@ fn signing_gives_the_bytes_of_the_vectors() {
         let voucher = Voucher { account, offset: number(&it["offset"]) };
         assert_eq!(Endorsement::sign(&draft, &grant, voucher, &sponsor), bytes(&it["bytes"]));
     }
+    let drafts = Vec::from_iter(vectors.list("payments").iter().map(|it| bytes(&it["draft"])));
+    let body = crate::request::join(drafts.iter().map(Vec::as_slice));
+    let signature = crate::request::sign(network, &keys::public(&sponsor), &body, &vectors.secret("payer"));
+    assert_eq!([body, signature.into()], ["body", "signature"].map(|name| bytes(&vectors.all["request"][name])));
     for it in vectors.list("revocations") {
         assert_eq!(revocation(network, number(&it["created_ms"]), void(it), &owner), Ok(bytes(&it["bytes"])));
     }

@@ -15,7 +15,6 @@ use tidewire_payments::{Payment, SponsoredPayments, keys};
 
 const NODE: &str = env!("CARGO_BIN_EXE_payments-node");
 const WALLET: &str = env!("CARGO_BIN_EXE_payments-wallet");
-const SPONSOR: &str = env!("CARGO_BIN_EXE_payments-sponsor");
 const SPONSOR_KEY: [u8; 32] = [9; 32];
 /// Only ends a test that would otherwise hang.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -25,9 +24,9 @@ type Editor = fn(String) -> Vec<u8>;
 
 #[tokio::test]
 async fn a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_not() {
-    let (first, bank) = (Process::start(&[]), Bank::start(60));
+    let first = Process::start(&[]);
     let second = Process::start(&[&first.listen]);
-    let payment = bank.pay("alice").unwrap();
+    let payment = wallets_payment();
     let id = submit_whole(&first, payment.bytes()).unwrap().trim().parse().unwrap();
     eventually("it arrives", async || second.client.transaction(&id).await.is_ok_and(|it| it.is_some())).await;
 
@@ -43,8 +42,7 @@ fn files_of_keys_are_read_whole_however_an_editor_has_saved_them() {
         |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
     ];
     for save in editors {
-        let (node, bank) = (Process::start_with(&[], save), Bank::start_with(60, save));
-        submit_whole(&node, bank.pay("alice").unwrap().bytes()).unwrap();
+        submit_whole(&Process::start_with(&[], save), wallets_payment().bytes()).unwrap();
     }
 }
 
@@ -75,31 +73,11 @@ async fn an_overheard_payment_cannot_be_wrapped_anew_by_a_client_or_by_a_peer() 
     assert_eq!(victim.client.status().await.unwrap().transactions, 1);
 }
 
-#[tokio::test]
-async fn a_payer_who_spams_every_node_at_once_is_held_to_the_limit_and_the_nodes_still_agree() {
-    const PER_MINUTE: usize = 3;
-    let (first, bank, began_ms) = (Process::start(&[]), Bank::start(PER_MINUTE), SystemClock.unix_ms());
-    let nodes = [Process::start(&[&first.listen]), Process::start(&[&first.listen]), first];
-
-    let (spam, denials): (Vec<_>, Vec<_>) = (0..30).map(|_| bank.pay("mallory")).partition(Result::is_ok);
-    let minutes = (SystemClock.unix_ms() / 60_000 - began_ms / 60_000 + 1) as usize;
-    assert!((PER_MINUTE..=PER_MINUTE * minutes).contains(&spam.len()), "{denials:?}");
-    assert!(denials.iter().all(|denial| denial.as_ref().unwrap_err().contains("has reached the limit")));
-
-    // New keys do not help, with the sponsor or without.
-    assert!(bank.pay("stranger").unwrap_err().contains("does not know the payer"));
-    let self_endorsed = Payment::sample(began_ms, &[7; 32].into());
-    assert!(submit_whole(&nodes[0], self_endorsed.bytes()).unwrap_err().contains("none of this network's sponsors"));
-
-    let payments: Vec<_> = spam.into_iter().chain([bank.pay("alice")]).map(Result::unwrap).collect();
-    for (payment, node) in payments.iter().zip(nodes.iter().cycle()) {
-        accept(&node.client, payment).await;
-    }
-    for node in &nodes {
-        let held = async || node.client.status().await.unwrap().transactions;
-        eventually("all arrive", async || held().await == payments.len() as u64).await;
-        assert!(!node.log.try_iter().any(|line| line.contains("the validity rule refuses")));
-    }
+#[test]
+fn a_payment_that_no_listed_sponsor_has_endorsed_is_refused() {
+    let self_endorsed = Payment::sample(SystemClock.unix_ms(), &[7; 32].into());
+    let complaint = submit_whole(&Process::start(&[]), self_endorsed.bytes()).unwrap_err();
+    assert!(complaint.contains("none of this network's sponsors"), "{complaint}");
 }
 
 #[tokio::test]
@@ -243,43 +221,13 @@ impl Drop for Process {
     }
 }
 
-/// A `payments-sponsor` that knows `alice` and `mallory` but not `stranger`, and a wallet for each of the three.
-struct Bank {
-    child: Child,
-    address: String,
-    folder: TempDir,
-}
-
-impl Bank {
-    fn start(per_minute: usize) -> Self {
-        Self::start_with(per_minute, String::into_bytes)
-    }
-
-    fn start_with(per_minute: usize, save: Editor) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let new_key = |name| output(Command::new(WALLET).current_dir(&folder).args(["new-key", name])).unwrap();
-        let [alice, mallory, _] = ["alice", "mallory", "stranger"].map(new_key);
-        fs::write(folder.path().join("payers"), save(String::from_utf8([alice, mallory].concat()).unwrap())).unwrap();
-        fs::write(folder.path().join("key"), HEX.encode(&SPONSOR_KEY)).unwrap();
-
-        let flags = format!("--key key --payers payers --listen 127.0.0.1:0 --per-minute {per_minute}");
-        let mut command = Command::new(SPONSOR);
-        let mut child = command.current_dir(&folder).args(flags.split(' ')).stdout(Stdio::piped()).spawn().unwrap();
-        let address = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        Self { child, address, folder }
-    }
-
-    fn pay(&self, payer: &str) -> Result<Transaction, String> {
-        let flags = format!("pay --key {payer} --to {} --amount 5 --sponsor {}", "02".repeat(32), self.address);
-        let bytes = output(Command::new(WALLET).current_dir(&self.folder).args(flags.split(' ')))?;
-        Ok(Transaction::parse(bytes.into()).unwrap())
-    }
-}
-
-impl Drop for Bank {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
+fn wallets_payment() -> Transaction {
+    let folder = tempfile::tempdir().unwrap();
+    let wallet = |words: &str| output(Command::new(WALLET).current_dir(&folder).args(words.split(' '))).unwrap();
+    wallet("new-key alice");
+    fs::write(folder.path().join("bank"), HEX.encode(&SPONSOR_KEY)).unwrap();
+    let pay = format!("pay --key alice --to {} --amount 5 --sponsor-key bank", "02".repeat(32));
+    Transaction::parse(wallet(&pay).into()).unwrap()
 }
 
 /// A node that takes anything.

@@ -67,7 +67,7 @@ fn set(customer: &mut CustomerConfig, key: &str, value: &DeValue) -> Result<()> 
 }
 
 /// One text, or an array of them.
-fn texts<'a>(value: &'a DeValue) -> Result<Vec<&'a str>> {
+pub fn texts<'a>(value: &'a DeValue) -> Result<Vec<&'a str>> {
     let texts = match value {
         DeValue::Array(items) => items.iter().map(|item| item.get_ref().as_str()).collect(),
         single => single.as_str().map(|text| vec![text]),

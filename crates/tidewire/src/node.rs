@@ -245,7 +245,7 @@ pub(crate) fn outlast_hang_ups() {
     _ = runtime.map(|runtime| runtime.block_on(async { signal(SignalKind::hangup()) }));
 }
 
-fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+pub(crate) fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
         tokio::select! {

@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::streams::{Candidate, check_alive, ended, first_cursor, first_that, open_since, opening_time};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start};
+use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start, Void};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -101,6 +101,7 @@ pub struct Follower {
     reading: Mutex<Reading>,
     position: Arc<Mutex<Option<Position>>>,
     may_have_missed: Arc<AtomicBool>,
+    voids: Arc<Mutex<Vec<Void>>>,
 }
 
 /// A [`Reader`] at work on one call of [`Follower::next`].
@@ -129,6 +130,7 @@ struct Reader {
     /// Since when the follower has had only nodes that are behind, without reporting that.
     behind_since: Option<Instant>,
     may_have_missed: Arc<AtomicBool>,
+    voids: Arc<Mutex<Vec<Void>>>,
     /// All up to here has been delivered.
     position: Arc<Mutex<Option<Position>>>,
     delivered: Delivered,
@@ -143,6 +145,7 @@ impl Network {
         let query = query_for(options);
         let (network, position, delivered) = (self.clone(), Arc::new(Mutex::new(after)), Delivered::default());
         let (now, may_have_missed) = (Instant::now(), Arc::<AtomicBool>::default());
+        let voids = Arc::<Mutex<Vec<Void>>>::default();
         let reader = Reader {
             network,
             query,
@@ -158,10 +161,11 @@ impl Network {
             search: None,
             behind_since: None,
             may_have_missed: may_have_missed.clone(),
+            voids: voids.clone(),
             position: position.clone(),
             delivered,
         };
-        Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed }
+        Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed, voids }
     }
 
     /// A position that a node has fixed during this call. A follower that starts after it gives nothing that this node had
@@ -218,6 +222,11 @@ impl Follower {
     /// That is also logged as an error.
     pub fn may_have_missed(&self) -> bool {
         self.may_have_missed.load(Relaxed)
+    }
+
+    /// All the voids that a node has last named, which may be while a call waits. They may cover what was delivered long ago.
+    pub fn voids(&self) -> Vec<Void> {
+        self.voids.lock().expect("no holder panics").clone()
     }
 
     /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
@@ -410,6 +419,9 @@ impl Reader {
     /// Takes what the stream has just brought, and what its heartbeats have said.
     fn take(&mut self, admissions: Vec<Admission>) -> Result<Vec<Arrival>, Setback> {
         let (now, stream) = (Instant::now(), self.stream.as_mut().expect("it has been read"));
+        if let Some(voids) = stream.take_voids() {
+            *self.voids.lock().expect("no holder panics") = voids;
+        }
         if stream.take_overdue() {
             tracing::error!(
                 "this follower has been over a ttl behind, or behind what was expiring, so transactions may have expired unread"

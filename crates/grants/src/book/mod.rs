@@ -9,9 +9,10 @@
 //!    This covers a book that was rolled back to a backup, unless the clock is behind when it is next opened.
 //! 4. **A book opens only in the place where it was made, and for one process.** This covers a sponsor that runs twice.
 //!
-//! The crate's README lists what no book can prevent.
+//! `docs/sponsor.md` lists what no book can prevent.
 
 mod file;
+mod recent;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -19,19 +20,20 @@ mod tests;
 use ed25519_zebra::SigningKey;
 use std::collections::BTreeMap;
 use std::io;
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, TransactionId};
 
 use crate::endorsement::Endorsement;
 use crate::keys::{self, PublicKey};
 use crate::{Draft, Grant, Voucher};
 pub use file::BookFile;
+use recent::Recent;
 pub use record::Disk;
 use record::Record;
 
 /// How far a stamp may be ahead of the sponsor's clock. A new run refuses the present for about as long.
-const LEAD_MS_MAX: u64 = 2_000;
+pub const LEAD_MS_MAX: u64 = 2_000;
 /// How far a stamp may be behind. Without a limit, payers could spend the unused budget of the last hours at once.
-const LAG_MS_MAX: u64 = 60_000;
+pub const LAG_MS_MAX: u64 = 60_000;
 /// How far the bound is put beyond the slice that passes it, so that the disk is written about once a second.
 const RESERVED_SLICES: u64 = 16;
 /// Offsets that are remembered, in about 2 MB: all of the last minute for 64 accounts. Beyond this the oldest slice closes.
@@ -48,6 +50,7 @@ pub struct Book<D> {
     /// The first unused unit, by slice and account.
     offsets: BTreeMap<(Slice, u16), u16>,
     offsets_max: usize,
+    recent: Recent,
     /// After a failed write, only opening the book again shows what the disk holds.
     has_failed: bool,
 }
@@ -95,16 +98,49 @@ impl<D: Disk> Book<D> {
         Ok(keys::public(&record.secret.into()))
     }
 
+    /// Reads the book's key, and a slice from which on it knows of no voucher. It writes nothing.
+    pub fn inspect(disk: &mut D) -> Result<(PublicKey, Slice), OpenError> {
+        Record::newest(disk).map(|(_, record)| (keys::public(&record.secret.into()), record.bound))
+    }
+
     /// Begins a run. The clock must have been read after the disk was locked, when the last run had ended.
     pub fn open(mut disk: D, now_ms: u64) -> Result<Self, OpenError> {
         let record = Record::recover(&mut disk, Slice::containing(now_ms.saturating_add(LEAD_MS_MAX)).next())?;
         let (key, floor, offsets) = (record.secret.into(), record.bound, BTreeMap::new());
-        Ok(Self { disk, record, key, floor, offsets, offsets_max: OFFSETS_MAX, has_failed: false })
+        Ok(Self {
+            disk,
+            record,
+            key,
+            floor,
+            offsets,
+            offsets_max: OFFSETS_MAX,
+            recent: Recent::default(),
+            has_failed: false,
+        })
     }
 
     /// The key that its grants name.
     pub fn key(&self) -> PublicKey {
         keys::public(&self.key)
+    }
+
+    /// The first slice that it may use.
+    pub fn floor(&self) -> Slice {
+        self.floor
+    }
+
+    /// Whether a payment under one of its grants starts at a unit that this book has yet to hand out.
+    pub fn is_foreign(&self, id: &TransactionId) -> bool {
+        let Voucher { account, offset } = Voucher::of(id);
+        id.slice() >= self.floor && offset >= self.offsets.get(&(id.slice(), account)).copied().unwrap_or(0)
+    }
+
+    /// The voucher that this very draft has lately been given under one of these grants. It gives the same transaction again.
+    pub fn recall<'a>(&self, grants: impl IntoIterator<Item = &'a Grant>, draft: &'a Draft) -> Option<Reservation<'a>> {
+        let (used, voucher) = self.recent.get(draft)?;
+        // Under any other grant, even of the same account, it would be a second transaction with that voucher.
+        let grant = grants.into_iter().find(|&grant| grant == used && grant.network() == draft.network())?;
+        Some(Reservation { draft, grant, voucher, key: self.key })
     }
 
     /// Takes a voucher for a draft. About once a second this waits for the disk. The same draft again takes another.
@@ -139,6 +175,7 @@ impl<D: Disk> Book<D> {
         {
             self.floor = oldest.next();
         }
+        self.recent.insert(draft, grant, voucher, Slice::containing(now_ms.saturating_sub(LAG_MS_MAX)));
         Ok(Reservation { draft, grant, voucher, key: self.key })
     }
 
@@ -162,6 +199,11 @@ pub struct Reservation<'a> {
 }
 
 impl Reservation<'_> {
+    /// Whose budget it takes.
+    pub fn account(&self) -> u16 {
+        self.voucher.account
+    }
+
     /// The transaction that nodes take.
     pub fn sign(self) -> Vec<u8> {
         Endorsement::sign(self.draft, self.grant, self.voucher, &self.key)

@@ -39,18 +39,21 @@ impl Record {
     /// Leaves both copies whole and synced, with at least this bound, so that the next power loss finds one to spare.
     pub fn recover(disk: &mut impl Disk, bound_min: Slice) -> Result<Self, OpenError> {
         disk.sync()?;
-        let bytes = disk.read()?;
-        let copies = COPIES_AT.into_iter().filter_map(|at| Some((at, Self::parse(bytes.get(at..)?)?)));
-        let (newest_at, record) = copies.max_by_key(|(_, record)| record.bound).ok_or(OpenError::Damaged)?;
-        if record.place != disk.place() {
-            return Err(OpenError::Copied);
-        }
+        let (newest_at, record) = Self::newest(disk)?;
         let record = Self { bound: record.bound.max(bound_min), ..record };
         // The newest may be the only whole one, so it is touched last.
         let mut order = COPIES_AT;
         order.sort_by_key(|&at| at == newest_at);
         record.write(disk, order)?;
         Ok(record)
+    }
+
+    /// The whole copy with the higher bound, and where it lies.
+    pub fn newest(disk: &mut impl Disk) -> Result<(usize, Self), OpenError> {
+        let bytes = disk.read()?;
+        let copies = COPIES_AT.into_iter().filter_map(|at| Some((at, Self::parse(bytes.get(at..)?)?)));
+        let (at, record) = copies.max_by_key(|(_, record)| record.bound).ok_or(OpenError::Damaged)?;
+        if record.place == disk.place() { Ok((at, record)) } else { Err(OpenError::Copied) }
     }
 
     pub fn save_first(&self, disk: &mut impl Disk) -> io::Result<()> {

@@ -211,7 +211,7 @@ fn a_book_whose_write_has_failed_endorses_nothing_more() {
     }
 }
 
-/// This is the limit that the README states: nothing on the machine tells the second run from the first.
+/// This is the limit that `docs/sponsor.md` states: nothing on the machine tells the second run from the first.
 #[test]
 fn rolling_back_the_book_and_the_clock_together_does_void_the_grant() {
     let (machine, [grant, _]) = sponsor();

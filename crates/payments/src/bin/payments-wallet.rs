@@ -1,20 +1,14 @@
-//! Makes keys, signs payments with them, and has those endorsed.
+//! Makes keys, and signs and endorses payments with them.
 
-use anyhow::{Context, Result, ensure};
-use axum::body::{Body, Bytes, to_bytes};
-use axum::http::{self, Method};
+use anyhow::Result;
 use clap::{Args, Parser};
 use data_encoding::HEXLOWER as HEX;
-use ed25519_zebra::SigningKey;
-use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use tidewire::{Transaction, TransactionId};
+use tidewire_payments::Payment;
 use tidewire_payments::keys::{self, PublicKey};
-use tidewire_payments::{Draft, Payment, Request};
-
-const SPONSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A wallet for the example network of sponsored payments.
 #[derive(Parser)]
@@ -52,19 +46,17 @@ struct PayFlags {
     /// A transaction that must be admitted first. May be repeated
     #[arg(long, value_name = "ID")]
     parent: Vec<TransactionId>,
-    /// The payer's sponsor
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7410")]
-    sponsor: String,
+    /// A sponsor's secret key
+    #[arg(long, value_name = "FILE")]
+    sponsor_key: PathBuf,
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     tidewire::process::end_at_signals();
-    tidewire::process::fail_for_want_of_a_thread(1);
     let mut out = std::io::stdout().lock();
     match Command::parse() {
         Command::NewKey { file } => writeln!(out, "{}", HEX.encode(&keys::public(&keys::create_secret(&file)?)))?,
-        Command::Pay(flags) => out.write_all(&pay(flags).await?)?,
+        Command::Pay(flags) => out.write_all(pay(flags)?.bytes())?,
         Command::Sample { count, sponsor_key } => {
             let sponsor = keys::read_secret(&sponsor_key)?;
             (0..count).try_for_each(|_| writeln!(out, "{}", HEX.encode(Payment::sample(now_ms(), &sponsor).bytes())))?
@@ -73,29 +65,11 @@ async fn main() -> Result<()> {
     Ok(out.flush()?)
 }
 
-async fn pay(PayFlags { key, to, amount, serial, memo, parent, sponsor }: PayFlags) -> Result<Bytes> {
+fn pay(PayFlags { key, to, amount, serial, memo, parent, sponsor_key }: PayFlags) -> Result<Transaction> {
     let payment = Payment { payee: to, amount, serial: serial.unwrap_or_else(rand::random), memo: memo.as_bytes() };
     let created_ms = parent.iter().map(|parent| parent.created_ms).fold(now_ms(), u64::max);
-    let payer = keys::read_secret(&key)?;
-    let draft = payment.sign(created_ms, &parent, &payer)?;
-    let answer = tokio::time::timeout(SPONSOR_TIMEOUT, request_endorsement(&sponsor, &draft, &payer)).await;
-    answer.unwrap_or_else(|late| Err(late.into())).with_context(|| format!("no endorsement from {sponsor}"))
-}
-
-async fn request_endorsement(sponsor: &str, draft: &Draft, payer: &SigningKey) -> Result<Bytes> {
-    let key = ask(Method::GET, format!("http://{sponsor}/v1/key"), Vec::new()).await?;
-    let request = Request::sign(draft, key[..].try_into().context("it answered with what is not a key")?, payer);
-    let endorsed = ask(Method::POST, format!("http://{sponsor}/v1/endorsements"), request).await?;
-    ensure!(endorsed.starts_with(draft.transaction().bytes()), "it answered with another payment");
-    Ok(endorsed)
-}
-
-async fn ask(method: Method, url: String, body: Vec<u8>) -> Result<Bytes> {
-    let request = http::Request::builder().method(method).uri(url).body(Body::from(body))?;
-    let (head, body) = Client::builder(TokioExecutor::new()).build_http().request(request).await?.into_parts();
-    let body = to_bytes(Body::new(body), Transaction::SIZE_MAX).await?;
-    ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body));
-    Ok(body)
+    let draft = payment.sign(created_ms, &parent, &keys::read_secret(&key)?)?;
+    Ok(draft.endorsed_by(&keys::read_secret(&sponsor_key)?))
 }
 
 fn now_ms() -> u64 {

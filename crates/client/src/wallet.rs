@@ -1,0 +1,283 @@
+//! Paying on a network that has an owner: sign a draft, have a sponsor endorse it, and submit it.
+//!
+//! A draft is stamped by its sponsor's clock, and signed again whenever that asks for another stamp. Until its endorsement
+//! has come back nothing has been submitted, so that makes no second payment.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tidewire_grants::keys::{PublicKey, SigningKey};
+use tidewire_grants::{Draft, LEAD_MS_MAX, request};
+use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::replies::root_cause;
+use crate::{Denial, Error, Moment, Network, Receipt, Sponsor, SubmitError};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const REST_MIN: Duration = Duration::from_millis(100);
+const REST_MAX: Duration = Duration::from_secs(2);
+/// A sponsor's clock may be put back a little between two requests.
+const LEAD_MS: u64 = LEAD_MS_MAX - 100;
+/// A draft's length, and its payer's key and signature.
+const FRAME_SIZE: usize = 4 + 32 + 64;
+
+/// One payer's key, and its sponsors. Clones share what they learn, and their connections.
+#[derive(Clone)]
+pub struct Wallet {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+struct Shared {
+    network: tidewire_grants::Network,
+    secret: SigningKey,
+    sponsors: Vec<(Sponsor, Mutex<Option<Known>>)>,
+    preferred: AtomicUsize,
+}
+
+/// A sponsor's key, and what its clock read at some moment.
+#[derive(Clone, Copy)]
+struct Known(PublicKey, u64, Moment);
+
+/// What a payer wants relayed.
+#[derive(Debug, Clone, Copy)]
+pub struct Payment<'a> {
+    /// The transactions that must be admitted first.
+    pub parents: &'a [TransactionId],
+    /// Any bytes. They need a serial number: equal terms may become one transaction, and one payment may become two.
+    pub terms: &'a [u8],
+}
+
+/// Why a payment has no endorsement.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EndorseError {
+    /// It is malformed, or every sponsor finds fault with it, its payer or the token.
+    #[error("no sponsor will endorse the payment: {0}")]
+    Refused(String),
+    /// It may be tried again later.
+    #[error("no sponsor has endorsed the payment in time: {0}")]
+    Unavailable(String),
+}
+
+/// Why [`Wallet::pay`] has no receipt.
+#[derive(Debug, thiserror::Error)]
+pub enum PayError {
+    /// Nothing was submitted.
+    #[error("nothing was submitted")]
+    Unendorsed(#[from] EndorseError),
+    /// The payment was endorsed. [`SubmitError::Void`] says that no sponsor had a sound grant in time.
+    #[error("the payment is not confirmed")]
+    Unaccepted(#[from] SubmitError),
+}
+
+/// A payment that has yet to be endorsed.
+struct Open<'a> {
+    number: usize,
+    payment: Payment<'a>,
+    /// By its parents' stamps, and by what a sponsor has asked for.
+    earliest_ms: u64,
+    /// By how many sponsors in a row.
+    refusals: usize,
+    /// Whether the sponsor that is being asked will not endorse it for now.
+    is_held_up: bool,
+    words: String,
+}
+
+impl Wallet {
+    /// Signs for that network alone, whatever a sponsor says. It starts with the first sponsor.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn new(
+        network: tidewire_grants::Network,
+        secret: SigningKey,
+        sponsors: impl IntoIterator<Item = Sponsor>,
+    ) -> Self {
+        let sponsors = Vec::from_iter(sponsors.into_iter().map(|sponsor| (sponsor, Mutex::default())));
+        assert!(!sponsors.is_empty(), "a wallet needs at least one sponsor");
+        let shared = Arc::new(Shared { network, secret, sponsors, preferred: AtomicUsize::new(0) });
+        Self { shared, patience: Network::PATIENCE_DEFAULT }
+    }
+
+    /// Gives up once every sponsor has been tried, and none has endorsed anything for this long.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Has a payment endorsed, and sends it until a node accepts it.
+    ///
+    /// If its grant is void, it is signed again. A ledger may then see both, as [`Receipt::superseded`] says.
+    pub async fn pay(&self, nodes: &Network, payment: Payment<'_>) -> Result<Receipt, PayError> {
+        let (began, mut rest, mut superseded, mut void) = (Instant::now(), REST_MIN, Vec::new(), None);
+        loop {
+            let transaction = match self.endorse(payment).await {
+                Ok(transaction) => transaction,
+                Err(error) => return Err(void.map_or(error.into(), PayError::Unaccepted)),
+            };
+            let sponsor = self.shared.preferred.load(Relaxed);
+            match nodes.submit_transaction(&transaction).await {
+                Ok(receipt) => return Ok(Receipt { superseded, ..receipt }),
+                Err(error @ SubmitError::Void(_)) if began.elapsed() < self.patience => void = Some(error),
+                Err(error) => return Err(error.into()),
+            }
+            superseded.push(*transaction.id());
+            self.pass_over(sponsor);
+            sleep(rest).await;
+            rest = REST_MAX.min(2 * rest);
+        }
+    }
+
+    /// The transaction that nodes take, for [`Network::submit_transaction`]. Its ID can be a parent at once.
+    pub async fn endorse(&self, payment: Payment<'_>) -> Result<Transaction, EndorseError> {
+        self.endorse_all(&[payment]).await.remove(0)
+    }
+
+    /// The same for many, in few requests. Submit them within two minutes of their stamps.
+    pub async fn endorse_all(&self, payments: &[Payment<'_>]) -> Vec<Result<Transaction, EndorseError>> {
+        let mut results = vec![None; payments.len()];
+        let mut open = Vec::from_iter(payments.iter().enumerate().map(|(number, &it)| Open::new(number, it)));
+        let (count, mut number) = (self.shared.sponsors.len(), self.shared.preferred.load(Relaxed));
+        let (mut served_at, mut rest, mut failures) = (Instant::now(), REST_MIN, 0);
+        while !open.is_empty() {
+            let before = open.len();
+            let left = self.patience.saturating_sub(served_at.elapsed());
+            self.offer(number, &mut open, &mut results, left).await;
+            if open.len() < before {
+                (served_at, rest, failures) = (Instant::now(), REST_MIN, 0);
+            }
+            let is_late = served_at.elapsed() > self.patience.max(REST_MAX);
+            if open.iter().all(|it| !it.is_held_up) && !is_late {
+                continue;
+            }
+            for it in open.extract_if(.., |it| it.refusals >= count) {
+                results[it.number] = Some(Err(EndorseError::Refused(it.words)));
+            }
+            (number, failures) = (self.pass_over(number), failures + 1);
+            if failures % count == 0 && !open.is_empty() {
+                if served_at.elapsed() >= self.patience {
+                    open.drain(..).for_each(|it| results[it.number] = Some(Err(EndorseError::Unavailable(it.words))));
+                } else {
+                    sleep(rest.mul_f32(rand::random_range(1.0..1.5))).await;
+                    rest = REST_MAX.min(2 * rest);
+                }
+            }
+        }
+        results.into_iter().map(|result| result.expect("none is open")).collect()
+    }
+
+    /// Returns the next sponsor's number.
+    fn pass_over(&self, number: usize) -> usize {
+        let next = (number + 1) % self.shared.sponsors.len();
+        let _ = self.shared.preferred.compare_exchange(number, next, Relaxed, Relaxed);
+        next
+    }
+
+    /// Asks one sponsor for as many as one request holds, and takes those that are settled out of `open`.
+    async fn offer(
+        &self,
+        number: usize,
+        open: &mut Vec<Open<'_>>,
+        results: &mut [Option<Result<Transaction, EndorseError>>],
+        wait_max: Duration,
+    ) {
+        let (sponsor, known) = &self.shared.sponsors[number];
+        open.iter_mut().for_each(|it| it.is_held_up = false);
+        match self.ask(number, open, wait_max).await {
+            Ok(answers) => {
+                for (at, answer) in answers {
+                    results[open[at].number] = open[at].note(sponsor, answer);
+                }
+                open.retain(|it| results[it.number].is_none());
+            }
+            Err(setback) => {
+                // It may have a new key, or be another behind the same address.
+                *known.lock().expect("no holder panics") = None;
+                sponsor.dial_anew();
+                open.iter_mut().for_each(|it| drop(it.note(sponsor, Ok(Err(setback.clone())))));
+            }
+        }
+    }
+
+    /// Each answer comes with its place in `open`. A failure of the whole request is the same denial for all.
+    async fn ask(&self, number: usize, open: &[Open<'_>], wait_max: Duration) -> Result<Vec<(usize, Answer)>, Denial> {
+        let (Shared { network, secret, .. }, (sponsor, known)) = (&*self.shared, &self.shared.sponsors[number]);
+        let Known(key, time_ms, heard) = self.known(number).await?;
+        let first_ms = open.iter().map(|it| it.earliest_ms).min().unwrap_or(0);
+        let wait = Duration::from_millis(first_ms.saturating_sub(heard.count_on(time_ms) + LEAD_MS));
+        if wait > wait_max.max(REST_MAX) {
+            let detail = format!("the earliest stamp that it or a parent allows is {} s away", wait.as_secs());
+            return Err(Denial::Unavailable { detail });
+        } else if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let (now_ms, mut size) = (heard.count_on(time_ms), 0);
+        let due = open.iter().enumerate().filter(|(_, it)| it.earliest_ms <= first_ms.max(now_ms + LEAD_MS));
+        let fitting = due.take(request::DRAFTS_MAX).take_while(|(_, Open { payment, .. })| {
+            let is_first = size == 0;
+            size += FRAME_SIZE + Transaction::size_of(payment.parents.len(), payment.terms.len());
+            is_first || size <= request::BYTES_MAX
+        });
+        let (mut answers, mut drafts) = (Vec::new(), Vec::new());
+        for (at, Open { payment, earliest_ms, .. }) in fitting {
+            match Draft::sign(network, now_ms.max(*earliest_ms), payment.parents, payment.terms, secret) {
+                Ok(draft) => drafts.push((at, draft)),
+                Err(flaw) => answers.push((at, Err(flaw))),
+            }
+        }
+        if !drafts.is_empty() {
+            let bytes = Vec::from_iter(drafts.iter().map(|(_, draft)| draft.bytes()));
+            let reply = patiently(sponsor.endorse_for(secret, (network, &key), &bytes)).await?;
+            *known.lock().expect("no holder panics") = Some(Known(key, reply.time_ms, Moment::now()));
+            answers.extend(drafts.iter().map(|&(at, _)| at).zip(reply.results.into_iter().map(Ok)));
+        }
+        Ok(answers)
+    }
+
+    async fn known(&self, number: usize) -> Result<Known, Denial> {
+        let (sponsor, known) = &self.shared.sponsors[number];
+        if let Some(known) = *known.lock().expect("no holder panics") {
+            return Ok(known);
+        }
+        let status = patiently(sponsor.status()).await?;
+        if status.network_id != *self.shared.network.id() {
+            return Err(Denial::Refused { detail: "it serves a network of another name or owner".into() });
+        }
+        Ok(Known(status.key, status.time_ms, Moment::now()))
+    }
+}
+
+/// A sponsor's answer, unless the payment cannot even be signed.
+type Answer = Result<Result<Transaction, Denial>, tidewire_grants::Invalid>;
+
+impl<'a> Open<'a> {
+    fn new(number: usize, payment: Payment<'a>) -> Self {
+        let earliest_ms = payment.parents.iter().map(|parent| parent.created_ms).max().unwrap_or(0);
+        Self { number, payment, earliest_ms, refusals: 0, is_held_up: false, words: "it was not its turn".into() }
+    }
+
+    /// Returns its result, if this settles it.
+    fn note(&mut self, sponsor: &Sponsor, answer: Answer) -> Option<Result<Transaction, EndorseError>> {
+        let denial = match answer {
+            Ok(Err(denial)) => denial,
+            Ok(Ok(transaction)) => return Some(Ok(transaction)),
+            Err(flaw) => return Some(Err(EndorseError::Refused(flaw.to_string()))),
+        };
+        self.words = format!("{}: {denial}", sponsor.address());
+        self.refusals = if matches!(denial, Denial::Refused { .. }) { self.refusals + 1 } else { 0 };
+        self.is_held_up = !matches!(denial, Denial::Later { .. });
+        let parents_ms = Self::new(0, self.payment).earliest_ms;
+        self.earliest_ms = if let Denial::Later { stamp_ms } = denial { stamp_ms.max(parents_ms) } else { parents_ms };
+        None
+    }
+}
+
+async fn patiently<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, Denial> {
+    match timeout(ANSWER_TIMEOUT, request).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(Error::Refused { status: 400 | 401 | 403 | 405 | 413, detail })) => Err(Denial::Refused { detail }),
+        Ok(Err(Error::Refused { detail, .. })) => Err(Denial::Unavailable { detail }),
+        Ok(Err(error)) => Err(Denial::Unavailable { detail: root_cause(&error).to_string() }),
+        Err(_) => Err(Denial::Unavailable { detail: format!("no answer in {} s", ANSWER_TIMEOUT.as_secs()) }),
+    }
+}
