@@ -53,7 +53,9 @@ def pay(ended: threading.Event) -> None:
     """Stamps lie all over what a sponsor may take, and crowd where it must first write to its disk."""
     while not ended.is_set():
         if time_ms := sponsor.time_ms():
-            stamps = [time_ms + 2000 - int(random.expovariate(1 / scale)) for scale in (50, 300, 3000) for _ in range(3)]
+            stamps = [
+                time_ms + 2000 - int(random.expovariate(1 / scale)) for scale in (50, 300, 3000) for _ in range(3)
+            ]
             payments.extend(sponsor.endorse([draft(it, random.randrange(200)) for it in stamps]))
 
 
@@ -74,7 +76,17 @@ def run(wait: Callable[[], object]) -> int:
 
 def run_until_it_endorses() -> int:
     before = len(payments)
-    return run(lambda: (need(until(lambda: len(payments) > before), "it endorses nothing"), time.sleep(0.3)))
+
+    def wait() -> None:
+        need(until(lambda: len(payments) > before), "it endorses nothing")
+        time.sleep(0.3)
+
+    return run(wait)
+
+
+def fail_its_disk() -> None:
+    DISK_FAILS.touch()
+    until(lambda: sponsor.process.poll() is not None)
 
 
 def overwrite(content: bytes) -> None:
@@ -88,17 +100,21 @@ def lose_power() -> None:
     for at in COPIES:
         kept = 0 if CONTROL else chance.choice([0, COPY_SIZE, chance.randrange(81, COPY_SIZE)])
         synced[at : at + kept] = cached[at : at + kept]
-    overwrite(synced)
+    overwrite(bytes(synced))
     SYNCED.write_bytes(synced)
 
 
 def twice_used() -> int:
     """By different payments. Two drafts with no terms may be equal, and then get the very same one."""
-    return sum(count > 1 for count in collections.Counter(unit for it in set(payments) for unit in units_of(it)).values())
+    return sum(
+        count > 1 for count in collections.Counter(unit for it in set(payments) for unit in units_of(it)).values()
+    )
 
 
 def report(step: str) -> None:
-    say(f"{step}: {len(payments)} payments so far, {len(payments) - len(set(payments))} of them repeats, and {twice_used()} units used twice")
+    say(
+        f"{step}: {len(payments)} payments so far, {len(payments) - len(set(payments))} of them repeats, and {twice_used()} units used twice"
+    )
 
 
 sponsor, server = Sponsor("bank"), http.server.ThreadingHTTPServer((HOST, 0), ScriptedNode)
@@ -148,7 +164,7 @@ set_clocks(*[reached_ms + 2000] * 2)
 say("it does not start with a clock an hour ahead:", is_refused)
 run_until_it_endorses()
 
-reached_ms = run(lambda: (DISK_FAILS.touch(), until(lambda: sponsor.process.poll() is not None)))
+reached_ms = run(fail_its_disk)
 has_ended = sponsor.process.returncode == 1 and "cannot be written" in sponsor.log.read_text()
 say("it ends when its disk fails:", has_ended)
 DISK_FAILS.unlink()

@@ -12,11 +12,12 @@ import shutil
 import sys
 import threading
 import time
+from pathlib import Path
 
 from harness import ROOT, Node, free_address, need, now, say, until
 from sponsoring import OWNER, Sponsor, draft
 
-MACHINE = b"".join(open(it, "rb").read() for it in ["/etc/machine-id", "/proc/sys/kernel/hostname"] if os.path.exists(it))  # noqa: SIM115
+MACHINE = b"".join(it.read_bytes() for it in map(Path, ["/etc/machine-id", "/proc/sys/kernel/hostname"]) if it.exists())
 
 
 def beside(original: Sponsor, name: str) -> Sponsor:
@@ -33,7 +34,7 @@ def refuses_to_start(sponsor: Sponsor, words: str) -> bool:
 
 def copy_of(original: Sponsor, name: str) -> Sponsor:
     other = beside(original, name)
-    other.book = shutil.copy(original.book, ROOT / f"{name}.book")
+    other.book = Path(shutil.copy(original.book, ROOT / f"{name}.book"))
     return other
 
 
@@ -68,8 +69,11 @@ clones: list[bytes] = []
 threading.Thread(target=keep_paying, args=[busy, originals], daemon=True).start()
 clone, idle_clone = clone_of(busy, "clone"), clone_of(idle, "idle-clone").start(node.api)
 
-verdicts = [refuses_to_start(beside(busy, "second"), "another process"), refuses_to_start(copy_of(busy, "copy"), "copied")]
-shutil.copy(busy.book, ROOT / "backup").rename(busy.book)
+verdicts = [
+    refuses_to_start(beside(busy, "second"), "another process"),
+    refuses_to_start(copy_of(busy, "copy"), "copied"),
+]
+os.rename(shutil.copy(busy.book, ROOT / "backup"), busy.book)
 verdicts.append(refuses_to_start(beside(busy, "restored"), "copied"))
 
 # A clone takes a while to boot.

@@ -42,7 +42,9 @@ class Sponsor:
     """It has a new book, and a grant for that."""
 
     def __init__(self, name: str, customers: str = SHOP, rate: str = "2MB") -> None:
-        self.book, self.grants, self.customers, self.log = (ROOT / f"{name}.{it}" for it in ("book", "grants", "toml", "log"))
+        self.book, self.grants, self.customers, self.log = (
+            ROOT / f"{name}.{it}" for it in ("book", "grants", "toml", "log")
+        )
         self.key = tidewire("sponsor", "init", self.book)
         granted = ["--sponsor", self.key, "--rate", rate, "--from", "2020-01-01T00:00:00Z", "--for", "80years"]
         self.grants.write_text(tidewire("grant", "--owner-key", OWNER_KEY, *granted))
@@ -70,7 +72,9 @@ class Sponsor:
         """The status, or None if there is no answer, and the body."""
         connection = http.client.HTTPConnection(self.metrics if path == "/metrics" else self.address, timeout=30)
         try:
-            connection.request("POST" if body else "GET", path, body, {"Authorization": f"Bearer {token}"} if token else {})
+            connection.request(
+                "POST" if body else "GET", path, body, {"Authorization": f"Bearer {token}"} if token else {}
+            )
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException):
@@ -85,4 +89,6 @@ class Sponsor:
     def endorse(self, drafts: list[bytes]) -> list[bytes]:
         """The payments of those that it endorses."""
         results: list[dict[str, Any]] = json.loads(self.ask("/v1/endorsements", framed(drafts))[1]).get("results", [])
-        return [it + bytes.fromhex(answer["tail"]) for it, answer in zip(drafts, results, strict=False) if "tail" in answer]
+        return [
+            it + bytes.fromhex(answer["tail"]) for it, answer in zip(drafts, results, strict=False) if "tail" in answer
+        ]

@@ -56,7 +56,7 @@ export class Resending {
   async confirm(ids: string[], needsReceipt: (id: string) => boolean): Promise<void> {
     const { chain } = this.outbox.nearest(ids, Number.POSITIVE_INFINITY, (it) => needsReceipt(it.transaction.id));
     for await (const [kept, verdict] of this.#send(chain, true)) {
-      if (!verdict.relayed) return;
+      if (!verdict.relayed && verdict.code !== "void") return;
       kept.isUnconfirmed = false;
     }
   }

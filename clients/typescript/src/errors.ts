@@ -19,6 +19,9 @@ export class Unconfirmed extends TidewireError {}
  */
 export class Outdated extends Unconfirmed {}
 
+/** Its sponsor's grant is void, so it spreads no further. A ledger may have seen it, so keep its serial number in a new one. */
+export class Voided extends TidewireError {}
+
 /** One node has refused one request, or has not answered it. */
 export class NodeError extends TidewireError {
   constructor(

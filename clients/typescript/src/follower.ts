@@ -6,6 +6,7 @@ import type { Node, Query } from "./node.js";
 import { Recent } from "./recent.js";
 import { Rotation } from "./rotation.js";
 import { type Bytes, concat, Transaction } from "./transaction.js";
+import { type NamedVoid, Void } from "./voids.js";
 
 const PATH = "/v1/admissions/page";
 /** Half of it is over a minute of the peak. A move repeats seconds. */
@@ -43,6 +44,8 @@ export interface Page {
   cursor: string;
   /** Payments may have expired before the follower read them. */
   mayHaveMissed: boolean;
+  /** All that a node has last named. They may cover payments of earlier pages, and of this one. */
+  voids: Void[];
 }
 
 interface Answer {
@@ -53,6 +56,7 @@ interface Answer {
   partial: boolean;
   behind: boolean;
   overdue?: boolean;
+  voids?: NamedVoid[];
 }
 
 interface CheckedAnswer extends Answer {
@@ -80,6 +84,7 @@ export class Follower {
   #hasBacklog = false;
   #hadMore = false;
   #firstPageTookMs = 0;
+  #voids: Void[] = [];
 
   constructor(nodes: readonly (Node | string)[], options: FollowerOptions = {}) {
     if (new Set(options.keys?.map((key) => key.length)).size > 1)
@@ -242,7 +247,8 @@ export class Follower {
     const [admissions, overdue] = [lines.filter((it) => it.id), lines.some((it) => it.overdue)];
     const [partial, behind] = [inPart && lines.some((it) => it.partial), inPart && lines.some((it) => it.behind)];
     const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
-    return { admissions, next, overdue, more: inPart, partial, behind };
+    const voids = lines.findLast((it) => it.voids)?.voids;
+    return { admissions, next, overdue, more: inPart, partial, behind, voids };
   }
 
   async #check(answer: Answer): Promise<CheckedAnswer> {
@@ -257,14 +263,16 @@ export class Follower {
     return { ...answer, fresh: await Promise.all(fresh) };
   }
 
-  #take({ fresh, next, overdue = false }: CheckedAnswer): Page {
+  #take({ fresh, next, overdue = false, voids }: CheckedAnswer): Page {
     if (overdue) {
       this.#warnAt = 0;
       this.#warn("the follower has been behind what was expiring, so payments may have expired unread");
     }
     for (const { id } of fresh) this.#given.set(id, true);
     this.#cursor = next;
-    return { transactions: fresh, cursor: next, mayHaveMissed: overdue };
+    // A stream names them only when they change.
+    this.#voids = voids?.map((it) => new Void(it)) ?? this.#voids;
+    return { transactions: fresh, cursor: next, mayHaveMissed: overdue, voids: [...this.#voids] };
   }
 
   /** One that lacks something may still give a part of the traffic, so a full page does not show that all is well. */

@@ -27,7 +27,7 @@ export interface Status {
 /** What became of a payment. `unknown` means: ask again later, or elsewhere. */
 export interface Lookup {
   id: string;
-  state: "held" | "absent" | "expired" | "unknown";
+  state: "held" | "absent" | "expired" | "void" | "unknown";
   peers_asked?: number;
   peers_holding?: number;
 }

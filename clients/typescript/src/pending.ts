@@ -17,7 +17,7 @@ const REST_MAX_MS = 8000;
 export interface Submission {
   readonly id: string;
   readonly transaction: Transaction;
-  /** Gives the ID, or fails with `Rejected`, `Unconfirmed` or `Outdated`. */
+  /** Gives the ID, or fails with `Rejected`, `Unconfirmed`, `Outdated` or `Voided`. */
   readonly result: Promise<string>;
 }
 

@@ -7,7 +7,7 @@
 import { Resending } from "./ancestors.js";
 import { Uplink } from "./batches.js";
 import { Clock, STATUS_TIMEOUT_MS, sleep } from "./clock.js";
-import { NodeError, Outdated, Rejected } from "./errors.js";
+import { NodeError, Outdated, Rejected, Voided } from "./errors.js";
 import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { Paces } from "./paces.js";
@@ -334,6 +334,8 @@ export class Submitter {
         this.#finish(pending);
       } else if (code === "invalid" && !pending.wasAccepted) {
         this.#endUnspread(pending, Rejected, detail);
+      } else if (code === "void") {
+        this.#finish(pending, new Voided(detail));
       }
       return this.#pending.has(pending.transaction.id);
     });
@@ -380,7 +382,9 @@ export class Submitter {
   #finish(pending: Pending, error?: Error): void {
     const { transaction } = pending;
     if (error instanceof Rejected) this.#deadEnds.set(transaction.id, Rejected);
-    if (!this.#deadEnds.get(transaction.id)) this.#outbox.keep(transaction, { isUnconfirmed: error !== undefined });
+    // No child waits for a void parent, so that needs no receipt.
+    const isUnconfirmed = error !== undefined && !(error instanceof Voided);
+    if (!this.#deadEnds.get(transaction.id)) this.#outbox.keep(transaction, { isUnconfirmed });
     this.#pending.delete(transaction.id);
     this.#room.giveBack(transaction.raw.length);
     pending.finish(error);

@@ -2,6 +2,9 @@ const HEADER_SIZE = 10;
 const ID_SIZE = 40;
 const PARENTS_MAX = 64;
 export const SIZE_MAX = 65_536;
+/** The version on a network that has an owner. After its terms come the payer's key and signature, and the sponsor's tail. */
+export const WITH_VOUCHER = 2;
+export const [PAYER_SIZE, TAIL_SIZE] = [96, 176];
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
 interface Host {
@@ -33,7 +36,8 @@ export class Transaction {
       throw new RangeError(`the transaction has ${raw.length} bytes, and the limit is ${SIZE_MAX}`);
     if (raw.length < payloadAt(raw)) throw new RangeError("the transaction ends before its payload begins");
     const hash = nodeCrypto?.hash?.("sha256", raw) ?? hex(new Uint8Array(await crypto.subtle.digest("SHA-256", raw)));
-    return new Transaction(raw, hex(raw.subarray(1, 9)) + hash);
+    const named = raw[0] === WITH_VOUCHER ? hash.slice(0, 32) + hex(raw.subarray(-4)) + hash.slice(40) : hash;
+    return new Transaction(raw, hex(raw.subarray(1, 9)) + named);
   }
 
   get createdMs(): number {
@@ -47,6 +51,16 @@ export class Transaction {
   get payload(): Bytes {
     return this.raw.subarray(payloadAt(this.raw));
   }
+
+  /** On a network that has an owner, what the payer has signed. A revocation, which is no payment, has none. */
+  get terms(): Bytes | undefined {
+    return isEndorsed(this.raw) ? this.payload.subarray(0, -PAYER_SIZE - TAIL_SIZE) : undefined;
+  }
+
+  /** The public key that has signed the terms. */
+  get payer(): Bytes | undefined {
+    return isEndorsed(this.raw) ? this.raw.subarray(-PAYER_SIZE - TAIL_SIZE).subarray(0, 32) : undefined;
+  }
 }
 
 export function envelope(payload: Uint8Array, parents: readonly string[], nowMs: number): Bytes {
@@ -56,8 +70,7 @@ export function envelope(payload: Uint8Array, parents: readonly string[], nowMs:
   }
   const createdMs = Math.max(Math.floor(nowMs), ...parents.map(stampOf));
   const head = `01${createdMs.toString(16).padStart(16, "0")}${HEX[parents.length]}${parents.join("")}`;
-  const bytes = Uint8Array.from(head.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
-  return concat([bytes, new Uint8Array(payload.buffer, payload.byteOffset, payload.byteLength)]);
+  return concat([fromHex(head), new Uint8Array(payload.buffer, payload.byteOffset, payload.byteLength)]);
 }
 
 export function concat(parts: readonly Uint8Array[]): Bytes {
@@ -74,11 +87,19 @@ function payloadAt(raw: Bytes): number {
   return HEADER_SIZE + ID_SIZE * (raw[HEADER_SIZE - 1] ?? 0);
 }
 
-function stampOf(id: string): number {
+function isEndorsed(raw: Bytes): boolean {
+  return raw[0] === WITH_VOUCHER && raw.length >= payloadAt(raw) + PAYER_SIZE + TAIL_SIZE;
+}
+
+export function stampOf(id: string): number {
   return Number.parseInt(id.slice(0, 16), 16);
 }
 
-function hex(bytes: Uint8Array): string {
+export function fromHex(text: string): Bytes {
+  return Uint8Array.from(text.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
+}
+
+export function hex(bytes: Uint8Array): string {
   let text = "";
   for (const byte of bytes) text += HEX[byte];
   return text;

@@ -1,13 +1,18 @@
 """Submit payments to a Tidewire network, and follow what it relays."""
 
-from .errors import NodeError, Outdated, Rejected, TidewireError, Unavailable, Unconfirmed
+from .errors import NodeError, Outdated, Rejected, TidewireError, Unavailable, Unconfirmed, Voided
 from .follower import Follower, Page
 from .node import Lookup, Node, nodes_from_environment
 from .outbox import Outbox
+from .signer import Signer
+from .sponsor import Endorsements, Sponsor
 from .submitter import Submission, Submitter
 from .transaction import Transaction
+from .voids import Void
+from .wallet import Wallet
 
 __all__ = [
+    "Endorsements",
     "Follower",
     "Lookup",
     "Node",
@@ -16,11 +21,16 @@ __all__ = [
     "Outdated",
     "Page",
     "Rejected",
+    "Signer",
+    "Sponsor",
     "Submission",
     "Submitter",
     "TidewireError",
     "Transaction",
     "Unavailable",
     "Unconfirmed",
+    "Void",
+    "Voided",
+    "Wallet",
     "nodes_from_environment",
 ]

@@ -59,7 +59,7 @@ class Resending:
         """Asks for the receipts that these and their ancestors were given up without."""
         chain, _ = self._outbox.nearest(ids, None, needs_receipt)
         for transaction, result in self._send(chain, until_relayed=True):
-            if not result.get("relayed"):
+            if not result.get("relayed") and result["code"] != "void":
                 return
             self._outbox.note_confirmed(transaction.id)
 

@@ -24,6 +24,10 @@ class Outdated(Unconfirmed):
     """
 
 
+class Voided(TidewireError):
+    """Its sponsor's grant is void, so it spreads no further. A ledger may have seen it, so keep its serial number in a new one."""
+
+
 class NodeError(TidewireError):
     """One node has refused one request, or has not answered it."""
 

@@ -17,6 +17,7 @@ from typing import Literal
 from .errors import NodeError, Rejected, Unavailable
 from .node import Json, Node, as_nodes
 from .transaction import Transaction
+from .voids import Void
 
 log = logging.getLogger("tidewire")
 
@@ -38,6 +39,8 @@ class Page:
     cursor: str
     may_have_missed: bool
     """Payments may have expired before the follower read them."""
+    voids: tuple[Void, ...] = ()
+    """All that a node has last named. They may cover payments of earlier pages, and of this one."""
 
 
 class Follower:
@@ -74,6 +77,7 @@ class Follower:
         self._made_at = self._whole_at = self._glance_at = self._warn_at = self._may_list_at = time.monotonic()
         self._has_backlog = self._had_more = False
         self._first_page_took = 0.0
+        self._voids: tuple[Void, ...] = ()
 
     def begin_now(self) -> str:
         """Has a node fix the start during this call, and returns that cursor. Call it before iterating.
@@ -202,6 +206,7 @@ class Follower:
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
             "overdue": any(it.get("overdue") for it in lines),
             "more": in_part,
+            "voids": next((it["voids"] for it in reversed(lines) if "voids" in it), ()),
             **{flag: in_part and any(it.get(flag) for it in lines) for flag in ("partial", "behind")},
         }
 
@@ -214,7 +219,10 @@ class Follower:
         while len(self._given) > REMEMBERED_MAX:
             self._given.popitem(last=False)
         self._cursor = page["next"]
-        return Page(list(new.values()), page["next"], bool(page.get("overdue")))
+        # A stream names them only when they change.
+        named = page.get("voids", ())
+        self._voids = tuple(Void(it["account"], it["from_ms"], it["to_ms"], it["cause"]) for it in named) or self._voids
+        return Page(list(new.values()), page["next"], bool(page.get("overdue")), self._voids)
 
     def _checked(self, admission: Json) -> Transaction:
         with contextlib.suppress(ValueError, KeyError):

@@ -37,7 +37,7 @@ class Lookup:
     """What became of a payment. `unknown` means: ask again later, or elsewhere."""
 
     id: str
-    state: Literal["held", "absent", "expired", "unknown"]
+    state: Literal["held", "absent", "expired", "void", "unknown"]
     peers_asked: int | None
     peers_holding: int | None
 

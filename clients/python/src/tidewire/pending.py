@@ -21,7 +21,7 @@ REST_MAX = 8.0
 class Submission(Future[str]):
     """A payment on its way. Its `id` can be a parent at once.
 
-    `result()` waits for it and returns the ID, or raises `Rejected`, `Unconfirmed` or `Outdated`. Callbacks run one after
+    `result()` waits for it and returns the ID, or raises `Rejected`, `Unconfirmed`, `Outdated` or `Voided`. Callbacks run one after
     another, on a thread that sends nothing, so they may submit and wait.
 
     If another client has made the very same bytes first, it is stamped anew, and `id` and `transaction` change before the

@@ -14,6 +14,9 @@ ID_SIZE = 40
 ID_PATTERN = re.compile("[0-9a-f]{80}")
 PARENTS_MAX = 64
 SIZE_MAX = 65_536
+# The version on a network that has an owner. After its terms come the payer's key and signature, and the sponsor's tail.
+WITH_VOUCHER = 2
+PAYER_SIZE, TAIL_SIZE = 96, 176
 
 
 @dataclass(frozen=True)
@@ -41,7 +44,10 @@ class Transaction:
 
     @cached_property
     def id(self) -> str:
-        return self.raw[1:9].hex() + hashlib.sha256(self.raw).hexdigest()
+        digest = hashlib.sha256(self.raw).digest()
+        if self.raw[0] == WITH_VOUCHER:
+            digest = digest[:16] + self.raw[-4:] + digest[20:]
+        return (self.raw[1:9] + digest).hex()
 
     @property
     def created_ms(self) -> int:
@@ -54,6 +60,20 @@ class Transaction:
     @property
     def payload(self) -> bytes:
         return self.raw[self._payload_at :]
+
+    @property
+    def terms(self) -> bytes | None:
+        """On a network that has an owner, what the payer has signed. A revocation, which is no payment, has none."""
+        return self.payload[: -PAYER_SIZE - TAIL_SIZE] if self._is_endorsed else None
+
+    @property
+    def payer(self) -> bytes | None:
+        """The public key that has signed the terms."""
+        return self.raw[-PAYER_SIZE - TAIL_SIZE :][:32] if self._is_endorsed else None
+
+    @property
+    def _is_endorsed(self) -> bool:
+        return self.raw[0] == WITH_VOUCHER and len(self.raw) >= self._payload_at + PAYER_SIZE + TAIL_SIZE
 
     @property
     def _payload_at(self) -> int:

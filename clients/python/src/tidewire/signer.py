@@ -1,0 +1,53 @@
+"""A payer's key, and what it signs on a network that has an owner."""
+
+from __future__ import annotations
+
+import hashlib
+from collections.abc import Sequence
+
+from .transaction import PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER, Transaction
+
+Key = bytes | str
+
+
+def as_key(key: Key, what: str) -> bytes:
+    """No error shows it, since it may be a secret."""
+    try:
+        raw = bytes.fromhex(key.removeprefix("\ufeff")) if isinstance(key, str) else bytes(memoryview(key))
+    except ValueError:
+        raw = b""
+    if len(raw) != 32:
+        raise ValueError(f"{what} must be 32 bytes, or 64 hex digits")
+    return raw
+
+
+class Signer:
+    """Signs for one network, whatever a sponsor says: the one of this name and this owner's public key.
+
+    `secret` is 32 random bytes, or the text of a file from `tidewire key new`. It needs the extra `tidewire[signing]`.
+    """
+
+    def __init__(self, secret: Key, *, owner: Key, network: str = "kestrel") -> None:
+        try:
+            from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey  # type: ignore
+        except ImportError as error:
+            raise ImportError("signing needs the package `cryptography`; install `tidewire[signing]`") from error
+        self._key = Ed25519PrivateKey.from_private_bytes(as_key(secret, "the secret key"))
+        self.public_key: bytes = self._key.public_key().public_bytes_raw()
+        self.network_id = hashlib.sha256(as_key(owner, "the owner's key") + network.encode()).digest()
+
+    def draft(self, terms: bytes, parents: Sequence[str], now_ms: int) -> bytes:
+        """A payment that lacks only its endorsement, stamped with the time or with its latest parent's stamp."""
+        plain = Transaction.wrap(terms, parents, now_ms).raw
+        if (size := len(plain) + PAYER_SIZE + TAIL_SIZE) > SIZE_MAX:
+            raise ValueError(f"the transaction would have {size} bytes, and the limit is {SIZE_MAX}")
+        signed = bytes([WITH_VOUCHER]) + plain[1:] + self.public_key
+        return signed + self._sign(b"tidewire payment 1", signed)
+
+    def sign_request(self, sponsor: bytes, body: bytes) -> bytes:
+        """The payer's word that it wants the sponsor with this key to endorse the drafts in that body."""
+        return self._sign(b"tidewire request 1", sponsor + body)
+
+    def _sign(self, context: bytes, message: bytes) -> bytes:
+        signature: bytes = self._key.sign(context + b"\0" + self.network_id + message)
+        return signature
