@@ -26,3 +26,14 @@ Part of [the review of every change to a test](changed-tests.md). The reader wro
 | `import_search` | As strict. To take back the pool alone was a rollback, and no loss of power |
 | `a_node_that_starts_hours_ahead_…_once_its_clock_is_put_right` (later, `c0f41b3f`) | Weaker, by the amendment on a disputed time. It demands the exact refusal, and then the payment. Its comment that two peers settle the dispute is outdated |
 | `no_unit_is_used_twice_…` (later, `3f37ce6a`) | The old test was wrong, and the new one has the README's condition. **It excuses a little more than it must:** an attempt to open that dies after a synced write, and a clock that then steps back |
+
+## From `47675814` on
+
+Another reader, who wrote none of these, compared each diff with what the journal says of it.
+
+| Change | Verdict |
+|---|---|
+| The replay's, up to `a24fd5c7`: T175's and T293's stories, and the printed figure in T315's | Stricter, or the same. `bereaved.rs`, `refuse_pulls` and the liar in `repair.rs` were read again, and the verdicts above stand. `a_pull_that_brings_no_bodies_proves_nothing` **still catches no planted defect,** so W80 has no guard |
+| `import_into_a_release_that_does_not_name_its_network` | Weaker, by the amendment on earlier releases: such an import no longer has to succeed. Stricter about L88, since nothing may be sent even to a node that shares payments |
+| The tests of `node/src/state`, when gaps were saved in place of debts | As strict. Where a doubt of all stamps has become one of the merged gaps' stamps, each of those is demanded |
+| The conversion of the stories that pinned debts, read by a third | As strict. It found that `nor_by_a_peer_that_its_carrier_has_handed_over_to` forged an empty list of runs, as it had before. It now adds the carrier's own run |

@@ -2,11 +2,12 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewire_protocol::wire::Source;
 use tidewire_protocol::{Message, Room, SliceRange};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::bypass::around_a_full_node;
-use crate::interceptors::never_announce;
+use crate::interceptors::{Kept, naming_in, never_announce};
 use crate::network::{Network, machine_of};
 use crate::*;
 
@@ -48,12 +49,17 @@ fn the_rest_of_a_backlog_is_not_denied_however_slowly_it_crosses_and_that_ends()
 
 /// Dave's backlog has begun to reach Bob.
 fn amid_a_crossing(seeds: &[&[usize]]) -> (Network, Vec<Transaction>) {
+    amid_a_crossing_with(seeds, |_| {})
+}
+
+fn amid_a_crossing_with(seeds: &[&[usize]], prepare: impl FnOnce(&mut Network)) -> (Network, Vec<Transaction>) {
     let mut network = around_a_full_node(seeds, |node, config| {
         config.discovers = false;
         config.max_upload = (4000 * u64::from(node == ALICE)).try_into().ok();
     });
     network.cut_off([DAVE]);
     let his = network.load(&[DAVE], 100, seconds(20));
+    prepare(&mut network);
     network.heal();
     while !his.iter().any(|it| network.holds(BOB, it)) {
         network.run_for(milliseconds(10));
@@ -95,13 +101,17 @@ fn nor_if_its_holder_has_gone_long_before_its_carrier() {
     }
 }
 
-/// W333. Erin says of every run that Bob has on record that it has handed over to her.
+/// W333. Erin says of Alice's run, and of every run that Bob has on record, that it has handed over to her.
 #[test]
 fn nor_by_a_peer_that_its_carrier_has_handed_over_to() {
-    let (mut network, his) = amid_a_crossing(&[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB, 5], &[]]);
+    let mut greetings = Kept::default();
+    let (mut network, his) = amid_a_crossing_with(&[&[], &[ALICE, CAROL], &[], &[ALICE], &[BOB, 5], &[]], |network| {
+        greetings = network.overhear(ALICE, |_, it| matches!(it, Message::Hello(_)));
+    });
     network.cut_off([ALICE]);
     network.run_for(seconds(60));
-    let runs = network.runs_on_record(BOB);
+    let mut runs = network.runs_on_record(BOB);
+    runs.push(Source::of(network.key_of(ALICE), &naming_in(&greetings).salt));
     network.forge(ERIN, BOB, Message::Inherited(runs));
     network.run_for(seconds(15));
     network.excuse_the_status();

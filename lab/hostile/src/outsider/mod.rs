@@ -5,6 +5,7 @@
 
 mod checks;
 mod circuits;
+mod claims;
 mod questions;
 mod repair;
 
@@ -162,9 +163,13 @@ impl Outsider {
         let (way, stuffing) = (stage.role.way, std::mem::take(&mut self.stuffing));
         let count = match way {
             Way::Greedy | Way::Orphans => 1,
-            Way::UnaskedAnswers | Way::HeavyPulls | Way::DeafSplits | Way::Questions | Way::Checks | Way::Circuits => {
-                stage.links.len()
-            }
+            Way::UnaskedAnswers
+            | Way::HeavyPulls
+            | Way::DeafSplits
+            | Way::Questions
+            | Way::Checks
+            | Way::Claims
+            | Way::Circuits => stage.links.len(),
             _ => PEERS_AT_ONCE,
         };
         for (link, naming) in stage.draw_peers(count) {
@@ -186,6 +191,7 @@ impl Outsider {
                 Way::Circuits => circuits::open(stage, link),
                 Way::Questions => questions::flood(stage, link),
                 Way::Checks => checks::flood(stage, link),
+                Way::Claims => claims::flood(stage, link),
                 Way::DeafSplits => (0..EMPTY_SPLITS).for_each(|_| stage.send(link, Message::Split(Vec::new()))),
                 Way::Lying => repair::claim_newest(stage, link),
                 Way::Sketches => repair::ask_for_work(stage, link),

@@ -23,7 +23,7 @@ const CLAIMED_SLICES: u64 = 128;
 
 /// What it says that it holds in a range. Whoever does not claim more claims to agree, or else to have nothing.
 pub(super) fn describe(stage: &mut Stage, link: LinkId, query: Query) -> Parts {
-    let is_lying = matches!(stage.role.way, Way::Lying | Way::Checks);
+    let is_lying = matches!(stage.role.way, Way::Lying | Way::Checks | Way::Claims);
     if !is_lying && is_even(link) {
         return Parts::Same;
     }

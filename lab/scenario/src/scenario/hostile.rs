@@ -109,6 +109,8 @@ pub enum Way {
     /// Floods its peers with the costliest questions for parities, names and snapshots. It claims more than it has, and answers
     /// theirs with IDs that it has made up, and with sketches that never decode.
     Checks,
+    /// Floods its peers with claims, samples and receipts that it has made up, claims more than it has, and keeps hanging up.
+    Claims,
     /// Says that it is full, and opens as many circuits as it can. Along each it lies, asks for work or sends orphans.
     Circuits,
 }
@@ -144,8 +146,15 @@ impl Way {
 
     /// Those that are only after a real node's processor or memory. They are in no mix unless they are named, since the
     /// simulator would pay for them and show nothing.
-    pub const COSTLY: [Self; 6] =
-        [Self::HeavyPulls, Self::DeafSplits, Self::RehashingMany, Self::Questions, Self::Checks, Self::Circuits];
+    pub const COSTLY: [Self; 7] = [
+        Self::HeavyPulls,
+        Self::DeafSplits,
+        Self::RehashingMany,
+        Self::Questions,
+        Self::Checks,
+        Self::Claims,
+        Self::Circuits,
+    ];
 
     /// How many slices are stuffed by those who [rehash many](Self::RehashingMany).
     pub const REHASHED_SLICES: u64 = 256;
