@@ -17,14 +17,14 @@ from sponsoring import OWNER, OWNER_KEY, SHOP, TOKEN
 from tidewire import Signer, Transaction, Wallet
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/grants/vectors.json").read_text())
-SECRET, PAYER = VECTORS["keys"]["payer"]["secret"], VECTORS["keys"]["payer"]["public"]
+SECRET, PAYER = "tidewire-secret-" + VECTORS["keys"]["payer"]["secret"], VECTORS["keys"]["payer"]["public"]
 
 
 def failure(call: Callable[[], object]) -> str:
     try:
         return str(call())
-    except tidewire.TidewireError as error:
-        return type(error).__name__
+    except (tidewire.TidewireError, ValueError) as error:
+        return type(error).__name__.replace("Value", "Range")
 
 
 def in_hex(raw: bytes | None) -> str | None:
@@ -64,6 +64,7 @@ def by_python(submitter: tidewire.Submitter) -> dict[str, Any]:
         "elsewhere": failure(
             lambda: Wallet(Signer(SECRET, owner=OWNER, network="trial"), [sound.address]).endorse(b"")
         ),
+        "swapped": [failure(lambda: Signer(PAYER, owner=OWNER)), failure(lambda: Signer(SECRET, owner=SECRET))],
         "huge": failure(lambda: wallet.endorse(bytes(65_400))),
         "down": failure(lambda: Wallet(signer, [nowhere], patience=0).endorse(b"down")),
     }
@@ -75,7 +76,7 @@ customers = f'{SHOP}[alice]\nkeys = ["{PAYER}"]\nper-minute = 10_000\n'
 sound = sponsoring.Sponsor("sound", customers, rate="200kB").start(node.api)
 revoked, nowhere = sponsoring.Sponsor("revoked", customers).start(cut_off.api), free_address()
 sponsoring.tidewire("revoke", "--owner-key", OWNER_KEY, "--sponsor", revoked.key, "--api", node.api)
-signer, stranger = Signer(SECRET, owner=OWNER), Signer("07" * 32, owner=OWNER)
+signer, stranger = Signer(SECRET, owner=OWNER), Signer(bytes([7] * 32), owner=OWNER)
 
 expected = {
     "vectors": {
@@ -94,6 +95,7 @@ expected = {
     "token": stranger.public_key.hex(),
     "elsewhere": "Rejected",
     "huge": "Rejected",
+    "swapped": ["RangeError", "RangeError"],
     "down": "Unavailable",
 }
 places = {"node": node.api, "sound": sound.address, "revoked": revoked.address, "nowhere": nowhere}

@@ -11,7 +11,7 @@ const failure = (call: Promise<unknown>) => call.then(String, (error) => error.n
 
 async function vectors() {
   const { keys, network, payments, revocations, request } = given.vectors;
-  const signer = await Signer.create(keys.payer.secret, { owner: keys.owner.public, network: network.name });
+  const signer = await Signer.create(given.secret, { owner: keys.owner.public, network: network.name });
   const [drafts, read] = [[] as unknown[], [] as unknown[]];
   for (const it of payments) drafts.push(hex(await signer.draft(fromHex(it.terms), it.parents, it.created_ms)));
   for (const it of [...payments, ...revocations]) {
@@ -25,7 +25,10 @@ async function vectors() {
   };
 }
 
-const [signer, stranger] = [await Signer.create(given.secret, given), await Signer.create("07".repeat(32), given)];
+const [signer, stranger] = [
+  await Signer.create(given.secret, given),
+  await Signer.create(new Uint8Array(32).fill(7), given),
+];
 const submitter = new Submitter([given.node], { until: "accepted" });
 const wallet = new Wallet(signer, [given.nowhere, given.sound]);
 const burst = await wallet.endorseAll(Array.from({ length: 600 }, (_, number) => ({ terms: terms(`${number}`) })));
@@ -48,6 +51,10 @@ const outcome = {
   stranger: await failure(new Wallet(stranger, [given.sound]).endorse(terms("new"))),
   token: hex((await new Wallet(stranger, [new Sponsor(given.sound, given.token)]).endorse(terms("new"))).payer),
   elsewhere: await failure(new Wallet(elsewhere, [given.sound]).endorse(terms("trial"))),
+  swapped: [
+    await failure(Signer.create(given.owner, given)),
+    await failure(Signer.create(given.secret, { owner: given.secret })),
+  ],
   huge: await failure(wallet.endorse(new Uint8Array(65_400))),
   down: await failure(new Wallet(signer, [given.nowhere], { patienceMs: 0 }).endorse(terms("down"))),
 };

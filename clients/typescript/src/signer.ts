@@ -2,7 +2,7 @@
 
 import { type Bytes, concat, envelope, fromHex, PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER } from "./transaction.js";
 
-/** 32 bytes, or 64 hex digits. */
+/** 32 bytes, or the text that `tidewire key new` prints or saves. */
 export type Key = Uint8Array | string;
 
 /** What comes before an Ed25519 secret in PKCS #8 (RFC 8410), since WebCrypto imports no bare one. */
@@ -23,7 +23,7 @@ export class Signer {
 
   /** `secret` is 32 random bytes, or the text of a file from `tidewire key new`. `owner` is the owner's public key. */
   static async create(secret: Key, { owner, network = "kestrel" }: { owner: Key; network?: string }): Promise<Signer> {
-    const wrapped = concat([PKCS8_HEAD, asKey(secret, "the secret key")]);
+    const wrapped = concat([PKCS8_HEAD, asKey(secret, "the secret key", "tidewire-secret-")]);
     const key = await crypto.subtle.importKey("pkcs8", wrapped, "Ed25519", true, ["sign"]);
     const { x = "" } = await crypto.subtle.exportKey("jwk", key);
     const publicKey = Uint8Array.from(atob(x.replaceAll("-", "+").replaceAll("_", "/")), (it) => it.charCodeAt(0));
@@ -55,8 +55,9 @@ export class Signer {
 }
 
 /** No error shows it, since it may be a secret. */
-function asKey(key: Key, what: string): Uint8Array {
-  if (typeof key === "string" && /^[0-9a-f]{64}$/i.test(key.trim())) return fromHex(key.trim());
+function asKey(key: Key, what: string, label = ""): Uint8Array {
+  const digits = typeof key === "string" && key.trim().match(new RegExp(`^${label}([0-9a-fA-F]{64})$`))?.[1];
+  if (digits) return fromHex(digits);
   if (key instanceof Uint8Array && key.length === 32) return key;
-  throw new RangeError(`${what} must be 32 bytes, or 64 hex digits`);
+  throw new RangeError(`${what} must be 32 bytes, or ${label && `\`${label}\` and `}64 hex digits`);
 }

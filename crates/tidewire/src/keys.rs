@@ -35,7 +35,7 @@ enum Action {
 pub fn run(Flags { action, node }: Flags) -> Result<ExitCode> {
     let secret = match action {
         None => return print(format!("{}\n", tidewire_node::public_key(&node.key_file()?)?)),
-        Some(Action::New { file }) => keys::create_secret(&file)?,
+        Some(Action::New { file }) => keys::create_secret(&file, keys::SECRET_LABEL)?,
         Some(Action::Show { file }) => read_secret(&file)?,
     };
     print(format!("{}\n", HEX.encode(&keys::public(&secret))))
@@ -43,9 +43,6 @@ pub fn run(Flags { action, node }: Flags) -> Result<ExitCode> {
 
 /// Reads a file that `tidewire key new` has made. No error shows what is in it.
 pub fn read_secret(path: &Path) -> Result<SigningKey> {
-    let read = || match keys::parse_list(&read_text(path)?)?[..] {
-        [secret] => Ok(secret),
-        _ => anyhow::bail!("it must hold one key, as `tidewire key new` writes it"),
-    };
-    Ok(read().with_context(|| format!("cannot read a key from {}", path.display()))?.into())
+    let read = || keys::parse_secret(&read_text(path)?);
+    read().with_context(|| format!("cannot read a key from {}", path.display()))
 }

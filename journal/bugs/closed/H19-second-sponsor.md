@@ -7,7 +7,7 @@
 - **Fix:** The wallet sends a request: the draft and the sponsor's key, signed by the payer. That signature is in no
   transaction, so the rule is unchanged, and nodes and their folders need nothing. A listed sponsor that is itself dishonest
   can still endorse what it overhears, as it can any spam.
-- **Test:** `what_is_overheard_gets_no_endorsement_from_the_payers_other_sponsor`.
+- **Test:** the case `second_sponsor_replay`, now against the stock sponsor, whose requests are signed in the same way.
 - **Cost:** The example's wallets and sponsors must be upgraded together. One more request and one more signature for each
   payment.
 - **Attacked:** by reading what the request's signature covers, and by taking out the check of the sponsor's key, which fails

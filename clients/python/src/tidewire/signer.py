@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import re
 from collections.abc import Sequence
 
 from .transaction import PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER, Transaction
@@ -10,14 +11,13 @@ from .transaction import PAYER_SIZE, SIZE_MAX, TAIL_SIZE, WITH_VOUCHER, Transact
 Key = bytes | str
 
 
-def as_key(key: Key, what: str) -> bytes:
+def as_key(key: Key, what: str, label: str = "") -> bytes:
     """No error shows it, since it may be a secret."""
-    try:
-        raw = bytes.fromhex(key.removeprefix("\ufeff")) if isinstance(key, str) else bytes(memoryview(key))
-    except ValueError:
-        raw = b""
-    if len(raw) != 32:
-        raise ValueError(f"{what} must be 32 bytes, or 64 hex digits")
+    if isinstance(key, str):
+        digits = re.fullmatch(f"\ufeff?\\s*{label}([0-9a-fA-F]{{64}})\\s*", key)
+        key = bytes.fromhex(digits[1]) if digits else b""
+    if len(raw := bytes(memoryview(key))) != 32:
+        raise ValueError(f"{what} must be 32 bytes, or {label and f'`{label}` and '}64 hex digits")
     return raw
 
 
@@ -32,7 +32,7 @@ class Signer:
             from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey  # type: ignore
         except ImportError as error:
             raise ImportError("signing needs the package `cryptography`; install `tidewire[signing]`") from error
-        self._key = Ed25519PrivateKey.from_private_bytes(as_key(secret, "the secret key"))
+        self._key = Ed25519PrivateKey.from_private_bytes(as_key(secret, "the secret key", "tidewire-secret-"))
         self.public_key: bytes = self._key.public_key().public_bytes_raw()
         self.network_id = hashlib.sha256(as_key(owner, "the owner's key") + network.encode()).digest()
 

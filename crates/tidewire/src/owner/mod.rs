@@ -19,6 +19,9 @@ struct OwnerFlags {
     /// The owner's secret key, from `tidewire key new`
     #[arg(long, value_name = "FILE")]
     owner_key: PathBuf,
+    /// The public key that the nodes have. Any other secret is then refused
+    #[arg(long, value_name = "KEY", value_parser = keys::parse)]
+    owner: Option<keys::PublicKey>,
     /// The network's name
     #[arg(long, value_name = "NAME", default_value_t)]
     network: NetworkName,
@@ -35,7 +38,9 @@ struct Owner {
 
 impl OwnerFlags {
     fn open(&self) -> Result<Owner> {
-        let secret = crate::read_secret(&self.owner_key)?;
+        let secret = crate::keys::read_secret(&self.owner_key)?;
+        let is_theirs = self.owner.is_none_or(|owner| owner == keys::public(&secret));
+        ensure!(is_theirs, "{} is not the secret of the key in --owner, or in the settings", self.owner_key.display());
         let network = Network::new(&self.network.to_string(), keys::public(&secret))?;
         let path = self.register.clone().unwrap_or_else(|| self.owner_key.with_added_extension("register"));
         let register = Register::open(&path, network);

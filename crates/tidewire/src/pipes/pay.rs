@@ -67,7 +67,8 @@ impl Flags {
         let token = self.sponsor_token_file.as_deref().map(crate::connect::read_token).transpose()?;
         let sponsor = |address: &String| token.iter().fold(Sponsor::new(address), |it, token| it?.with_token(token));
         let sponsors = self.sponsor.iter().map(sponsor).collect::<Result<Vec<_>, _>>()?;
-        Ok(Wallet::new(network, crate::read_secret(&self.payer_key)?, sponsors).with_patience(self.nodes.patience))
+        Ok(Wallet::new(network, crate::keys::read_secret(&self.payer_key)?, sponsors)
+            .with_patience(self.nodes.patience))
     }
 
     fn terms(&self) -> Result<Vec<u8>> {

@@ -145,6 +145,19 @@ fn a_rate_beyond_one_account_is_split_evenly_and_mistaken_input_is_named() {
     assert_eq!(owner.run("key show owner").as_ref(), Ok(&owner.key));
 }
 
+#[test]
+fn neither_a_public_key_nor_another_secret_passes_for_the_owners_secret_nor_that_for_its_public_key() {
+    let owner = Owner::new();
+    let (other, secret) =
+        (owner.run("key new other").unwrap(), fs::read_to_string(owner.folder.path().join("owner")).unwrap());
+    owner.write("public", &owner.key);
+    let grant = |key_file| format!("grant --owner-key {key_file} --sponsor {other} --rate 1MB --owner {}", owner.key);
+    owner.assert_refused(&grant("public"), "is this a public one?");
+    owner.assert_refused(&grant("other"), "is not the secret of the key in --owner");
+    owner.assert_refused(&format!("config --owner {}", secret.trim()), "that is a secret key");
+    owner.run(&grant("owner")).unwrap();
+}
+
 #[tokio::test]
 async fn a_wallet_whose_sponsor_has_not_heard_of_its_revocation_pays_again_through_the_next() {
     let owner = Owner::new();
