@@ -51,8 +51,8 @@ impl Owed {
         self.slices.contains_key(&slice)
     }
 
-    pub fn lasts(&self, hold: Option<Hold>) -> bool {
-        hold.is_some_and(|Hold(number)| self.holds.get(number.wrapping_sub(self.first) as usize) == Some(&true))
+    pub fn lasts(&self, Hold(number): Hold) -> bool {
+        self.holds.get(number.wrapping_sub(self.first) as usize) == Some(&true)
     }
 
     /// Adds a short ID to the hold that [begins](Self::begin_hold) next, if it is free. Returns whether it was.

@@ -202,6 +202,21 @@ fn small_messages_cannot_have_a_long_queue_gone_through_again_and_again() {
     assert_eq!(node.ask(ALICE), [member]);
 }
 
+#[test]
+fn a_long_queue_that_is_fetched_in_small_steps_costs_a_few_looks_for_each_member() {
+    let (mut node, members) = (Node::new(NAMING), transactions(slice_before(0), 20 * SHORT_IDS_MAX));
+    node.requests.is_heavy = true;
+    members.chunks(SHORT_IDS_MAX).for_each(|batch| node.hear(ALICE, batch, None));
+    let (mut fetched, mut looks) = (0, 0);
+    while fetched < members.len() {
+        let requests = node.ask(ALICE);
+        requests.iter().for_each(|bodies| node.answer(ALICE, bodies).unwrap());
+        fetched += requests.concat().len();
+        looks += std::mem::take(&mut node.requests.links.get_mut(&ALICE).unwrap().lookups);
+    }
+    assert!(looks < 4 * members.len(), "{looks}");
+}
+
 /// The rules of the module's head, for peers that tell no lies, with a search through lists for every question.
 #[derive(Default)]
 struct Naive {
