@@ -1,7 +1,9 @@
 //! The transactions that have come in the last few seconds, by short ID, and which peers are known to have each.
 //!
 //! Each slice has a small table of its own. The few that the flood is in stay in the processor's cache, and an old one is
-//! dropped whole.
+//! dropped whole. The same tables say what is [owed].
+
+mod owed;
 
 use foldhash::fast::SeedableRandomState;
 use hashbrown::HashTable;
@@ -15,6 +17,8 @@ use crate::types::SeenIndex;
 use crate::types::range::SEEN_FOR;
 use crate::wire::Naming;
 use crate::{Instant, LinkId, ShortId};
+pub(super) use owed::Hold;
+use owed::Holds;
 
 /// 70 MB, or 8 s of 250,000 a second.
 const RECORDS_MAX: usize = 1 << 21;
@@ -61,6 +65,7 @@ pub(super) struct Seen {
     first: u32,
     tables: HashMap<Slice, Table, SeedableRandomState>,
     hasher: SeedableRandomState,
+    holds: Holds,
     /// When the records up to each index had come.
     marks: VecDeque<(Instant, u32)>,
     holders: Vec<Option<LinkId>>,
@@ -68,10 +73,19 @@ pub(super) struct Seen {
 
 #[derive(Default)]
 struct Table {
-    /// Tags and their indices. Some of those may have been forgotten.
-    rows: HashTable<(u32, u32)>,
-    /// How many of the records are in this slice.
+    /// They are hashed by their ordinary tags.
+    rows: HashTable<Row>,
+    /// How many of the records are in this slice, and how many short IDs are owed in it.
     count: usize,
+    owed: usize,
+}
+
+/// It has a place for a record and one for a hold, and is dead once the first is forgotten and the second has ended.
+struct Row {
+    /// As it was announced, if it is owed.
+    tag: u32,
+    number: u32,
+    hold: Hold,
 }
 
 struct Record {
@@ -81,9 +95,10 @@ struct Record {
 }
 
 impl Seen {
-    pub fn new(naming: Naming, hasher: SeedableRandomState) -> Self {
-        let (records, marks, holders) = Default::default();
-        Self { naming, records, first: 0, tables: HashMap::with_hasher(hasher.clone()), hasher, marks, holders }
+    /// It takes one hasher for slices, and one for tags.
+    pub fn new(naming: Naming, [slices, hasher]: [SeedableRandomState; 2]) -> Self {
+        let (records, holds, marks, holders) = Default::default();
+        Self { naming, records, first: 0, tables: HashMap::with_hasher(slices), hasher, holds, marks, holders }
     }
 
     /// A repeat makes no second record.
@@ -102,12 +117,18 @@ impl Seen {
             return SeenIndex(self.first.wrapping_add(at as u32));
         }
         let number = self.first.wrapping_add(self.records.len() as u32);
-        self.records.push_back(Record { slice, long_id, holders: holder.0 });
-        let Table { rows, count } = self.tables.entry(slice).or_default();
-        *count += 1;
-        if collisions < COLLISIONS_MAX {
-            rows.insert_unique(self.hasher.hash_one(tag), (tag, number), |(tag, _)| self.hasher.hash_one(tag));
+        let (hash, Table { rows, count, .. }) = (self.hasher.hash_one(tag), self.tables.entry(slice).or_default());
+        let is_vacant = |row: &Row| row.number.wrapping_sub(self.first) as usize >= self.records.len();
+        match rows.find_mut(hash, |row| self.naming.narrow(row.tag) == tag && is_vacant(row)) {
+            _ if collisions >= COLLISIONS_MAX => {}
+            Some(row) => row.number = number,
+            None => {
+                let row = Row { tag, number, hold: self.holds.ended() };
+                rows.insert_unique(hash, row, |row| self.hasher.hash_one(self.naming.narrow(row.tag)));
+            }
         }
+        *count += 1;
+        self.records.push_back(Record { slice, long_id, holders: holder.0 });
         SeenIndex(number)
     }
 
@@ -119,8 +140,8 @@ impl Seen {
             return;
         };
         let (hash, number) = (self.hasher.hash_one(tag), self.first.wrapping_add(at as u32));
-        let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_entry(hash, |row| row.1 == number).ok());
-        row.into_iter().for_each(|row| _ = row.remove());
+        let row = self.tables.get_mut(&slice).and_then(|it| it.rows.find_mut(hash, |row| row.number == number));
+        row.into_iter().for_each(|row| row.number = self.first.wrapping_sub(1));
     }
 
     /// The long ID of what a peer most likely means by a short ID, and whether the peer has named or pushed that before.
@@ -202,8 +223,8 @@ impl Seen {
     fn collisions(&self, ShortId { slice, tag }: ShortId) -> impl Iterator<Item = usize> {
         let narrow = self.naming.narrow(tag);
         let rows = self.tables.get(&slice).map(|table| table.rows.iter_hash(self.hasher.hash_one(narrow)));
-        let indices =
-            rows.unwrap_or_default().filter(move |row| row.0 == narrow).map(|&(_, number)| self.index_of(number));
+        let rows = rows.unwrap_or_default().filter(move |row| self.naming.narrow(row.tag) == narrow);
+        let indices = rows.map(|row| self.index_of(row.number));
         indices.filter(move |&at| self.records.get(at).is_some_and(|record| self.naming.is_tag_of(tag, record.long_id)))
     }
 
@@ -214,14 +235,20 @@ impl Seen {
     fn forget_oldest(&mut self) {
         let Some(oldest) = self.records.pop_front() else { return };
         self.first = self.first.wrapping_add(1);
-        let Entry::Occupied(mut entry) = self.tables.entry(oldest.slice) else { return };
-        let Table { rows, count } = entry.get_mut();
-        *count -= 1;
-        if *count == 0 {
+        self.shrink(oldest.slice, |table| table.count -= 1);
+    }
+
+    /// Lowers one of a table's counts, and drops it or its dead rows if it is time.
+    fn shrink(&mut self, slice: Slice, lower: impl FnOnce(&mut Table)) {
+        let Entry::Occupied(mut entry) = self.tables.entry(slice) else { return };
+        lower(entry.get_mut());
+        let (alive, rows) = (entry.get().count + entry.get().owed, &mut entry.get_mut().rows);
+        if alive == 0 {
             entry.remove();
-        } else if rows.len() > (ROWS_PER_RECORD_MAX * *count).min(CROWDED_FROM + *count * 3 / 2) {
-            rows.retain(|(_, number)| (number.wrapping_sub(self.first) as usize) < self.records.len());
-            rows.shrink_to_fit(|(tag, _)| self.hasher.hash_one(tag));
+        } else if rows.len() > (ROWS_PER_RECORD_MAX * alive).min(CROWDED_FROM + alive * 3 / 2) {
+            let has_record = |row: &Row| (row.number.wrapping_sub(self.first) as usize) < self.records.len();
+            rows.retain(|row| has_record(row) || self.holds.binds(row.hold));
+            rows.shrink_to_fit(|row| self.hasher.hash_one(self.naming.narrow(row.tag)));
         }
     }
 }

@@ -19,8 +19,7 @@ struct Node {
 impl Node {
     fn new(naming: Naming) -> Self {
         let mut bench = Bench::new(3);
-        let (seen, requests) =
-            (Seen::new(naming, bench.context.new_hasher()), Requests::new(&mut bench.context, naming));
+        let (seen, requests) = (Seen::new(naming, [(); 2].map(|()| bench.context.new_hasher())), Requests::default());
         Self { bench, seen, requests, announced: BTreeMap::new() }
     }
 
@@ -50,13 +49,13 @@ impl Node {
     }
 
     fn answer(&mut self, link: LinkId, bodies: &[Transaction]) -> Result<(), Violation> {
-        self.requests.answered((link, self.bench.peer(link)), self.seen.naming, bodies, true)?;
+        self.requests.answered((link, self.bench.peer(link)), &mut self.seen, bodies, true)?;
         bodies.iter().for_each(|body| _ = self.seen.add(body.id(), self.seen.holder(link)));
         Ok(())
     }
 
     fn tick(&mut self) {
-        self.requests.tick(&mut self.bench.context, &self.bench.links);
+        self.requests.tick(&mut self.bench.context, &mut self.seen, &self.bench.links);
     }
 }
 
@@ -272,7 +271,7 @@ proptest! {
                     naive.held.extend(delivered);
                 }
                 (7, _) => {
-                    node.requests.link_down(link);
+                    node.requests.link_down(&mut node.seen, link);
                     (node.bench.peer(link).flood.owed, _) = (0, node.announced.remove(&link));
                     naive.announcements.retain(|it| it.0 != link);
                     naive.open.retain(|it| it.0 != link);
@@ -286,7 +285,7 @@ proptest! {
                 prop_assert_eq!(node.ask(link), expected);
             }
             let owed = naive.open.iter().filter(|it| it.3).flat_map(|it| &it.2).map(|&it| all[it].id().slice());
-            let found = (0..5).map(slice_before).filter(|&slice| node.requests.is_owed_in(slice));
+            let found = (0..5).map(slice_before).filter(|&slice| node.seen.is_owed_in(slice));
             prop_assert_eq!(found.collect::<BTreeSet<_>>(), owed.collect());
         }
     }

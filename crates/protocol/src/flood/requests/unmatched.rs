@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::owed::Hold;
+use crate::flood::seen::Hold;
 
 /// Members that wait for further requests are gone through at every look.
 const GROUPS_MAX: usize = 32;

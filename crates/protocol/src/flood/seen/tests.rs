@@ -6,8 +6,12 @@ use crate::testing::*;
 
 const NARROW: Naming = Naming { bits: 8, ..NAMING };
 
+fn hashers() -> [SeedableRandomState; 2] {
+    [SeedableRandomState::random(), SeedableRandomState::random()]
+}
+
 fn empty() -> Seen {
-    Seen::new(NARROW, SeedableRandomState::random())
+    Seen::new(NARROW, hashers())
 }
 
 #[test]
@@ -62,7 +66,7 @@ struct Naive {
 proptest! {
     #[test]
     fn it_agrees_with_a_list(first: bool, steps in prop::collection::vec((0..10, 0..40usize, 0..4u64), 1..300)) {
-        let (mut seen, mut now) = (Seen::new(NAMING, SeedableRandomState::random()), at(0));
+        let (mut seen, mut now) = (Seen::new(NAMING, hashers()), at(0));
         seen.first = if first { 0 } else { u32::MAX - 20 };
         let (mut list, mut tracked) = (Vec::<Naive>::new(), BTreeSet::new());
         for (kind, number, link) in steps {
@@ -107,7 +111,7 @@ proptest! {
 
 #[test]
 fn the_table_of_a_slice_that_is_stuffed_without_end_stays_small() {
-    let (mut seen, per_second) = (Seen::new(NAMING, SeedableRandomState::random()), 4000u64);
+    let (mut seen, per_second) = (Seen::new(NAMING, hashers()), 4000u64);
     for number in 0..100 * per_second {
         let mut id = TransactionId { created_ms: 0, hash: [0; 32] };
         id.hash[..8].copy_from_slice(&number.to_le_bytes());
@@ -116,5 +120,19 @@ fn the_table_of_a_slice_that_is_stuffed_without_end_stays_small() {
             seen.tick(at(1000 * number / per_second));
         }
         assert!(seen.tables[&Slice(0)].rows.len() <= CROWDED_FROM + 2 * seen.records.len());
+    }
+}
+
+#[test]
+fn short_ids_that_are_asked_for_and_never_come_leave_no_rows_behind() {
+    let (mut seen, slice) = (Seen::new(NAMING, hashers()), slice_before(0));
+    seen.add(transaction(slice, 0).id(), Holder::default());
+    for round in 0..100 {
+        let short_ids = [slice, slice_before(1 + round)].map(|slice| ShortId { slice, tag: round as u32 });
+        assert!(short_ids.iter().all(|&short_id| seen.owe_if_free(short_id) && !seen.owe_if_free(short_id)));
+        let hold = seen.begin_hold(&short_ids);
+        seen.release(Some(hold), &short_ids);
+        assert!(seen.hold_of(short_ids[0]).is_none() && !seen.is_owed_in(slice));
+        assert!(seen.tables.len() == 1 && seen.tables[&slice].rows.len() <= ROWS_PER_RECORD_MAX);
     }
 }
