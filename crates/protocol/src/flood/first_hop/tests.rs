@@ -158,3 +158,33 @@ fn the_pool_hears_once_of_a_batch_that_a_peer_has_kept_and_not_of_one_that_only_
         assert_eq!(first_hop.take_kept().count(), count);
     }
 }
+
+/// For 8 s, clients submit two batches at each step, and their only first hop confirms one. Returns how many were announced again,
+/// and the most bytes that were queued.
+fn outrun_the_first_hop(size: u32) -> (usize, usize) {
+    let (mut bench, mut first_hop) = (Bench::new(2), FirstHop::new(true));
+    let (mut items, mut owed, mut repeats, mut most) = (items(SHORT_IDS_MAX), VecDeque::new(), 0, 0);
+    items.iter_mut().for_each(|item| item.entry.size = size);
+    for _ in 0..80 {
+        for _ in 0..if first_hop.uplink.is_full(bench.now()) { 0 } else { 2 } {
+            items.iter().for_each(|&item| first_hop.add(item));
+            owed.extend(first_hop.flush(bench.now(), &bench.links, Some(ALICE), 1).1);
+        }
+        bench.pass(STEP);
+        owed.pop_front().into_iter().for_each(|it| confirm(&bench, &mut first_hop, it.link, it.receipt));
+        repeats += first_hop.tick(bench.now(), &bench.links, Some(ALICE), 1).len();
+        most = most.max(first_hop.uplink.queued);
+    }
+    (repeats, most)
+}
+
+#[test]
+fn what_waits_for_a_peer_that_delivers_briskly_is_not_announced_again() {
+    assert_eq!(outrun_the_first_hop(400).0, 0);
+}
+
+#[test]
+fn clients_get_their_window_sooner_if_the_queue_outgrows_the_stores_memory() {
+    let [within, beyond] = [400, 12_000].map(|size| outrun_the_first_hop(size).1 / size as usize);
+    assert!(beyond < within * 4 / 5, "{beyond} and {within} transactions were queued");
+}
