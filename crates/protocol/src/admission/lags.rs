@@ -7,7 +7,7 @@
 //! 3. Nothing is named that was pulled, or that is older than the link. So the backlog of a heal is no lag.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tidewire_transaction::{Entry, TransactionId};
 
@@ -57,6 +57,8 @@ pub(super) struct Lags {
     /// Decides which admission is kept, so that no sender can choose it.
     lot: u32,
     peers: BTreeMap<LinkId, Sampled>,
+    /// Those that may have an open sample, or be behind. A tick looks at no others.
+    pub watched: BTreeSet<LinkId>,
     /// Of the inbound peers, and of the outbound ones.
     panels: [Panel; 2],
 }
@@ -126,10 +128,12 @@ impl Lags {
     /// Sends the samples that are due.
     pub fn tick(&mut self, context: &mut Context, links: &Links, is_rising: bool) {
         while self.kept.pop_front_if(|it| context.now - it.at > KEPT_FOR).is_some() {}
-        for (&link, sampled) in &mut self.peers {
+        self.watched.retain(|&link| {
+            let Some(sampled) = self.peers.get_mut(&link) else { return false };
             let is_behind = links.get(link).is_some_and(|peer| peer.backpressure.is_behind);
             sampled.behind_since = is_behind.then(|| sampled.behind_since.unwrap_or(context.now));
-        }
+            is_behind || sampled.open.is_some()
+        });
         for is_outbound in [false, true] {
             self.panels[usize::from(is_outbound)].answers.retain(|it| context.now - it.at < ANSWER_LIFE);
             if context.config.listens {
@@ -146,7 +150,9 @@ impl Lags {
         let known = |(link, peer): (LinkId, &Peer)| {
             self.peers.get(&link)?.overdue(now, peer).filter(|&overdue| overdue > ALERT_FROM)
         };
-        if answers.iter().map(|it| it.lag).chain(peers().filter_map(known)).all(|lag| lag < YOUNGEST) {
+        let watched = self.watched.iter().filter_map(|&link| Some((link, links.get(link)?)));
+        let overdue = watched.filter(|(_, peer)| peer.is_outbound() == is_outbound).filter_map(known);
+        if answers.iter().map(|it| it.lag).chain(overdue).all(|lag| lag < YOUNGEST) {
             return Duration::ZERO;
         }
         let mut netgroups = BTreeMap::from_iter(peers().map(|peer| (peer.1.netgroup(), known(peer))));
@@ -217,6 +223,7 @@ impl Lags {
         let (ids, named): (Vec<_>, _) = kept.map(|it| (it.id, (now - it.at, self.flooded - it.flooded))).unzip();
         if !ids.is_empty() {
             sampled.open = Some((now, named));
+            self.watched.insert(link);
             context.send(link, Message::Gauge(Gauge::Sample(ids)));
         }
     }

@@ -30,6 +30,11 @@ impl<V> LinkMap<V> {
         self.values.get_mut(self.links.binary_search(link).ok()?)
     }
 
+    /// The one at this place in their order.
+    pub fn at(&self, place: usize) -> (LinkId, &V) {
+        (self.links[place], &self.values[place])
+    }
+
     pub fn entry(&mut self, link: LinkId) -> Entry<'_, V> {
         Entry { place: self.links.binary_search(&link), map: self, link }
     }

@@ -259,7 +259,8 @@ impl Links {
             self.send_cells(context);
         }
         let interval = if self.circuits.ends.len() > CROWD_FROM { OPEN_INTERVAL_IN_CROWD } else { OPEN_INTERVAL };
-        if !is_full && now - self.circuits.routing.opened_at >= interval {
+        if !is_full && self.overview.may_have_full && now - self.circuits.routing.opened_at >= interval {
+            self.overview.may_have_full = self.peers.values().any(Peer::is_full);
             [false, true].into_iter().for_each(|is_outbound| self.open_next(context, is_outbound));
         }
         self.seek_room(context, is_full && is_carrier);
@@ -288,10 +289,14 @@ impl Links {
 
     /// The number falls with each full node in a row, or a ring of them could keep it alive.
     fn tell_fullness(&mut self, context: &mut Context) {
+        let is_carrier = self.is_carrier();
+        if !std::mem::replace(&mut self.overview.has_told_full, is_carrier) && !is_carrier {
+            return;
+        }
         let is_able = |peer: &Peer| peer.features.has(Features::CIRCUITS);
         let by_word_of =
             |peer: &Peer| if is_able(peer) { peer.fullness.clamp(2, HOPS_MAX + 1) - 1 } else { HOPS_MAX + 1 };
-        let fullness = self.peers.values().filter(|_| self.is_carrier()).map(by_word_of).max().unwrap_or(0);
+        let fullness = self.peers.values().filter(|_| is_carrier).map(by_word_of).max().unwrap_or(0);
         for (&link, peer) in self.peers.iter_mut().filter(|(_, peer)| is_able(peer)) {
             if std::mem::replace(&mut peer.told_fullness, fullness) != fullness {
                 context.send(link, Message::Full(fullness));
