@@ -29,5 +29,7 @@ pub use faults::{Episode, Step};
 pub use file::{Override, ScenarioError};
 pub use plan::Plan;
 pub use report::{Comparison, Outcome, Report};
-pub use scenario::{Bursts, Fault, FaultKind, Hostile, Latency, Limits, Load, Network, NodeSettings, Scenario, Way};
+pub use scenario::{
+    Bursts, Fault, FaultKind, Hostile, Latency, Limits, Load, Network, NodeSettings, Requests, Scenario, Way,
+};
 pub use topology::Topology;

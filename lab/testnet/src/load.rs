@@ -3,12 +3,13 @@
 //! A batch is answered when its slowest member is, and a late OK would flatter the time from OK to delivery. So only
 //! transactions without parents share batches, and each child goes alone for as long as there are connections to spare.
 //! In a scenario with gateways, children share batches too. Only the time from the first submission means much there.
+//! With [`Requests::Singles`] each goes alone, and waits if no connection is left.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{self as api, BATCH_BYTES_MAX, BATCH_LENGTH_MAX, Client};
-use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Submission};
+use tidewire_scenario::{ANSWER_TIMEOUT, Answer, Clients, FaultKind, Requests, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -19,7 +20,13 @@ const TICK: Duration = Duration::from_millis(5);
 const GATEWAY_TICK: Duration = Duration::from_millis(20);
 /// Requests in flight beyond which children are batched too: to one node, and to all.
 const NODE_REQUESTS_MAX: u32 = 512;
-pub(crate) const REQUESTS_MAX: usize = 3000;
+const REQUESTS_MAX: usize = 3000;
+/// The most of them with single submissions. A process is usually allowed 20,000 files.
+const SINGLES_MAX: usize = 12_000;
+
+pub(crate) fn requests_max(requests: Requests) -> usize {
+    if requests == Requests::Singles { SINGLES_MAX } else { REQUESTS_MAX }
+}
 
 /// The submissions to one node, with parents or without.
 #[derive(Default)]
@@ -70,7 +77,9 @@ pub(crate) async fn send_for(
 ) {
     let mut lanes: Vec<_> = (0..2 * (run.nodes.len() + run.attackers.len())).map(|_| Lane::default()).collect();
     let mut requests = JoinSet::new();
-    let mut ticks = interval(if run.plan.scenario.load.gateways.is_empty() { TICK } else { GATEWAY_TICK });
+    let load = &run.plan.scenario.load;
+    let are_batches = load.requests == Requests::Batches;
+    let mut ticks = interval(if are_batches && !load.gateways.is_empty() { GATEWAY_TICK } else { TICK });
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     while !clients.are_done() {
         ticks.tick().await;
@@ -84,7 +93,7 @@ pub(crate) async fn send_for(
         }
         let now = run.now();
         while let Some(submission) = clients.poll(now) {
-            let has_parents = submission.transaction.parents().len() > 0;
+            let has_parents = are_batches && submission.transaction.parents().len() > 0;
             lanes[2 * (submission.node - run.nodes[0].index) + usize::from(has_parents)].waiting.push_back(submission);
         }
         lanes.iter_mut().enumerate().for_each(|(index, lane)| dispatch(run, index, lane, &mut requests));
@@ -92,6 +101,16 @@ pub(crate) async fn send_for(
 }
 
 fn dispatch(run: &Arc<Run>, index: usize, lane: &mut Lane, requests: &mut JoinSet<Exchange>) {
+    if run.plan.scenario.load.requests == Requests::Singles {
+        // A node that does not answer leaves connections for the others.
+        while requests.len() + lane.singles as usize / 2 < SINGLES_MAX
+            && let Some(single) = lane.waiting.pop_front()
+        {
+            lane.singles += 1;
+            requests.spawn(exchange(run.clone(), index, false, vec![single]));
+        }
+        return;
+    }
     let go_alone = index % 2 == 1 && run.plan.scenario.load.gateways.is_empty();
     while go_alone && lane.singles < NODE_REQUESTS_MAX && requests.len() < REQUESTS_MAX {
         let Some(child) = lane.waiting.pop_front() else { return };

@@ -53,7 +53,7 @@ pub(crate) fn check_room(plan: &Plan, nodes: usize, data_dir: &Path) -> Result<(
         data_dir.display()
     );
 
-    let requests = (scenario.load.rate as usize).min(load::REQUESTS_MAX);
+    let requests = (scenario.load.rate as usize).min(load::requests_max(scenario.load.requests));
     let abuses = plan.episodes.iter().filter(|episode| episode.kind == FaultKind::AbusiveClients);
     let abusers = abuses.map(|episode| episode.nodes.len() * episode.degree as usize).max().unwrap_or(0);
     let links = plan.links_possible() * nodes / plan.topology.nodes();

@@ -111,11 +111,11 @@ impl Driver {
                 .extend(slots.into_iter().filter_map(|slot| slot.lock().take()).filter_map(|it| self.submit(now, it)));
         }
         self.carry_out(now);
-        for (first, terms) in opened {
+        for (first, terms, members) in opened {
             for (ticket, id) in if terms.waits_for_parents { Vec::new() } else { self.batches.unjudged(first) } {
                 self.handle(now, Input::GaveUp { ticket, id });
             }
-            self.batches.submitted(first);
+            self.batches.submitted(first, &members);
         }
         self.batches.make_room().into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
     }
@@ -127,8 +127,8 @@ impl Driver {
         withdrawals.into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
     }
 
-    /// Returns the ticket of its first member, if it has any.
-    fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms)> {
+    /// Returns the ticket of its first member, if it has any, and the members.
+    fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms, Vec<Transaction>)> {
         let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply, sender } = submission;
         self.relay.pool().store.prefetch(&transactions);
         // A reload may have come while it was queued.
@@ -140,7 +140,7 @@ impl Driver {
         let mut tickets = self.batches.open(&transactions, log_end, for_answers, (sender, reply)).peekable();
         let (first, admitted_if_all_new) =
             (*tickets.peek()?, self.relay.pool_mut().admitted + transactions.len() as u64);
-        for (ticket, transaction) in tickets.zip(transactions) {
+        for (ticket, transaction) in tickets.zip(transactions.iter().cloned()) {
             match terms.is_import {
                 true => self.give(now, Input::Imported { ticket, transaction }),
                 false => self.give(now, Input::Submitted { ticket, transaction }),
@@ -152,6 +152,6 @@ impl Driver {
                 self.receipts.expect_stragglers();
             }
         }
-        Some((first, terms))
+        Some((first, terms, transactions))
     }
 }

@@ -10,7 +10,8 @@
 //!   that, submitters hear `busy` and readers take their chances.
 //! - A client that waits for the network, for a payment or a peer's receipt, may do so for minutes. It has a reservation
 //!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out. Those that no waiter
-//!   has are lent to other clients, but not to strangers.
+//!   has are lent to other clients, but not to strangers. Newcomers get them only in a *surge* of submissions, when clients
+//!   open connections by the thousand, and may be slow to send on them.
 //! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
 //!   after a short grace. If that frees too little, streams slow down, and [uploads](upload) hear `busy`.
 //! - A chunk of admissions takes only a part of the memory that is free, and a reader's grace runs from when it last took
@@ -33,6 +34,9 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Submissions under way: 50,000 a second for a sixth of a second. More would only wait longer, where `busy` comes at once.
 const SUBMISSIONS_MAX: usize = 8192;
+/// A surge begins with so many under way, and ends so long after that last was.
+const SURGE_FROM: usize = CONNECTIONS_MAX / 2;
+const SURGE_FOR: Duration = Duration::from_secs(10);
 /// A submission's body or answers of up to so many bytes count as part of what its seat costs.
 pub(crate) const SEAT_BYTES: usize = 1024;
 /// Files that waiters must leave for other clients, links and the pool's segments.
@@ -77,6 +81,9 @@ struct Ledger {
     seats: BTreeMap<u64, Seat>,
     /// How many of those are of clients that are [known](Standing::Known).
     known: usize,
+    /// How many are of [newcomers](Standing::Newcomer).
+    newcomers: usize,
+    surged_at: Option<Instant>,
     loans: BTreeMap<u64, Debt>,
     /// By purpose.
     lent: [usize; 3],
@@ -180,6 +187,7 @@ impl Limiter {
         }
         let seat = ledger.next_number();
         let standing = Standing::Newcomer;
+        ledger.newcomers += 1;
         ledger.seats.insert(
             seat,
             Seat { last_active: seat, standing, reserved_for: None, read_at: None, hang_up: hang_up.clone() },
@@ -247,7 +255,8 @@ impl Ledger {
 
     /// How many connections would be too many, with so many newcomers.
     fn excess(&self, newcomers: usize) -> usize {
-        let unknown = self.connections().min(self.seats.len() - self.known);
+        let excused = if self.surged_at.is_some_and(|at| at.elapsed() < SURGE_FOR) { self.newcomers } else { 0 };
+        let unknown = self.connections().min(self.seats.len() - self.known - excused);
         let over = |count: usize, most| (count + newcomers).saturating_sub(most);
         over(self.connections(), self.connections_with_lent_max()).max(over(unknown, self.connections_max))
     }
@@ -274,13 +283,18 @@ impl Ledger {
         let Some(seat) = self.seats.get_mut(&seat) else { return };
         std::mem::replace(&mut seat.reserved_for, purpose).inspect(|old| self.reserved[*old as usize] -= 1);
         purpose.inspect(|new| self.reserved[*new as usize] += 1);
+        if self.reserved[Purpose::Submitting as usize] >= SURGE_FROM {
+            self.surged_at = Some(Instant::now());
+        }
     }
 
     fn change_standing(&mut self, seat: u64, change: impl FnOnce(Standing) -> Standing) {
         let Some(seat) = self.seats.get_mut(&seat) else { return };
         self.known -= usize::from(seat.standing == Standing::Known);
+        self.newcomers -= usize::from(seat.standing == Standing::Newcomer);
         seat.standing = change(seat.standing);
         self.known += usize::from(seat.standing == Standing::Known);
+        self.newcomers += usize::from(seat.standing == Standing::Newcomer);
     }
 
     fn note_activity(&mut self, seat: u64) {
@@ -295,6 +309,7 @@ impl Ledger {
         if let Some(seat) = self.seats.remove(&seat) {
             self.next_number();
             self.known -= usize::from(seat.standing == Standing::Known);
+            self.newcomers -= usize::from(seat.standing == Standing::Newcomer);
             seat.hang_up.notify_one();
         }
     }

@@ -180,3 +180,17 @@ fn in_a_crowd_only_so_many_uploads_are_under_way_however_little_each_has_sent() 
     assert!((4000..=4100).contains(&loans.len()), "{}", loans.len());
     assert_eq!(limiter.lock().lent[Submitting as usize], 10 * loans.len());
 }
+
+/// T733.
+#[test]
+fn in_a_surge_newcomers_borrow_the_seats_of_waiters_but_strangers_do_not() {
+    for (are_strangers, expected) in [(false, 0), (true, CONNECTIONS_MAX)] {
+        let limiter = Limiter::default();
+        let submitters = Vec::from_iter((0..SURGE_FROM).map(|_| connect(&limiter).0));
+        submitters.iter().for_each(|client| client.note_request(false));
+        drop(Vec::from_iter(submitters.iter().map(|client| client.reserve_seat(Submitting))));
+        let others = (0..2 * CONNECTIONS_MAX).map(|_| connect(&limiter));
+        let others = others.inspect(|(client, _)| _ = are_strangers.then(|| client.note_request(true)));
+        assert_eq!(hung_up_on(others.collect()).len(), expected);
+    }
+}
