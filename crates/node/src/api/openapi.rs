@@ -18,7 +18,9 @@ use utoipa_axum::routes;
 use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::lines::Heartbeat;
 use super::query::{Parameters, refuse_unknown};
-use super::{Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, submit, token, trace};
+use super::{
+    Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, stream, submit, token, trace,
+};
 
 const TOKEN_SCHEME: &str = "token";
 
@@ -34,6 +36,7 @@ pub(super) fn routes() -> Router<Arc<Api>> {
     let (routes, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(submit::one))
         .routes(routes!(submit::batch))
+        .routes(routes!(stream::open))
         .routes(routes!(import::batch))
         .routes(routes!(import::lacking))
         .routes(routes!(read::transaction))

@@ -186,7 +186,7 @@ pub(super) fn is_for_operators(path: &str) -> bool {
 /// What a customer needs for a path. A wallet takes its stamps from the status, so that needs none.
 pub(super) fn scope_of(path: &str) -> Option<Scope> {
     match path {
-        "/v1/transactions" | "/v1/batches" => Some(Scope::Submit),
+        "/v1/transactions" | "/v1/batches" | "/v1/submissions" => Some(Scope::Submit),
         "/metrics" => Some(Scope::Metrics),
         _ if path == "/v1/status" || is_open(path) || is_for_operators(path) => None,
         _ => Some(Scope::Read),

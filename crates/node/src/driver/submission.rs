@@ -43,6 +43,8 @@ pub(crate) struct Terms {
     pub waits_for_parents: bool,
     /// Whether its client will go on to wait for a peer's receipt.
     pub awaits_receipts: bool,
+    /// Whether it is a part of a stream, which sees to its own seat, and whose early children are answered apart.
+    pub is_streamed: bool,
 }
 
 type Slot = Mutex<Option<Submission>>;
@@ -115,8 +117,12 @@ impl Driver {
             for (ticket, id) in if terms.waits_for_parents { Vec::new() } else { self.batches.unjudged(first) } {
                 self.handle(now, Input::GaveUp { ticket, id });
             }
-            self.batches.submitted(first, &members);
+            match terms.is_streamed && terms.waits_for_parents {
+                true => self.batches.set_apart(first, &members),
+                false => self.batches.submitted(first, &members),
+            }
         }
+        self.batches.reply(self.relay.pool_mut());
         self.batches.make_room().into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
     }
 

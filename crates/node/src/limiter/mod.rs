@@ -28,6 +28,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
+pub(crate) use upload::Upload;
+
 /// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
 const CONNECTIONS_MAX: usize = 2048;
 /// Seats for waiters, beyond those. Each costs as much.
@@ -460,6 +462,11 @@ impl Loan {
 
     pub fn size(&self) -> usize {
         self.size
+    }
+
+    /// From the same lender.
+    pub fn of_nothing(&self) -> Self {
+        Self { limiter: self.limiter.clone(), number: Self::UNLISTED, size: 0 }
     }
 
     /// How many submissions its lender lets be under way.
