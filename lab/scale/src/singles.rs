@@ -2,7 +2,7 @@
 //!
 //! The schedule ignores the replies. A submission takes an idle connection or opens another, and is timed from when it was
 //! due. None is sent twice, and a child is sent whatever has become of its parent. The node is then killed, and must still
-//! list all that it accepted.
+//! list all that it accepted. With `--streams`, the same submissions go over a few streams of the Rust client.
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -16,6 +16,7 @@ use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use tidewire_client::{Answer, Client, SubmitOptions};
 use tidewire_transaction::{Lifetime, TransactionId};
 
 use crate::node::Node;
@@ -37,6 +38,9 @@ pub struct Options {
     /// The connections that are open from the start, and are used in rotation.
     #[arg(long, default_value_t = 4000)]
     connections: usize,
+    /// So many streams, in place of those.
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    streams: Option<u64>,
     #[arg(long, default_value = "10s", value_parser = tidewire_node::parse_duration)]
     duration: Duration,
     /// How many of this program's cores the gateway gets. Its peer and its clients have the rest.
@@ -47,7 +51,8 @@ pub struct Options {
     program: String,
 }
 
-pub async fn measure(folder: &Path, Options { rate, connections, duration, cores, program }: Options) -> Result<()> {
+pub async fn measure(folder: &Path, options: Options) -> Result<()> {
+    let Options { rate, connections, streams, duration, cores, program } = options;
     rlimit::increase_nofile_limit(u64::MAX)?;
     let allowed = sched_getaffinity(None)?;
     let allowed = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
@@ -59,7 +64,8 @@ pub async fn measure(folder: &Path, Options { rate, connections, duration, cores
 
     let (api, threads) = (node.client.address().parse()?, (allowed.len() - cores).saturating_sub(1).clamp(1, 12));
     let follower = std::thread::spawn(move || follow(api, ""));
-    let crowds = (0..threads).map(|_| Crowd::connect(api, connections / threads, CONNECTIONS_MAX / threads));
+    let connect = |_| Crowd::connect(api, connections / threads, CONNECTIONS_MAX / threads);
+    let crowds = (0..if streams.is_some() { 0 } else { threads }).map(connect);
     let crowds = crowds.collect::<Result<Vec<_>>>()?;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let (spent, interval) = (node.cpu_time()?, Duration::from_secs_f64(threads as f64 / rate as f64));
@@ -67,8 +73,13 @@ pub async fn measure(folder: &Path, Options { rate, connections, duration, cores
         let cores = allowed[cores..].to_vec();
         tokio::task::spawn_blocking(move || run_on(&cores).and_then(|()| crowd.offer(interval, duration)))
     });
+    let streams = streams.unwrap_or(0);
+    let streamed = (0..streams).map(|_| {
+        let (cores, interval) = (allowed[cores..].to_vec(), Duration::from_secs_f64(streams as f64 / rate as f64));
+        tokio::task::spawn_blocking(move || run_on(&cores).and_then(|()| stream(api, interval, duration)))
+    });
     let mut all = Tally::default();
-    for run in Vec::from_iter(runs) {
+    for run in Vec::from_iter(runs.chain(streamed)) {
         let Tally { times, accepted, in_time, connections } = run.await??;
         times.into_iter().for_each(|(answer, times)| all.times.entry(answer).or_default().extend(times));
         all.accepted.extend(accepted);
@@ -118,6 +129,45 @@ fn follow(api: SocketAddr, query: &str) -> Result<(HashSet<u64>, Vec<Duration>)>
         lags.extend(admitted.map(|at_ms| Duration::from_millis(now_ms().saturating_sub(at_ms))));
     }
     Ok((listed.into_iter().collect(), lags))
+}
+
+/// Offers the schedule over one stream. No child comes before its parent, so the answers are awaited in order.
+#[tokio::main(flavor = "current_thread")]
+async fn stream(api: SocketAddr, interval: Duration, duration: Duration) -> Result<Tally> {
+    let stream = Client::new(&api.to_string())?.open_stream(SubmitOptions::default()).await?;
+    let ((sent, mut unanswered), end) = (tokio::sync::mpsc::unbounded_channel(), Instant::now() + duration);
+    let send = async move {
+        let (mut random, mut recent, mut due) = (SmallRng::from_os_rng(), VecDeque::new(), Instant::now());
+        while due < end {
+            tokio::time::sleep_until(due.into()).await;
+            let (now, now_ms) = (Instant::now().min(end).min(due + 1000 * interval), now_ms());
+            while due < now {
+                let payment = transaction(now_ms, recent.make_contiguous(), &mut random);
+                recent.truncate(RECENT - 1);
+                recent.push_front(*payment.id());
+                drop(sent.send((stream.submit(payment), due)));
+                due += interval;
+            }
+            tokio::task::yield_now().await;
+        }
+    };
+    let mut tally = Tally { connections: 1, ..Tally::default() };
+    let count = async {
+        while let Some((answer, due)) = unanswered.recv().await {
+            match answer.await {
+                Ok(Answer::Accepted { id, .. }) => {
+                    tally.note("accepted", due);
+                    tally.accepted.push(id);
+                    tally.in_time += usize::from(Instant::now() < end);
+                }
+                Ok(Answer::Busy { detail }) => tally.note(&detail, due),
+                Ok(_) => tally.note("refused otherwise", due),
+                Err(_) => tally.note("never answered, or never sent", due),
+            }
+        }
+    };
+    tokio::join!(send, count);
+    Ok(tally)
 }
 
 /// The clients of one thread.

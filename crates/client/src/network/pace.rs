@@ -28,7 +28,7 @@ impl Pace {
         self.known().is_none_or(|(wait, _)| other.known().is_some_and(|(longer, _)| 2 * wait < longer))
     }
 
-    fn known(&self) -> Option<(Duration, Instant)> {
+    pub fn known(&self) -> Option<(Duration, Instant)> {
         self.0.lock().expect("no holder panics").filter(|(_, since)| since.elapsed() < MEMORY)
     }
 }

@@ -125,6 +125,13 @@ impl Pending {
         Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }))
     }
 
+    /// Its outcome if it has one. Otherwise the try that it has just had counts for no round.
+    pub fn end_try(&mut self) -> Option<Result<Receipt, SubmitError>> {
+        self.round = Round::default();
+        self.tries.forget_round();
+        self.outcome.take()
+    }
+
     /// Gives it up for the reason for which another was, unless it has its outcome.
     pub fn abandon(self, setbacks: &[(String, Setback)]) -> Result<Receipt, SubmitError> {
         let why = self.tries.unavailable(setbacks.into());

@@ -1,8 +1,11 @@
-//! Getting many transactions accepted, one batch at a time.
+//! Getting many transactions accepted. While all goes well, batches [run ahead](ahead) of their answers on one stream.
+//! Otherwise they go one at a time.
 //!
 //! So a chain reaches one node in its order, and on a thin line no upload starves another. What the nodes cannot take for
 //! now stays at the head of the queue, and holds back the input. What they turn down for its own stamp or parents is *set
 //! aside*, and goes round again in turns with what is new. It costs the others only the time that its bytes take.
+
+mod ahead;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -46,12 +49,13 @@ impl Network {
     ) where
         F: FnOnce(Result<Receipt, SubmitError>),
     {
-        let (batch, head, due, aside) = Default::default();
+        let (batch, ahead, head, due, aside) = Default::default();
         let mut queue = Queue {
             network: self,
             options,
             input,
             batch,
+            ahead,
             head,
             due,
             aside,
@@ -67,7 +71,7 @@ impl Network {
             () = interruption => Vec::new(),
         };
         queue.input.close();
-        let lines = queue.batch.into_iter().chain(queue.head).chain(queue.due).chain(queue.aside);
+        let lines = queue.ahead.into_lines().chain(queue.batch).chain(queue.head).chain(queue.due).chain(queue.aside);
         lines.for_each(|line| (line.reply)(line.pending.abandon(&setbacks)));
     }
 }
@@ -85,6 +89,7 @@ struct Queue<'a, F> {
     input: mpsc::Receiver<(Submission, F)>,
     /// What is under way.
     batch: Vec<Line<F>>,
+    ahead: ahead::Ahead<F>,
     /// What is to be sent next: little more than a batch.
     head: VecDeque<Line<F>>,
     /// What is set aside: for this round, and for the next.
@@ -102,6 +107,7 @@ struct Queue<'a, F> {
 impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
     async fn work(&mut self) -> Result<(), Unavailable> {
         loop {
+            self.run_ahead().await;
             if self.head.is_empty() && self.due.is_empty() {
                 tokio::select! {
                     Some(next) = self.input.recv(), if self.aside_bytes < ASIDE_BYTES_MAX => self.take(next),
@@ -135,8 +141,8 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
         is_due
     }
 
-    /// Returns whether none got a verdict, so that it has rested.
-    async fn send_head(&mut self) -> Result<bool, Unavailable> {
+    /// From the head, and from what has come meanwhile.
+    fn next_batch(&mut self) -> Vec<Line<F>> {
         let (network, mut place) = (self.network, 0);
         let sizes = std::iter::from_fn(|| {
             if place == self.head.len() && self.aside_bytes < ASIDE_BYTES_MAX {
@@ -147,8 +153,15 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
             self.head.get(place - 1).map(|line| line.pending.size)
         });
         let count = network.shared.batch_size.count(sizes);
-        let (batch, before) = (self.head.drain(..count).collect(), self.head.len() + count);
+        self.head.drain(..count).collect()
+    }
+
+    /// Returns whether none got a verdict, so that it has rested.
+    async fn send_head(&mut self) -> Result<bool, Unavailable> {
+        let (batch, began) = (self.next_batch(), Instant::now());
+        let (behind, before) = (self.head.len(), self.head.len() + batch.len());
         self.offer(batch).await?;
+        self.ahead.note(self.head.len() == behind && self.accepted_at >= Some(began), began.elapsed());
         if let Some(first) = Some(&mut self.head).filter(|head| head.len() == before).and_then(VecDeque::front_mut) {
             first.pending.tries.pause().await;
             return Ok(true);

@@ -13,11 +13,11 @@ use crate::replies::Reply;
 use crate::{Answer, BATCH_LENGTH_MAX, SubmitOptions};
 
 /// The longest that a node may wait for a parent before it answers, and then for a peer's receipt.
-const PARENT_WAIT: Duration = Duration::from_secs(10);
+pub(super) const PARENT_WAIT: Duration = Duration::from_secs(10);
 const RECEIPT_WAIT: Duration = Duration::from_secs(10);
 /// Uploads to a node share its line, so each has so much longer for every byte of them: enough at 64 kbit/s, for 128 kB.
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(125);
-const UPLOAD_TIME_MAX: Duration = Duration::from_secs(16);
+pub(super) const UPLOAD_TIME_MAX: Duration = Duration::from_secs(16);
 /// A line must carry all of a batch before any of it is answered, so batches are sized to take about so long.
 const BATCH_TIME: Duration = Duration::from_secs(2);
 /// The first batch takes 4 s at 64 kbit/s, and the largest passes a proxy that allows 1 MiB.
@@ -70,7 +70,7 @@ impl BatchSize {
         limit.length = length.max(4 * judged).clamp(BATCH_LENGTH_MIN, BATCH_LENGTH_MAX);
     }
 
-    fn note(&self, size: usize, took: Duration, is_answered: bool) {
+    pub fn note(&self, size: usize, took: Duration, is_answered: bool) {
         let (mut limit, now) = (self.0.lock().expect("no holder panics"), Instant::now());
         let growth = if is_answered { BATCH_TIME.div_duration_f64(took).min(BATCH_GROWTH_MAX) } else { 0.0 };
         let would_fit = ((size as f64 * growth) as usize).clamp(BATCH_BYTES[0], BATCH_BYTES[1]);
@@ -122,8 +122,11 @@ impl Network {
         parent_wait: Duration,
     ) -> Result<Vec<Reply>, Setback> {
         let (began, size) = (Instant::now(), batch.iter().map(Transaction::size).sum());
-        let limit = ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO };
-        let answers = node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await;
+        let limit = answer_time(options, parent_wait);
+        let answers = match node.outlets.take(&node.client, options, tag) {
+            Some(stream) => node.upload(size, limit, stream.send(batch.into())).await,
+            None => node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await,
+        };
         let lacks_a_parent = |reply: &Reply| !reply.missing().is_empty();
         // That wait says nothing of the line.
         let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));
@@ -150,6 +153,10 @@ impl Node {
         let more = UPLOAD_TIME_MAX.min(upload_time(ahead.max(self.uploading.load(Relaxed))));
         timeout(more, request).await.map_err(|_| Setback::Silent(limit + more))?.map_err(Setback::Failed)
     }
+}
+
+pub(super) fn answer_time(options: SubmitOptions, parent_wait: Duration) -> Duration {
+    ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO }
 }
 
 pub(super) fn upload_time(size: usize) -> Duration {

@@ -1,0 +1,69 @@
+//! The streams of submissions to one node.
+//!
+//! A client that submits now and then needs none. One is opened beside the requests once those follow closely on each other,
+//! and takes their place when it has been seen to work. A node of 0.2.1 has none, and many proxies let none through.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+use super::tries::ANSWER_TIMEOUT;
+use crate::client::{IDLE_TIMEOUT, REDIAL_INTERVAL};
+use crate::{Client, SubmissionStream, SubmitOptions};
+
+/// So many requests in a row, each begun within a second of the last, are worth a stream.
+const REQUESTS_MIN: u32 = 4;
+const GAP_MAX: Duration = Duration::from_secs(1);
+/// After one that could not be opened.
+const RETRY_AFTER: Duration = Duration::from_secs(60);
+
+/// One for each set of terms, since those are the whole request's.
+#[derive(Debug, Default)]
+pub(super) struct Outlets([Arc<Mutex<Outlet>>; 8]);
+
+#[derive(Debug, Default)]
+struct Outlet {
+    /// With when it was opened.
+    stream: Option<(SubmissionStream, Instant)>,
+    used_at: Option<Instant>,
+    requests: u32,
+    /// While one is being opened, and after that has failed.
+    tried_at: Option<Instant>,
+}
+
+impl Outlets {
+    /// The stream for a submission that is about to be sent, if there is one.
+    pub fn take(&self, client: &Client, options: SubmitOptions, tag: Option<u64>) -> Option<SubmissionStream> {
+        let terms = [options.until_relayed, options.wait_for_parents, tag.is_some()];
+        let shared = &self.0[terms.into_iter().fold(0, |number, term| 2 * number + usize::from(term))];
+        let (mut outlet, now) = (lock(shared), Instant::now());
+        let gap = outlet.used_at.replace(now).map_or(Duration::MAX, |at| now - at);
+        outlet.stream.take_if(|(stream, _)| stream.has_ended() || gap > IDLE_TIMEOUT);
+        if let Some((stream, _)) = &outlet.stream {
+            return Some(stream.clone());
+        }
+        outlet.requests = if gap > GAP_MAX { 1 } else { outlet.requests.saturating_add(1) };
+        if outlet.requests >= REQUESTS_MIN && outlet.tried_at.is_none_or(|at| now - at >= RETRY_AFTER) {
+            outlet.tried_at = Some(now);
+            let (shared, client) = (shared.clone(), client.as_submitter(tag));
+            tokio::spawn(async move {
+                if let Ok(Ok(stream)) = timeout(ANSWER_TIMEOUT, client.open_stream(options)).await {
+                    let mut outlet = lock(&shared);
+                    (outlet.stream, outlet.requests, outlet.tried_at) = (Some((stream, Instant::now())), 0, None);
+                }
+            });
+        }
+        None
+    }
+
+    /// As [`Client::dial_anew`].
+    pub fn dial_anew(&self) {
+        for outlet in &self.0 {
+            lock(outlet).stream.take_if(|(_, opened_at)| opened_at.elapsed() >= REDIAL_INTERVAL);
+        }
+    }
+}
+
+fn lock(outlet: &Mutex<Outlet>) -> MutexGuard<'_, Outlet> {
+    outlet.lock().expect("no holder panics")
+}
