@@ -24,6 +24,7 @@ mod secrets;
 mod sharing;
 mod slow_peers;
 mod stopping;
+mod streams;
 mod submitting;
 mod validator;
 mod voids;

@@ -1,5 +1,14 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
-use tidewire_client::{Answer, Setback, SubmitError, Transaction, TransactionId};
+use tidewire_client::{
+    Answer, Client, Error, Network, Receipt, Setback, Submission, SubmitError, SubmitOptions, Transaction,
+    TransactionId,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::node::{DEADLINE, HOUR_MS, Node, network};
@@ -146,4 +155,70 @@ async fn a_chain_that_has_died_with_its_node_is_sent_again_at_once() {
         assert!(next.superseded.is_empty() && holds(&second, &chain[0]).await);
     };
     tokio::join!(chain(30, 400), chain(30, 60_000));
+}
+
+/// Leads to a node, and counts the bytes that it is sent on streams. Once those are so many, it breaks all off for good.
+async fn tap_that_breaks(node: &Node, after: usize) -> (Client, Arc<AtomicUsize>) {
+    let (listener, api) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.api());
+    let (client, streamed) =
+        (Client::new(&listener.local_addr().unwrap().to_string()).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let count = streamed.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (mut far, count) = (TcpStream::connect(&api).await.unwrap(), count.clone());
+            tokio::spawn(async move {
+                let ((mut from_client, mut to_client), (mut from_node, mut to_node)) = (near.split(), far.split());
+                let forward = async {
+                    let (mut piece, mut is_stream) = (vec![0; 1 << 16], false);
+                    while let Ok(size @ 1..) = from_client.read(&mut piece).await {
+                        is_stream |= piece.starts_with(b"POST /v1/submissions");
+                        let is_broken = count.fetch_add(if is_stream { size } else { 0 }, SeqCst) >= after;
+                        if is_broken || to_node.write_all(&piece[..size]).await.is_err() {
+                            break;
+                        }
+                    }
+                };
+                tokio::select! { () = forward => {}, _ = tokio::io::copy(&mut from_node, &mut to_client) => {} }
+            });
+        }
+    });
+    (client, streamed)
+}
+
+/// The nodes have no link, so the second lacks all that the first has accepted.
+#[tokio::test]
+async fn a_chain_that_runs_ahead_on_a_stream_resumes_at_another_node_when_that_breaks() {
+    const BREAK_AFTER: usize = 3 << 20;
+    let [first, second] = ["", ""].map(Node::start);
+    let (tapped, streamed) = tap_that_breaks(&first, BREAK_AFTER).await;
+    let network = Network::new([tapped, second.client()]);
+    let child = |parent: &Transaction| Transaction::new(parent.id().created_ms, &[*parent.id()], &[0; 300]).ok();
+    let chain = Vec::from_iter(std::iter::successors(network.wrap(&[], b"first").await.ok(), child).take(30_000));
+    let receipts = RefCell::new(Vec::new());
+    let (input, lines) = tokio::sync::mpsc::channel(chain.len());
+    for link in &chain {
+        let note = |outcome: Result<Receipt, SubmitError>| receipts.borrow_mut().push(outcome.unwrap().id);
+        assert!(input.try_send((Submission::Whole(link.clone()), note)).is_ok());
+    }
+    drop(input);
+    network.submit_all(lines, SubmitOptions { wait_for_parents: false, ..SubmitOptions::default() }).await;
+    assert!(streamed.load(SeqCst) >= BREAK_AFTER, "it has used no stream");
+    assert_eq!(receipts.borrow().len(), chain.len());
+    assert_eq!(BTreeSet::from_iter(receipts.take()), chain.iter().map(|it| *it.id()).collect());
+    assert_eq!(second.client().status().await.unwrap().transactions, chain.len() as u64);
+}
+
+#[tokio::test]
+async fn a_stream_answers_each_call_and_fails_those_that_its_node_dies_with() {
+    let mut node = Node::start("");
+    let (network, stream) = (network(&[&node]), node.client().open_stream(SubmitOptions::default()).await.unwrap());
+    let unsent = network.wrap(&[], b"never sent").await.unwrap();
+    let (early, plain) =
+        (network.wrap(&[*unsent.id()], b"early").await.unwrap(), network.wrap(&[], b"plain").await.unwrap());
+    let (waiting, stale) = (stream.submit(early), stream.submit(Transaction::new(0, &[], b"stale").unwrap()));
+    assert!(matches!(stream.submit(plain.clone()).await, Ok(Answer::Accepted { id, .. }) if id == *plain.id()));
+    assert!(matches!(stale.await, Ok(Answer::Clock { .. })));
+    node.kill();
+    assert!(matches!(waiting.await, Err(Error::Connection(_))) && stream.has_ended());
+    assert!(stream.submit(plain).await.is_err());
 }
