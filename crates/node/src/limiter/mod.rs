@@ -91,6 +91,8 @@ struct Ledger {
     lent: [usize; 3],
     /// By purpose.
     reserved: [usize; 3],
+    /// How many [`EarlySeat`]s there are.
+    early: usize,
     /// Seats, but for those of waiters.
     connections_max: usize,
     waiters_max: usize,
@@ -146,6 +148,15 @@ pub(crate) struct Loan {
 pub(crate) struct Reservation {
     client: Client,
     purpose: Purpose,
+}
+
+/// Until this is dropped, one reservation does not count among the submissions under way, since it waits for a parent.
+pub(crate) struct EarlySeat(Limiter);
+
+impl Drop for EarlySeat {
+    fn drop(&mut self) {
+        self.0.lock().early -= 1;
+    }
 }
 
 impl Default for Limiter {
@@ -209,7 +220,7 @@ impl Limiter {
     }
 
     pub fn submissions_max(&self) -> usize {
-        self.lock().reservations_max(Purpose::Submitting)
+        self.lock().submitters_max().min(SUBMISSIONS_MAX)
     }
 
     pub fn waiters_max(&self) -> usize {
@@ -263,10 +274,14 @@ impl Ledger {
         over(self.connections(), self.connections_with_lent_max()).max(over(unknown, self.connections_max))
     }
 
+    fn submitters_max(&self) -> usize {
+        self.connections_with_lent_max() / 4 * 3
+    }
+
     /// An eighth of the seats is never reserved, so a newcomer finds one that it can take.
     fn reservations_max(&self, purpose: Purpose) -> usize {
         match purpose {
-            Purpose::Submitting => (self.connections_with_lent_max() / 4 * 3).min(SUBMISSIONS_MAX),
+            Purpose::Submitting => self.submitters_max().min(SUBMISSIONS_MAX + self.early),
             Purpose::Reading => self.connections_max / 8,
             Purpose::Waiting => self.waiters_max,
         }
@@ -469,9 +484,15 @@ impl Loan {
         Self { limiter: self.limiter.clone(), number: Self::UNLISTED, size: 0 }
     }
 
-    /// How many submissions its lender lets be under way.
-    pub fn submissions_max(&self) -> usize {
-        self.limiter.lock().reservations_max(Purpose::Submitting)
+    /// Its submission has begun to wait for a parent.
+    pub fn early_seat(&self) -> EarlySeat {
+        self.limiter.lock().early += 1;
+        EarlySeat(self.limiter.clone())
+    }
+
+    /// How many may. Under overload they wait in vain, so they leave a third of the seats to what can be accepted.
+    pub fn early_seats_max(&self) -> usize {
+        self.limiter.lock().submitters_max() * 2 / 3
     }
 
     /// The client has done its part. However long the node takes from here, the loan will not be called in.

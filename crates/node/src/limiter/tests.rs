@@ -194,3 +194,20 @@ fn in_a_surge_newcomers_borrow_the_seats_of_waiters_but_strangers_do_not() {
         assert_eq!(hung_up_on(others.collect()).len(), expected);
     }
 }
+
+/// T732.
+#[test]
+fn requests_that_wait_for_parents_do_not_count_among_the_submissions_under_way() {
+    let limiter = Limiter::default();
+    let reserve = || {
+        let (client, connection) = connect(&limiter);
+        client.note_request(false);
+        Some((client.reserve_seat(Submitting)?, client.lend_for_submission(0), connection))
+    };
+    let first = Vec::from_iter(std::iter::from_fn(reserve));
+    assert_eq!(first.len(), SUBMISSIONS_MAX);
+    let early = Vec::from_iter(first[..4000].iter().map(|(_, loan, _)| loan.early_seat()));
+    assert_eq!(Vec::from_iter(std::iter::from_fn(reserve)).len(), early.len());
+    drop(early);
+    assert!(reserve().is_none());
+}
