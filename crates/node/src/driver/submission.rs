@@ -143,21 +143,26 @@ impl Driver {
             ..terms
         };
         let log_end = self.relay.pool().store.next_position();
-        let mut tickets = self.batches.open(&transactions, log_end, for_answers, (sender, reply)).peekable();
         let (first, admitted_if_all_new) =
-            (*tickets.peek()?, self.relay.pool_mut().admitted + transactions.len() as u64);
-        for (ticket, transaction) in tickets.zip(transactions.iter().cloned()) {
-            match terms.is_import {
-                true => self.give(now, Input::Imported { ticket, transaction }),
-                false => self.give(now, Input::Submitted { ticket, transaction }),
+            (self.batches.next_ticket(), self.relay.pool().admitted + transactions.len() as u64);
+        let mut admitted = Vec::new();
+        if terms.is_import || self.interceptor.is_some() {
+            for (ticket, transaction) in (first.0..).map(Ticket).zip(transactions.iter().cloned()) {
+                match terms.is_import {
+                    true => self.give(now, Input::Imported { ticket, transaction }),
+                    false => self.give(now, Input::Submitted { ticket, transaction }),
+                }
             }
+        } else {
+            admitted = self.relay.submit_batch(now, first, &transactions);
         }
+        self.batches.open((&transactions, admitted), log_end, for_answers, (sender, reply));
         if terms.awaits_receipts {
             self.relay.hurry();
             if terms.is_import || self.relay.pool_mut().admitted < admitted_if_all_new {
                 self.receipts.expect_stragglers();
             }
         }
-        Some((first, terms, transactions))
+        (!transactions.is_empty()).then_some((first, terms, transactions))
     }
 }
