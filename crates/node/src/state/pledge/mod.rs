@@ -26,7 +26,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::thread::{self, JoinHandle};
+use std::thread::{self, JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 use tidewire_protocol::wire::HalfId;
@@ -50,6 +50,12 @@ pub(crate) struct Pledge {
     tail: Range<u64>,
     /// Where the last that it has taken in this run ends.
     taken_before: u64,
+}
+
+/// Writes the pledge, on any thread but the relay's, which leaves that to the [`upkeep`].
+pub(crate) struct Pen {
+    shared: Arc<Shared>,
+    relay: ThreadId,
 }
 
 /// What the pool lacks of the pledge.
@@ -178,15 +184,13 @@ impl Pledge {
     where
         F: FnOnce(Result<(), io::ErrorKind>) + Send + 'static,
     {
-        let (shared, relay) = (self.shared.clone(), thread::current().id());
-        move || {
-            if thread::current().id() == relay {
-                shared.news.lock().waiting.push((end, Box::new(done)));
-                shared.bell.notify_one();
-            } else {
-                done(shared.write_before(end).map_err(|error| error.kind()));
-            }
-        }
+        let pen = self.pen();
+        move || pen.write_before(end, done)
+    }
+
+    /// The same for a position that is not known yet.
+    pub fn pen(&self) -> Pen {
+        Pen { shared: self.shared.clone(), relay: thread::current().id() }
     }
 
     /// See [`Pool::note_receipts`](tidewire_protocol::Pool::note_receipts).
@@ -236,6 +240,18 @@ impl Drop for Pledge {
         self.shared.bell.notify_one();
         // A thread that panicked has said so itself.
         let _ = self.upkeep.take().map(JoinHandle::join);
+    }
+}
+
+impl Pen {
+    /// The pool is synced up to this position, and all before it has been [taken](Pledge::take) that is to be.
+    pub fn write_before(self, end: u64, done: impl FnOnce(Result<(), io::ErrorKind>) + Send + 'static) {
+        if thread::current().id() == self.relay {
+            self.shared.news.lock().waiting.push((end, Box::new(done)));
+            self.shared.bell.notify_one();
+        } else {
+            done(self.shared.write_before(end).map_err(|error| error.kind()));
+        }
     }
 }
 
