@@ -19,6 +19,8 @@ use crate::pace::Pace;
 
 /// A turn takes no further submission once it has had so much.
 const TURN_WEIGHT: u64 = 256 * USUAL_WEIGHT;
+/// Submissions under way, from which on more are likely to come at once.
+const MANY_FROM: usize = 8;
 /// With this wait, `busy` still comes within a second.
 const FREEZE_WAIT: Duration = Duration::from_millis(700);
 
@@ -54,25 +56,47 @@ type Slot = Mutex<Option<Submission>>;
 pub(crate) struct Intake {
     queue: Mutex<FairQueue<Slot>>,
     bell: Notify,
+    /// Each claim has a clone.
+    claims: Arc<()>,
+}
+
+pub(crate) struct Bell<'a> {
+    intake: &'a Intake,
+    pace: &'a Pace,
+}
+
+impl Bell<'_> {
+    /// Among many submitters, it first lets the requests that this thread has in hand join. To wake the driver costs more
+    /// than to judge one.
+    pub async fn ring(self) {
+        if Arc::strong_count(&self.intake.claims) > MANY_FROM {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+impl Drop for Bell<'_> {
+    fn drop(&mut self) {
+        self.intake.bell.notify_one();
+        self.pace.interrupt();
+    }
 }
 
 /// The API's right to take a submission back. Dropping it withdraws one that still waits.
-pub(crate) struct Claim(Arc<Slot>);
+pub(crate) struct Claim {
+    slot: Arc<Slot>,
+    _counted: Arc<()>,
+}
 
 impl Intake {
-    /// Queues a submission, and wakes the driver unless an earlier one has.
-    pub fn enter(&self, share: &Share, submission: Submission, pace: &Pace) -> Claim {
+    /// Queues a submission. The driver is woken once the bell is dropped, unless an earlier one sees to that.
+    pub fn enter<'a>(&'a self, share: &Share, submission: Submission, pace: &'a Pace) -> (Claim, Option<Bell<'a>>) {
         let weight = weight_of(&submission.transactions).max(1);
         let slot = Arc::new(Mutex::new(Some(submission)));
         let mut queue = self.queue.lock();
         let is_first = queue.is_empty();
         queue.push(share, weight, &slot);
-        drop(queue);
-        if is_first {
-            self.bell.notify_one();
-            pace.interrupt();
-        }
-        Claim(slot)
+        (Claim { slot, _counted: self.claims.clone() }, is_first.then(|| Bell { intake: self, pace }))
     }
 
     pub(super) async fn arrival(&self) {
@@ -89,7 +113,7 @@ impl Intake {
 impl Claim {
     /// False if the driver was first.
     pub fn withdraw(&self) -> bool {
-        self.0.lock().take().is_some()
+        self.slot.lock().take().is_some()
     }
 }
 
