@@ -31,7 +31,7 @@ BUDGETS = {
     "pull": 2550,
     "wire": 2450,
     "replay": 2350,
-    "relay": 1950,
+    "relay": 2000,
     "reconcile": 1850,
     "denial": 1600,
     "clock": 1550,

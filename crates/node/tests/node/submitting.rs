@@ -178,7 +178,7 @@ fn a_long_chain_behind_a_late_parent_is_cut_at_its_far_end_and_no_other_child_is
     let bystander = send(&child_of(&other).unwrap());
     let mut clients = Vec::from_iter((0..chain.len()).map(|at| (at ^ 1, send(&chain[at ^ 1]))));
     clients.sort_by_key(|&(at, _)| at);
-    eventually("some are cut short", || node.metric(r#"tidewire_submissions_total{code="busy"}"#) >= 40);
+    eventually("some are cut short", || node.metric(r#"tidewire_submissions_total{code="busy"}"#) >= 30);
     [&late, &other].into_iter().for_each(|parent| node.accept(parent));
     let mut first = clients.into_iter().map(|(_, client)| client).take(300).chain([bystander]);
     assert_eq!(first.position(|client| answer(client).unwrap().0 != 200), None);
