@@ -36,6 +36,23 @@ What the far end gains is that a backlog of a third more than the room still cle
 
 Refusing a child saves the node nothing, either. Its client keeps the connection, or opens another.
 
+## Through an outage
+
+The test network's clients can now send so. This is `surge-outage.toml`, scaled to five cores, with the eight hot accounts at 750 a second each:
+
+```sh
+tidewire-lab testnet scenarios/surge-outage.toml --nodes 6 --rate 15000 --seed 1 --set node.outbound=3 \
+    --set load.warm_up_rate=5000 --set load.hot_keys=0.4 --set load.requests=singles
+```
+
+| One run each, development builds | Never accepted | `busy` | First submission to the last healthy node, p99 | To an OK, p99 | Limits broken |
+|---|---|---|---|---|---|
+| Before, singles | 15.8% | 185,357 | Never | 18.7 s | Four |
+| After, singles | None | 73 | 2.68 s | 1.06 s | That one, and 9.1 B of overhead |
+| After, `streams` | None | 48 | 2.60 s | 0.18 s | None |
+
+The harness called all three overloaded, since other work filled the machine.
+
 ## Finding the far end
 
 | Option | |

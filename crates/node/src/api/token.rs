@@ -141,7 +141,7 @@ impl SharedTokens {
 }
 
 /// What a submission was let in by.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Credentials {
     token: Option<ApiToken>,
     /// If it imports.

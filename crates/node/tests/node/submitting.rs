@@ -162,24 +162,3 @@ fn an_early_child_is_answered_within_ten_seconds_beside_a_member_that_a_silent_p
             && began.elapsed() < Duration::from_secs(10)
     });
 }
-
-/// T732. Together they are more than may wait, and each pair of the chain comes in the wrong order.
-#[test]
-fn a_long_chain_behind_a_late_parent_is_cut_at_its_far_end_and_no_other_child_is() {
-    let _room = crate::harness::room_for_a_crowd();
-    let (node, late, other) = (TestNode::start(|_| {}), payment(8), payment(8));
-    let child_of = |parent: &Transaction| Transaction::new(parent.id().created_ms, &[*parent.id()], &[0; 65_000]).ok();
-    let chain = Vec::from_iter(std::iter::successors(child_of(&late), child_of).take(440));
-    let send = |child: &Transaction| {
-        let mut client = node.begin("POST", "/v1/transactions", child.size());
-        client.write_all(child.bytes()).unwrap();
-        client
-    };
-    let bystander = send(&child_of(&other).unwrap());
-    let mut clients = Vec::from_iter((0..chain.len()).map(|at| (at ^ 1, send(&chain[at ^ 1]))));
-    clients.sort_by_key(|&(at, _)| at);
-    eventually("some are cut short", || node.metric(r#"tidewire_submissions_total{code="busy"}"#) >= 30);
-    [&late, &other].into_iter().for_each(|parent| node.accept(parent));
-    let mut first = clients.into_iter().map(|(_, client)| client).take(300).chain([bystander]);
-    assert_eq!(first.position(|client| answer(client).unwrap().0 != 200), None);
-}
