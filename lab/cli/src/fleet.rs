@@ -1,5 +1,7 @@
 //! `tidewire-lab fleet`: a scenario on real processes on many machines.
 
+mod local;
+
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use std::collections::BTreeMap;
@@ -15,6 +17,12 @@ use crate::testnet::MachineFlags;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a whole fleet on this machine, and judge it. That fits more nodes than a testnet does
+    #[command(after_help = "The exit status is that of `merge`.")]
+    Local(Box<local::LocalFlags>),
+    /// One machine of that
+    #[command(hide = true)]
+    Part(local::PartFlags),
     /// Measure this machine for a few seconds, so that it can be left out if it is slow
     Trial(TrialFlags),
     /// Do this machine's part of a run. After a crash or a loss of power, the same command does the rest of it
@@ -104,6 +112,8 @@ pub struct ChooseFlags {
 impl Command {
     pub fn run(self) -> ExitCode {
         exit_status(match self {
+            Self::Local(flags) => return flags.run(),
+            Self::Part(flags) => flags.run(),
             Self::Trial(flags) => flags.run(),
             Self::Run(flags) => flags.run(),
             Self::Merge(flags) => flags.run(),

@@ -233,3 +233,17 @@ fn the_load_waits_for_a_late_machine_and_a_gateway_fails_over_while_nodes_are_re
     let chosen = fleet.command().args(["choose", "--hosts=hosts", "--keep=2"]).args(&results[1..]).output().unwrap();
     assert_eq!(chosen.stdout, b"2\n");
 }
+
+#[test]
+fn one_command_runs_and_judges_a_fleet_on_this_machine() {
+    let fleet = Fleet::new("[{ kind = 'kill', at = '1s', lasting = '1s', share = 0.3 }]");
+    let local = ["local", "scenario.toml", "--duration=3s", "--set=drain='8s'", "--data-dir=.", "--binary", LAB];
+    let output = fleet.command().args(local).arg("--json=report.json").output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let report = serde_json::from_slice(&fs::read(fleet.folder.path().join("report.json")).unwrap()).expect(&text);
+    Merged { status: output.status.code(), report, text }.expect(true, &["complete", "durable", "alive", "machines"]);
+
+    let cut = "--set=fault=[{ kind = 'partition', lasting = '1s', share = 0.5 }]";
+    let refusal = fleet.command().args(local).arg(cut).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("needs --emulate"), "{refusal:?}");
+}

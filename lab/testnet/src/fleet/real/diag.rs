@@ -10,6 +10,7 @@ use netlink_sys::Socket;
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use socket2::{SockFilter, SockRef};
 use std::io::ErrorKind;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 use tidewire_scenario::Traffic;
@@ -24,8 +25,8 @@ const DATAGRAM_SIZE_MAX: usize = 32 << 10;
 const QUEUE_SIZE: usize = 16 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// Shows every IPv4 connection that there is.
-pub fn list(mut each: impl FnMut(Connection)) -> Result<()> {
+/// Shows every IPv4 connection from this local address, or from any if it is unspecified.
+pub fn list(from: Ipv4Addr, mut each: impl FnMut(Connection)) -> Result<()> {
     let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
         family: AF_INET,
         protocol: IPPROTO_TCP,
@@ -37,6 +38,9 @@ pub fn list(mut each: impl FnMut(Connection)) -> Result<()> {
     request.finalize();
     let mut buffer = vec![0; request.buffer_len()];
     request.serialize(&mut buffer);
+    buffer.extend(only_from(from));
+    let length = buffer.len() as u32;
+    buffer[..4].copy_from_slice(&length.to_ne_bytes());
     let socket = Socket::new(NETLINK_SOCK_DIAG)?;
     socket.send(&buffer, 0)?;
     buffer.reserve(DATAGRAM_SIZE_MAX);
@@ -47,6 +51,20 @@ pub fn list(mut each: impl FnMut(Connection)) -> Result<()> {
             return Ok(());
         }
     }
+}
+
+/// An attribute with a program of one condition. Without it, each host on a loopback interface would read the others' sockets too.
+fn only_from(address: Ipv4Addr) -> Vec<u8> {
+    /// `INET_DIAG_REQ_BYTECODE` and `INET_DIAG_BC_S_COND`.
+    const PROGRAM: u16 = 1;
+    const IF_SOURCE: u8 = 7;
+    /// A jump to the program's end accepts a socket, and one beyond it does not.
+    const LENGTH: u16 = 16;
+    const ANY_PORT: i32 = -1;
+    let prefix_bits = if address.is_unspecified() { 0 } else { 32 };
+    let header = [(4 + LENGTH).to_ne_bytes(), PROGRAM.to_ne_bytes()].concat();
+    let jumps = [[IF_SOURCE, LENGTH as u8], (LENGTH + 4).to_ne_bytes()].concat();
+    [&header[..], &jumps, &[AF_INET, prefix_bits, 0, 0], &ANY_PORT.to_ne_bytes(), &address.octets()].concat()
 }
 
 /// Tells of each connection as the kernel lets go of it, with its final counts.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::sockets::Connection;
 
-pub fn list(_: impl FnMut(Connection)) -> Result<()> {
+pub fn list(_: std::net::Ipv4Addr, _: impl FnMut(Connection)) -> Result<()> {
     bail!("only Linux has them, so pass --emulate")
 }
 

@@ -7,12 +7,13 @@
 use anyhow::Result;
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_scenario::Traffic;
 
 use super::{Block, diag};
+use crate::ports::bindable;
 
 /// The round trip of a link that has been silent for longer is no longer news.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -89,7 +90,7 @@ impl Sockets {
         // The connections of earlier processes may linger.
         let mut ledger = sockets.ledger.lock();
         ledger.totals.traffic = vec![Traffic::default(); nodes];
-        diag::list(|it| _ = sockets.owner(&it).map(|_| ledger.counted.insert(it.cookie, it.counts)))?;
+        diag::list(sockets.source(), |it| _ = sockets.owner(&it).map(|_| ledger.counted.insert(it.cookie, it.counts)))?;
         drop(ledger);
 
         let watched = Arc::downgrade(&sockets);
@@ -105,7 +106,7 @@ impl Sockets {
 
     pub fn census(&self) -> Result<Census> {
         let (mut ledger, mut links, mut unread) = (self.ledger.lock(), Vec::new(), 0);
-        diag::list(|connection| {
+        diag::list(self.source(), |connection| {
             let Some((node, is_outbound)) = self.owner(&connection) else { return };
             ledger.count(node, &connection);
             if connection.is_established && connection.counts.traffic.received > 0 {
@@ -115,6 +116,11 @@ impl Sockets {
             }
         })?;
         Ok(Census { links, unread, ..ledger.totals.clone() })
+    }
+
+    /// The address that the nodes' sockets are bound to.
+    fn source(&self) -> Ipv4Addr {
+        if let IpAddr::V4(ip) = bindable(self.host).ip() { ip } else { Ipv4Addr::UNSPECIFIED }
     }
 
     fn close(&self, connection: &Connection) {
