@@ -16,6 +16,7 @@ mod ledger;
 mod load;
 mod lookups;
 mod node;
+mod pair;
 mod short_ttl;
 #[cfg(target_os = "linux")]
 mod singles;
@@ -53,6 +54,8 @@ enum Measurement {
     /// How one gateway answers single submissions from thousands of clients that do not wait for each other.
     #[cfg(target_os = "linux")]
     Singles(singles::Options),
+    /// What a gateway and one peer carry when they are offered more than they can.
+    Pair(pair::Options),
     /// CPU and memory during a minute of which an attacker has put a little into every segment.
     TimeBomb(time_bomb::Options),
     /// What a ledger skips and is given again when it moves to another node.
@@ -80,6 +83,7 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::Intake(options) => intake::measure(folder.path(), options).await,
             #[cfg(target_os = "linux")]
             Measurement::Singles(options) => singles::measure(folder.path(), options).await,
+            Measurement::Pair(options) => pair::measure(folder.path(), options).await,
             Measurement::TimeBomb(options) => time_bomb::measure(folder.path(), options).await,
             Measurement::Failover(options) => failover::measure(folder.path(), options).await,
             Measurement::Lookups(options) => lookups::measure(folder.path(), options).await,
