@@ -1,7 +1,9 @@
 use super::*;
+use crate::measure::RoundTrip;
 use crate::testing::{ALICE, Bench, items, ms};
 
-const CALM: Signs = Signs { is_lagging: false, is_behind: false, lateness: 0.0, unreceipted: 0, receipt_rate: 0.0 };
+const CALM: Signs =
+    Signs { is_lagging: false, is_behind: false, is_in_crowd: false, lateness: 0.0, unreceipted: 0, receipt_rate: 0.0 };
 const LAGGING: Signs = Signs { is_lagging: true, ..CALM };
 const BEHIND: Signs = Signs { is_behind: true, ..LAGGING };
 
@@ -15,6 +17,10 @@ impl Node {
     /// Its clients have been submitting so many a second.
     fn new(peers: u64, usual: usize) -> Self {
         let mut node = Self { bench: Bench::new(peers), admission: Admission::default() };
+        for link in (1..=peers).map(LinkId) {
+            node.bench.peer(link).link.round_trip = RoundTrip::new(node.bench.now(), ms(50));
+            node.admission.link_up(&mut node.bench.context, link);
+        }
         node.refused(15, usual, CALM);
         node
     }
@@ -31,9 +37,13 @@ impl Node {
 
     /// How many are refused in so many seconds, if so many of 1 kB are submitted a second.
     fn refused(&mut self, seconds: usize, rate: usize, signs: Signs) -> usize {
+        self.refused_in(seconds * 20, rate, signs)
+    }
+
+    fn refused_in(&mut self, ticks: usize, rate: usize, signs: Signs) -> usize {
         let (Self { bench, admission }, mut refused) = (self, 0);
         let entry = Entry { size: 1000, ..items(1)[0].entry };
-        for _ in 0..seconds * 20 {
+        for _ in 0..ticks {
             bench.pass(ms(50));
             admission.tick(&mut bench.context, &bench.links, signs);
             match admission.is_open() {
@@ -52,7 +62,10 @@ fn a_surge_is_held_back_only_if_two_in_three_outbound_peers_report_a_delay() {
         node.report(reports, 5000);
         node.refused(5, 5000, BEHIND) > 0
     };
-    assert_eq!([(32, 32), (22, 32), (21, 32), (1, 2), (1, 1), (0, 0)].map(is_held_back), [true, true, false, false, false, false]);
+    assert_eq!(
+        [(32, 32), (22, 32), (21, 32), (1, 2), (1, 1), (0, 0)].map(is_held_back),
+        [true, true, false, false, false, false]
+    );
 }
 
 #[test]
@@ -72,7 +85,7 @@ fn hearsay_never_costs_clients_their_usual_rate_however_it_is_timed_and_borne_ou
 fn hearsay_that_began_under_a_light_flood_holds_back_no_rise() {
     let mut node = Node::new(8, 100);
     node.report(8, 5000);
-    assert_eq!(node.refused(1, 100, CALM) + node.refused(30, 5000, CALM), 0);
+    assert_eq!(node.refused(5, 100, CALM) + node.refused(30, 5000, CALM), 0);
 }
 
 #[test]
