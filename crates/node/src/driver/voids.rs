@@ -2,44 +2,80 @@
 //!
 //! A link gets all of it right behind this node's greeting, and each new piece before anything else is said under it. So no
 //! peer ever compares what this node shows with a pool that still shows more.
+//!
+//! A node sends no void body once it has read the evidence, and its echo of a later probe shows that it has. So a void body
+//! behind that echo proves that the peer runs altered code. It loses its link, or it could have every node fetch and check a
+//! thief's payments for as long as it liked.
 
-use std::time::Duration;
-use tidewire_grants::Evidence;
-use tidewire_protocol::{LinkId, Message, Now, SliceRange};
-use tokio::time::Instant;
-use tracing::warn;
+use std::sync::Arc;
+use tidewire_grants::{Evidence, Voids};
+use tidewire_protocol::{Input, LinkId, Message, Now, SliceRange};
+use tidewire_transaction::Transaction;
+use tracing::{info, warn};
 
 use super::Driver;
-use crate::owner::Finished;
+use crate::owner::{Finished, VOIDS_MAX};
 
-/// For the void payments that a peer has sent before it has read the evidence.
-const GRACE: Duration = Duration::from_secs(10);
+/// What the peer of a greeted link knows of the voids.
+#[derive(Default)]
+pub(super) struct Told {
+    /// Those that were sent ahead of the open probe, and of the last that it has answered.
+    before_probe: Option<Arc<Voids>>,
+    read: Option<Arc<Voids>>,
+}
 
 impl Driver {
-    /// This node's greeting has just been queued.
-    pub(super) fn tell_all_voids(&mut self, now: Now, link: LinkId) {
-        let Some((warden, open)) = self.relay.pool().warden.as_ref().zip(self.links.get_mut(&link)) else { return };
-        open.told_of_voids_at = Some(Instant::now());
-        for message in Vec::from_iter(warden.voids().evidence().map(message_of)) {
-            self.send(now, link, message.into());
+    /// Queues one of the protocol's messages.
+    pub(super) fn send_message(&mut self, now: Now, link: LinkId, message: Message) {
+        let mut evidence = Vec::new();
+        if let Some((warden, open)) =
+            self.relay.pool().warden.as_ref().and_then(|it| Some((it, self.links.get_mut(&link)?)))
+        {
+            match (&message, &mut open.told) {
+                (Message::Hello(_), told) => {
+                    *told = Some(Told::default());
+                    evidence.extend(warden.voids().evidence().map(message_of));
+                }
+                (Message::Probe(_), Some(told)) => told.before_probe = Some(warden.voids().clone()),
+                _ => {}
+            }
         }
+        self.custody.hold(link, message).into_iter().chain(evidence).for_each(|it| self.send(now, link, it.into()));
     }
 
-    /// Returns whether the protocol may see the message. False evidence ends the link. So do void payments after the grace, or a
-    /// thief's node could have every peer fetch and check them for as long as it liked.
-    pub(super) fn heed_voids_in(&mut self, link: LinkId, message: &Message) -> bool {
-        let Some(warden) = &self.relay.pool().warden else { return true };
-        match message {
-            Message::Void(bytes) if warden.voids().evidence().any(|known| known.bytes() == bytes) => true,
-            Message::Void(bytes) => {
-                let evidence = warden.owner().evidence(bytes);
-                evidence.map(|evidence| self.take_evidence(self.clocks.now(), vec![evidence])).is_some()
+    /// Hands the protocol a link's input, after acting on all in it that concerns voids.
+    pub(super) fn handle_from_link(&mut self, input: Input) {
+        let input = self.heed_voids_in(&input).map_or_else(Input::Refused, |()| input);
+        self.handle(self.clocks.now(), input);
+    }
+
+    /// Fails with the link if the input proves its peer dishonest.
+    fn heed_voids_in(&mut self, input: &Input) -> Result<(), LinkId> {
+        let (Some(warden), Input::Received { link, message }) = (&self.relay.pool().warden, input) else {
+            return Ok(());
+        };
+        let has_void = |bodies: &[Transaction], voids: &Voids| bodies.iter().any(|it| voids.covers(it.id()));
+        let told = self.links.get_mut(link).and_then(|open| open.told.as_mut());
+        match (message, told) {
+            (Message::Void(bytes), _) if warden.voids().evidence().any(|known| known.bytes() == bytes) => {}
+            (Message::Void(bytes), _) => match warden.owner().evidence(bytes) {
+                Some(evidence) => self.take_evidence(self.clocks.now(), vec![evidence]),
+                None => return Err(*link),
+            },
+            (Message::Echo(_), Some(told)) => told.read = told.before_probe.take(),
+            (Message::Bodies { transactions, .. }, Some(told)) if has_void(transactions, warden.voids()) => {
+                // An honest peer may have had no room for one.
+                let is_proof =
+                    |read: &Arc<Voids>| read.evidence().len() < VOIDS_MAX / 2 && has_void(transactions, read);
+                if told.read.as_ref().is_some_and(is_proof) {
+                    info!(link = link.0, "a peer sends payments that it knows to be void");
+                    return Err(*link);
+                }
+                self.relay.ping(*link);
             }
-            Message::Bodies { transactions, .. } if transactions.iter().any(|it| warden.view.covers(it.id())) => {
-                self.links.get(&link).and_then(|open| open.told_of_voids_at).is_none_or(|at| at.elapsed() <= GRACE)
-            }
-            _ => true,
+            _ => {}
         }
+        Ok(())
     }
 
     /// Acts on what has been admitted since the last call.
@@ -68,8 +104,7 @@ impl Driver {
                 if evidence.is_revocation() { "the owner has revoked it" } else { "a voucher has been used twice" };
             warn!(account, from_ms = slices.start.start_ms(), to_ms = slices.end.start_ms(), "a grant is void: {why}");
             self.relay.note_void(SliceRange { start: slices.start, end: slices.end });
-            let greeted = self.links.iter_mut().filter_map(|(&link, it)| Some((link, it.told_of_voids_at.as_mut()?)));
-            for link in Vec::from_iter(greeted.map(|(link, told_at)| (*told_at = Instant::now(), link).1)) {
+            for link in Vec::from_iter(self.links.iter().filter(|(_, it)| it.told.is_some()).map(|(&link, _)| link)) {
                 self.send(now, link, message_of(&evidence).into());
             }
         }

@@ -32,7 +32,7 @@ pub(crate) use usage::Budgets;
 pub(crate) use warden::{Finished, Warden};
 
 /// The same on every node. All of the evidence fits into half of a link's queue.
-const VOIDS_MAX: usize = 1024;
+pub(crate) const VOIDS_MAX: usize = 1024;
 
 /// What all threads know of the owner.
 #[derive(Debug)]

@@ -1,5 +1,6 @@
 //! The relay's end of all that concerns grants. Whatever takes a disk or more than a few milliseconds is done by readers.
 
+use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +21,9 @@ use crate::state::{hull, void_file};
 
 /// After so long, what the disk has failed is tried again, and the budgets are looked at.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A reader rests for so many times as long as it has been kept waiting.
+const REST_PER_WAIT: u32 = 2;
+const REST_MAX: Duration = Duration::from_millis(150);
 /// The last run has saved the time at least so shortly before it ended.
 const UNSAVED_MS: u64 = 60_000;
 
@@ -99,7 +103,7 @@ impl Warden {
         &self.owner
     }
 
-    pub fn voids(&self) -> &Voids {
+    pub fn voids(&self) -> &Arc<Voids> {
         &self.known.voids
     }
 
@@ -125,7 +129,7 @@ impl Warden {
         if slices.end <= self.floor || self.voids().includes(evidence.void()) {
             return false;
         }
-        let mut voids = self.voids().clone();
+        let mut voids = Voids::clone(self.voids());
         voids.expire_before(self.floor);
         if let Err(Full) = voids.add(evidence.clone()) {
             if self.unheeded.is_empty() {
@@ -157,7 +161,7 @@ impl Warden {
             return;
         }
         if self.voids().evidence().any(|it| it.void().period.slices().end <= floor) {
-            let mut voids = self.voids().clone();
+            let mut voids = Voids::clone(self.voids());
             voids.expire_before(floor);
             self.publish(voids);
         }
@@ -210,7 +214,7 @@ impl Warden {
         {
             let pool = self.pool.clone();
             self.readers.free -= 1;
-            self.readers.begin(move || Outcome::Read(reading.run(&pool)));
+            self.readers.begin(move || Outcome::Read(yielding(|| reading.run(&pool))));
         }
         if !self.readers.is_auditing
             && let Some(audit) = self.lookout.next_audit(self.pool.kept())
@@ -258,4 +262,14 @@ impl Readers {
             pace.interrupt();
         });
     }
+}
+
+/// Rests after the work if the machine is short of processor time, which new payments need more. A node may not be allowed to
+/// lower a thread's priority.
+fn yielding<T>(work: impl FnOnce() -> T) -> T {
+    let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (began, before, outcome) = (Instant::now(), spent(), work());
+    let waited = began.elapsed().saturating_sub(spent() - before);
+    std::thread::sleep((REST_PER_WAIT * waited).min(REST_MAX));
+    outcome
 }

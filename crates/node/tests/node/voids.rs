@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use tidewire_grants::Period;
 use tidewire_node::{Config, Interceptor, Node, Refusal, StartError, SystemClock, Validator, WallClock};
+use tidewire_protocol::wire::Reason;
 use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
@@ -324,19 +325,15 @@ fn a_node_with_no_room_for_a_void_gives_no_digest_of_its_period() {
     assert_eq!(node.get_when_ready(&format!("/v1/digest?to_ms={}", u64::from(step + 100) * Period::STEP_MS)).0, 200);
 }
 
-/// Answers each probe with a message, and counts the links that its peers end.
-struct Intruder(Message, Arc<AtomicUsize>, VecDeque<Output>);
+/// Sends a message behind each echo, if it has one, and counts the links that the driver refuses.
+struct Meddler(Option<Message>, Arc<AtomicUsize>, VecDeque<Output>);
 
-impl Interceptor for Intruder {
+impl Interceptor for Meddler {
     fn handle(&mut self, _: Now, input: Input, protocol: &mut dyn FnMut(Input) -> Vec<Output>) {
-        match input {
-            Input::Received { link, message: Message::Probe(_) } => {
-                self.2.push_back(Output::Send { link, message: self.0.clone() })
-            }
-            Input::Closed(_) => _ = self.1.fetch_add(1, SeqCst),
-            _ => {}
-        }
+        let probed = if let Input::Received { link, message: Message::Probe(_) } = input { Some(link) } else { None };
+        self.1.fetch_add(matches!(input, Input::Refused(_)).into(), SeqCst);
         self.2.extend(protocol(input));
+        self.2.extend(probed.zip(self.0.clone()).map(|(link, message)| Output::Send { link, message }));
     }
 
     fn poll_output(&mut self) -> Option<Output> {
@@ -344,14 +341,34 @@ impl Interceptor for Intruder {
     }
 }
 
+/// Returns the sender, a node that dials it, and how often that has refused it.
+fn start_beside_sender_of(message: Message) -> (TestNode, TestNode, Arc<AtomicUsize>) {
+    let sender = TestNode::start_behind(Some(Box::new(Meddler(Some(message), Arc::default(), VecDeque::new()))), own);
+    let refusals = Arc::<AtomicUsize>::default();
+    let node = TestNode::start_behind(Some(Box::new(Meddler(None, refusals.clone(), VecDeque::new()))), |config| {
+        own(config);
+        config.pinned = vec![sender.node.listen_address().unwrap().into()];
+    });
+    (sender, node, refusals)
+}
+
 #[test]
 fn false_evidence_ends_the_link_and_voids_nothing() {
     let mut forged = [&[1], &Sponsor::new(1, 100).revocation().bytes()[..]].concat();
     forged[12] ^= 2;
-    let ended = Arc::<AtomicUsize>::default();
-    let intruder = Intruder(Message::Void(forged), ended.clone(), VecDeque::new());
-    let liar = TestNode::start_behind(Some(Box::new(intruder)), own);
-    let node = start(&[&liar]);
-    eventually("it hangs up", || ended.load(SeqCst) > 0);
+    let (_liar, node, refusals) = start_beside_sender_of(Message::Void(forged));
+    eventually("it hangs up", || refusals.load(SeqCst) > 0);
     assert_eq!(voids(&node), json!([]));
+}
+
+#[test]
+fn a_peer_that_sends_a_void_payment_after_it_has_read_the_evidence_is_refused() {
+    let mut revoked = Sponsor::new(1, 100);
+    let message = Message::Bodies { reason: Reason::Pushed { receipt: None }, transactions: vec![revoked.pay(&[])] };
+    let (_thief, node, refusals) = start_beside_sender_of(message);
+    eventually("the payment has come", || node.metric("tidewire_validator_transactions_total") > 0);
+    node.accept(&Sponsor::new(2, 100).pay(&[]));
+    assert_eq!(refusals.load(SeqCst), 0);
+    node.accept(&revoked.revocation());
+    eventually("it hangs up", || refusals.load(SeqCst) > 0);
 }
