@@ -20,9 +20,12 @@ mod pair;
 mod short_ttl;
 #[cfg(target_os = "linux")]
 mod singles;
+mod sponsors;
+mod theft;
 mod time_bomb;
 mod times;
 mod traffic;
+mod void;
 mod waiters;
 mod workers;
 
@@ -68,6 +71,10 @@ enum Measurement {
     Workers(workers::Options),
     /// One stream that follows 100,000 keys, through its node's death.
     KeySet,
+    /// What revoking a grant costs new payments, with a whole lifetime of peak traffic in the pool.
+    Void(void::Options),
+    /// A network with an owner through thefts, revocations, partitions and crashes that are drawn from a seed.
+    Theft(theft::Options),
 }
 
 /// Measures the `tidewire` that was built beside this program.
@@ -88,6 +95,8 @@ pub async fn measure(Flags { folder, measurement }: Flags) -> Result<()> {
             Measurement::Failover(options) => failover::measure(folder.path(), options).await,
             Measurement::Lookups(options) => lookups::measure(folder.path(), options).await,
             Measurement::Workers(options) => workers::measure(folder.path(), options).await,
+            Measurement::Void(options) => void::measure(folder.path(), options).await,
+            Measurement::Theft(options) => theft::measure(folder.path(), options).await,
             Measurement::KeySet => key_set::measure(folder.path()).await,
             Measurement::Waiters(options) => waiters::measure(folder.path(), options).await,
         }

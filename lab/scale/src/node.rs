@@ -18,8 +18,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Node {
     pub client: Client,
     pub lifetime: Lifetime,
-    data_dir: PathBuf,
-    listen: SocketAddr,
+    pub data_dir: PathBuf,
+    pub listen: SocketAddr,
     command: Command,
     process: Child,
 }
@@ -61,13 +61,27 @@ impl Node {
 
     /// Kills it, and starts it again with nothing of its pool in the system's cache. Returns how soon it answered.
     pub async fn crash(&mut self) -> Result<Duration> {
-        self.process.kill()?;
-        self.process.wait()?;
+        self.kill()?;
         files::evict(&self.pool())?;
         let began = Instant::now();
-        self.process = self.command.spawn()?;
-        self.answer().await?;
+        self.start_again().await?;
         Ok(began.elapsed())
+    }
+
+    pub fn kill(&mut self) -> Result<()> {
+        self.process.kill()?;
+        Ok(self.process.wait().map(drop)?)
+    }
+
+    /// For its next start.
+    pub fn add_flag(&mut self, flag: &str) {
+        self.command.arg(flag);
+    }
+
+    /// After a kill. Returns once its API answers.
+    pub async fn start_again(&mut self) -> Result<()> {
+        self.process = self.command.spawn()?;
+        self.answer().await
     }
 
     pub fn pool(&self) -> PathBuf {
