@@ -161,6 +161,7 @@ impl Driver {
     fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms, Vec<Transaction>)> {
         let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply, sender } = submission;
         self.relay.pool().store.prefetch(&transactions);
+        self.relay.pool_mut().warden.iter_mut().for_each(|warden| warden.submitted(&transactions));
         // A reload may have come while it was queued.
         let terms = Terms {
             waits_for_parents: terms.waits_for_parents && sender.are_good_under(&self.tokens.borrow()),

@@ -24,7 +24,7 @@ pub(super) struct Lookout {
     watch: Watch,
     /// Since the last call for them. One for each account is enough, since its grant is about to be void.
     overlaps: BTreeMap<u16, [Entry; 2]>,
-    revocations: Vec<Transaction>,
+    pub revocations: Vec<Transaction>,
     /// The slices to be audited, each with the bytes that it has gained, in both orders.
     gains: BTreeMap<Slice, u64>,
     by_gain: BTreeSet<(u64, Slice)>,

@@ -14,7 +14,7 @@ use tracing::{error, info, warn};
 use super::lookout::Lookout;
 use super::usage::{Budgets, Usage};
 use super::view::{Reading, View};
-use super::{Known, Owner};
+use super::{Known, Owner, is_revocation};
 use crate::Config;
 use crate::pace::Pace;
 use crate::state::{hull, void_file};
@@ -109,6 +109,11 @@ impl Warden {
 
     pub fn budgets(&self, now_ms: u64) -> Budgets {
         self.usage.budgets(self.voids(), self.limits.0, now_ms)
+    }
+
+    /// A revocation takes effect whatever its verdict, so that the owner can still act when pools are full.
+    pub fn submitted(&mut self, transactions: &[Transaction]) {
+        self.lookout.revocations.extend(transactions.iter().filter(|it| is_revocation(it.id())).cloned());
     }
 
     pub fn admitted(&mut self, store: &mut BufferedStore, transaction: &Transaction, entry: &Entry, now_ms: u64) {

@@ -12,7 +12,7 @@ use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
 use crate::grants::{Sponsor, own, revocation};
-use crate::harness::{TestNode, answer, eventually, framed, payment};
+use crate::harness::{Health, TestNode, answer, eventually, framed, payment};
 
 fn start(seeds: &[&TestNode]) -> TestNode {
     TestNode::start(|config| {
@@ -253,6 +253,19 @@ fn a_revocation_gets_no_ok_while_its_evidence_cannot_be_saved() {
     node.accept(&Sponsor::new(2, 100).pay(&[]));
     std::fs::remove_dir(obstacle).unwrap();
     node.accept(&revocation);
+}
+
+#[test]
+fn a_node_that_can_store_nothing_still_puts_a_revocation_in_force_and_passes_it_on() {
+    let (first, sponsor) = (start(&[]), Sponsor::new(1, 100));
+    let (second, mut other) = (start(&[&first]), Sponsor::new(2, 1000));
+    second.accept(&other.pay(&[]));
+    second.faults.set_disk(Health::Full);
+    eventually("it stores nothing", || {
+        second.json("POST", "/v1/transactions", other.pay(&[]).bytes())["cause"] == "not_stored"
+    });
+    assert_eq!(second.submit(&sponsor.revocation()), "busy");
+    eventually("its peer has heard", || voids(&first) == json!([void_of(&sponsor, "revoked")]));
 }
 
 #[test]
