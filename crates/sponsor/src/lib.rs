@@ -114,10 +114,12 @@ impl Sponsor {
             }
             Err(flaw) => Err(flaw.into()),
         };
-        let lines = hex_lines(text);
-        lines
-            .map(|(number, bytes)| check(bytes.unwrap_or_default()).with_context(|| format!("line {number}")))
-            .collect()
+        let each = |(number, bytes): (_, Option<_>)| {
+            check(bytes.unwrap_or_default()).with_context(|| format!("line {number}"))
+        };
+        let grants = hex_lines(text).map(each).collect::<Result<Vec<_>>>()?;
+        ensure!(!grants.is_empty(), "there is none; ask the owner for one for the key {}", const_hex::encode(self.key));
+        Ok(grants)
     }
 
     /// Replaces its grants and customers. What has been counted against a customer of the same name stays.

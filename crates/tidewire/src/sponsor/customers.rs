@@ -18,6 +18,7 @@ pub fn parse(text: &str) -> Result<Customers> {
     // The library's own report would quote the line.
     let sections =
         DeTable::parse(text).map_err(|it| anyhow!("{}: {}", line(it.span().unwrap_or(0..0)), it.message()))?;
+    ensure!(!sections.get_ref().is_empty(), "there is none; each begins with its name in brackets, like [acme]");
     let mut customers = Customers::default();
     for (name, section) in sections.get_ref() {
         let place = || line(name.span());
