@@ -55,7 +55,8 @@ export class Sponsor {
     const join = async (draft: Uint8Array, at: number) => {
       const result = answer.results[at];
       if (result?.code && result.code !== "endorsed") return result;
-      if (result?.tail?.length !== 2 * TAIL_SIZE) throw new NodeError(`${this.url}: the answer is not a sponsor's`);
+      if (result?.tail?.length !== 2 * TAIL_SIZE || /[^0-9a-f]/.test(result.tail))
+        throw new NodeError(`${this.url}: the answer is not a sponsor's`);
       return Transaction.parse(concat([draft, fromHex(result.tail)]));
     };
     return { timeMs: answer.time_ms, results: await Promise.all(drafts.map(join)) };

@@ -7,6 +7,7 @@
 
 import { sleep } from "./clock.js";
 import { NodeError, Rejected, type TidewireError, Unavailable, Voided } from "./errors.js";
+import { Merging } from "./merging.js";
 import type { Signer } from "./signer.js";
 import { type Denial, REQUEST_BYTES_MAX, REQUEST_DRAFTS_MAX, Sponsor } from "./sponsor.js";
 import type { Submitter } from "./submitter.js";
@@ -80,7 +81,7 @@ class Order {
  */
 export class Wallet {
   readonly #signer: Signer;
-  readonly #sponsors: Sponsor[];
+  readonly #sponsors: Merging[];
   readonly #patienceMs: number;
   readonly #known = new Map<Sponsor, Known>();
   #preferred = 0;
@@ -89,7 +90,7 @@ export class Wallet {
     if (!Array.isArray(sponsors) || sponsors.length === 0)
       throw new RangeError('give an array of one or more sponsors, such as ["127.0.0.1:7410"]');
     this.#signer = signer;
-    this.#sponsors = sponsors.map((it) => (typeof it === "string" ? new Sponsor(it) : it));
+    this.#sponsors = sponsors.map((it) => new Merging(typeof it === "string" ? new Sponsor(it) : it));
     this.#patienceMs = patienceMs;
   }
 
@@ -127,7 +128,7 @@ export class Wallet {
     const [orders, count] = [Array.from(payments, (it) => new Order(it)), this.#sponsors.length];
     let [open, number, servedAt, restMs, failures] = [orders, this.#preferred, performance.now(), REST_MIN_MS, 0];
     while (open.length > 0) {
-      await this.#offer(this.#sponsors[number] as Sponsor, open, servedAt + this.#patienceMs - performance.now());
+      await this.#offer(this.#sponsors[number] as Merging, open, servedAt + this.#patienceMs - performance.now());
       if (open.some((it) => it.result)) [servedAt, restMs, failures] = [performance.now(), REST_MIN_MS, 0];
       open = open.filter((it) => !it.result);
       const idleMs = performance.now() - servedAt;
@@ -155,7 +156,8 @@ export class Wallet {
   }
 
   /** Asks one sponsor for as many as one request holds. */
-  async #offer(sponsor: Sponsor, orders: Order[], waitMaxMs: number): Promise<void> {
+  async #offer(requests: Merging, orders: Order[], waitMaxMs: number): Promise<void> {
+    const { sponsor } = requests;
     try {
       const known = this.#known.get(sponsor) ?? (await this.#meet(sponsor));
       const firstMs = orders.reduce((least, it) => Math.min(least, it.earliestMs), Number.POSITIVE_INFINITY);
@@ -170,7 +172,7 @@ export class Wallet {
       );
       if (signed.length === 0) return;
       const drafts = signed.map(([, draft]) => draft);
-      const { timeMs, results } = await sponsor.endorse(drafts, (body) => this.#signer.signRequest(known.key, body));
+      const { timeMs, results } = await requests.endorse(drafts, (body) => this.#signer.signRequest(known.key, body));
       this.#known.set(sponsor, new Known(known.key, timeMs));
       for (const [at, result] of results.entries()) signed[at]?.[0].note(sponsor, result);
     } catch (error) {

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from .errors import NodeError, Rejected, TidewireError, Unavailable, Voided
+from .merging import Merging
 from .node import Json
 from .signer import Signer
 from .sponsor import REQUEST_BYTES_MAX, REQUEST_DRAFTS_MAX, Sponsor
@@ -74,6 +75,7 @@ class Wallet:
             raise ValueError('give a list of one or more sponsors, such as ["127.0.0.1:7410"]')
         self._signer, self._patience = signer, patience
         self._sponsors = [Sponsor(it) if isinstance(it, str) else it for it in sponsors]
+        self._requests = {it: Merging(it) for it in self._sponsors}
         self._known: dict[Sponsor, Known] = {}
         self._preferred = 0
 
@@ -148,7 +150,7 @@ class Wallet:
             now_ms = known.now_ms()
             due = (it for it in orders if it.earliest_ms <= max(first_ms, now_ms + LEAD_MS))
             if signed := self._sign(due, now_ms):
-                answer = sponsor.endorse(
+                answer = self._requests[sponsor].endorse(
                     [it for _, it in signed], lambda body: self._signer.sign_request(known.key, body)
                 )
                 self._known[sponsor] = Known(known.key, answer.time_ms, time.monotonic())

@@ -3,6 +3,8 @@
 //! A draft is stamped by its sponsor's clock, and signed again whenever that asks for another stamp. Until its endorsement
 //! has come back nothing has been submitted, so that makes no second payment.
 
+mod merging;
+
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::replies::root_cause;
 use crate::{Denial, Error, Moment, Network, Receipt, Sponsor, SubmitError};
+use merging::Merging;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const REST_MIN: Duration = Duration::from_millis(100);
@@ -32,7 +35,7 @@ pub struct Wallet {
 struct Shared {
     network: tidewire_grants::Network,
     secret: SigningKey,
-    sponsors: Vec<(Sponsor, Mutex<Option<Known>>)>,
+    sponsors: Vec<(Merging, Mutex<Option<Known>>)>,
     preferred: AtomicUsize,
 }
 
@@ -94,7 +97,7 @@ impl Wallet {
         secret: SigningKey,
         sponsors: impl IntoIterator<Item = Sponsor>,
     ) -> Self {
-        let sponsors = Vec::from_iter(sponsors.into_iter().map(|sponsor| (sponsor, Mutex::default())));
+        let sponsors = Vec::from_iter(sponsors.into_iter().map(|sponsor| (Merging::new(sponsor, secret), Mutex::default())));
         assert!(!sponsors.is_empty(), "a wallet needs at least one sponsor");
         let shared = Arc::new(Shared { network, secret, sponsors, preferred: AtomicUsize::new(0) });
         Self { shared, patience: Network::PATIENCE_DEFAULT }
@@ -181,7 +184,7 @@ impl Wallet {
         results: &mut [Option<Result<Transaction, EndorseError>>],
         wait_max: Duration,
     ) {
-        let (sponsor, known) = &self.shared.sponsors[number];
+        let (Merging { sponsor, .. }, known) = &self.shared.sponsors[number];
         open.iter_mut().for_each(|it| it.is_held_up = false);
         match self.ask(number, open, wait_max).await {
             Ok(answers) => {
@@ -201,7 +204,7 @@ impl Wallet {
 
     /// Each answer comes with its place in `open`. A failure of the whole request is the same denial for all.
     async fn ask(&self, number: usize, open: &[Open<'_>], wait_max: Duration) -> Result<Vec<(usize, Answer)>, Denial> {
-        let (Shared { network, secret, .. }, (sponsor, known)) = (&*self.shared, &self.shared.sponsors[number]);
+        let (Shared { network, secret, .. }, (requests, known)) = (&*self.shared, &self.shared.sponsors[number]);
         let Known(key, time_ms, heard) = self.known(number).await?;
         let first_ms = open.iter().map(|it| it.earliest_ms).min().unwrap_or(0);
         let wait = Duration::from_millis(first_ms.saturating_sub(heard.count_on(time_ms) + LEAD_MS));
@@ -226,16 +229,16 @@ impl Wallet {
             }
         }
         if !drafts.is_empty() {
-            let bytes = Vec::from_iter(drafts.iter().map(|(_, draft)| draft.bytes()));
-            let reply = patiently(sponsor.endorse_for(secret, (network, &key), &bytes)).await?;
+            let (places, drafts): (Vec<_>, Vec<_>) = drafts.into_iter().unzip();
+            let reply = requests.endorse(key, drafts).await?;
             *known.lock().expect("no holder panics") = Some(Known(key, reply.time_ms, Moment::now()));
-            answers.extend(drafts.iter().map(|&(at, _)| at).zip(reply.results.into_iter().map(Ok)));
+            answers.extend(places.into_iter().zip(reply.results.into_iter().map(Ok)));
         }
         Ok(answers)
     }
 
     async fn known(&self, number: usize) -> Result<Known, Denial> {
-        let (sponsor, known) = &self.shared.sponsors[number];
+        let (Merging { sponsor, .. }, known) = &self.shared.sponsors[number];
         if let Some(known) = *known.lock().expect("no holder panics") {
             return Ok(known);
         }
