@@ -44,7 +44,9 @@ def by_the_command() -> list[float]:
 
 def measure(name: str, token: str, callers: int, batch: int) -> None:
     given, before = [sponsor.address, OWNER, key.read_text(), token, str(callers), str(batch)], processor_seconds()
-    seconds = sorted(json.loads(subprocess.check_output(CLIENTS[name] + given)) if name in CLIENTS else by_the_command())
+    seconds = sorted(
+        json.loads(subprocess.check_output(CLIENTS[name] + given)) if name in CLIENTS else by_the_command()
+    )
     count = len(seconds) * batch
     sponsors, clients = (1e6 * (now - then) / count for now, then in zip(processor_seconds(), before, strict=True))
     p50, p99 = (1000 * seconds[len(seconds) * it // 100] for it in (50, 99))

@@ -64,7 +64,7 @@ pub fn hex_lines(text: &str) -> impl Iterator<Item = (usize, Option<Vec<u8>>)> {
 
 /// Makes a secret key, in a new file that only its owner can read. The label is [`SECRET_LABEL`], but for older formats.
 pub fn create_secret(path: &Path, label: &str) -> Result<SigningKey> {
-    let secret = SigningKey::new(rand::thread_rng());
+    let secret = SigningKey::new(entropy::rng());
     let write = || {
         let mut file = File::options().mode(0o600).write(true).create_new(true).open(path)?;
         writeln!(file, "{label}{}", HEX.encode(secret.as_ref()))?;

@@ -34,7 +34,7 @@ impl Payment<'_> {
     /// A valid transaction of 400 bytes from a new payer, for measuring and for trying a network.
     pub fn sample(created_ms: u64, sponsor: &SigningKey) -> Transaction {
         let payment = Payment { payee: rand::random(), amount: 1, serial: 0, memo: &[b'.'; 150] };
-        let draft = payment.sign(created_ms, &[], &SigningKey::new(rand::thread_rng()));
+        let draft = payment.sign(created_ms, &[], &rand::random::<[u8; 32]>().into());
         draft.expect("these terms are valid").endorsed_by(sponsor)
     }
 }

@@ -97,7 +97,8 @@ impl Wallet {
         secret: SigningKey,
         sponsors: impl IntoIterator<Item = Sponsor>,
     ) -> Self {
-        let sponsors = Vec::from_iter(sponsors.into_iter().map(|sponsor| (Merging::new(sponsor, secret), Mutex::default())));
+        let sponsors =
+            Vec::from_iter(sponsors.into_iter().map(|sponsor| (Merging::new(sponsor, secret), Mutex::default())));
         assert!(!sponsors.is_empty(), "a wallet needs at least one sponsor");
         let shared = Arc::new(Shared { network, secret, sponsors, preferred: AtomicUsize::new(0) });
         Self { shared, patience: Network::PATIENCE_DEFAULT }

@@ -93,7 +93,7 @@ pub enum Denial {
 impl<D: Disk> Book<D> {
     /// Writes a book with a new key onto an empty disk, and returns the key that the owner must name in a grant.
     pub fn create(disk: &mut D) -> Result<PublicKey, OpenError> {
-        let record = Record { place: disk.place(), secret: rand::random(), bound: Slice(0) };
+        let record = Record { place: disk.place(), secret: entropy::random(), bound: Slice(0) };
         record.save_first(disk)?;
         Ok(keys::public(&record.secret.into()))
     }

@@ -5,6 +5,9 @@
 //! follows ZIP 215, under which both checks multiply by the cofactor and agree on every input. It also demands a reduced
 //! scalar, so only the holder of a key can turn one valid signature into another.
 
+#[cfg(all(feature = "wide", target_arch = "x86_64"))]
+mod wide;
+
 use ed25519_zebra::{Signature, SigningKey, VerificationKey, batch};
 
 use crate::keys::PublicKey;
@@ -18,6 +21,7 @@ pub fn sign(parts: &[&[u8]], secret: &SigningKey) -> [u8; SIZE] {
 }
 
 /// A message and a signature of it that has not been checked yet.
+#[derive(Clone)]
 pub struct Unchecked {
     message: Vec<u8>,
     key: PublicKey,
@@ -32,16 +36,32 @@ impl Unchecked {
 
     /// Whether the signature is that key's, and of that message.
     pub fn holds(&self) -> bool {
+        #[cfg(all(feature = "wide", target_arch = "x86_64"))]
+        if wide::takes(self) && wide::all_hold(std::slice::from_ref(self)) {
+            return true;
+        }
+        self.holds_without_lanes()
+    }
+
+    fn holds_without_lanes(&self) -> bool {
         VerificationKey::try_from(self.key).and_then(|key| key.verify(&self.signature, &self.message)).is_ok()
     }
 }
 
 /// Whether each of them [holds](Unchecked::holds). This is quicker than asking one by one.
 pub fn all_hold(signatures: impl IntoIterator<Item = Unchecked>) -> bool {
-    let mut batch = batch::Verifier::new();
-    signatures.into_iter().for_each(|it| batch.queue((it.key.into(), it.signature, &it.message)));
+    #[cfg(all(feature = "wide", target_arch = "x86_64"))]
+    let signatures = match signatures.into_iter().partition::<Vec<_>, _>(wide::takes) {
+        (taken, others) if wide::all_hold(&taken) => others,
+        _ => return false,
+    };
+    let (mut signatures, mut batch) = (signatures.into_iter().peekable(), batch::Verifier::new());
+    if signatures.peek().is_none() {
+        return true;
+    }
+    signatures.for_each(|it| batch.queue((it.key.into(), it.signature, &it.message)));
     // Whoever could foresee these random numbers could make two wrong signatures cancel out.
-    batch.verify(rand::thread_rng()).is_ok()
+    batch.verify(entropy::rng()).is_ok()
 }
 
 /// Whether a key is a point of the curve for which it takes a secret to sign.
