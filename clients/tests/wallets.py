@@ -7,6 +7,7 @@ import json
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -49,10 +50,13 @@ def by_python(submitter: tidewire.Submitter) -> dict[str, Any]:
     wallet = Wallet(signer, [nowhere, sound.address])
     burst = wallet.endorse_all((b"%d" % number, ()) for number in range(600))
     accepted = [it.result() for it in [submitter.submit_transaction(it) for it in burst if isinstance(it, Transaction)]]
+    with ThreadPoolExecutor(50) as pool:
+        own = sum(pool.map(lambda it: wallet.endorse(it).terms == it, [b"call %d" % number for number in range(200)]))
     voided = Wallet(signer, [revoked.address]).endorse(b"void")
     *_, page = tidewire.Follower([node.api], follow=False)
     return {
         "vectors": vectors(),
+        "own": own,
         "burst": len(set(accepted)),
         "void": failure(submitter.submit_transaction(voided).result),
         "lookup": tidewire.Node(node.api).look_up([voided.id])[0].state,
@@ -86,6 +90,7 @@ expected = {
         "signature": VECTORS["request"]["signature"],
     },
     "burst": 600,
+    "own": 200,
     "void": "Voided",
     "lookup": "void",
     "covered": [True, False],

@@ -34,12 +34,15 @@ const wallet = new Wallet(signer, [given.nowhere, given.sound]);
 const burst = await wallet.endorseAll(Array.from({ length: 600 }, (_, number) => ({ terms: terms(`${number}`) })));
 const submissions = await Promise.all(burst.map((it) => submitter.submitTransaction(it as Transaction)));
 const accepted = await Promise.all(submissions.map((it) => it.result));
+const calls = Array.from({ length: 200 }, (_, number) => terms(`call ${number}`));
+const own = await Promise.all(calls.map(async (it) => hex((await wallet.endorse(it)).terms) === hex(it)));
 const voided = await new Wallet(signer, [given.revoked]).endorse(terms("void"));
 const pages: Page[] = [];
 for await (const page of new Follower([given.node], { follow: false })) pages.push(page);
 const elsewhere = await Signer.create(given.secret, { ...given, network: "trial" });
 const outcome = {
   vectors: await vectors(),
+  own: own.filter(Boolean).length,
   burst: new Set(accepted).size,
   void: await failure((await submitter.submitTransaction(voided)).result),
   lookup: (await new Node(given.node).lookUp([voided.id]))[0]?.state,

@@ -199,6 +199,26 @@ async fn a_burst_beyond_a_slices_budget_is_endorsed_whole_and_a_malformed_paymen
 }
 
 #[tokio::test]
+async fn concurrent_calls_each_get_their_own_payment_though_others_are_cancelled() {
+    let owner = Owner::new();
+    let node = Node::start(&format!("--owner {}", owner.key));
+    owner.add_sponsor("bank");
+    let bank = owner.start_sponsor("bank", &node);
+    let wallet = owner.wallet(&[&bank]);
+    wallet.endorse(payment(b"")).await.unwrap();
+    let call = |number: u8| {
+        let wallet = wallet.clone();
+        tokio::spawn(async move { wallet.endorse(payment(&[number])).await.unwrap().payload()[0] })
+    };
+    let calls = Vec::from_iter((0..200).map(call));
+    tokio::task::yield_now().await;
+    calls.iter().step_by(2).for_each(|call| call.abort());
+    for (number, call) in (0..).zip(calls).skip(1).step_by(2) {
+        assert_eq!(call.await.unwrap(), number);
+    }
+}
+
+#[tokio::test]
 async fn a_reload_replaces_a_gateways_token_and_keeps_its_count_and_a_faulty_one_changes_nothing() {
     let owner = Owner::new();
     let node = Node::start(&format!("--owner {}", owner.key));
