@@ -172,10 +172,12 @@ lose_power()
 set_clocks(*[reached_ms - 1000] * 2)
 run_until_it_endorses()
 report("a failing disk")
+if twice_used():
+    sys.exit(1)
 
 node = Node("node", "--owner", OWNER, "--max-clock-error", "10m").start()
 node.accept(payments)
 time.sleep(0.5)
 voids = node.status()["owner"]["voids"]
 say(f"a node has accepted them all, and knows of {len(voids)} voids")
-sys.exit(twice_used() > 0 or bool(voids) or not is_refused or not has_ended)
+sys.exit(bool(voids) or not is_refused or not has_ended)
