@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Node, framed, need, now
 from sponsoring import OWNER, Sponsor
-
 from tidewire import Signer
 
 FLAGS = ["--owner", OWNER, "--max-clock-error", "30m"]
