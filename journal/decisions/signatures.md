@@ -32,7 +32,7 @@ The sum of the right column's parts is about 10, if its products cost what the t
 | `solana-ed25519` 0.3 | | | | | Not run. It has dropped dalek's AVX-512 |
 | Our own lanes | | | | | Not written. A fault there is a forged payment |
 
-The program of that comparison is in the commit "Keep the comparison of three Ed25519 libraries in the history".
+The program of that comparison is `benchmarks/signatures` in `691e16e9`.
 
 **Wrong guesses.** That dalek's IFMA would do: chosen at run time, its sum took 12 µs, and not the trial's 6. And that the feature would need another format.
 The library takes a message only as a namespace's length, the namespace and the rest. But our contexts begin with `t`, which is 116, so any message of 117 bytes can be handed over unchanged.
