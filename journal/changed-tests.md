@@ -1198,7 +1198,7 @@ The case `import_into_a_release_that_does_not_name_its_network` demanded that an
 |---|---|---|
 | The four unit tests of `payments/src/sponsor.rs` | Removed with that module | `sponsor/src/desk/tests.rs` has twins for the limit, other stamps and the free repeat. The case below has the other sponsor |
 | `second_sponsor_replay` | The same replay of an overheard draft, now at two stock sponsors | It also replays the whole request, and fails unless the payer's own limit is untouched |
-| `a_payer_who_spams_every_node_at_once_is_held_to_the_limit_and_the_nodes_still_agree` | Only its self-endorsed payment is left, as `a_payment_that_no_listed_sponsor_has_endorsed_is_refused` | The limit and the unknown payer were the removed program's. Their twins are in `desk/tests.rs`, `sponsoring.rs` and `clients/tests/wallets.py` |
+| `a_payer_who_spams_every_node_at_once_is_held_to_the_limit_and_the_nodes_still_agree` | Only its self-endorsed payment is left, as `a_payment_that_no_listed_sponsor_has_endorsed_is_refused` | The limit and the unknown payer were the removed program's. Their twins are in `desk/tests.rs`, `sponsoring.rs` and `clients/tests/wallets.py`. `wallets_through_faults.py` has the spammer at several nodes |
 | `a_wallets_payment_crosses_the_network_and_an_altered_one_is_told_why_not`, `files_of_keys_are_read_whole_however_an_editor_has_saved_them`, and the cases `chain_dies_with_its_node`, `ledger_books_a_payment_that_was_signed_again_twice` and `two_ledgers_disagree_on_a_double_spend` | The wallet endorses with the sponsor's key, and asks no server | The same transactions, faults and checks. The list of payers that the second also saved no longer exists |
 | `sponsor_accidents_void_no_grant`, before its first commit | It failed with 36 units used twice while the node saw no void. It had counted two equal drafts, which get the very same payment, as two uses. It now counts different payments | Only different payments are evidence. Its `--control`, a disk that lies, then showed that clocks were put back too far to meet the last run. They now land within it, and the control reuses 100,000 units |
 

@@ -53,7 +53,15 @@ class Sponsor:
 
     def launch(self, api: str) -> "subprocess.Popen[bytes]":
         files = ["--book", self.book, "--grants", self.grants, "--customers", self.customers]
-        places = ["--api", api, "--serve", self.address, "--metrics", self.metrics, "--patience", "0s"]
+        places = [
+            *(f"--api={it}" for it in api.split(",")),
+            "--serve",
+            self.address,
+            "--metrics",
+            self.metrics,
+            "--patience",
+            "0s",
+        ]
         with Path(self.log).open("a") as log:
             self.process = spawn(BINARY, "sponsor", *files, *places, env=self.environment, stderr=log)
         return self.process

@@ -31,6 +31,9 @@ The book covers its own machine, given a clock. The service adds what only the n
 
 **A wrong guess:** that the case of accidents could fail. Its first form put the clocks back by up to 3 s, beyond the run before, and passed with a disk that lied. [It now lands within that run](../changed-tests.md#with-the-stock-sponsor).
 
+`clients/tests/wallets_through_faults.py` has 24 callers pay in chains while three nodes and a sponsor are killed in turn, and another sponsor is revoked.
+In three runs of about 10,000 payments no call failed or took over 1.1 s, no sponsor halted, and only the revoked grant was void.
+
 ## Requests
 
 - **A payer signs the request, and not each draft again.** The example signed each draft for its sponsor. One signature for a batch does the same, and a gateway with a token needs none.
