@@ -1,9 +1,11 @@
 """Runs a package's gateway against real nodes while one dies for good. Its arguments are the gateway's command."""
 
+import contextlib
 import http.server
 import itertools
 import json
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -63,6 +65,35 @@ def chains_that_died_with_their_node_are_sent_again() -> None:
     doomed.kill()
     check(payer.wait(90) == 0, "the chains go on at a node that had none of them")
     check(all(map(stranger.holds, reported.read_text().split()[1:10:2])), "it holds their first links")
+
+
+class BreaksAStream(Proxy):
+    """Holds answers up, so that a backlog gathers. It breaks everything off once a stream has carried a megabyte."""
+
+    streamed = 0
+
+    def copy(self, source: socket.socket, sink: socket.socket) -> None:
+        is_stream = False
+        with contextlib.suppress(OSError):
+            while (data := source.recv(1 << 20)) and self.streamed < 1 << 20:
+                is_stream |= data.startswith(b"POST /v1/submissions")
+                self.streamed += len(data) * is_stream
+                time.sleep(0.05 * (b'"accepted"' in data))
+                sink.sendall(data)
+        self.close([source, sink])
+
+
+def chains_that_ran_ahead_on_a_stream_resume_at_another_node() -> None:
+    first, stranger = Node("first").start(), Node("second").start()
+    line = BreaksAStream(lambda: first.api)
+    command = [*sys.argv[1:], "accepted", f"{line.address},{stranger.api}", "20000", "1000000"]
+    payer = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    check(line.streamed >= 1 << 20, "a backlog goes on a stream")
+    ids = payer.stdout.split()
+    check(payer.returncode == 0 and len(set(ids)) == 20_000, f"all get through when that breaks {payer.stderr}")
+    listings = [it.ask("/v1/admissions?follow=false&partial=true")[1] for it in (first, stranger)]
+    held = [{json.loads(row)["id"] for row in it.splitlines()} for it in listings]
+    check(held[0] | held[1] == set(ids) and held[1] >= set(ids[1::2]), "none is doubled, and the chains are whole")
 
 
 def a_wrong_token_is_rejected_at_once() -> None:
@@ -136,6 +167,7 @@ def a_backlog_goes_at_the_customers_limit() -> None:
 
 what_is_reported_as_relayed_outlives_its_node()
 chains_that_died_with_their_node_are_sent_again()
+chains_that_ran_ahead_on_a_stream_resume_at_another_node()
 a_wrong_token_is_rejected_at_once()
 what_may_have_been_sent_before_is_not_rejected_for_a_token()
 a_refusal_of_ancestors_rejects_nothing_that_was_accepted()

@@ -1,15 +1,30 @@
-/** One request that submits, and how much it may carry. */
+/** How a batch gets to a node: how much it may carry, and whether it goes on a stream or in a request of its own. */
 
 import { NodeError } from "./errors.js";
-import { BATCH_MAX, type Node, TIMEOUT_MS, type Verdict } from "./node.js";
+import { BATCH_MAX, type Node, TIMEOUT_MS, uploadMs, type Verdict } from "./node.js";
+import { Stream } from "./stream.js";
 import { SIZE_MAX, type Transaction } from "./transaction.js";
 
 /** Within what proxies allow by default. */
 const BATCH_BYTES_MAX = 512 << 10;
+/** So many batches in a row, each begun within a second of the last, are worth a stream. A longer gap ends it. */
+const [BATCHES_MIN, GAP_MAX_MS] = [4, 1000];
+/** After a stream that could not be opened. */
+const RETRY_AFTER_MS = 60_000;
+/** The batches under way on it. */
+const WINDOW_MAX = 8;
+/** A slower answer may mean that the line is full, and then each batch would only wait behind the others. */
+const PROMPT_WITHIN_MS = 1000;
+const MAY_STREAM = "process" in globalThis;
 
 /** Batches are small after one that has timed out, since the line may be thin, and grow while answers come soon. */
 export class Uplink {
   #bytesMax = BATCH_BYTES_MAX;
+  /** Of the last batch, and how many in a row have had the same. */
+  #last: { node?: Node; tag?: string; run: number; at: number } = { run: 0, at: 0 };
+  #stream: Stream | undefined;
+  readonly #failedAt = new Map<Node | undefined, number>();
+  #window = 1;
 
   firstBatch<Item extends { transaction: Transaction }>(items: Iterable<Item>): Item[] {
     const batch = [];
@@ -22,17 +37,69 @@ export class Uplink {
     return batch;
   }
 
-  /** A limit that refuses the whole batch is the answer to each member. */
-  async send<Item extends { transaction: Transaction }>(
+  /** Whether a batch may follow so many that have no answer yet. Each that is promptly accepted allows one more. */
+  hasRoom(underWay: number): boolean {
+    return underWay < this.#window && this.#stream?.hasEnded === false;
+  }
+
+  /** Returns what waits for the answers. Call those in order. All but the first must have had room, and the same terms. */
+  begin<Item extends { transaction: Transaction }>(
+    node: Node,
+    batch: Item[],
+    { untilRelayed, tag, isFirst }: { untilRelayed: boolean; tag: string; isFirst: boolean },
+  ): () => Promise<[Item, Verdict][]> {
+    const stream = isFirst ? this.#streamFor(node, untilRelayed, tag) : this.#stream;
+    if (!stream?.isOpen) return () => this.send(node, batch, untilRelayed, tag);
+    const [began, transactions] = [performance.now(), batch.map((it) => it.transaction)];
+    const size = transactions.reduce((sum, it) => sum + it.raw.length, 0);
+    const answers = stream.send(transactions, TIMEOUT_MS + uploadMs(size));
+    return async () => {
+      const window = this.#window;
+      this.#window = 1;
+      const verdicts = await this.#timed(node, batch, began, answers);
+      const isSettled = verdicts.every(([, { code, relayed = true }]) => code === "accepted" && relayed);
+      this.#last.at = performance.now();
+      if (isSettled && this.#last.at - began < PROMPT_WITHIN_MS) this.#window = Math.min(window + 1, WINDOW_MAX);
+      return verdicts;
+    };
+  }
+
+  /** An open stream keeps the program running, and keeps to one node behind an address. */
+  hangUp(): void {
+    if (this.#stream?.hasFailedToOpen) this.#failedAt.set(this.#last.node, performance.now());
+    this.#stream?.close();
+    [this.#stream, this.#last, this.#window] = [undefined, { run: 0, at: 0 }, 1];
+  }
+
+  #streamFor(node: Node, untilRelayed: boolean, tag: string): Stream | undefined {
+    const [now, last] = [performance.now(), this.#last];
+    if (node !== last.node || tag !== last.tag || now - last.at > GAP_MAX_MS || this.#stream?.hasEnded) this.hangUp();
+    this.#last = { node, tag, run: this.#last.run + 1, at: now };
+    const isDue = now - (this.#failedAt.get(node) ?? Number.NEGATIVE_INFINITY) >= RETRY_AFTER_MS;
+    if (MAY_STREAM && isDue && this.#last.run >= BATCHES_MIN) this.#stream ??= new Stream(node, untilRelayed, tag);
+    return this.#stream;
+  }
+
+  /** In a request of its own. */
+  send<Item extends { transaction: Transaction }>(
     node: Node,
     batch: Item[],
     untilRelayed: boolean,
     tag = "",
   ): Promise<[Item, Verdict][]> {
-    const began = performance.now();
     const transactions = batch.map((it) => it.transaction);
+    return this.#timed(node, batch, performance.now(), () => node.submit(transactions, { untilRelayed, tag }));
+  }
+
+  /** A limit that refuses the whole batch is the answer to each member. */
+  async #timed<Item>(
+    node: Node,
+    batch: Item[],
+    began: number,
+    answers: () => Promise<Verdict[]>,
+  ): Promise<[Item, Verdict][]> {
     try {
-      const verdicts = await node.submit(transactions, { untilRelayed, tag });
+      const verdicts = await answers();
       if (performance.now() - began < TIMEOUT_MS / 2) this.#bytesMax = Math.min(2 * this.#bytesMax, BATCH_BYTES_MAX);
       return batch.map((it, place) => [it, verdicts[place] ?? { code: "busy", detail: "no answer" }]);
     } catch (error) {

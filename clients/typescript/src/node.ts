@@ -98,11 +98,26 @@ export class Node {
 
   /** It waits for no parent. */
   async submit(batch: readonly Transaction[], { untilRelayed = false, tag = "" } = {}): Promise<Verdict[]> {
-    const body = concat(
-      batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]),
-    );
+    const body = framed(batch);
     const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
     return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body, tag })).results;
+  }
+
+  /** The answer to a stream of submissions, on the terms of `submit`. A browser cannot read it while it sends. */
+  async beginStream(
+    body: ReadableStream<Bytes>,
+    untilRelayed: boolean,
+    tag: string,
+    signal: AbortSignal,
+  ): Promise<ReadableStream<Uint8Array>> {
+    const url = `${this.url}/v1/submissions?wait_for_parents=false${untilRelayed ? "&until=relayed" : ""}`;
+    const headers = this.#headers(tag);
+    headers.set("Content-Type", "application/octet-stream");
+    // Without the last two, a copy of the whole body is kept in case of a redirect.
+    const request = { method: "POST", headers, body, signal, duplex: "half", redirect: "error", window: null } as const;
+    const response = await fetch(url, request);
+    if (!response.ok || !response.body) throw await this.#refusal(response);
+    return response.body;
   }
 
   /** An answer without the member `expected` is not a node's, but that of a proxy or a wrong address. */
@@ -118,14 +133,12 @@ export class Node {
   /** The timeout is of silence. */
   async download(path: string, request: Request): Promise<string> {
     const { query = {}, body, inPart, signal } = request;
-    const uploadMs = Math.min(Math.ceil((body?.length ?? 0) / SLOWEST_BYTES_PER_MS), UPLOAD_MAX_MS);
-    const timeoutMs = (request.timeoutMs ?? TIMEOUT_MS) + uploadMs;
+    const timeoutMs = (request.timeoutMs ?? TIMEOUT_MS) + uploadMs(body?.length ?? 0);
     const url = new URL(this.url + path);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
-    const headers = new Headers(this.#token ? { Authorization: `Bearer ${this.#token}` } : {});
-    if (request.tag) headers.set("Tidewire-Submitter", request.tag);
+    const headers = this.#headers(request.tag);
     if (body) headers.set("Content-Type", typeof body === "string" ? "application/json" : "application/octet-stream");
     const timeout = new AbortController();
     const startTimer = () => setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);
@@ -155,9 +168,23 @@ export class Node {
     }
   }
 
+  #headers(tag: string | undefined): Headers {
+    const headers = new Headers(this.#token ? { Authorization: `Bearer ${this.#token}` } : {});
+    if (tag) headers.set("Tidewire-Submitter", tag);
+    return headers;
+  }
+
   async #refusal(response: Response): Promise<NodeError> {
     const detail = (await response.json().catch(() => null))?.detail ?? response.statusText;
     const retryAfterMs = 1000 * Number(response.headers.get("Retry-After")) || 0;
     return new NodeError(`${this.url}: ${response.status} ${detail}`, response.status, retryAfterMs);
   }
+}
+
+export function framed(batch: readonly Transaction[]): Bytes {
+  return concat(batch.flatMap(({ raw }) => [Uint8Array.of(0, raw.length >> 16, raw.length >> 8, raw.length), raw]));
+}
+
+export function uploadMs(size: number): number {
+  return Math.min(Math.ceil(size / SLOWEST_BYTES_PER_MS), UPLOAD_MAX_MS);
 }

@@ -33,6 +33,7 @@ export class Pending {
   finish: (error?: Error) => void = () => {};
   /** Whether a node may have got it, and not only turned it away at a limit. */
   wasJudged = false;
+  isUnderWay = false;
   wasAccepted = false;
   seemedTooOld = false;
   hadAFreeTry = false;

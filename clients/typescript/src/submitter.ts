@@ -1,5 +1,5 @@
 /**
- * Getting payments relayed, one batch at a time, so that a chain reaches a node in its order.
+ * Getting payments relayed, so that a chain reaches a node in its order: one batch at a time, or a few on one stream while all goes well.
  *
  * Every try sends the same bytes, to whichever node, so nothing that a submitter does can double a payment.
  */
@@ -128,21 +128,53 @@ export class Submitter {
     this.#isSending = true;
     while (this.#pending.size > 0) {
       const [node, batch] = [this.#nodes.current, this.#nextBatch()];
-      try {
-        if (batch.length === 0) await sleep(POLL_MS);
-        else if (!((await this.#isThere(node, batch)) && (await this.#send(node, batch)))) this.#nodes.advance();
-      } catch (error) {
-        const trouble = NodeError.of(error);
-        const unfinished = batch.filter((it) => this.#pending.get(it.transaction.id) === it);
-        this.#answering = trouble.status ? node : undefined;
-        this.#tryLater(
-          node,
-          unfinished.map((it) => [it, setbackOf(trouble)]),
-        );
+      if (batch.length === 0) {
+        await sleep(POLL_MS);
+      } else if (
+        !((await this.#attempt(node, batch, () => this.#isThere(node, batch))) && (await this.#send(node, batch)))
+      ) {
+        this.#uplink.hangUp();
         this.#nodes.advance();
       }
     }
+    this.#uplink.hangUp();
     this.#isSending = false;
+  }
+
+  async #attempt(node: Node, batch: Pending[], step: () => Promise<boolean>): Promise<boolean> {
+    try {
+      return await step();
+    } catch (error) {
+      const trouble = NodeError.of(error);
+      const unfinished = batch.filter((it) => this.#pending.get(it.transaction.id) === it);
+      this.#answering = trouble.status ? node : undefined;
+      this.#tryLater(
+        node,
+        unfinished.map((it) => [it, setbackOf(trouble)]),
+      );
+      return false;
+    }
+  }
+
+  /** Also sends what may run ahead of its answers, up to the first refusal. Returns whether to stay with this node. */
+  async #send(node: Node, first: Pending[]): Promise<boolean> {
+    const tagFor = (batch: Pending[]) => (batch.every((it) => it.isNew) ? (this.#tag ?? "") : "");
+    const [tag, untilRelayed] = [tagFor(first), this.#untilRelayed];
+    const flights: (() => Promise<boolean>)[] = [];
+    let [next, isSound] = [first, true];
+    do {
+      const [batch, unjudged] = [next, new Set(next.filter((it) => !it.wasJudged))];
+      for (const pending of batch) [pending.wasJudged, pending.isUnderWay] = [true, true];
+      if (batch.length > 0) {
+        const answers = this.#uplink.begin(node, batch, { untilRelayed, tag, isFirst: flights.length === 0 });
+        flights.push(() => this.#attempt(node, batch, () => this.#takeAnswers(node, batch, unjudged, answers)));
+      } else if (!(await flights.shift()?.())) {
+        isSound = false;
+      }
+      next = isSound && flights.length > 0 && this.#uplink.hasRoom(flights.length) ? this.#nextBatch() : [];
+      if (tagFor(next) !== tag) next = [];
+    } while (flights.length > 0);
+    return isSound;
   }
 
   #nextBatch(): Pending[] {
@@ -176,7 +208,7 @@ export class Submitter {
       if (next.dueAt > now && next.isLimited) return;
       const ready = next.dueAt > now ? [] : [next];
       for (const pending of ready) {
-        const parent = pending.parents.find((id) => this.#pending.has(id) && !given.has(id));
+        const parent = pending.parents.find((id) => this.#pending.get(id)?.isUnderWay === false && !given.has(id));
         if (parent) {
           if (!children.get(parent)?.push(pending)) children.set(parent, [pending]);
           continue;
@@ -193,6 +225,7 @@ export class Submitter {
     const doubtful: Pending[] = [];
     const places = now >= this.#doubtfulTurnAt ? DOUBTFUL_IN_TURN : 0;
     for (const pending of this.#pending.values()) {
+      if (pending.isUnderWay) continue;
       if (!this.#isDoubtful(pending) || (pending.dueAt <= now && doubtful.push(pending) <= places)) yield pending;
     }
     yield* doubtful.slice(places);
@@ -238,12 +271,15 @@ export class Submitter {
   }
 
   /** Returns whether to stay with this node. */
-  async #send(node: Node, batch: Pending[]): Promise<boolean> {
-    const unjudged = new Set(batch.filter((it) => !it.wasJudged));
-    for (const pending of batch) pending.wasJudged = true;
+  async #takeAnswers(
+    node: Node,
+    batch: Pending[],
+    unjudged: Set<Pending>,
+    answers: () => Promise<[Pending, Verdict][]>,
+  ): Promise<boolean> {
     this.#serving = undefined;
-    const tag = batch.every((it) => it.isNew) ? this.#tag : "";
-    const verdicts = await this.#uplink.send(node, batch, this.#untilRelayed, tag).catch((error) => {
+    for (const pending of batch) pending.isUnderWay = false;
+    const verdicts = await answers().catch((error) => {
       for (const pending of NodeError.of(error).isFinal ? unjudged : []) pending.wasJudged = false;
       throw error;
     });

@@ -1,16 +1,31 @@
-"""One request that submits, and how much it may carry."""
+"""How a batch gets to a node: how much it may carry, and whether it goes on a stream or in a request of its own."""
 
 from __future__ import annotations
 
+import contextlib
+import queue
+import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from .errors import NodeError
-from .node import BATCH_MAX, TIMEOUT, Json, Node
+from .node import BATCH_MAX, TIMEOUT, Json, Node, upload_time
+from .stream import OPEN_TIMEOUT, Stream
 from .transaction import SIZE_MAX, Transaction
 
 # Within what proxies allow by default.
 BATCH_BYTES_MAX = 512 << 10
+# So many batches in a row, each begun within a second of the last, are worth a stream. A longer gap ends it.
+BATCHES_MIN, GAP_MAX = 4, 1.0
+# After a stream that could not be opened.
+RETRY_AFTER = 60.0
+# The batches under way on it. Their answers fit in what a node keeps unread, so one thread can both write and read.
+WINDOW_MAX = 4
+# A slower answer may mean that the line is full, and then each batch would only wait behind the others.
+PROMPT_WITHIN = 1.0
+
+# A node, whether it is to wait for receipts, and the submitter's tag.
+Terms = tuple[Node, bool, str | None]
 
 
 class Uplink:
@@ -18,6 +33,61 @@ class Uplink:
 
     def __init__(self) -> None:
         self._bytes_max = BATCH_BYTES_MAX
+        # Those of the last batch, and how many in a row have had them.
+        self._terms: Terms | None = None
+        self._run, self._used_at = 0, 0.0
+        self._stream: Stream | None = None
+        self._opened: queue.SimpleQueue[tuple[Terms, Stream]] = queue.SimpleQueue()
+        self._tried_at: dict[Terms, float] = {}
+        self._window = 1
+
+    def has_room(self, terms: Terms, under_way: int) -> bool:
+        """Whether a batch may follow so many that have no answer yet. Each that is promptly accepted allows one more."""
+        return terms == self._terms and bool(self._stream and not self._stream.has_ended) and under_way < self._window
+
+    def begin(self, terms: Terms, batch: list[Transaction], is_first: bool) -> Callable[[], list[Json]]:
+        """Returns what waits for the answers, or fails. Call those in order. All but the first must have had room."""
+        stream = self._stream_for(terms) if is_first else self._stream
+        if not stream:
+            return lambda: self.send(terms[0], batch, terms[1], terms[2])
+        began, indices = time.monotonic(), stream.send(batch, TIMEOUT + upload_time(sum(len(it.raw) for it in batch)))
+
+        def finish() -> list[Json]:
+            window, self._window = self._window, 1
+            results, self._used_at = self._timed(began, lambda: stream.receive(indices)), time.monotonic()
+            is_settled = all(it["code"] == "accepted" and it.get("relayed", True) for it in results)
+            self._window = min(window + 1, WINDOW_MAX) if is_settled and self._used_at - began < PROMPT_WITHIN else 1
+            return results
+
+        return finish
+
+    def hang_up(self) -> None:
+        """The next request may then reach another node behind the same address."""
+        if self._stream:
+            self._stream.close()
+        self._stream, self._run, self._window = None, 0, 1
+
+    def _stream_for(self, terms: Terms) -> Stream | None:
+        now = time.monotonic()
+        if terms != self._terms or now - self._used_at > GAP_MAX or (self._stream and self._stream.has_ended):
+            self.hang_up()
+        self._terms, self._run, self._used_at = terms, self._run + 1, now
+        while not self._opened.empty():
+            opened_for, stream = self._opened.get()
+            if now - self._tried_at.pop(opened_for, -1e9) <= OPEN_TIMEOUT and opened_for == terms:
+                self._stream = stream
+            else:
+                stream.close()
+        if not self._stream and self._run >= BATCHES_MIN and now - self._tried_at.get(terms, -1e9) >= RETRY_AFTER:
+            self._tried_at[terms] = now
+            # No thread can be started while the program ends.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._open, args=[terms], name="tidewire-opener", daemon=True).start()
+        return self._stream
+
+    def _open(self, terms: Terms) -> None:
+        with contextlib.suppress(NodeError):
+            self._opened.put((terms, Stream(*terms)))
 
     def first_batch(self, transactions: Iterable[Transaction]) -> list[Transaction]:
         batch: list[Transaction] = []
@@ -30,14 +100,19 @@ class Uplink:
         return batch
 
     def send(self, node: Node, batch: list[Transaction], until_relayed: bool, tag: str | None = None) -> list[Json]:
-        """A limit that refuses the whole batch is the answer to each member."""
-        began = time.monotonic()
+        """In a request of its own. A limit that refuses the whole batch is the answer to each member."""
         try:
-            results = node.submit(batch, until_relayed=until_relayed, tag=tag)
+            return self._timed(time.monotonic(), lambda: node.submit(batch, until_relayed=until_relayed, tag=tag))
         except NodeError as error:
-            if error.status == 429:
-                limit = {"retry_after_ms": 1000 * error.retry_after}
-                return [{"code": "busy", "detail": str(error), "limit": limit}] * len(batch)
+            if error.status != 429:
+                raise
+            limit = {"retry_after_ms": 1000 * error.retry_after}
+            return [{"code": "busy", "detail": str(error), "limit": limit}] * len(batch)
+
+    def _timed(self, began: float, answers: Callable[[], list[Json]]) -> list[Json]:
+        try:
+            results = answers()
+        except NodeError:
             if time.monotonic() - began >= TIMEOUT:
                 self._bytes_max = SIZE_MAX
             raise

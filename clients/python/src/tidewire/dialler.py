@@ -10,8 +10,9 @@ import os
 import selectors
 import socket
 import time
+import urllib.parse
 import urllib.request
-from typing import Any
+from typing import Any, cast
 
 HEAD_START = 0.25
 
@@ -33,6 +34,15 @@ class Dialler(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
             return made
 
         return super().do_open(connection, req, **options)
+
+    def connection(self, url: urllib.parse.SplitResult, timeout: float) -> http.client.HTTPConnection:
+        """For a request that `urllib` cannot make."""
+        if url.scheme in urllib.request.getproxies() and not urllib.request.proxy_bypass(url.netloc):
+            raise OSError("the environment names a proxy")
+        kind = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
+        made: Any = kind(url.netloc, timeout=timeout)
+        made._create_connection = self._connect
+        return cast(http.client.HTTPConnection, made)
 
     def _connect(self, name: tuple[str, int], timeout: float, _source: object = None) -> socket.socket:
         found = socket.getaddrinfo(*name, type=socket.SOCK_STREAM)

@@ -81,10 +81,26 @@ class Node:
 
     def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None) -> list[Json]:
         """The node's answer to each, with its `code`. It waits for no parent. An OK that another `tag` has had says `taken`."""
-        body = b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
         query = {"wait_for_parents": False, "until": "relayed" if until_relayed else None}
-        results: list[Json] = self.request("/v1/batches", "results", query, body, tag=tag)["results"]
+        results: list[Json] = self.request("/v1/batches", "results", query, framed(batch), tag=tag)["results"]
         return results
+
+    def begin_stream(self, until_relayed: bool, tag: str | None, timeout: float) -> http.client.HTTPConnection:
+        """Sends the head of a request for a stream of submissions, on the terms of `submit`."""
+        url = urllib.parse.urlsplit(self.url)
+        headers = {"Content-Type": "application/octet-stream", "Transfer-Encoding": "chunked"}
+        headers |= {"Tidewire-Submitter": tag} if tag else {}
+        headers |= {"Authorization": f"Bearer {self._token}"} if self._token else {}
+        connection, until = self._dialler.connection(url, timeout), "&until=relayed" if until_relayed else ""
+        connection.putrequest("POST", f"{url.path}/v1/submissions?wait_for_parents=false{until}")
+        for name, value in headers.items():
+            connection.putheader(name, value)
+        connection.endheaders()
+        return connection
+
+    def move_on(self) -> None:
+        """Has the next connection begin with another of the name's addresses."""
+        self._dialler.move_on()
 
     def request(
         self,
@@ -124,7 +140,7 @@ class Node:
             request.add_header("Tidewire-Submitter", tag)
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
-        timeout += min(len(data or b"") / SLOWEST_BYTES_PER_SECOND, UPLOAD_TIME_MAX)
+        timeout += upload_time(len(data or b""))
         try:
             with self._opener.open(request, timeout=timeout) as response:
                 return read(response, in_part)
@@ -144,6 +160,14 @@ class Node:
                 detail = error.reason
         seconds = error.headers.get("Retry-After", "")
         return NodeError(f"{self.url}: {error.code} {detail}", error.code, int(seconds) if seconds.isdecimal() else 0)
+
+
+def framed(batch: Sequence[Transaction]) -> bytes:
+    return b"".join(len(it.raw).to_bytes(4, "big") + it.raw for it in batch)
+
+
+def upload_time(size: int) -> float:
+    return min(size / SLOWEST_BYTES_PER_SECOND, UPLOAD_TIME_MAX)
 
 
 def read(response: http.client.HTTPResponse, in_part: bool) -> bytes:

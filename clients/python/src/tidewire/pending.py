@@ -69,6 +69,7 @@ class Pending:
     is_new: bool
     # Whether a node may have got it, and not only turned it away at a limit.
     was_judged: bool = False
+    is_under_way: bool = False
     was_accepted: bool = False
     seemed_too_old: bool = False
     had_a_free_try: bool = False
