@@ -289,11 +289,12 @@ impl Stream {
     fn send<'a>(&self, answers: impl Iterator<Item = (u64, &'a Answer)> + Clone) {
         self.api.submissions.count(&self.from.customer, answers.clone().map(|(_, answer)| answer.code()));
         let mut text = Vec::with_capacity(Answer::USUAL_SIZE * answers.size_hint().1.unwrap_or(0));
+        let mut last = None;
         for (index, answer) in answers {
             text.extend_from_slice(br#"{"index":"#);
             text.extend_from_slice(itoa::Buffer::new().format(index).as_bytes());
             let opening_brace = text.len();
-            answer.write(&mut text);
+            answer.write(&mut text, &mut last);
             text[opening_brace] = b',';
             text.push(b'\n');
         }
