@@ -100,8 +100,6 @@ pub(crate) struct Customer {
     held_by_all: Arc<[AtomicU64; 3]>,
     pub at_validator: Share,
     pub at_intake: Share,
-    /// When a whole batch of its was last refused for overload, and why.
-    pub overload: Mutex<Option<(Instant, tidewire_protocol::Busy)>>,
     pub(super) answers: [AtomicU64; Code::OF_SUBMISSIONS.len()],
     submitted_bytes: AtomicU64,
     reads: AtomicU64,
