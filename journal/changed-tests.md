@@ -1210,3 +1210,9 @@ They [had not been compiled](bugs/closed/T750-admissions-unit-tests-never-ran.md
 |---|---|---|
 | All | Each peer was 50 ms farther than the last. Now all are 50 ms away | Among 32, the path was 700 ms, for which a node bears 5.6 s of delay. So `a_surge_is_held_back_only_if…` and `the_flood_counts_as_slow…` saw no reaction in any case. Their cases and assertions are unchanged |
 | `hearsay_that_began_under_a_light_flood_holds_back_no_rise` | The false reports began 1 s before the rise, and now 5 s | It is weaker than as written, which no release kept: a delay becomes usual after two periods of 2 s. Later hearsay does hold a rise back, and `hearsay_holds_a_surge_back_but_not_for_good` bounds that |
+
+## With streams of submissions
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| `every_route_for_every_caller` | Its table gained `/v1/submissions`, with the scope `submit` | Only a route was added |

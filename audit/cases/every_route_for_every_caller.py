@@ -21,6 +21,7 @@ NEEDS = {
     "/v1/status": "any",
     "/v1/transactions": "submit",
     "/v1/batches": "submit",
+    "/v1/submissions": "submit",
     "/metrics": "metrics",
     **dict.fromkeys(["/v1/transactions/{id}", "/v1/lookups", "/v1/digest"], "read"),
     **dict.fromkeys(["/v1/admissions", "/v1/admissions/page", "/v1/admissions/events"], "read"),

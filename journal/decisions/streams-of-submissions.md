@@ -43,3 +43,7 @@ A `Network` keeps a stream to a node once four requests have followed each other
 
 `submit_all`, and so `tidewire submit`, has up to eight batches under way on it. At the first line that is not settled it stops, takes the answers that are due, and goes on one batch at a time from that line.
 So the rules for limits, stamps and lost chains are the old ones, and there is no second set of them.
+
+The packages do the same with their `Submitter`. Python's one thread both writes and reads, so it has four batches under way, whose answers fit in what a node keeps unread.
+TypeScript has eight, and closes the stream when it has nothing left, since that would keep the program from ending. In a browser it sends batches.
+Both send the next batch early only if there is a backlog. A payment that comes while a small batch is under way still waits for that one's answer.
