@@ -1,6 +1,5 @@
 //! The relay's end of all that concerns grants. Whatever takes a disk or more than a few milliseconds is done by readers.
 
-use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +20,7 @@ use crate::state::{hull, void_file};
 
 /// After so long, what the disk has failed is tried again, and the budgets are looked at.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-/// A reader rests for so many times as long as it has been kept waiting.
+/// A reader rests for so many times as long as it has been kept from a processor.
 const REST_PER_WAIT: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(150);
 /// The last run has saved the time at least so shortly before it ended.
@@ -272,9 +271,14 @@ impl Readers {
 /// Rests after the work if the machine is short of processor time, which new payments need more. A node may not be allowed to
 /// lower a thread's priority.
 fn yielding<T>(work: impl FnOnce() -> T) -> T {
-    let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let (began, before, outcome) = (Instant::now(), spent(), work());
-    let waited = began.elapsed().saturating_sub(spent() - before);
-    std::thread::sleep((REST_PER_WAIT * waited).min(REST_MAX));
+    let (before, outcome) = (time_in_run_queue(), work());
+    let waited = time_in_run_queue().zip(before).map(|(after, before)| after.saturating_sub(before));
+    std::thread::sleep((REST_PER_WAIT * waited.unwrap_or_default()).min(REST_MAX));
     outcome
+}
+
+/// How long this thread has waited for a processor in all, if the system says.
+fn time_in_run_queue() -> Option<Duration> {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(figures.split(' ').nth(1)?.parse().ok()?))
 }
