@@ -157,7 +157,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [bridge](decisions/bridge.md), [bridge-without-a-clock](decisions/bridge-without-a-clock.md) | How bridges that cannot talk make one transaction of one payment, and why the stamp no longer moves |
 | [validator](decisions/validator.md) | Where a network's own rule is applied, and what signatures cost |
 | [spam](decisions/spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
-| [grants](decisions/grants.md) | Adding and revoking sponsors while a network runs: the formats, a book that no accident makes reuse a voucher, and the plan for the node |
+| [grants](decisions/grants.md) | Adding and revoking sponsors while a network runs: the formats, and a book that no accident makes reuse a voucher |
+| [voids](decisions/voids.md) | How a node puts a void in force without a stall, and what the search of thefts found |
 | [sponsor](decisions/sponsor.md) | The owner's commands, a sponsor that two clocks and the feed keep from voiding itself, and the wallets' speed |
 | [signatures](decisions/signatures.md) | Checking a payment in 15 µs, in eight lanes: the roofline, three libraries, and the price |
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |

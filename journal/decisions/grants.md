@@ -3,7 +3,7 @@
 - **The problem.** Adding a sponsor changes the rule's name, and so makes two networks that both say they are ready. One leaked key fills every pool in seconds, cannot be revoked, and shuts out honest payments for two hours. Both were found by using the product as an owner would.
 - **The choice.** The handshake names only the owner. Each payment carries its sponsor's grant and a voucher for part of that budget. A voucher used twice, or the owner's word, makes the grant void. Nodes pass on that evidence, and evict nothing.
 - **The number.** In a trial on six real nodes, a thief's 100,000 tries left no spam in any pool, and a void reached all nodes within 18 ms.
-- **The state.** [`crates/grants`](../../crates/grants/README.md) has the formats, the rule, the watch, the set of voids and the sponsor's book. **No node uses it.** Nothing in it has been timed. [The plan](#the-plan) has the rest.
+- **The state.** [`crates/grants`](../../crates/grants/README.md) has the formats, the rule, the watch, the set of voids and the sponsor's book. [Voids in a running node](voids.md) and [the sponsor](sponsor.md) tell how they are used.
 
 ## The trial
 
@@ -72,7 +72,7 @@ The trial had only a rule on paper: endorse at most 2 s ahead, sync that bound, 
 | A command to adopt a copy | It would be used just when nobody knows whether the original is dead. A new key and grant are as quick, and safe |
 | Random offsets or slices for each run | Two runs collide a little later, and one collision is enough |
 | A lease from a shared server | It would also cover clones, but each sponsor would need that server. `Disk` is the place for it |
-| Asking a node for the account's newest payment | It misses payments still in wallets, so it narrows the cases and closes none. Planned as a second guard |
+| Asking a node for the account's newest payment | It misses payments still in wallets, so it narrows the cases and closes none. It is [a second guard](sponsor.md) |
 
 The seeded test has 2,000 histories of 30 runs each, with kills at every write and sync, torn copies, rot, steps of the clock and restores.
 
@@ -83,25 +83,6 @@ The test's first form also [demanded the impossible](../changed-tests.md#with-th
 Eleven faults were then put in on purpose, and the tests caught each: no saved floor, no saved bound, no clock at opening, one sync for both copies, the newest copy written first,
 no sync at opening, no floor for forgotten offsets, the bound off by one, an unsigned voucher, the watch off by one, and an inner void kept.
 
-## The plan
+## Not worth building now
 
-In this order. Each step can land by itself, and the manual gains nothing before step 5.
-
-1. **Envelope.** Move `Voucher` and the splice of `id_of` into `crates/transaction`, for `parse` and `parse_all`. `Envelope::parse` copies and hashes each transaction once more until then: delete it, and let the rule take a `Transaction`.
-   In the same commit, a node without an owner refuses version 2 from clients, peers and its log's replay. Check `vectors.json` from there. Time the rule and the watch.
-2. **Node.** `--owner KEY` makes a `Rule` the validator, named by `Network::id`. The data folder records it. To the protocol, the pool *contains every void ID and lists none*, which must also hold for the log's replay, landmarks and the store's check of ancestry.
-   Call `Watch::admitted` after each insert, and `forget` on damage or when the two bodies cannot be read. Make evidence of each admitted revocation. At start, watch the slices of the log's last segment again, since a crash may come between an overlap and its evidence.
-   Sync evidence to a file, send what is news on every link, and send all of it after each Hello and before any fingerprint. That is one new message. False evidence closes a link, and so do void payments 10 s after the telling. On `Full`, stop being ready. Give all nodes one limit.
-3. **Answers.** A held payment is still served. Any other void ID gets the code `void`, never 404 or `invalid`, from submissions, lookups and waits. Digests omit void IDs. Digests, feeds and the status name the voids, and two digests are comparable only with the same voids.
-   The promises gain one exception: a void grant's payments, even accepted ones, spread no further, and their children do not wait for them.
-4. **No stall at 50 million.** `covers` takes effect at once. Mark the void's slices stale, and have the reader threads summarise them again, newest first and only those where the account has entries. Meanwhile refuse comparisons and digests of stale slices, and never give an old summary.
-   Drop the protocol's cached views for that range only. The watch's read of an old slice must leave the relay's thread too, since a thief chooses stamps. This is untried. The target is no payment delayed by over 100 ms.
-5. **Commands.** `key new`, `sponsor init`, `grant` and `revoke`. `grant` keeps a register, and refuses an account that is taken or void in that period. The status shows each account's use, and warns if live grants could overfill the pool. `read_secret` moves here from `crates/payments` once `read_text` has a lower home.
-   One guide goes from nothing to a revoked key, and CI runs it. The threat model says what a thief can still do: void its victim's grants, fill their unused budget two hours back and ahead, and lie as any peer can. A leaked owner's key still means a new network.
-6. **Sponsor service.** Tokens, limits for each payer and metrics around one `Book`, signing outside its lock. A repeated draft gets the remembered transaction. Requests name their sponsor, as in `crates/payments`, whose own sponsor then goes.
-   The machine's identity is its machine ID with the firmware's UUID. The service checks its clock against a node before opening, starts beyond the account's newest payment there, and stops if it sees one that it did not make. Test it with real kills.
-7. **Packages.** Python and TypeScript sign drafts, compute IDs, ask a sponsor, sign again on `Later` or `void` with the same serial number, and pass `vectors.json`.
-8. **Search.** Thefts, revocations, partitions and crashes from a seed: pools converge, no pool holds more of a grant than its budget and a batch, and no payment of a sound grant is lost or denied. Add a fuzz target for `Rule::check` and `Evidence::check`.
-   Then 20 real nodes under load, with a thief's own node: others' payments within 3 s at p99, and equal digests within 10 s of its end.
-
-Not worth building now: priorities by account, changing `ttl` while running, and rotating the owner's key.
+Priorities by account, changing `ttl` while running, and rotating the owner's key.
