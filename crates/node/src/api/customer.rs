@@ -6,6 +6,9 @@
 //! Beside the operator's limits there is one rule, which needs no setting: a customer may begin a request only while it has
 //! less under way than is still free. So one that floods holds half at most, two hold a third each, and a newcomer finds room.
 //! Waits and sets of keys cost no work while they last, so for those the rule applies only to the last eighth of the room.
+//!
+//! Refusing a transaction costs half of what accepting it does. So a customer that is refused very many has further batches
+//! turned away unread, or its refusals would take the time in which the node could clear its overload.
 
 use axum::http::StatusCode;
 use parking_lot::{Mutex, RwLock};
@@ -13,6 +16,8 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tidewire_protocol::{Busy, Verdict};
+use tidewire_transaction::TransactionId;
 use tokio::time::Instant;
 
 use super::ApiToken;
@@ -86,6 +91,9 @@ const FAIR_SHARE: &str = "fair-share";
 /// What a customer is told to wait if it has too much under way.
 const CROWDED_WAIT: Duration = Duration::from_secs(1);
 
+/// So many of a customer's transactions a second are read only to be refused for overload, and those of this time at once.
+const REFUSALS_READ_MAX: (NonZeroU64, Duration) = (NonZeroU64::new(100_000).unwrap(), Duration::from_millis(200));
+
 /// A customer of a running node. It outlasts a reload that keeps its name.
 #[derive(Default)]
 pub(crate) struct Customer {
@@ -95,6 +103,8 @@ pub(crate) struct Customer {
     limits: [AtomicU64; Limit::ALL.len()],
     /// For each rate, when all that the customer has used will have been paid for.
     paid_at: Mutex<[Option<Instant>; Limit::ALL.len()]>,
+    /// The same for what it has been refused for overload.
+    refusals_paid_at: Mutex<Option<Instant>>,
     /// By [`Resource`]: what it has under way, and what all customers have.
     held: [AtomicU64; 3],
     held_by_all: Arc<[AtomicU64; 3]>,
@@ -182,6 +192,25 @@ impl Customer {
         if let Some(rate) = self.limit(Limit::ReadsPerSecond) {
             let paid_at = &mut self.paid_at.lock()[Limit::ReadsPerSecond as usize];
             *paid_at = (*paid_at).max(Some(Instant::now())).map(|at| at + cost(count, rate));
+        }
+    }
+
+    /// Charges for the transactions that found no room on the uplink or in the network.
+    pub(super) fn spend_on_refusals(&self, verdicts: &[(TransactionId, Verdict)]) {
+        let refused = verdicts.iter().filter(|(_, it)| matches!(it, Verdict::Busy(Busy::Uplink | Busy::Behind)));
+        if let count @ 1.. = refused.count() {
+            let mut paid_at = self.refusals_paid_at.lock();
+            *paid_at = (*paid_at).max(Some(Instant::now())).map(|at| at + cost(count, REFUSALS_READ_MAX.0));
+        }
+    }
+
+    /// Whether its next batch is worth reading.
+    pub(super) fn check_refusals(&self) -> Result<(), Problem> {
+        match *self.refusals_paid_at.lock() {
+            Some(at) if at - Instant::now() > REFUSALS_READ_MAX.1 => {
+                Err(Problem::not_stored("the node is overloaded, and short of processor time"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -354,6 +383,25 @@ mod tests {
         assert!(customer.spend_on(repeat_n(400, 1)).is_err());
         tokio::time::advance(Duration::from_secs(5)).await;
         assert!(customer.spend_on(repeat_n(400, 1)).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_go_unread_only_while_very_many_are_refused_for_overload() {
+        let id = TransactionId { created_ms: 0, hash: [0; 32] };
+        // Of 1,000 batches, which come so many milliseconds apart.
+        let read = async |verdict: Verdict, pause_ms| {
+            let (customer, mut read) = (Customer::first(), 0);
+            for _ in 0..1000 {
+                if customer.check_refusals().is_ok() {
+                    customer.spend_on_refusals(&vec![(id, verdict.clone()); 1000]);
+                    read += 1;
+                }
+                tokio::time::advance(Duration::from_millis(pause_ms)).await;
+            }
+            read
+        };
+        assert_eq!(read(Verdict::Busy(Busy::Uplink), 1).await, 120);
+        assert_eq!([read(Verdict::Busy(Busy::Uplink), 10).await, read(Verdict::Held, 1).await], [1000; 2]);
     }
 
     #[test]
