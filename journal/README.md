@@ -60,6 +60,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
 | [replay](decisions/replay.md), which supersedes [stream](decisions/stream.md) | A backlog comes from a peer's log, and comparisons yield to it |
 | [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |
+| [beyond-the-ceiling](decisions/beyond-the-ceiling.md) | A pair that is offered more than it carries, and why a surge gets so much in |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
 | [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few |
 | [late-flood](decisions/late-flood.md) | Why a surge collapsed, and why the repair keeps behind a late flood |
@@ -164,6 +165,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](decisions/cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](decisions/allocator.md), [profiled-builds](decisions/profiled-builds.md) | What other allocators did not gain, and what the compiler did |
+| [cost-before-the-first-payment](decisions/cost-before-the-first-payment.md) | What a lightly loaded node spends its time on, and what each saving would cost |
 | [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
