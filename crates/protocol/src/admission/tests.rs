@@ -174,19 +174,3 @@ fn samples_cost_only_so_many_lookups() {
     }
     assert_eq!(lookups, LOOKUPS_MAX);
 }
-
-#[test]
-fn a_listener_reports_the_lag_of_the_whole_way_only_if_it_is_short_of_time_in_a_surge() {
-    let reported = |(peers, rate, lateness)| {
-        let mut node = Node::new(peers, 1000);
-        node.refused(2, rate, CALM);
-        // From now on it sends samples, whose answers are still on their way.
-        node.bench.context.config.listens = true;
-        (0..1000).find_map(|_| {
-            node.refused_in(1, rate, Signs { lateness, ..CALM });
-            Some(node.admission.report.delay_ms).filter(|&delay_ms| delay_ms > 0)
-        })
-    };
-    let cases = [(32, 5000, 0.2), (32, 5000, 0.05), (32, 1000, 0.2), (8, 5000, 0.2)];
-    assert_eq!(cases.map(|case| reported(case).unwrap() > 1200), [true, false, false, false]);
-}

@@ -14,8 +14,6 @@ const RISING_FROM: f64 = 1.3;
 const RISE_EXPONENT: f64 = 1.5;
 /// Clients have surged if they submit so many times their usual rate, and so much more.
 const SURGE_FROM: (f64, f64) = (1.5, 8000.0);
-/// The whole flood has if it is so many times the usual. That is remembered while the backlog is worked off.
-const FLOOD_SURGE: (f64, Duration) = (2.5, Duration::from_secs(10));
 /// What is usual goes by so many seconds without a limit. The newest are left out, since a surge may have begun in them.
 const USUAL_SECONDS: usize = 15;
 const SUSPECT_SECONDS: usize = 5;
@@ -24,12 +22,8 @@ const NEW_SECONDS: usize = SUSPECT_SECONDS + 3;
 pub(super) struct Traffic {
     flood: Rate,
     mean: Rate,
-    /// The same without what was pulled.
-    live: Rate,
-    surged_until: Instant,
-    /// The bytes since the last tick, and those of them that were not pulled.
+    /// The bytes since the last tick.
     fresh: usize,
-    fresh_live: usize,
     /// The bytes since this time, and the rates of the seconds before it, the newest first.
     counted: (Instant, Shares),
     seconds: VecDeque<Shares>,
@@ -45,15 +39,13 @@ pub(super) struct Shares {
 
 impl Default for Traffic {
     fn default() -> Self {
-        let (surged_until, fresh, fresh_live, counted, seconds, usual) = Default::default();
-        let [flood, mean, live] = [FLOOD_MEMORY, MEAN_MEMORY, MEAN_MEMORY].map(Rate::new);
-        Self { flood, mean, live, surged_until, fresh, fresh_live, counted, seconds, usual }
+        let (fresh, counted, seconds, usual) = Default::default();
+        Self { flood: Rate::new(FLOOD_MEMORY), mean: Rate::new(MEAN_MEMORY), fresh, counted, seconds, usual }
     }
 }
 
 impl Traffic {
-    pub fn admitted(&mut self, size: u32, is_own: bool, is_pulled: bool) {
-        self.fresh_live += if is_pulled { 0 } else { size as usize };
+    pub fn admitted(&mut self, size: u32, is_own: bool) {
         self.fresh += size as usize;
         self.counted.1.all += f64::from(size);
         self.counted.1.own += if is_own { f64::from(size) } else { 0.0 };
@@ -62,10 +54,6 @@ impl Traffic {
     pub fn tick(&mut self, now: Instant, is_limited: bool) {
         self.flood.add(now, self.fresh);
         self.mean.add(now, std::mem::take(&mut self.fresh));
-        self.live.add(now, std::mem::take(&mut self.fresh_live));
-        if !self.is_new() && self.live.per_second(now) > FLOOD_SURGE.0 * self.usual.all {
-            self.surged_until = now + FLOOD_SURGE.1;
-        }
         let length = (now - self.counted.0).as_secs_f64();
         if length >= 1.0 {
             let (_, Shares { all, own }) = std::mem::replace(&mut self.counted, (now, Shares::default()));
@@ -87,10 +75,6 @@ impl Traffic {
     pub fn has_surged(&self) -> bool {
         let lately = self.counted.1.own.max(self.seconds.front().map_or(0.0, |it| it.own));
         lately > SURGE_FROM.0 * self.usual.own + SURGE_FROM.1
-    }
-
-    pub fn has_flood_surged(&self, now: Instant) -> bool {
-        now < self.surged_until
     }
 
     /// Whether there was none at all until a few seconds ago.
