@@ -25,7 +25,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 Over 900 bugs have a file, and over 350 of them were filed after `16d6c9c3`. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../docs/known-issues.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
 
-[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/open/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
+[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
 Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
 
 Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
@@ -79,8 +79,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
 | [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
-| [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
-| [evidence](decisions/evidence.md) | The gaps that are to replace debts and snapshots: the holder's claim, samples, and the plan for the switch |
+| [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did |
+| [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

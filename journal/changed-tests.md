@@ -799,7 +799,7 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 
 | Change | Verdict |
 |---|---|
-| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bugs/open/T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
+| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bugs/closed/T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
 | Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. A second reading is [below](#a-second-reading-of-balanced-and-two-reverts) |
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
 | The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
@@ -1029,7 +1029,7 @@ The Rust tests were judged from their commits and the promises. The cases were r
 
 | Test | Change | Verdict |
 |---|---|---|
-| Two stories, in `places.rs` and `balanced_debts.rs`, that are now `and_should_settle_its_debt` (`9adc5412`) | They passed, and are expected to fail | **The old tests were right, and the system got worse:** after a fault, all nodes are promised to give digests. But they passed by a guess that also gave wrong 404s (W47, W98), so the change should stay. Their assertions and 15 s are intact. The bug is [T33](bugs/open/T33-unproven-for-a-lifetime.md) |
+| Two stories, in `places.rs` and `balanced_debts.rs`, that are now `and_should_settle_its_debt` (`9adc5412`) | They passed, and are expected to fail | **The old tests were right, and the system got worse:** after a fault, all nodes are promised to give digests. But they passed by a guess that also gave wrong 404s (W47, W98), so the change should stay. Their assertions and 15 s are intact. The bug is [T33](bugs/closed/T33-unproven-for-a-lifetime.md) |
 | `new_volume_is_never_known_again` (`51cf6c59`) | Likewise | **The same.** It still fails: after 75 s both nodes are ready, and refuse a digest. Its control passes |
 | `one_wrong_dialler_makes_a_listener_deny_its_pool` (`e9e8c481`) | 503 for what it accepted, where it demanded 200 | **The old test is wrong by [the rules of time](decisions/clock-rules.md),** which changed the promise. This listener has no outbound peer, and to serve on its diallers' word lets strangers revive what has expired (W11). The new form allows no 404 either, and also demands that each repeat is `accepted`. It passes, and the old form stops at its first 503 |
 | `a_node_that_starts_hours_ahead_…` (`1d8af974`) | It serves once two peers refute its clock, where one did | **Wrong by the same rules:** one peer makes a dispute. With one, it still demands the relay, and now the 503. **But it no longer checked `busy` with one peer.** The case `one_peer_refutes_a_clock_that_is_ahead` restores that, and passed four runs of four |
@@ -1216,3 +1216,29 @@ They [had not been compiled](bugs/closed/T750-admissions-unit-tests-never-ran.md
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
 | `every_route_for_every_caller` | Its table gained `/v1/submissions`, with the scope `submit` | Only a route was added |
+## Gaps are saved in place of debts
+
+All are in `node/src/state`, but for the last.
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| Those in `tests.rs` that saved a `Debt` | They save a `SavedGap` with the same peer, stamps and counts | The same faults and assertions |
+| `a_snapshot_is_kept_with_its_own_debt` | Removed with snapshots | `every_kind_of_gap_and_the_claim_are_read_as_they_were_saved` covers what is kept now |
+| `many_debts_of_each…`, `debts_that_keep_changing…`, `debts_that_do_not_fit…` | Now `many_gaps…`, `gaps_that…` | They also demand every stamp, and the second every ID |
+| `too_many_unsynced_debts…`, `those_that_do_not_fit_even_so…` | A doubt of all stamps took the place of the rest. Now one of their stamps does | Each stamp must still be in a gap that no peer ends |
+| The three in `debt_versions.rs` | Removed with it | `a_merged_gap_ends_no_sooner…` and `a_wait_and_the_gap_of_a_namesake…` are their twins |
+| `a_debt_is_read_as_it_was_written…`, of the protocol | Now in `tests/releases.rs`, as gaps | The same malformed lines, and files that the releases wrote |
+| `absence::what_a_peer_had_shown_in_an_earlier_run_is_still_owed` | The record had the debt's line. Now a gap with its address and count | It now also demands the 503 after the second restart |
+
+## Answers go by gaps
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| The unit tests of debts, the prover, snapshots, busy slices and `holdings/earlier`, the snapshot's wire vector, and its arms in `arbitrary_messages` | Removed with that code | `absence/tests.rs` covers what is kept now. `Inventory` and `Unlisted` have vectors and arms |
+| `absence/tests.rs` | It drove the tracker in shadow. It now drives it with holders, lists and the cursor | The rule of 1,024 deliveries is gone, and so is its test |
+| Stories that called `reread_gaps` or `restart_from_text` | The debts went through their text before a restart. The protocol has no text now | `node/src/state` tests that each kind of gap is read as it was saved |
+| The two that called `plant_debt_line` | They plant a `SavedGap` with the same peer, stamps, and count or time | The same assertions |
+| `debts::after_a_blackout` | Its premise was that Alice had a debt on record. Now it is that she was catching up with Carol | A peer that is merely behind leaves no gap, which is the point. The checks of the answers are unchanged |
+| `but_her_parities_do_not_hide_a_payment_of_her_own_there`, now `a_busy_slice_does_not_hide…` | Its premise was that she had given parities. Now it is that she has answered a probe | The same payments must not be denied |
+| Two in `deaths.rs`, T315's, `a_listener_that_was_merely_behind_leaves_no_gap`, and the oracle's `a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain` | They were expected to fail, and must pass | Stricter. Four more are only renamed |
+| The oracle's judge of the shadow (`GapMissing`, `GapNeedless`, `GAPS=1`) | Removed. Its seeds now run under the usual judge, with gaps in force | That judges the answers themselves |

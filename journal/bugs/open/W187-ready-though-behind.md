@@ -12,7 +12,7 @@
 
 ## Saying so
 
-A 200 said only `ready`. And `partial` was false while one peer's doubt, silence or undelivered payment refused every digest, so long as another peer was sure. That is how most nodes see [T33](T33-unproven-for-a-lifetime.md).
+A 200 said only `ready`. And `partial` was false while one peer's doubt, silence or undelivered payment refused every digest, so long as another peer was sure. That is how most nodes see [T33](../closed/T33-unproven-for-a-lifetime.md).
 
 Now `/readyz` has a line for each range that the node may lack, and the status has each with its reason in `may_lack` (`node/src/api/may_lack.rs`). `partial` is true whenever that list is not empty. The case `ready_node_does_not_say_what_it_refuses` found 10 of 10 refusals unexplained on 0.2.1, and finds none. The stories are the four `every_no::the_status_names_…`.
 

@@ -29,7 +29,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 use std::{fs, io};
-use tidewire_protocol::wire::HalfId;
+use tidewire_protocol::SliceRange;
+use tidewire_protocol::wire::{Claim, HalfId};
 use tidewire_store::Store;
 use tidewire_transaction::{Entry, Slice};
 
@@ -160,6 +161,16 @@ impl Pledge {
         upkeep.round();
         let upkeep = Some(thread::Builder::new().name("pledge".into()).spawn(move || upkeep.run())?);
         Ok((Self { shared, upkeep, tail, taken_before: 0 }, set_aside))
+    }
+
+    /// The last run's claim, with all that it has given an OK for since that was saved, and that no peer had confirmed.
+    pub fn completed(&self, mut claim: Claim) -> Claim {
+        let book = &self.shared.writer.lock().book;
+        claim.names.extend(book.rows.iter().filter(|row| row.loss.is_none()).map(|row| HalfId::of(&row.entry.id)));
+        let spans = book.spans.iter().map(|span| span.slices.clone());
+        let slices = claim.stamps.iter().map(|it| it.start..it.end).chain(spans).reduce(hull);
+        // Later submissions may have those stamps too, so only the log's end shows that an import has them all.
+        Claim { stamps: slices.map(|it| SliceRange { start: it.start, end: it.end }), last: None, ..claim }
     }
 
     /// The pool has taken this from a client or from the operator.

@@ -288,7 +288,7 @@ impl Links {
     }
 
     /// The number falls with each full node in a row, or a ring of them could keep it alive.
-    fn tell_fullness(&mut self, context: &mut Context) {
+    pub fn tell_fullness(&mut self, context: &mut Context) {
         let is_carrier = self.is_carrier();
         if !std::mem::replace(&mut self.overview.has_told_full, is_carrier) && !is_carrier {
             return;
