@@ -188,6 +188,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [testnet-wires](decisions/testnet-wires.md), [testnet-checker](decisions/testnet-checker.md), [testnet-faults](decisions/testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](decisions/audit-of-promises.md) | An outsider's recorder, and what it found |
+| [searching-for-losses](decisions/searching-for-losses.md) | The same losses, played on debts and on gaps |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
 | [contradictions](decisions/contradictions.md), [more-contradictions](decisions/more-contradictions.md) | Where the documents contradicted each other, and how each was settled |
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |

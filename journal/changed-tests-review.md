@@ -37,3 +37,7 @@ Another reader, who wrote none of these, compared each diff with what the journa
 | `import_into_a_release_that_does_not_name_its_network` | Weaker, by the amendment on earlier releases: such an import no longer has to succeed. Stricter about L88, since nothing may be sent even to a node that shares payments |
 | The tests of `node/src/state`, when gaps were saved in place of debts | As strict. Where a doubt of all stamps has become one of the merged gaps' stamps, each of those is demanded |
 | The conversion of the stories that pinned debts, read by a third | As strict. It found that `nor_by_a_peer_that_its_carrier_has_handed_over_to` forged an empty list of runs, as it had before. It now adds the carrier's own run |
+| The stock sponsor's | As strict, and only different payments are evidence of a voucher used twice. No test has a payer that spams several nodes any more |
+| The unit tests of admission | Equal round trips mend the bench. `hearsay_that_began_under_a_light_flood…` is **weaker** than as written, which never ran: hearsay that begins under 5 s before a rise has no test |
+| `every_route_for_every_caller`, with streams | As strict |
+| The switch to gaps | As strict, and five expected failures now pass. Seeds, faults and limits are unchanged. `after_a_blackout` has a **weaker premise:** its stories no longer begin with anything on record, so only `nodes_that_start_together_wait_for_one…` still has nodes start together beside an awaited gap. Interceptors that hide echoes or names now let claims through, so some stories may pass by the claim and no longer guard what they were written for. No defect was planted to tell which |
