@@ -27,7 +27,7 @@ These are single runs on a busy Intel machine, with three cores for the gateway 
 | One table | `e27a3764` | Not timed alone. The trial's form saved 0.3 µs. On the quiet machine a listener takes 3.2 µs with it and without |
 | Nothing is announced again | `d1bd21cc` | Duplicates fell from 16 MB to none. With the two above, 297,000 in place of 239,000 |
 | The window at 128 MiB | `d1bd21cc` | None in the rate. The lag fell from 3 s to 1, and clients no longer meet 3 s without any OK |
-| Batches go unread beyond 100,000 refusals a second | | Under a cap of 175,000 tx/s and offered 1,200,000, the gateway took 13 s of processor time in place of 20, and answered half as many again |
+| Batches go unread beyond 100,000 refusals a second | `e2d9281f` | Under a cap of 175,000 tx/s and offered 1,200,000, the gateway took 13 s of processor time in place of 20, and answered half as many again |
 
 The trial's table let rows stay owed for good. Here a row has a place for a record and one for a hold, and is swept once both have ended.
 
@@ -51,4 +51,4 @@ So I had a listener that is short of processor time, in a flood of 2.5 times the
 | A pause of half in place of the surge: now; reporting the whole way | 3.1; 3.0 | 2.7; 2.2 | 2.7; 2.1 |
 
 All were served again within 7 s, and 9 s with 0.2.1. The median gains 2 s, but two runs of one seed differ by 8, and the limit of 15 s is still missed.
-It could also refuse a surge that slow machines would have carried once their links had opened, which I could not try. So it was removed. It is in the history as "Report the lag of the whole way in a surge that swamps the processors".
+It could also refuse a surge that slow machines would have carried once their links had opened, which I could not try. So `e6ba6290` removes it. It is `ddaeb130`.
