@@ -23,7 +23,10 @@ impl Ledger {
         for page in ids.chunk_by(|one, next| one.created_ms / Self::PAGE_MS == next.created_ms / Self::PAGE_MS) {
             let hash = page.iter().fold(Sha256::new(), |hasher, id| hasher.chain_update(id.to_bytes())).finalize();
             let stamps = page[0].created_ms..page[page.len() - 1].created_ms + 1;
-            self.0.push((stamps, Digest { count: page.len() as u64, sha256: const_hex::encode(hash) }));
+            self.0.push((
+                stamps,
+                Digest { count: page.len() as u64, sha256: const_hex::encode(hash), voids: Vec::new() },
+            ));
         }
     }
 
@@ -42,7 +45,8 @@ impl Ledger {
         for (stamps, expected) in &self.0 {
             let found = node.client.partial_digest(stamps.start, stamps.end).await?;
             if stamps.start >= node.lifetime.oldest_alive_ms(now_ms()) {
-                ensure!(found == *expected, "of {stamps:?}, {node} holds {found:?} and not {expected:?}");
+                let is_right = (found.count, &found.sha256) == (expected.count, &expected.sha256);
+                ensure!(is_right, "of {stamps:?}, {node} holds {found:?} and not {expected:?}");
                 checked += found.count;
             }
         }

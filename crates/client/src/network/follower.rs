@@ -420,7 +420,11 @@ impl Reader {
     fn take(&mut self, admissions: Vec<Admission>) -> Result<Vec<Arrival>, Setback> {
         let (now, stream) = (Instant::now(), self.stream.as_mut().expect("it has been read"));
         if let Some(voids) = stream.take_voids() {
-            *self.voids.lock().expect("no holder panics") = voids;
+            let mut known = self.voids.lock().expect("no holder panics");
+            for Void { account, from_ms, to_ms } in voids.iter().filter(|it| !known.contains(it)) {
+                tracing::warn!(account, from_ms, to_ms, "these payments are void, even those that have come already");
+            }
+            *known = voids;
         }
         if stream.take_overdue() {
             tracing::error!(

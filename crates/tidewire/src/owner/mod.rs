@@ -6,6 +6,7 @@ pub mod revoke;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 use tidewire_grants::keys::{self, SigningKey};
@@ -66,8 +67,12 @@ fn period_around(from_ms: u64, to_ms: u64) -> Result<Period> {
     Ok(Period { start: step(from_ms / Period::STEP_MS)?, end: step(to_ms.div_ceil(Period::STEP_MS))? })
 }
 
-fn in_words(Period { start, end }: Period) -> String {
-    let time = |step: u32| UNIX_EPOCH + Duration::from_millis(u64::from(step) * Period::STEP_MS);
-    let [start, end] = [start, end].map(|step| humantime::format_rfc3339_seconds(time(step)));
+fn in_words(period: Period) -> String {
+    let [start, end] = [period.slices().start, period.slices().end].map(|slice| as_time(slice.start_ms()));
     format!("from {start} until {end}")
+}
+
+/// It is rounded down to a second. `revoke` rounds up to a period's steps, and so reads the same period back.
+fn as_time(unix_ms: u64) -> impl Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
 }

@@ -5,7 +5,7 @@ use clap::{Args, ValueEnum};
 use data_encoding::{BASE64, HEXLOWER_PERMISSIVE};
 use serde_json::{Value, json};
 use std::io::{self, Write};
-use tidewire_client::Transaction;
+use tidewire_client::{Signed, Transaction};
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Format {
@@ -35,13 +35,13 @@ impl Format {
 /// What to print of a transaction.
 #[derive(Args)]
 pub struct OutputFlags {
-    /// Print the payload in this form. Without it, get prints binary, and watch prints only IDs
+    /// Print the payload in this form, or just the terms of a sponsored payment. Without it, get prints binary, and watch prints only IDs
     #[arg(long, short, value_enum)]
     pub format: Option<Format>,
     /// Print the whole transaction, with its stamp and parents, and not only the payload
     #[arg(long)]
     pub whole: bool,
-    /// Print a line of JSON each, with the ID, stamp, parents and payload in base64
+    /// Print a line of JSON each, with the ID, stamp, parents and payload in base64, and any payer and terms
     #[arg(long, conflicts_with_all = ["format", "whole"])]
     pub json: bool,
 }
@@ -49,16 +49,20 @@ pub struct OutputFlags {
 impl OutputFlags {
     /// Writes the transaction. As JSON, it joins the members of `details`.
     pub fn write(&self, output: &mut impl Write, transaction: &Transaction, details: impl Fn() -> Value) -> Result<()> {
-        let (id, payload) = (transaction.id(), transaction.payload());
+        let (id, payload, signed) = (transaction.id(), transaction.payload(), Signed::of(transaction));
         if self.json {
             let mut details = details();
             details["id"] = json!(id.to_string());
             details["created_ms"] = json!(id.created_ms);
             details["parents"] = transaction.parents().map(|parent| parent.to_string()).collect();
             details["payload"] = json!(BASE64.encode(payload));
+            if let Some(Signed { payer, terms }) = signed {
+                details["payer"] = json!(HEXLOWER_PERMISSIVE.encode(payer));
+                details["terms"] = json!(BASE64.encode(terms));
+            }
             return Ok(writeln!(output, "{details}")?);
         }
-        let bytes = if self.whole { transaction.bytes() } else { payload };
+        let bytes = if self.whole { transaction.bytes() } else { signed.map_or(payload, |it| it.terms) };
         let written: io::Result<()> = match self.format.unwrap_or(Format::Binary) {
             Format::Binary => output.write_all(bytes),
             Format::Lines => writeln!(output, "{}", as_line(bytes)),

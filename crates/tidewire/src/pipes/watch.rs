@@ -126,8 +126,15 @@ fn parse_time(text: &str) -> Result<SystemTime> {
 async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
     while let Some(arrivals) = follower.next().await? {
+        let voids = follower.voids();
         for Arrival { id, admitted_at_ms, transaction, position } in arrivals {
-            let details = || json!({"admitted_at_ms": admitted_at_ms, "position": position.to_string()});
+            let details = || {
+                let mut details = json!({"admitted_at_ms": admitted_at_ms, "position": position.to_string()});
+                if voids.iter().any(|void| void.covers(&id)) {
+                    details["void"] = json!(true);
+                }
+                details
+            };
             match transaction {
                 Some(transaction) => flags.write(&mut output, &transaction, details)?,
                 None => writeln!(output, "{id}")?,

@@ -247,3 +247,58 @@ async fn a_reload_replaces_a_gateways_token_and_keeps_its_count_and_a_faulty_one
     assert!(matches!(ask(TOKEN, 12, false).await, Err(tidewire_client::Error::Refused { status: 401, .. })));
     assert!(matches!(ask("another-token-of-the-shop", 12, false).await, Ok(Err(Denial::Limit { .. }))));
 }
+
+/// H700 and H701.
+#[tokio::test]
+async fn a_grant_that_the_register_has_lost_fails_the_revocation_and_is_named_with_the_flags_that_revoke_it() {
+    let owner = Owner::new();
+    let node = Node::start(&format!("--owner {}", owner.key));
+    let key = owner.add_sponsor("bank");
+    let bank = owner.start_sponsor("bank", &node);
+    let paid = owner.wallet(&[&bank]).pay(&network(&[&node]), payment(b"1")).await.unwrap();
+    let revoke = |register| format!("revoke --owner-key owner --register {register} --api {}", node.api());
+    owner.run(&format!("grant --owner-key owner --register old --sponsor {key} --rate 1MB")).unwrap();
+    let [advice, other] = ["old", "lost"].map(|register| {
+        let complaint = owner.run(&format!("{} --sponsor {key}", revoke(register))).unwrap_err();
+        complaint.split_once("revoke it with ").expect(&complaint).1.to_owned()
+    });
+    assert_eq!(advice, other);
+    owner.run(&format!("{} {advice}", revoke("old"))).unwrap();
+    let digest = node.client().digest(0, u64::MAX).await.unwrap();
+    assert!(digest.voids.iter().any(|void| void.covers(&paid.id)), "{digest:?}");
+    owner.run(&format!("{} --sponsor {key}", revoke("old"))).unwrap();
+}
+
+/// W703.
+#[test]
+fn a_revocation_without_the_register_spares_all_that_is_stamped_before_its_start() {
+    let owner = Owner::new();
+    let period = "--from 2090-01-01T00:00:01Z --until 2091-01-01T00:00:00Z";
+    let line = owner.run(&format!("revoke --owner-key owner --account 7 {period} --print-for now")).unwrap();
+    let start_ms = u64::from_str_radix(&line[24..32], 16).unwrap() * grants::Period::STEP_MS;
+    assert!((3_786_912_001_000..3_786_912_002_024).contains(&start_ms), "{start_ms}");
+}
+
+/// T704 and H707.
+#[tokio::test]
+async fn the_commands_print_a_payments_terms_and_say_at_once_that_it_is_void() {
+    let owner = Owner::new();
+    let [node, other] = [(); 2].map(|()| Node::start(&format!("--owner {}", owner.key)));
+    let key = owner.add_sponsor("bank");
+    let bank = owner.start_sponsor("bank", &node);
+    let id = owner.wallet(&[&bank]).pay(&network(&[&node]), payment(b"1: to Bob")).await.unwrap().id;
+    assert_eq!(owner.run(&format!("get {id} --api {}", node.api())).unwrap(), "1: to Bob");
+    for api in [node.api(), other.api()] {
+        owner.run(&format!("revoke --owner-key owner --sponsor {key} --api {api}")).unwrap();
+    }
+
+    let got = owner.command(&format!("get {id} --patience 5s --api {}", other.api())).output().unwrap();
+    assert_eq!(got.status.code(), Some(1), "{got:?}");
+    let watched = owner.command(&format!("watch --no-follow --json --api {}", node.api())).output().unwrap();
+    assert!(String::from_utf8_lossy(&watched.stderr).contains("these payments are void"), "{watched:?}");
+    let first: serde_json::Value =
+        serde_json::Deserializer::from_slice(&watched.stdout).into_iter().next().unwrap().unwrap();
+    let alice = data_encoding::HEXLOWER.encode(&keys::public(&ALICE.into()));
+    assert_eq!([&first["payer"], &first["terms"]], [&alice, "MTogdG8gQm9i"]);
+    assert_eq!(first["void"], true);
+}

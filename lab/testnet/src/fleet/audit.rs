@@ -30,7 +30,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> (Holdings, Vec<(u64, u64
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (node, digest) in run.nodes.iter().cloned().map(ask).collect::<JoinSet<_>>().join_all().await {
         match digest {
-            Ok(Digest { count, sha256 }) => groups.entry((count, sha256)).or_default().push(node),
+            Ok(Digest { count, sha256, .. }) => groups.entry((count, sha256)).or_default().push(node),
             Err(error) => member.blame(node, &error),
         }
     }
@@ -41,7 +41,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> (Holdings, Vec<(u64, u64
     let (mut holdings, give_up_at) = (Holdings::default(), Instant::now() + LISTINGS_LAST_MAX);
     // The fullest come first, since only they can be complete.
     while let Some(((count, sha256), mut nodes)) = groups.pop_last() {
-        let (sync_peer, digest) = (nodes[0], Digest { count, sha256 });
+        let (sync_peer, digest) = (nodes[0], Digest { count, sha256, voids: Vec::new() });
         let mut lacking = None;
         if holdings.may_name(count) && Instant::now() < give_up_at {
             match list(run.machine(sync_peer), &digest).await {
@@ -92,7 +92,7 @@ async fn list(node: &Node, given: &Digest) -> Result<Listing> {
 fn digest_of(ids: &[TransactionId]) -> Digest {
     let mut ids: Vec<_> = ids.iter().map(|id| id.to_bytes()).collect();
     ids.sort_unstable();
-    Digest { count: ids.len() as u64, sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())) }
+    Digest { count: ids.len() as u64, sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())), voids: Vec::new() }
 }
 
 /// Holds a node that was restarted to the OKs that it had given before. If its machine had an outage, returns the
@@ -144,7 +144,7 @@ pub(super) mod tests {
                 .to_string()
         };
         let log: String = ids(log).into_iter().map(|id| line(id) + "\n").collect();
-        let Digest { count, sha256 } = digest_of(&ids(digested));
+        let Digest { count, sha256, .. } = digest_of(&ids(digested));
         let digest = json!({"count": count, "sha256": sha256}).to_string();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let api = listener.local_addr().unwrap();
