@@ -9,10 +9,11 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
-from harness import BINARY, ROOT, framed, free_address, need, spawn, until
+from harness import BINARY, ROOT, framed, free_address, need, now, spawn, until
 
 TOKEN = "the-token-of-the-shop"
 NEUTRAL = bytes([1]) + bytes(31)
@@ -93,6 +94,14 @@ class Sponsor:
     def time_ms(self) -> int | None:
         time_ms: int | None = json.loads(self.ask("/v1/sponsor")[1]).get("time_ms")
         return time_ms
+
+    def one_payment(self) -> bytes:
+        """A sponsor that has just started endorses only stamps that lie ahead."""
+        for _ in range(300):
+            if payments := self.endorse([draft(now() + 1500)]):
+                return payments[0]
+            time.sleep(0.1)
+        raise TimeoutError("the sponsor endorses nothing")
 
     def endorse(self, drafts: list[bytes]) -> list[bytes]:
         """The payments of those that it endorses."""
