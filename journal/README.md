@@ -81,6 +81,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did |
 | [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |
+| [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |

@@ -1242,3 +1242,9 @@ All are in `node/src/state`, but for the last.
 | `but_her_parities_do_not_hide_a_payment_of_her_own_there`, now `a_busy_slice_does_not_hide…` | Its premise was that she had given parities. Now it is that she has answered a probe | The same payments must not be denied |
 | Two in `deaths.rs`, T315's, `a_listener_that_was_merely_behind_leaves_no_gap`, and the oracle's `a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain` | They were expected to fail, and must pass | Stricter. Four more are only renamed |
 | The oracle's judge of the shadow (`GapMissing`, `GapNeedless`, `GAPS=1`) | Removed. Its seeds now run under the usual judge, with gaps in force | That judges the answers themselves |
+## Gaps are shown
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| `the_dashboard_and_the_alerts_name_only_metrics_that_exist`, and `deploy/tests/check.py` | One of the nodes now has a gap, since only such a node has the series of `TidewireGap` | Each name must still have a sample |
+| `status_tells_a_ready_node_from_one_that_is_not_and_from_none` | It asks for the old form with `--long` | It demands the same of the table too |

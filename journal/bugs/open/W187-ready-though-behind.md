@@ -1,8 +1,8 @@
 # W187: `/readyz` is 200 at a node that knows that it may be behind
 
 - **Kind:** Wrong answers
-- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. Its body then names what the node may lack, the status is `partial`, and none of that is denied.
-- **State:** fixed where a peer is delivering a backlog. In the three forms below the status code is still 200, but the node [says what it may lack](#saying-so), and denies none of it.
+- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. Its body then names what the node may lack, the status is `partial`, and none of that is denied. `/readyz?whole=true` fails then.
+- **State:** fixed where a peer is delivering a backlog. In the three forms below the status code is still 200, but the node [says what it may lack](#saying-so), and denies none of it. [No design can do more](#why-no-design-can-close-it), so the operator chooses.
 - **Found by:** reading the documents against the promises. They gave it as an exception.
 - **How it showed:** One of three outbound peers slowly delivered a backlog, and the node stayed ready. On real nodes, `/readyz` was 200 in 29 of 29 askings meanwhile, and now in none.
 - **Cause:** That was chosen, so that no liar could keep a node out of service.
@@ -18,6 +18,17 @@ Now `/readyz` has a line for each range that the node may lack, and the status h
 
 No refusal was added, and pages and heartbeats keep their `partial`: followers leave a node while that lasts, and one silent peer of 150 is no reason to.
 A status asks nobody. So it still misses a refusal that only the asking brings about: a peer that is out of budget, or has fallen silent since it was last compared with.
+
+## Why no design can close it
+
+Two things are promised of the status code. **A:** it is 503 while the node lacks a payment that a peer has shown. **B:** one peer that lies, or a fault that is over, keeps it 503 for 30 s at most.
+
+The code is a function of what the node has received, and when. Take a history H in which an honest peer shows a backlog and then, for over 30 s, sends it slowly, waits for it itself, or is dead.
+Take H′, in which a liar with no backlog sends the same bytes at the same times. It can: counts and hashes cost nothing, and it needs only the payments that H has delivered so far. No other peer can tell them apart, since none has the rest in either.
+So the node answers the same in both. A demands 503 in H, and B demands 200 in H′. Only delivery would prove the claim, and then nothing is lacking.
+
+So each probe keeps one. `/readyz` keeps B, and names in its body every range for which the node would refuse a digest before asking: that list is made from the very verdict that digests go by. `/readyz?whole=true` keeps A.
+The test is `gaps::an_operator_sees_each_gaps_peer_and_ends_it_for_good_without_a_restart`.
 
 ## After the holder's death
 

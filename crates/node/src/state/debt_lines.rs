@@ -49,11 +49,19 @@ pub(super) fn read_debt(line: &str, saved_at_ms: Option<u64>) -> Option<Vec<Save
         }
         _ => return None,
     };
+    // It had left by then. Zero stands for the start of this run.
+    let since = saved_at_ms
+        .map(Slice::containing)
+        .into_iter()
+        .chain([end])
+        .filter(|&it| it < SliceRange::END_MAX)
+        .min()
+        .unwrap_or(Slice(0));
     let gap = |cause, stamps, own_end| SavedGap {
         peer: peer.clone(),
         cause: if until.is_some() || lead.is_some() || peer.is_none() { GapCause::Undescribed } else { cause },
         stamps,
-        since: saved_at_ms.map_or(end, |ms| end.min(Slice::containing(ms))),
+        since,
         end: until.clone().unwrap_or(own_end),
         is_awaited: false,
         is_borne_out: kind == "delivered",

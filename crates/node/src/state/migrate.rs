@@ -44,7 +44,7 @@ pub(super) fn add_old_files(record: &mut Record, data_dir: &Path, lifetime: &Lif
     {
         (saved.time_ms, saved.went_down_ms, saved.evidence) = (old.time_ms, old.time_ms, old.evidence);
     }
-    let (gaps, is_whole) = debts(data_dir, Some(saved.evidence.wall_ms));
+    let (gaps, is_whole) = debts(data_dir, Some(saved.evidence.wall_ms).filter(|&ms| ms > 0));
     if !is_whole {
         warn!(path = %data_dir.join("debts.txt").display(), "the list of what peers have shown is damaged, or was not saved");
     }

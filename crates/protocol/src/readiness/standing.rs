@@ -51,11 +51,9 @@ impl Readiness {
         linked.chain(hearsay).chain(self.uncrossed())
     }
 
-    /// The same one by one and in order, with those for which a peer would not vouch if it were asked.
+    /// The same one by one and in order. A peer's own caveat is only a hull, so a digest asks it instead.
     pub fn unproven_ranges(&self) -> Vec<SliceRange> {
-        let asked = self.witnesses.values().filter(|it| !it.is_stranger);
-        let caveats = asked.filter_map(|it| Some(it.word.heard.own_caveat()?.within(self.all_stamps())));
-        let mut all = Vec::from_iter(self.unproven_beside_gaps().chain(caveats));
+        let mut all = Vec::from_iter(self.unproven_beside_gaps());
         all.extend(self.tracker.gaps.stamps());
         join(&mut all);
         all
