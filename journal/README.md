@@ -136,6 +136,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [prompt-receipts](decisions/prompt-receipts.md) | Why receipts for large batches took seconds |
 | [hot-chains](decisions/hot-chains.md) | A chain of single submissions that never recovered from a late parent |
 | [streams-of-submissions](decisions/streams-of-submissions.md) | A streamed request against HTTP/2, and 100,000 a second on one connection |
+| [gateway-path](decisions/gateway-path.md) | What a submission costs at each stage, beside 0.2.1 and Redis |
 | [retry-storms](decisions/retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](decisions/clean-stop.md), [a-stop-claims-nothing](decisions/a-stop-claims-nothing.md) | How a stopping node hands over, and why it no longer says that its pool may be removed |
 | [changing-keys](decisions/changing-keys.md) | Changing the keys of a link, and the secrets of the hash tables |

@@ -36,7 +36,18 @@ All but the chosen were only reasoned.
 | Wide tags alone | They cost 1.4 B for each payment and first hop. At 200,000 a second, 2 to 4 false matches in 4 s were left, each a stall |
 | **Wide tags, and the question** | It takes one round trip more, and 10 B each way for each member. 0.2.1 answers it too |
 
+## Beside 0.2.1
+
+Release builds with thin LTO, on the same cores, while the machine grew much busier. By then a batch that is half full no longer waited 4 ms for others. That change was not measured by itself.
+
+| Senders of 1,000 | 0.2.1: thousands a second | Slowest, s | Now | Slowest, s | Now, without receipts |
+|---|---|---|---|---|---|
+| 4 | 121, 3.7, 136 | 2.0, 9.6, 3.1 | 167, 156, 172 | 0.07, 0.06, 0.08 | 230, 242, 221 |
+| 16 | 130, 198, 3.7 | 7.1, 1.0, 10.1 | 243, 274, 273 | 0.14, 0.20, 0.14 | 340, 336, 305 |
+
 ## The roofline
 
-A sender that waits for each batch takes turns with the nodes. Without receipts a turn is the gateway's work and its sync. With them it also has a request, the peer's work and its sync, and up to 4 ms until the batch leaves.
-So four such senders reach about two thirds of their rate without receipts, and not the nine tenths that were the aim. That takes more batches under way.
+**The aim of nine tenths is missed:** four senders reach 72% of their rate without receipts, and sixteen 80%.
+
+At a fixed 100,000 a second with one peer, receipts cost the gateway 4% more processor time, and a batch took 8.7 ms against 4.8 at the median. The difference is the request, and the peer's work on 1,000 payments, and its sync.
+A sender that waits for each batch stands idle for that long, so the floor for four of them is about where they are. A [stream](streams-of-submissions.md) does not wait, but was not timed with receipts.

@@ -4,7 +4,7 @@
 
 - **The problem.** A gateway had to choose between batches, which it must gather and wait for, and a connection for each payment under way, which loses their order and costs 20 to 50 µs each.
 - **The choice.** One HTTP/1.1 request whose body is a batch without an end, and whose answer has a line for each payment.
-- **The number.** One stream carries 100,000 single submissions a second, with an OK in 14 ms at p99, to a node on two cores.
+- **The number.** One stream carries 100,000 single submissions a second, with an OK in 23 to 28 ms at p99, to a node on two cores.
 
 ## A streamed request, HTTP/2 or a WebSocket
 
@@ -24,6 +24,29 @@ A WebSocket would reach browsers, which have no use for 100,000 a second, and wo
 
 The price is that proxies do not pass a stream by default. So the client opens it beside its ordinary requests, sends a ping once the answer has begun, and moves over only when that is answered.
 **Batches therefore stay in the clients,** for such proxies, for nodes of 0.2.1, and for a client that pays now and then. `submit` got all of 200,000 lines through each of those four proxies.
+
+## Measured
+
+`tidewire-lab scale FOLDER singles --streams 1 --rate 100000 --duration 5s --cores 2`, with a release build on the disk of a very busy machine. The node has a peer and a follower. After a kill it listed all that it had accepted.
+
+| Offered | Accepted in time, thousands a second | OK at p99 | The whole node, for each |
+|---|---|---|---|
+| 100,000 | 99.6, 99.9, 99.9 | 28, 23, 28 ms | 5.6, 5.2, 5.5 µs |
+| 200,000, on two streams | 177, 173 | 1.1, 1.3 s | 4.7, 5.1 µs |
+
+The two cores allow 360,000 at that cost. What held it at 175,000 was not traced; the clients shared three cores with the peer and the follower.
+At 250,000 on one stream, the client's own queue of 65,536 overflowed, and 1 to 3% were never sent.
+
+Through a throwaway proxy with a round trip of 100 ms, in thousands a second, with the start included, twice each:
+
+| | Before | Now |
+|---|---|---|
+| `submit --whole`, 150,000 lines | 8.7, 8.7 | 40.2, 37.8 |
+| `submit`, 100,000 payloads | 8.4, 8.3 | 15.0, 15.1 |
+| Python, 40,000 | 3.1, 3.2 | 6.4, 6.8 |
+| TypeScript, 40,000 | 5.8, 6.0 | 8.8, 10.2 |
+
+`submit` keeps to 2,000 unprinted payloads, since a run that follows a kill would wrap those anew.
 
 ## In the node
 
