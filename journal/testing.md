@@ -1033,3 +1033,45 @@ Containers were tried only as namespaces, and a full disk only by the cases and 
 
 Failures that were seen once on busy cores, and not traced: `lookups::nor_do_they_use_up_the_time_that_a_peer_has_for_questions`, `feeds::a_time_that_has_yet_to_come_is_not_forgotten_on_resuming` (it then passed 40 of 40), and the cases of H83 and N9.
 `rehashing_below_the_lattice` took 22 and 25% of a core in a build of the dev profile, where 20 are allowed and a release build of 0.2.1 passed. It has not been run with a release build.
+
+## Grants, as an owner, a wallet and a ledger use them
+
+By someone who wrote none of that code. `clients/tests/voids_on_record.py` keeps the record, and lists the 17 things that it checks of [the promises](../docs/promises.md#with-an-owner), [the API](../docs/api.md#voids) and [the sponsor's page](../docs/sponsor.md#accidents).
+Five nodes are killed, stopped, paused and wiped, one at a time. Sponsors are killed, paused and rolled back in place. Meanwhile two are added, three revoked, and two keys use their vouchers twice.
+Wallets in Python and Rust pay, gateways submit late, and each node is read and asked for digests. Four ledgers follow. It was a dev build on three cores of a very busy machine, at about 350 payments a second.
+
+| Build | Seed | Faults | Sound and void payments | Reads | Digests given, refused | Longest call of a wallet | Broken |
+|---|---|---|---|---|---|---|---|
+| With debts | 1 | 36 | 18,349 and 8,483 | 53,872 | 550, 179 | 3.5 s | Nothing |
+| With debts | 2, with cuts | 50 | 24,175 and 7,011 | 68,852 | 678, 291 | 8.3 s | Nothing |
+| With gaps, on `6649dac2` | 1 | 36 | 17,607 and 7,005 | 50,680 | 556, 144 | 3.6 s | Nothing |
+| | 2, with cuts | 49 | 23,579 and 6,416 | 65,856 | 639, 321 | 9.1 s | Nothing |
+| | 3 | 59 | 29,453 and 10,223 | 84,784 | 906, 294 | 3.9 s | Nothing |
+| | 4, with cuts | 55 | 29,056 and 14,209 | 89,320 | 847, 478 | 9.8 s | Nothing |
+
+Digests were equal within 1.6 s of the load's end. The first run had no Rust wallet or ledger yet. As a control, payments that were never submitted were entered as confirmed, and the four checks of loss and denial failed.
+A denial is excused if a cut may have kept the payment or the revocation from that node. Digests during the load are checked by a lower bound of their count, and against the last of their second if the counts and voids are equal.
+
+**All finds came from reading and from following the guide, and none from the record.**
+
+| Find | State |
+|---|---|
+| [W705](bugs/open/W705-revocation-accepted-but-not-in-force.md): beyond 1,024 voids, a revocation is accepted and has no effect | Open |
+| [T706](bugs/open/T706-lost-void-payments-stop-digests.md): lost void payments stop the network's digests | Open |
+| [H700](bugs/closed/H700-old-register-spares-a-leaked-key.md), [H701](bugs/closed/H701-no-way-to-revoke-without-the-register.md) and [H702](bugs/closed/H702-only-the-first-account-is-revoked.md): `revoke` left a leaked key an account | Fixed |
+| [W703](bugs/closed/W703-revocation-begins-a-second-early.md), [T704](bugs/closed/T704-get-waits-for-a-void-payment.md) and [H707](bugs/closed/H707-voids-hidden-from-scripts.md), in the commands and the Rust client | Fixed |
+| The guide said that 100 kB a second need a pool of 720 MB. A node asks for 1,066 | Fixed |
+
+The first form of W705's case passed, since a large sponsor's grants can share an account and so made too few voids. It now checks that there are 1,024.
+
+These were tried once or twice by hand, and gave no wrong answer:
+
+- Swapped files, UTF-16 and CRLF, a wrong network, a node without an owner or with another, and a folder of another owner. Each mistake gets an error at once.
+- `verify`, `adopt` and `import` of a pool with void payments and children of void parents. Cursors that move across a void to a peer and to a new node.
+- A `voids` file that is deleted or garbled, damage to a void payment, removed segments, and a clock 30 days ahead.
+- A void that outlives its revocation, and one that ends. A new node named that for over a second longer than its peers did, so their digests could not be compared meanwhile.
+- A revocation that no peer has had is a dead letter after a `ttl`, though its void still spreads.
+
+`revoke` and `pay` succeed once one node has accepted, even one that is cut off.
+
+**Not tried:** the TypeScript wallet, a loss of power, a kill at a chosen write, a thief's own node, clones of a sponsor, a large pool, and the issue's figures for time.
