@@ -72,4 +72,5 @@ A node with an uplink of 8 MB/s was offered 100,000 a second, and refused about 
 A refusal had cost the API more than an OK, which I had not expected: each had its own words, formatted and escaped anew.
 
 The last row was removed in `40090f89`. Without an ID the node cannot tell a repeat, so through any overload most repeats would lose their OK, and a failover sends just those. At this load it saves 6% of a core.
-It would be worth more where signatures are checked before the refusal. There the node could look the IDs up first, which was not built.
+A narrower rule did land, in `e2d9281f`: a customer's batches go unread only while very many of its payments a second are being refused.
+Such a rule would be worth more where signatures are checked before the refusal. There the node could look the IDs up first, which was not built.
