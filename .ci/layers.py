@@ -31,7 +31,7 @@ BUDGETS = {
     "pull": 2550,
     "wire": 2450,
     "replay": 2400,
-    "relay": 2050,
+    "relay": 2100,
     "reconcile": 1850,
     "denial": 1600,
     "clock": 1550,

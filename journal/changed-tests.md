@@ -1240,7 +1240,7 @@ All are in `node/src/state`, but for the last.
 | The two that called `plant_debt_line` | They plant a `SavedGap` with the same peer, stamps, and count or time | The same assertions |
 | `debts::after_a_blackout` | Its premise was that Alice had a debt on record. Now it is that she was catching up with Carol | A peer that is merely behind leaves no gap, which is the point. The checks of the answers are unchanged |
 | `but_her_parities_do_not_hide_a_payment_of_her_own_there`, now `a_busy_slice_does_not_hide…` | Its premise was that she had given parities. Now it is that she has answered a probe | The same payments must not be denied |
-| Two in `deaths.rs`, T315's, `a_listener_that_was_merely_behind_leaves_no_gap`, and the oracle's `a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain` | They were expected to fail, and must pass | Stricter. Four more are only renamed |
+| Three in `deaths.rs`, `a_listener_that_was_merely_behind_leaves_no_gap`, and the oracle's `a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain` | They were expected to fail, and must pass | Stricter. Three more are only renamed |
 | The oracle's judge of the shadow (`GapMissing`, `GapNeedless`, `GAPS=1`) | Removed. Its seeds now run under the usual judge, with gaps in force | That judges the answers themselves |
 ## Gaps are shown
 

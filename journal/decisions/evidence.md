@@ -43,8 +43,9 @@ The oracle passed designs that were wrong. A second search (`stories/losses.rs`)
 | And the holder's lists and marks | The same | 10 and 11 | 13 and 18 |
 | And a mark ahead of a long list, IDs that wait until a peer has a use for them, and saving at once | The same | 0 and 1 | 26 and 21 |
 | The same | 2,124 fresh | 3 | 42 |
+| And the three last cures below | The first again: 1,044 and 997 | 0 and 0 | 26 and 83 |
 
-The first 34 had six causes, and each has a story in `losses.rs`:
+The first 34 had six causes, and later worlds three more. Each has a story in `losses.rs`:
 
 | Cause | Cure |
 |---|---|
@@ -54,6 +55,9 @@ The first 34 had six causes, and each has a story in `losses.rs`:
 | Lacking samples were not saved, so a crash lost them | They are saved once overdue, and lists at once |
 | An unprobed dialler that had given any samples left only a wait | What it has not sampled is marked |
 | A few were lost deep in a backlog, and another node brought all the samples | The holder's list |
+| A probe leaves out the flood's slices, so what was stamped ahead into those was not marked | They count as differing whenever anything does |
+| A circuit ended between its list and its first bodies, and so was never believed | A list or mark counts once the node has pulled through a carrier that it chose |
+| A dialler's marks lay beyond the span of a node whose clock was 3 h behind | Its gap for all stamps then lasts |
 
 On real nodes, 18 were upgraded from 0.2.1 under load with no loss and no lasting gap, and refused 0.8% of digests. In ordinary life 24 nodes refused 12 and 10%, and none did at the end. Of those refusals, 60 to 90% were for a peer that had been silent for under 10 s, as promised.
 
@@ -66,6 +70,7 @@ On real nodes, 18 were upgraded from 0.2.1 under load with no loss and no lastin
 - **A claim that stays open shows a slow peer.** A stream of late submissions keeps one open however promptly each arrives. Only a list or a mark counts.
 - **A mark may take in a whole differing zone.** The newest zone runs to the end of the holder's span, which no comparison reaches. So a sliver a lifetime ahead was never covered, and 24 real nodes refused 63 and 71% of digests to the end. No story showed it. Marks now end at the last slice that is held.
 - **A circuit's IDs can follow its first bodies,** as a link's do. But no link can end a circuit's gap, so they go ahead.
+- **Samples have to go ahead of the first echo.** On a line of 60 kB/s with six links, three wiped peers then stayed ready for 3.6 to 4.7 s, against 0.8 to 2.2 s with debts. Now a short mark goes ahead, and the IDs follow.
 - **Asking other peers for a second witness** was dropped on paper. Among 60,000 nodes two neighbours of one node are seldom linked, so the word would have to be gossiped.
 - From the trial: ending a claimed range by a few named payments denied payments after one death (seed 206308). No samples at all gave 3 wrong answers in 200 worlds. Counting a sent batch as held fails when reads do.
 
@@ -84,5 +89,7 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 
 - A first `Samples` or `Inventory` is up to 50 kB on each new link that differs. Under `--max-upload` they get a 32nd of the cap, and on a thin uplink a few at a time. What does not fit is marked.
 - Over 11 sizes, a large backlog on a line of 1 Mbit/s takes 1.36 times what the line needs, against 1.26 with claims and IDs off.
+- Whoever can dial a full node that is a peer's only way can leave that peer a lasting gap by a false mark. It took one valid payment before.
+- Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).
 - A migrated fingerprint can no longer be proven. A node that upgrades with one refuses those stamps until its peer is back or they expire.
 - While a network has nodes of 0.2.1, each that dies for good with an open difference leaves a lasting gap.

@@ -9,7 +9,7 @@
 
   | The peer | Story that is expected to fail |
   |---|---|
-  | Was supplying its log, and all its samples had come | `a_listener_that_dies_as_it_supplies_a_heal_should_leave_no_gap` |
+  | Was supplying its log, and all its samples had come | |
   | Had marked stamps whose IDs it had yet to send, or of which it held over 4,096 alone | `a_listener_that_dies_just_after_an_answer_in_a_heal_should_leave_no_gap` |
   | Had claimed a range, and the node was killed within half a second of covering it | `nor_should_it_be_if_that_comes_at_once` |
   | Is back, but cannot be told from a clone or from another listener behind a balancer | `and_should_settle_its_debt`, and two in `balanced_debts.rs` |

@@ -36,11 +36,16 @@ impl Readiness {
         let undescribed =
             |stamps| SavedGap { since: self.present, ..SavedGap::undescribed(Some(it.identity.clone()), stamps) };
         let mut gaps = Vec::from_iter(self.unnamed_by(it).map(undescribed));
-        gaps.extend(it.was_out_of_sight.then(|| SavedGap { since: self.present, ..of_anything(&it.identity) }));
+        if it.was_out_of_sight {
+            let anything = SavedGap { since: self.present, ..of_anything(&it.identity) };
+            // Even a dialler leaves more than a wait if it has said that it holds something there.
+            let has_marked = self.tracker.has_marked_beyond_span(link);
+            gaps.push(if has_marked { SavedGap { end: GapEnd::Return, ..anything } } else { anything });
+        }
         let Some(least) = least else { return gaps };
         if least == Weight::Any || it.is_firm {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
-            let is_compared = it.cover.was_asked || it.deliveries.is_sending(now) || it.record.has_count_from(now);
+            let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
             let departure = Departure { peer: &it.identity, awaited_to, is_compared, flooded, ids_max };
             gaps.extend(self.tracker.would_leave(link, &departure));
         }

@@ -14,7 +14,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::sync::atomic::{AtomicU64, Ordering};
-use tidewire_protocol::{Config, Input, MemoryPool, Room};
+use tidewire_protocol::wire::Holding;
+use tidewire_protocol::{Config, Input, MemoryPool, Message, Room};
 use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::interceptors::{is_delivery, never_announce};
@@ -436,7 +437,29 @@ fn a_holder_marks_what_was_stamped_ahead_into_the_floods_slices() {
 
 #[test]
 fn a_circuit_that_ends_between_its_list_and_its_first_bodies_leaves_a_gap() {
-    assert_undenied_in(&[1_000_538, 1_001_462, 1_001_548]);
+    assert_undenied_in(&[1_000_538, 1_001_462, 1_001_548, 1_001_597, 1_004_283]);
+}
+
+#[test]
+fn a_dialler_that_marks_stamps_beside_a_wrong_clock_leaves_more_than_a_wait() {
+    assert_undenied_in(&[2_003_729]);
+}
+
+/// On a thin line, a peer that waited for the IDs would stay ready for seconds, however far behind it was.
+#[test]
+fn a_holders_first_echo_goes_behind_its_mark_and_ahead_of_its_ids() {
+    let mut network = Network::new(&[&[], &[]], |_, _| {});
+    network.load(&[ALICE], 100, seconds(10));
+    network.run_for(seconds(10));
+    let sent = network.overhear(ALICE, |_, it| matches!(it, Message::Echo(_) | Message::Holding(_)));
+    network.introduce(BOB, ALICE);
+    network.run_for(seconds(5));
+    let first = |is_meant: fn(&Holding) -> bool| {
+        sent.borrow().iter().position(|(_, it)| matches!(it, Message::Holding(it) if is_meant(it))).expect("it is sent")
+    };
+    let echo = sent.borrow().iter().position(|(_, it)| matches!(it, Message::Echo(_))).expect("she answers");
+    assert!(first(|it| matches!(it, Holding::Unlisted(_))) < echo);
+    assert!(first(|it| matches!(it, Holding::Samples(_) | Holding::Inventory(_))) > echo);
 }
 
 /// Alice accepts 120 payments over 6 s, which she alone holds and claims as a range. Carol is told so, and Alice dies.
