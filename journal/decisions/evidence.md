@@ -34,6 +34,10 @@ The oracle's *loss worlds* have a holder go for good just as it is compared. Deb
 | The same after the replay had replaced the stream | 600 fresh | 0 | 10 | 70 |
 | In force, with the replay's cursor | 200 | 0 | 3 | |
 | And the holder's lists and marks | 600 fresh | 0 | 17 | |
+| The same, on seeds 30001000 to 30001599, which had guided the work | 600 | 0 | 7 | |
+| And the first echo ahead of the IDs, as now | The same | 0 | 16 | |
+
+The aim of 1% is not met. These worlds kill the holder just at its echo, which now lies between its mark and its IDs. Sending the IDs first for a small pool would mend the figure, and hardly any real network.
 
 The oracle passed designs that were wrong. A second search (`stories/losses.rs`), by somebody who had not written the code, really loses payments and lists the worlds in which one is denied. Both designs deny in many, mostly where the holder died before it had shown anything. So what counts is where they differ.
 
@@ -93,3 +97,9 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 - Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).
 - A migrated fingerprint can no longer be proven. A node that upgrades with one refuses those stamps until its peer is back or they expire.
 - While a network has nodes of 0.2.1, each that dies for good with an open difference leaves a lasting gap.
+
+## Next
+
+1. A peer that has supplied old stamps and was never probed leaves a wait of 30 s over all stamps, or a lasting gap if it had not given its samples. A peer with a claim could leave only its marks and samples. That is the largest avoidable cause of refusals [on real nodes](showing-gaps.md).
+2. Catching up is not simplified. `readiness/` still has 4,100 lines, `denial/` 1,600 and `check/` 1,100, beside the 2,350 of `absence/`. The aim is one folder of 5,000.
+3. A doubt is passed on by a countdown of five hops, and one that has decayed reaches fewer. So a far node's status can say `partial: false` too soon. One cause, a last word that came back as an echo, is mended. The rest is known only by reading.
