@@ -1048,8 +1048,10 @@ Wallets in Python and Rust pay, gateways submit late, and each node is read and 
 | | 2, with cuts | 49 | 23,579 and 6,416 | 65,856 | 639, 321 | 9.1 s | Nothing |
 | | 3 | 59 | 29,453 and 10,223 | 84,784 | 906, 294 | 3.9 s | Nothing |
 | | 4, with cuts | 55 | 29,056 and 14,209 | 89,320 | 847, 478 | 9.8 s | Nothing |
+| `1a8f5b46` | 5 | 62 | 30,702 and 7,694 | 83,160 | 969, 219 | 6.9 s | Nothing |
+| | 6, with cuts | 57 | 31,530 and 9,416 | 90,832 | 969, 404 | 6.9 s | Nothing |
 
-Digests were equal within 1.6 s of the load's end. The first run had no Rust wallet or ledger yet. As a control, payments that were never submitted were entered as confirmed, and the four checks of loss and denial failed.
+Digests were equal within 1.9 s of the load's end. The first run had no Rust wallet or ledger yet. As a control, payments that were never submitted were entered as confirmed, and the four checks of loss and denial failed.
 A denial is excused if a cut may have kept the payment or the revocation from that node. Digests during the load are checked by a lower bound of their count, and against the last of their second if the counts and voids are equal.
 
 **All finds came from reading and from following the guide, and none from the record.**
@@ -1069,9 +1071,9 @@ These were tried once or twice by hand, and gave no wrong answer:
 - Swapped files, UTF-16 and CRLF, a wrong network, a node without an owner or with another, and a folder of another owner. Each mistake gets an error at once.
 - `verify`, `adopt` and `import` of a pool with void payments and children of void parents. Cursors that move across a void to a peer and to a new node.
 - A `voids` file that is deleted or garbled, damage to a void payment, removed segments, and a clock 30 days ahead.
-- A void that outlives its revocation, and one that ends. A new node named that for over a second longer than its peers did, so their digests could not be compared meanwhile.
+- A void that outlives its revocation, and one that ends. A new node still named that a second after its peers had dropped it, so their digests could not be compared meanwhile.
 - A revocation that no peer has had is a dead letter after a `ttl`, though its void still spreads.
 
 `revoke` and `pay` succeed once one node has accepted, even one that is cut off.
 
-**Not tried:** the TypeScript wallet, a loss of power, a kill at a chosen write, a thief's own node, clones of a sponsor, a large pool, and the issue's figures for time.
+**Not tried:** any build after `1a8f5b46`, the TypeScript wallet, a loss of power, a kill at a chosen write, a thief's own node, clones of a sponsor, a large pool, and the issue's figures for time.
