@@ -1248,3 +1248,9 @@ All are in `node/src/state`, but for the last.
 |---|---|---|
 | `the_dashboard_and_the_alerts_name_only_metrics_that_exist`, and `deploy/tests/check.py` | One of the nodes now has a gap, since only such a node has the series of `TidewireGap` | Each name must still have a sample |
 | `status_tells_a_ready_node_from_one_that_is_not_and_from_none` | It asks for the old form with `--long` | It demands the same of the table too |
+
+## A revocation beyond the limit
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| `a_node_with_no_room_for_a_void_gives_no_digest_of_its_period` | It demanded `accepted` for the 1,025th revocation, which was W705. Now it demands `busy` | The checks of digests are unchanged. It has had no second reader |

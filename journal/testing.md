@@ -1058,7 +1058,7 @@ A denial is excused if a cut may have kept the payment or the revocation from th
 
 | Find | State |
 |---|---|
-| [W705](bugs/open/W705-revocation-accepted-but-not-in-force.md): beyond 1,024 voids, a revocation is accepted and has no effect | Open |
+| [W705](bugs/closed/W705-revocation-accepted-but-not-in-force.md): beyond 1,024 voids, a revocation is accepted and has no effect | Fixed |
 | [T706](bugs/open/T706-lost-void-payments-stop-digests.md): lost void payments stop the network's digests | Open |
 | [H700](bugs/closed/H700-old-register-spares-a-leaked-key.md), [H701](bugs/closed/H701-no-way-to-revoke-without-the-register.md) and [H702](bugs/closed/H702-only-the-first-account-is-revoked.md): `revoke` left a leaked key an account | Fixed |
 | [W703](bugs/closed/W703-revocation-begins-a-second-early.md), [T704](bugs/closed/T704-get-waits-for-a-void-payment.md) and [H707](bugs/closed/H707-voids-hidden-from-scripts.md), in the commands and the Rust client | Fixed |

@@ -46,14 +46,24 @@ The seed fixes the events but not their timing, so a failure may not repeat. The
 | `--no-faults --events 15 --seeds 3`: 20 nodes, 500 payments a second and the thief's 2,000 | No `busy`. 103 to 112 ms at p99, nothing beyond a budget, and one digest within 0.4 s |
 
 Seeds 49 and 59 are [T670](../bugs/open/T670-void-payments-of-a-departed-peer.md). Seed 20 left a gap a lifetime ahead, which looks like a fault of that form of gaps, since mended.
-Some runs with faults had many `busy` answers, whose reasons were not examined.
+
+On gaps as they landed, or just before:
+
+| Run, with partitions and kills | Result |
+|---|---|
+| `--events 15`: 20 nodes and the thief's | **3 of 15 failed** with lasting refusals, all at seed 0 |
+| `--nodes 8 --rate 200 --events 15 --spam 0` | **2 of 8 failed** likewise. The thief's node still keeps and shows void payments |
+| `--honest-nodes`, with 4, 8 or 20 nodes, also at those seeds | All 31 passed, with one digest within 7 s |
+
+Four of the five were examined, and the departed peers of their gaps looked like the thief's node: T670. So the search in CI has honest nodes only, and the full one can fail.
+Sound payments got `busy` only while earlier ones had yet to leave their node, or after all its links had been reset.
 
 Eight faults were put into the node on purpose, and its tests caught seven. None misses `note_void`, since a waiting child is accepted after its 8 s anyway.
 
 ## What is left
 
 - Summaries under a void are not saved. Each start settles them again, and gives no digest of that period for some seconds.
-- Damage or a lost pledge that cannot name its payments stays a doubt until expiry, even if they were void.
+- Lost payments stay a doubt until expiry, even if they were void: those of damage that cannot name them, and those in the pledge ([T706](../bugs/open/T706-lost-void-payments-stop-digests.md)).
 - A node keeps 1,024 voids. Beyond that it gives no digest of the period that it could not void.
 - Each grant's use is counted since the node's start. The node's page does not show it.
 - `tidewire import` is tested with void payments only through its route. The fuzz target `grants` compiles, but has not been run.

@@ -18,8 +18,10 @@ mod view;
 mod warden;
 
 use data_encoding::HEXLOWER;
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use tidewire_grants::{Evidence, Network, Rule, Voids, Voucher};
@@ -47,6 +49,8 @@ pub(crate) struct Owner {
     known: watch::Sender<Known>,
     /// The last edition that is on the disk.
     saved: watch::Sender<u64>,
+    /// The revocations for whose voids there was no room when they last came.
+    unheeded: Mutex<BTreeSet<TransactionId>>,
 }
 
 /// The voids at one moment.
@@ -68,7 +72,8 @@ impl Owner {
             terms.as_ref().map_or(key, |it| Sha256::new().chain_update(key).chain_update(it.name()).finalize().into());
         let rule_name = format!("owner-{}", HEXLOWER.encode(&named[..4]));
         let known = watch::Sender::new(Known { voids: Voids::new(VOIDS_MAX).into(), edition: 0 });
-        let owner = Arc::new(Self { key, network, rule, rule_name, terms, known, saved: watch::Sender::new(0) });
+        let (saved, unheeded) = (watch::Sender::new(0), Mutex::default());
+        let owner = Arc::new(Self { key, network, rule, rule_name, terms, known, saved, unheeded });
         config.validator = Some(owner.clone());
         Ok(Some(owner))
     }
@@ -88,6 +93,11 @@ impl Owner {
 
     pub fn is_void(&self, id: &TransactionId) -> bool {
         self.known.borrow().voids.covers(id)
+    }
+
+    /// Whether it is a revocation that this node has had no room to put in force.
+    pub fn is_unheeded(&self, id: &TransactionId) -> bool {
+        is_revocation(id) && self.unheeded.lock().contains(id)
     }
 
     /// Ends once that transaction is void.

@@ -129,8 +129,10 @@ impl Warden {
 
     /// Puts a void in force. Returns whether it is news. The store must have been flushed.
     pub fn take(&mut self, evidence: &Evidence, store: &Store) -> bool {
-        let slices = evidence.void().period.slices();
+        let (slices, revocation) = (evidence.void().period.slices(), evidence.revocation_id());
+        let heed = |owner: &Owner| revocation.iter().for_each(|id| _ = owner.unheeded.lock().remove(id));
         if slices.end <= self.floor || self.voids().includes(evidence.void()) {
+            heed(&self.owner);
             return false;
         }
         let mut voids = Voids::clone(self.voids());
@@ -140,9 +142,11 @@ impl Warden {
                 error!("{Full}; this node calls nothing absent in the periods of those that it has no room for");
             }
             self.unheeded = hull(self.unheeded.clone(), slices);
+            self.owner.unheeded.lock().extend(revocation);
             return false;
         }
         self.publish(voids);
+        heed(&self.owner);
         let voids = self.known.voids.clone();
         store.set_void(Arc::new(move |id| voids.covers(id)));
         self.view.unsettle(store.kept(), slices);
@@ -172,6 +176,7 @@ impl Warden {
         self.view.expire_before(floor);
         self.lookout.expire_before(floor);
         self.unheeded.start = self.unheeded.start.max(floor);
+        self.owner.unheeded.lock().retain(|id| id.slice() >= floor);
     }
 
     /// Clients' threads hear of it first, so that none takes the protocol's word that a void payment is held.

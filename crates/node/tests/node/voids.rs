@@ -333,7 +333,9 @@ fn a_node_with_no_room_for_a_void_gives_no_digest_of_its_period() {
     let all = Vec::from_iter((1..=1024).map(|account| revocation(account, Period { start: step, end: step + 9 })));
     all.chunks(512).for_each(|members| import(&node, members));
     assert_eq!(digest(&node)["voids"].as_array().unwrap().len(), 1024);
-    node.accept(&revocation(1025, Period { start: step + 100, end: step + 101 }));
+    let one_more = revocation(1025, Period { start: step + 100, end: step + 101 });
+    (0..2).for_each(|_| assert_eq!(node.submit(&one_more), "busy"));
+    node.accept(&all[0]);
     eventually("it refuses", || node.request("GET", "/v1/digest", b"").0 == 503);
     assert_eq!(node.get_when_ready(&format!("/v1/digest?to_ms={}", u64::from(step + 100) * Period::STEP_MS)).0, 200);
 }
