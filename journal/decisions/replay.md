@@ -87,6 +87,7 @@ These are single runs on a machine that was overloaded, of early forms that lack
 | Uneven and capped: heal; copies | 25.5 s; 1.07 | **39.1 s; 1.14** | 433; 70,000 |
 | Fleet: heal | 15.4 s | 23.4 s | 1,500; 41,000 |
 
+**The next two readings were wrong,** since the trial counted other things: see [the timelines](replay-timeline.md).
 So comparisons and pulls go on beside the replay, and live descendants pass through the orphanage: 4.9 million, against 66,000.
 A trace of 16 starved nodes showed that the four savings are not the cause. Waiting for a processor passed for a queue, so windows shrank to 12 to 60 kB, and 121 of 219 lanes were refused as if the uplink were short.
 Nodes also asked each other for landmarks without end, which `f74eb554` stops.
@@ -109,5 +110,5 @@ Two runs side by side, on 16 of 32 virtual cores each, took 35 to 49 s with an e
 
 ## Beside the stream
 
-[Four pairs of runs](../../docs/results.md#heals) of `af9f8042` and 0.2.1, in turn, on those 80 nodes. **With chains the replay as built is no faster:** 29.1, 36.0 and 34.8 s against 36.3, 33.4 and 32.2. It kept the limit on delivery in three runs of three, against one.
+Four pairs of runs of `af9f8042` and 0.2.1, in turn, on those 80 nodes. **With chains the replay as built is no faster:** 29.1, 36.0 and 34.8 s against 36.3, 33.4 and 32.2. It kept the limit on delivery in three runs of three, against one.
 The uneven heal took 40.0 s against 55.9, with more `busy`: 2.2% against 0.44. Seeds differ by 7 s, so the single runs above do not rank the switches.
