@@ -1254,3 +1254,8 @@ All are in `node/src/state`, but for the last.
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
 | `a_node_with_no_room_for_a_void_gives_no_digest_of_its_period` | It demanded `accepted` for the 1,025th revocation, which was W705. Now it demands `busy` | The checks of digests are unchanged. It has had no second reader |
+## With the changes to the replay's lanes
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| Stories that call `set_uplink` on a node that had none | Its new messages overtook those that waited in a peer's downlink, so `a_backlog_comes_in_time_though_its_supplier_slows_to_a_trickle` saw an honest peer taken for a liar. Those that wait now go first, through the thin uplink | TCP keeps the order, and more bytes trickle. Faults, limits and seeds are unchanged. A second reader has checked it |

@@ -45,7 +45,14 @@ impl Network {
     pub fn set_uplink(&mut self, node: usize, bytes_per_second: u32) {
         match self.nodes[node].uplink {
             Some(line) => self.lines[line].set_speed(bytes_per_second),
-            None => self.limit_uplink(node, bytes_per_second),
+            None => {
+                // What waits in a peer's downlink goes first. Otherwise later messages would overtake it, as none do over TCP.
+                let lines = self.lines.iter_mut();
+                let waiting = Vec::from_iter(lines.flat_map(|line| line.take(|packet| packet.from == node)));
+                self.limit_uplink(node, bytes_per_second);
+                let uplink = self.lines.last_mut().unwrap();
+                waiting.into_iter().for_each(|(size, packet)| uplink.push(packet.link, size, packet));
+            }
         }
     }
 
