@@ -75,6 +75,7 @@ On real nodes, 18 were upgraded from 0.2.1 under load with no loss and no lastin
 - **A mark may take in a whole differing zone.** The newest zone runs to the end of the holder's span, which no comparison reaches. So a sliver a lifetime ahead was never covered, and 24 real nodes refused 63 and 71% of digests to the end. No story showed it. Marks now end at the last slice that is held.
 - **A circuit's IDs can follow its first bodies,** as a link's do. But no link can end a circuit's gap, so they go ahead.
 - **Samples have to go ahead of the first echo.** On a line of 60 kB/s with six links, three wiped peers then stayed ready for 3.6 to 4.7 s, against 0.8 to 2.2 s with debts. Now a short mark goes ahead, and the IDs follow.
+- **IDs cost next to nothing.** The simulations were first run after the switch had landed, and eight failed. In a heal each link differs, so each got first samples and then all that had been pulled since: 4 to 10 B a payment, and starved heals took 36 s. An overload collapsed under inventories. Now all links share 100 IDs a second, with 16,384 saved up, and a later echo has 8 samples. Thinning those alone cured nothing. With 8,192, a story of a death in a heal left 8 refusing, where 2 are allowed. The figure was chosen by these tests, and the starved heals pass narrowly.
 - **Asking other peers for a second witness** was dropped on paper. Among 60,000 nodes two neighbours of one node are seldom linked, so the word would have to be gossiped.
 - From the trial: ending a claimed range by a few named payments denied payments after one death (seed 206308). No samples at all gave 3 wrong answers in 200 worlds. Counting a sent batch as held fails when reads do.
 
@@ -91,7 +92,7 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 
 ## Costs
 
-- A first `Samples` or `Inventory` is up to 50 kB on each new link that differs. Under `--max-upload` they get a 32nd of the cap, and on a thin uplink a few at a time. What does not fit is marked.
+- A first `Samples` or `Inventory` is up to 50 kB on each new link that differs. The budget pays for about six at once, so **in a heal of a node with many links most get only a mark,** which lasts if it dies before it is covered. Under `--max-upload` they get a 32nd of the cap, and on a thin uplink a few at a time. What does not fit is marked.
 - Over 11 sizes, a large backlog on a line of 1 Mbit/s takes 1.36 times what the line needs, against 1.26 with claims and IDs off.
 - Whoever can dial a full node that is a peer's only way can leave that peer a lasting gap by a false mark. It took one valid payment before.
 - Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).

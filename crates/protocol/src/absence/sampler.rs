@@ -1,8 +1,8 @@
 //! The IDs by which a peer can tell, after the node's departure, whether all that it was shown has come.
 //!
 //! A backlog is a run near the end of the log: what the flood brought during a cut, or what the node has just pulled from across
-//! one. So a new link gets a [reservoir](super::reservoir) of both, and an old link that of the pulls. The flood is too much to
-//! list for ever. Of that an old link gets only what was latest 1, 2, 4 and so on seconds ago, and each source's last late stamp.
+//! one. So a new link gets a [reservoir](super::reservoir) of both, and an old link a few of the pulls. Of the flood
+//! an old link gets only what was latest 1, 2, 4 and so on seconds ago, and each source's last late stamp.
 //!
 //! **Invariant:** the size is fixed, and an admission costs a few steps.
 
@@ -26,6 +26,9 @@ const FREE_MAX: usize = 32;
 const CAP_SHARE_ONE_IN: f64 = 32.0;
 const ID_SIZE: f64 = 10.0;
 const SAVED_SECONDS: f64 = 4.0;
+/// Without one, all links together get so many a second. In a heal each link differs, and full lists for all would slow it.
+const IDS_PER_SECOND: f64 = 100.0;
+const IDS_SAVED_MAX: f64 = 16_384.0;
 
 const _: () = assert!(3 * reservoir::SIZE_MAX + 2 * PERIODS + SOURCES_MAX < Holding::SAMPLES_MAX);
 
@@ -52,7 +55,7 @@ pub(super) struct Sampler {
     second: u64,
     /// The most recent comes last.
     late: VecDeque<Sample>,
-    /// In IDs, if the upload is capped.
+    /// In IDs.
     budget: Option<TokenBucket>,
     pub is_uplink_thin: bool,
 }
@@ -60,8 +63,9 @@ pub(super) struct Sampler {
 impl Sampler {
     /// The upload may have a `cap`, in bytes a second.
     pub fn new(now: Instant, cap: Option<u64>) -> Self {
-        let rate = cap.map(|cap| cap as f64 / CAP_SHARE_ONE_IN / ID_SIZE);
-        Self { budget: rate.map(|rate| TokenBucket::full(SAVED_SECONDS * rate, rate, now)), ..Self::default() }
+        let share = cap.map_or(f64::INFINITY, |cap| cap as f64 / CAP_SHARE_ONE_IN / ID_SIZE);
+        let budget = TokenBucket::full(IDS_SAVED_MAX.min(SAVED_SECONDS * share), IDS_PER_SECOND.min(share), now);
+        Self { budget: Some(budget), ..Self::default() }
     }
 
     /// The flood's slices end at the `present`.

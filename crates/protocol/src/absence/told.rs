@@ -24,6 +24,8 @@ const GRACE: Duration = Duration::from_secs(5);
 const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone.
 const PROMPT_MAX: usize = 64;
+/// An echo after the first has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
+const LATER_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Told {
@@ -132,7 +134,8 @@ impl Told {
             let is_new = |(id, at): &(HalfId, Instant)| {
                 touches(differing, SliceRange::of_slice(id.slice)) && Some(*at) >= self.echoed.time_of(id.slice)
             };
-            ids.extend(from.sampler.samples_since(since, self.link).filter(is_new).map(|(id, _)| id));
+            let later = Vec::from_iter(from.sampler.samples_since(since, self.link).filter(is_new).map(|(id, _)| id));
+            ids.extend(later.iter().step_by(later.len().div_ceil(LATER_MAX).max(1)));
         }
         same.iter().chain(differing).for_each(|&range| self.echoed.enter(from.now, range));
         self.take_ids(from, ids, differing)
