@@ -74,3 +74,16 @@ These ran in turn, with fresh seeds, and without the trace. [The results](../../
 2. Hold comparisons beside a heavy replay again, but go on with the young zone, so that the flood's misses are found.
 3. A second lane beside a fast one never catches up with it. It lists 65,000 to 100,000 names in vain, and ends. It should begin at a landmark that has not been asked for.
 4. A holder whose peers merely wait for a processor takes its uplink for short. So does one on a lossy path (T317).
+
+## With an eighth of a core
+
+After gaps replaced debts, this simulated heal took 34.6 s. Listeners with three to six followers gained 500 a second, and those behind them ran dry, while the others gained 1,500. These are single runs of seed 1 on `5b1bedff`, which any change of timing draws again. None of the changes is in the product.
+
+| Change | Heal, s |
+|---|---|
+| A lane up to the present from 8,192 lacking, and not from 65,536 | 30.2 |
+| Marks in place of lists of IDs during a replay | 31.4 |
+| Three places always | 35.7 |
+| No second lane at a node that is short of time, unless 40 s are left | 38.5 |
+| The first, second and fourth | Under 30 |
+| The first for backlogs over a minute old, and the second if short of time, on `1758eccc` | 32.8 |
