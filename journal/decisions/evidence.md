@@ -1,6 +1,6 @@
 # Keep only evidence that can be checked
 
-**Status:** current. It has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
+**Status:** built, and [not ready](#where-the-switch-stands). In `9730092b` it has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
 
 **Problem.** One node's death could make all others refuse digests for two hours ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A node kept each hash in which a departed peer had differed. To prove one it had to guess which of its own payments that peer held, which seldom works.
 In a trial of ordinary life on 24 nodes, 0.2.1 refused 55 and 60% of digests in two runs of three.
@@ -98,6 +98,37 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 - Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).
 - A migrated fingerprint can no longer be proven. A node that upgrades with one refuses those stamps until its peer is back or they expire.
 - While a network has nodes of 0.2.1, each that dies for good with an open difference leaves a lasting gap.
+
+## Where the switch stands
+
+**It does not pass all tests.** Its best state is `9730092b`. The simulations were first run after it had landed, which left too little time. Run them, and `ordinary_life`, at every step.
+
+The fixes were (a) 8 samples in a later echo, (b) the budget of IDs, (c) marks in place of IDs and no `Kept` while the network is late, with fewer requests under a heavy flood (`1758eccc`), and (d) [a cheaper replay](replay-timeline.md) (`5b1bedff`).
+
+| Test | On the switch | What each fix did | On `9730092b` |
+|---|---|---|---|
+| `a_small_surge…` | 8.07 B, limit 8 | (a) 8.03. (c) 8.09. (b) passes | Passes |
+| `chains_heal…` | 28.5 to 36 s, limit 24 | (a) 25.3 s. (d) 26.8 s. (a) and (b) pass | Passes |
+| `nodes_with_an_eighth_of_a_core…` | 37 s, limit 30 | (a), (b) or (d) 34 to 35 s. All three pass with 16,384 saved up, and take 30.5 s with 8,192 | Passes, narrowly |
+| `on_the_next_seed…` | Never heals | (a) nothing. (d) passes | Passes |
+| `clients_that_keep_trying…` | Collapses, 197 B of control | (a) 162 B. (c) passes | Passes |
+| `a_heavy_flood_that_is_seconds_late…` | Admits too few | (a) and (b) nothing. (c) passes | Passes |
+| `comparing_on_32_links…` | Fails | Not measured apart | Passes |
+| `a_crowded_network…` | Collapses | (c) passes | Not run |
+| `a_thin_backlog_from_a_long_cut…` | Times out | Not measured | Not run |
+| `a_fixed_set_of_seeds…` | Fails | (a) and (b) with 8,192 pass | **Fails:** seed 7 has 0.14% `busy`, limit 0.10 |
+| `large_transactions_go_up_a_line_of_one_megabit` | 1.56, limit 1.5 | None moves it | **Fails** |
+| `so_do_they_on_a_very_thin_line` | Seeds 182 and 216 | None mends it | **Fails** |
+| `healthy_nodes_refuse_little_beside_restarts` | Passes | (b) with 8,192: 24.8% of digests, limit 10 | **Fails:** 12.2% |
+| `a_listener_that_dies_as_it_supplies_a_heal_leaves_no_gap` | Passes from `e8df32f6` on, and failed with debts | Passes with (a), (b) and (d) at 8,192 | **Fails** |
+| The search of losses, 4,000 worlds | 0 that only gaps deny, on `e8df32f6` | Still 0 with (a) and (b) | **1: world 830,** untraced |
+
+The other stories, the oracle and the check of promises on real nodes have not run on `9730092b`.
+
+**The lesson.** Full IDs on every differing link cost too much, and a mark in their place brings lasting refusals back. A budget only chooses between the two. What has to shrink is the evidence that each link needs. Two ideas are untried:
+
+- Give IDs only to a peer that pulls from the node. Give the others a handful, whose arrival shows that the side has been reached, and mark only what is held alone.
+- Let a mark carry the last ID of the log there, so that it can end by arrival.
 
 ## Next
 
