@@ -199,6 +199,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
+| [a-thousand-on-one-machine](decisions/a-thousand-on-one-machine.md) | One command for 1,000 nodes, and how 2,000 collapse |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |
 | [final-comparison](decisions/final-comparison.md) | The release beside its two baselines |

@@ -19,6 +19,15 @@ A gateway that only dials is sent batches of 1,000 on eight connections, by clie
 
 **The third row cannot be compared with the second.** I gave its listener two threads, which were probably of one core, and saw that only when a payment cost it 4.9 µs in place of 3.2.
 
+So `1758eccc` was run again, with 8 hardware threads for the gateway and 4 for the listener, and without 0.2.1 beside it:
+
+| Aimed at | 700,000 | 850,000 | 1,000,000 | 2,000,000 |
+|---|---|---|---|---|
+| Thousands carried | 700 | 839, 771 | 761, 815 | 796, 808, **729** |
+
+That is 95, 96 and 87% of its best. The listener never lagged by a second, so the gateway was probably the bound, and clients that wait for their answers then offer less than they aim at.
+Those runs had a small generator that is not in the repository. `tidewire-lab scale FOLDER pair` does the same with the ordinary client, which needs more cores.
+
 These are single runs on a busy Intel machine, with three cores for the gateway and one for the listener:
 
 | Change | Commit | Gain |
@@ -28,6 +37,9 @@ These are single runs on a busy Intel machine, with three cores for the gateway 
 | Nothing is announced again | `d1bd21cc` | Duplicates fell from 16 MB to none. With the two above, 297,000 in place of 239,000 |
 | The window at 128 MiB | `d1bd21cc` | None in the rate. The lag fell from 3 s to 1, and clients no longer meet 3 s without any OK |
 | Batches go unread beyond 100,000 refusals a second | `e2d9281f` | Under a cap of 175,000 tx/s and offered 1,200,000, the gateway took 13 s of processor time in place of 20, and answered half as many again |
+
+`1758eccc` also refills a heavy flood's window only once a third of it is free, since each small request costs both ends a frame. That made `a_heavy_flood_that_is_seconds_late…` pass again beside gaps, as did a fifth, and a ninth did not.
+It was tried on that test's seed alone, and three seeds of one build differ by a tenth, so **its gain is unproven.**
 
 The trial's table let rows stay owed for good. Here a row has a place for a record and one for a hold, and is swept once both have ended.
 
