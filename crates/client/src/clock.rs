@@ -137,7 +137,6 @@ mod tests {
             caught_up,
             transactions: 0,
             peers,
-            gaps: Vec::new(),
         }
     }
 

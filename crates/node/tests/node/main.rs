@@ -11,7 +11,6 @@ mod disk;
 mod expiry;
 mod extremes;
 mod feeds;
-mod gaps;
 mod grants;
 mod harness;
 mod lookups;
