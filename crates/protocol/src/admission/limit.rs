@@ -24,6 +24,9 @@ const FIRST_SECONDS: f64 = 0.5;
 const SAVED_SECONDS: f64 = 2.0;
 /// A crowd is late after any hiccup. There they start with all that they can save, up to so many bytes: a few batches.
 const FIRST_IN_CROWD_MAX: f64 = 32_000.0;
+/// Two seconds of a small origin's rate are a few payments, which chance exceeds. So where a light flood is late only by hearsay,
+/// clients start with so many bytes, and can save as many.
+const SAVED_ON_HEARSAY_MIN: f64 = 8000.0;
 /// The first fair rate divides what the usual flood leaves of the capacity among so many origins for each listener. The least one
 /// divides all of it among so many.
 const FIRST_ORIGINS: f64 = 2.0;
@@ -91,6 +94,7 @@ pub(super) struct Reading {
     pub excess: f64,
     /// The node has a sign of its own for that, which no stranger can give.
     pub is_witnessed: bool,
+    pub is_heavy: bool,
     /// It has to wait for a processor, and its clients have just submitted far more than usual, or than it can send.
     pub is_starved: bool,
     pub has_surged: bool,
@@ -112,6 +116,10 @@ impl Reading {
     fn capacity(&self) -> Option<f64> {
         self.bottleneck.map(|rate| rate.min(CAPACITY_PER_FLOOD_MAX * self.flood).max(CAPACITY_MIN))
     }
+
+    fn saved_min(&self) -> f64 {
+        if self.is_witnessed || self.is_heavy { 0.0 } else { SAVED_ON_HEARSAY_MIN }
+    }
 }
 
 impl Limit {
@@ -129,7 +137,7 @@ impl Limit {
             calm_for: 0.0,
             hearsay_for: 0.0,
             mean_excess: 0.0,
-            balance: saved.max(FIRST_SECONDS * it.usual.own),
+            balance: saved.max(FIRST_SECONDS * it.usual.own).max(it.saved_min()),
         }
     }
 
@@ -146,7 +154,8 @@ impl Limit {
         self.has_surged |= it.is_starved && it.has_surged;
         let cut = (it.excess.max(0.0) * if it.is_starved { STARVED_GAIN } else { LATE_GAIN }).exp();
         let rate = self.fair_rate / cut + self.reserve(it, cut);
-        self.balance = if it.is_cut_off { rate } else { (self.balance + rate * it.elapsed).min(SAVED_SECONDS * rate) };
+        let saved_max = (SAVED_SECONDS * rate).max(it.saved_min());
+        self.balance = if it.is_cut_off { rate } else { (self.balance + rate * it.elapsed).min(saved_max) };
         it.excess > 0.0 || self.is_confirmed() && self.fair_rate < self.capacity
     }
 
