@@ -1265,3 +1265,8 @@ These changes are [held back](decisions/holding-back-gaps.md) with their code.
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
 | Stories that call `set_uplink` on a node that had none | Its new messages overtook those that waited in a peer's downlink, so `a_backlog_comes_in_time_though_its_supplier_slows_to_a_trickle` saw an honest peer taken for a liar. Those that wait now go first, through the thin uplink | TCP keeps the order, and more bytes trickle. Faults, limits and seeds are unchanged. A second reader has checked it |
+
+## The stream in the check of the OpenAPI document
+
+`submit_stream` has joined the batches' entry in `schemathesis.toml`: an empty body is a valid stream, which that tool takes for a missing one. It had failed the route's first check for that. Nobody else has read this change.
+The story of T404 is [held back](decisions/replay-timeline.md#held-back) with its fix.
