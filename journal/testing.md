@@ -1077,3 +1077,15 @@ These were tried once or twice by hand, and gave no wrong answer:
 `revoke` and `pay` succeed once one node has accepted, even one that is cut off.
 
 **Not tried:** any build after `1a8f5b46`, the TypeScript wallet, a loss of power, a kill at a chosen write, a thief's own node, clones of a sponsor, a large pool, and the issue's figures for time.
+
+## With grants and streams, and without the switch to gaps
+
+| Commit | Run | Result |
+|---|---|---|
+| `6649dac2`, the switch | `.ci/run`, on an overloaded machine, ended by hand among the stories | **Ten simulations and two stories failed or timed out:** see [holding it back](decisions/holding-back-gaps.md). The node's tests and the cases passed |
+| The code of `05e59feb` | `.ci/run`, in 1,107 s with warm builds | **Failed:** three tests by [the replay's changes](decisions/replay-timeline.md#held-back), the OpenAPI check by an empty stream, and the README's network as overloaded, since other tests ran beside it. The cases, browser, clients, deployment and acceptance check passed |
+| `34ecef8f` | All 2,677 Rust tests in three runs, the documentation's, the lints, the OpenAPI check, the README, and the cases of W705, H571, H85 and T402 | Passed. **`.ci/run` was not run whole,** so the other cases, the browser, the clients, the deployment and the acceptance check date from the row above |
+| `34ecef8f` | The record of clients' answers, seed 270110: `storm`, the three of `crashes`, `spoilt-folders`, `wiped-away`, `pauses` and `cuts-short` | No loss or wrong answer. 46 promises were kept, 6 not tested, and **2 broken,** in three trials, all by `busy` after links are reset ([T242](bugs/open/T242-busy-after-links-are-reset.md)) |
+| `34ecef8f` | `voids_on_record.py`, seed 27, 90 s with cuts | All 17 checks held, with 23,569 sound payments and 13,362 void ones. 314 of 1,080 digests were refused |
+
+All had development builds. `a_fixed_set_of_seeds…` failed before [T770](bugs/closed/T770-small-origin-is-busy-by-chance.md) was fixed, on the switch's parent too.
