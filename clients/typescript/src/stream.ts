@@ -72,6 +72,8 @@ export class Stream {
   close(): void {
     this.#end ??= new NodeError(`${this.#node.url}: the stream is closed`);
     this.#abort.abort();
+    // Node.js no longer heeds the signal once the answer has begun and the request has been collected.
+    this.#reader?.cancel().catch(() => {});
   }
 
   async #readLines(): Promise<void> {
