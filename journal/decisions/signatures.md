@@ -69,6 +69,8 @@ Nodes with and without lanes must agree on every input, or they hang up on each 
 - A signature that the lanes refuse is checked again by the other library, whose verdict stands. So a wrong refusal costs only time.
 - A wrong pass would be a split or a forgery, and only tests guard against it. They give both libraries the same input, alone and in any place of a batch: every pair of odd encodings, of which just ZIP 215's 196 must pass;
   keys and commitments of mixed order; unreduced scalars; each wrong bit, in batches of up to 1,100; and two errors that would cancel. They try the lanes only on a machine that has them.
+- A search by someone who had not written this found no difference: 1.2 million keys and commitments of small and mixed order, odd encodings and noise, alone and in batches of up to 19;
+  and one wrong signature in each place of batches of up to 66, and at the edges of those up to 4,200. Its cancelling pairs in any two lanes, and its scalars at the edges of words, are now tests.
 - To do without that library, take the feature `wide` out of `crates/node` and `crates/sponsor`. No verdict changes.
 
 **Not done.** The same library signs in 11 µs, where ours takes 20, which is half of a sponsor's cost. A secret key stays with the older library until the newer is past alpha. Its code for ARM's vectors was not tried.

@@ -154,6 +154,54 @@ mod tests {
         assert!(!all_hold(&batch));
     }
 
+    /// Its check leaves `error` over, so it holds only if that is of small order.
+    fn off_by(error: EdwardsPoint, secret: Scalar, random: &mut StdRng) -> Unchecked {
+        let (nonce, message) = (Scalar::from_bytes_mod_order(random.r#gen()), vec![b't'; random.gen_range(117..400)]);
+        let key = EdwardsPoint::mul_base(&secret).compress().0;
+        let commitment = (EdwardsPoint::mul_base(&nonce) + error).compress().0;
+        let hash = Sha512::digest([&commitment[..], &key, &message].concat());
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+        Unchecked::new(&[&message], key, &crate::field(&[commitment, response.to_bytes()].concat(), 0))
+    }
+
+    #[test]
+    fn errors_that_would_cancel_fail_in_any_two_lanes_unless_they_are_of_small_order() {
+        let mut random = StdRng::seed_from_u64(6);
+        let others = Vec::from_iter((0..25).map(|_| sound(&mut random, 4)));
+        for size in [4, 5, 7, 8, 9, 16, 17, 25] {
+            for (one, other) in (0..size).flat_map(|one| (0..one).map(move |other| (one, other))) {
+                let large = EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(random.r#gen()));
+                for (error, holds) in [(large, false), (EIGHT_TORSION[random.gen_range(1..8)], true)] {
+                    let mut batch = others[..size].to_vec();
+                    batch[one] = off_by(error, Scalar::ONE, &mut random);
+                    batch[other] = off_by(-error, Scalar::from(random.gen_range(1..3u8)), &mut random);
+                    assert_eq!(batch[one].holds_without_lanes(), holds);
+                    assert_eq!(all_hold(&batch), holds, "at {one} and {other} of {size}");
+                }
+            }
+        }
+    }
+
+    /// A key of small order drops out of the check, so a signer can choose its scalar.
+    #[test]
+    fn both_libraries_pass_scalars_at_the_edges_of_words_and_refuse_them_with_a_high_bit() {
+        let mut random = StdRng::seed_from_u64(7);
+        let (others, mut power) = (Vec::from_iter((0..17).map(|_| sound(&mut random, 3))), Scalar::ONE);
+        for bit in 0..253 {
+            for response in [power, power - Scalar::ONE, -power] {
+                let commitment = EdwardsPoint::mul_base(&response).compress().0;
+                let verdicts = [0, 0x20 << (bit % 3)].map(|high_bit| {
+                    let mut signature: [u8; 64] = crate::field(&[commitment, response.to_bytes()].concat(), 0);
+                    signature[63] |= high_bit;
+                    let unchecked = Unchecked::new(&[&[b't'; 117]], EIGHT_TORSION[bit % 8].compress().0, &signature);
+                    assert_agreed(unchecked, &others, &mut random)
+                });
+                assert_eq!(verdicts, [true, false], "bit {bit}");
+            }
+            power += power;
+        }
+    }
+
     #[test]
     fn a_message_of_any_length_and_first_byte_gets_its_verdict_beside_others() {
         let (mut random, secret) = (StdRng::seed_from_u64(5), [9; 32].into());
