@@ -1259,7 +1259,7 @@ These changes are [held back](decisions/holding-back-gaps.md) with their code.
 
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
-| `a_node_with_no_room_for_a_void_gives_no_digest_of_its_period` | It demanded `accepted` for the 1,025th revocation, which was W705. Now it demands `busy` | The checks of digests are unchanged. It has had no second reader |
+| `a_node_with_no_room_for_a_void_gives_no_digest_of_its_period` | It demanded `accepted` for the 1,025th revocation, which was W705. Now it demands `busy` | The checks of digests are unchanged. |
 ## With the changes to the replay's lanes
 
 | Test | What it demanded, and demands now | Why that is as strict |
@@ -1268,5 +1268,17 @@ These changes are [held back](decisions/holding-back-gaps.md) with their code.
 
 ## The stream in the check of the OpenAPI document
 
-`submit_stream` has joined the batches' entry in `schemathesis.toml`: an empty body is a valid stream, which that tool takes for a missing one. It had failed the route's first check for that. Nobody else has read this change.
+`submit_stream` has joined the batches' entry in `schemathesis.toml`: an empty body is a valid stream, which that tool takes for a missing one. It had failed the route's first check for that.
 The story of T404 is [held back](decisions/replay-timeline.md#held-back) with its fix.
+
+## Second reading of the stream, the grants and admission
+
+The second reader wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| [`submit_stream` in `schemathesis.toml`](#the-stream-in-the-check-of-the-openapi-document) | Right about the empty body, but it also ended the only check that the route refuses a wrong parameter. `a_wrong_parameter_is_refused_before_a_stream_begins` now demands that. The tool's bodies were never framed and its lines never read: `hooks.py` now frames them, and holds each line to the schema |
+| [The envelope of version 2](#with-the-envelope-of-version-2) | As strict. Version 3 takes the same path that 2 did, and a node without an owner is tested to refuse 2 at each way in |
+| [A revocation beyond the limit](#a-revocation-beyond-the-limit) | Stricter: the old form pinned a wrong answer, and the digests' checks stand |
+| [The distance of admission's peers](#the-unit-tests-of-admission) | As strict: a shorter path means less patience, so more chances of a needless refusal |
+| `hearsay_that_began_under_a_light_flood_holds_back_no_rise` | **Weaker.** With 1 s it ran and passed from `8c3a3db4` until the rewrite in `6bb3088f`, so the rewrite broke it unseen. Nor does `…but_not_for_good` bound the harm, since its liars pause every 15 s. The form with 1 s is back beside it, and one with steady liars. Both are expected to fail: [T920](bugs/open/T920-steady-hearsay-holds-a-surge-back.md) |

@@ -50,7 +50,7 @@ def before_call(context, case, kwargs):
             has_sent_orphan.add(case.path)
             members = [transaction(payload, parent=members[1][1:9] + bytes(32))]
         framed = b"".join(struct.pack(">I", len(member)) + member for member in members)
-        case.body = framed if case.path == "/v1/batches" else members[zlib.crc32(payload) % len(members)]
+        case.body = framed if case.path in ("/v1/batches", "/v1/submissions") else members[zlib.crc32(payload) % len(members)]
 
 
 @schemathesis.check
@@ -65,3 +65,8 @@ def each_line_conforms(context, response, case):
             flags = {name for name in ("behind", "partial", "overdue") if members.get(name) is True}
             is_heartbeat = "heartbeats" in case.query and set(members) - flags == {"cursor"}
             assert is_heartbeat or validator.is_valid(json.loads(text)), text
+    if case.path == "/v1/submissions" and response.status_code == 200:
+        components = case.operation.schema.raw_schema["components"]
+        validator = jsonschema_rs.validator_for({**components["schemas"]["StreamedAnswer"], "components": components})
+        for text in filter(None, response.content.splitlines()):
+            assert validator.is_valid(json.loads(text)), text

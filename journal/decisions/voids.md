@@ -66,4 +66,4 @@ Eight faults were put into the node on purpose, and its tests caught seven. None
 - Lost payments stay a doubt until expiry, even if they were void: those of damage that cannot name them, and those in the pledge ([T706](../bugs/open/T706-lost-void-payments-stop-digests.md)).
 - A node keeps 1,024 voids. Beyond that it gives no digest of the period that it could not void.
 - Each grant's use is counted since the node's start. The node's page does not show it.
-- `tidewire import` is tested with void payments only through its route. The fuzz target `grants` compiles, but has not been run.
+- `tidewire import` is tested with void payments only through its route. The fuzz target `grants` has run for two minutes, 1.5 million inputs, with no finding.

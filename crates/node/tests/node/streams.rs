@@ -118,6 +118,15 @@ fn a_client_that_reads_no_answers_is_read_no_further_and_holds_up_nobody() {
 }
 
 #[test]
+fn a_wrong_parameter_is_refused_before_a_stream_begins() {
+    let (node, sent) = (TestNode::start(|_| {}), payment(8));
+    for query in ["until=later", "wait_for_parents=maybe", "untill=relayed"] {
+        assert_eq!(node.request("POST", &format!("/v1/submissions?{query}"), &framed(&sent)).0, 400, "{query}");
+    }
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 0);
+}
+
+#[test]
 fn broken_framing_ends_a_stream_once_all_before_it_is_answered() {
     let node = TestNode::start(|_| {});
     for (rest, status) in [(&b"\0\x01\0\x01 and so on"[..], 413), (b"\0\0\0\x09short", 400), (b"\0", 400)] {

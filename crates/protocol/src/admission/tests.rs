@@ -88,6 +88,25 @@ fn hearsay_that_began_under_a_light_flood_holds_back_no_rise() {
     assert_eq!(node.refused(5, 100, CALM) + node.refused(30, 5000, CALM), 0);
 }
 
+/// T920.
+#[test]
+#[should_panic(expected = "were refused")]
+fn nor_does_hearsay_that_began_a_second_before_the_rise() {
+    let mut node = Node::new(8, 100);
+    node.report(8, 5000);
+    assert_eq!(node.refused(1, 100, CALM) + node.refused(30, 5000, CALM), 0, "so many were refused");
+}
+
+/// T920.
+#[test]
+#[should_panic(expected = "were refused")]
+fn hearsay_that_never_pauses_does_not_hold_a_surge_back_for_good() {
+    let mut node = Node::new(8, 100);
+    node.report(8, 5000);
+    node.refused(180, 5000, CALM);
+    assert_eq!(node.refused(10, 5000, CALM), 0, "so many were refused");
+}
+
 #[test]
 fn hearsay_holds_a_surge_back_but_not_for_good() {
     let mut node = Node::new(8, 1000);
