@@ -1,6 +1,8 @@
 //! `tidewire-lab fleet`: a scenario on real processes on many machines.
 
 mod local;
+#[cfg(target_os = "linux")]
+mod thieves;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};

@@ -19,7 +19,9 @@ use crate::topology::{REGIONS, ROUND_TRIPS_MS};
 use crate::{Episode, FaultKind, Latency, Plan, Scenario, ScenarioError};
 pub(crate) use holdings::Holding;
 pub use holdings::Holdings;
-pub use record::{Arrivals, Attempt, ClockReading, Ending, Mark, Note, Outage, Read, ReadKind, Record, Second};
+pub use record::{
+    Arrivals, Attempt, CatchUp, ClockReading, Ending, Mark, Note, Outage, Read, ReadKind, Record, Second, Step, Trail,
+};
 pub use strain::Strain;
 
 /// Delivery times are taken from at least this many transactions of the measured time, or from all.
@@ -141,6 +143,12 @@ impl Fleet {
     /// The partition that someone else is to make, as the scenario has it.
     pub fn real_partition(&self) -> Option<Episode> {
         partitions(&self.plan([])).next().filter(|_| self.real_network).cloned()
+    }
+
+    /// The faults after which each node's [`CatchUp`] is noted.
+    pub fn first_faults(&self) -> Vec<Episode> {
+        let faults = self.plan([]).episodes.into_iter().filter(|it| it.until < self.scenario.deadline());
+        faults.take(PARTITIONS_MAX).collect()
     }
 
     /// One in so many transactions is timed.

@@ -3,6 +3,7 @@
 //! Times are in seconds. *Never* is infinity, which JSON writes as `null`, as it does a figure that was not measured.
 
 mod machines;
+mod phases;
 mod promises;
 mod text;
 
@@ -10,8 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
 use crate::{Answer, FaultKind, Scenario};
-pub(crate) use machines::median;
 pub use machines::{Gauge, Machine, Machines, Readings};
+pub(crate) use machines::{mean_of, median};
+pub use phases::{Phase, Phases, Route};
 
 /// The results of one run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -58,6 +60,9 @@ pub struct Report {
     /// How each machine fared, if the run was on a fleet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machines: Option<Machines>,
+    /// Where its time went, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phases: Option<Phases>,
     /// One for each episode of a fault.
     pub heals: Vec<Heal>,
     /// What was run, seed included.

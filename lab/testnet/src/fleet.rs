@@ -18,6 +18,8 @@ mod member;
 mod meters;
 mod reads;
 mod real;
+mod relay_threads;
+mod trails;
 mod trial;
 mod watch;
 
@@ -155,12 +157,15 @@ impl Setting<'_> {
             (None, self.emulate(&plan, &mut ports, wires)?)
         };
         let barrier = Barrier::open(&self.hosts, machine, number, patience).await?;
+        let mut linked_after = None;
         let (epoch_ms, was_ready) = match claim.epoch_ms() {
             Some(epoch_ms) => (epoch_ms, true),
             None => {
                 barrier.pass(Stage::Present, async {}).await;
+                let started_at = Instant::now();
                 setup::start(&wan, &own).await?;
-                let passage = barrier.pass(Stage::Linked, watch::until_linked(&own)).await;
+                let linking = async { linked_after = Some(watch::until_linked(&own).await - started_at) };
+                let passage = barrier.pass(Stage::Linked, linking).await;
                 (passage.at_ms + lead.as_millis() as u64, passage.was_ready)
             }
         };
@@ -193,7 +198,7 @@ impl Setting<'_> {
             clients = member.resume(clients, earlier).await?;
         }
         let mut ending = member.take_part(clients, self.hosts[machine], wires).await?;
-        ending.clock = clock.reading();
+        (ending.clock, ending.linked_after) = (clock.reading(), linked_after);
         if lateness > LATENESS_MAX {
             ending.measurements.overloads.push(format!("its nodes started {lateness:.1?} after the load"));
         }
@@ -262,11 +267,15 @@ impl Member {
         ending.silence = self.prober.as_ref().and_then(Prober::silence);
         (ending.holdings, ending.recovered) = audit::take_stock(self).await;
         ending.unhealed = heals::find_late(self).await;
+        ending.trails = trails::gather(self).await;
         tasks.shutdown().await;
         run.nodes.iter().for_each(|node| node.signal(rustix::process::Signal::KILL));
         let first = run.nodes[0].index;
         let admitted_at = |node: usize, id: &_| self.seen_of(node).arrivals.get(id).copied();
         ending.arrivals = run.checker.arrivals(&self.fleet, first..first + run.nodes.len(), admitted_at);
+        let catch_ups =
+            |end| run.nodes.iter().map(move |it| run.checker.catch_up(end, &self.seen_of(it.index).arrivals));
+        ending.catch_ups = self.fleet.first_faults().iter().map(|it| catch_ups(it.until).collect()).collect();
         (ending.load, ending.bodies) = (run.checker.fingerprint(), run.checker.bodies_checked());
         self.note_findings();
         Ok(ending)

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{Admission, AdmissionsQuery, Client};
 use tidewire_hostile::Role;
-use tidewire_node::{NetworkName, POOL_FOLDER};
+use tidewire_node::{ADMIN_TOKEN_FILE, NetworkName, POOL_FOLDER};
 use tidewire_scenario::{Conditions, NodeSettings, Plan};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -216,6 +216,11 @@ impl Node {
     pub fn kill(&self) {
         let process = self.process.lock().take();
         drop(Doomed(process));
+    }
+
+    /// The token that it has made for its operator.
+    pub fn admin_token(&self) -> std::io::Result<String> {
+        fs::read_to_string(self.data_dir.join(ADMIN_TOKEN_FILE))
     }
 
     /// The bytes of the files in its pool.

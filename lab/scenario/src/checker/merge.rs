@@ -7,7 +7,9 @@
 mod cut;
 mod figures;
 mod machines;
+mod phases;
 mod reads;
+mod routes;
 #[cfg(test)]
 mod tests;
 

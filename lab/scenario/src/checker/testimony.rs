@@ -2,7 +2,7 @@
 //! It finds their wrong answers, and sums up the rest for the [merge](super::merge).
 
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,7 +10,10 @@ use tidewire_transaction::TransactionId;
 
 use super::{Breaches, Checker, Rule};
 use crate::FaultKind;
-use crate::fleet::{Arrivals, Fleet};
+use crate::fleet::{Arrivals, CatchUp, Fleet};
+
+/// Each adds a few bytes for each node to a record.
+const TRACED_MAX: usize = 48;
 
 /// The breaches of one rule.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -97,5 +100,25 @@ impl Checker {
             latest.into_values().map(|(at, node)| (node, delay_ms(at))).collect()
         };
         entries.map(sum_up).collect()
+    }
+
+    /// Sums up a node's admissions of what is timed, as far as that was made before `end`.
+    pub fn catch_up(&self, end: Duration, admissions: &HashMap<TransactionId, Duration>) -> CatchUp {
+        let earlier = admissions.iter().filter(|(id, _)| self.made_at(id).is_some_and(|at| at < end));
+        earlier.fold(CatchUp::default(), |so_far, (_, at)| CatchUp {
+            count: so_far.count + 1,
+            last_ms: so_far.last_ms.max(at.as_millis() as u64),
+        })
+    }
+
+    /// The transactions whose ways are traced: some without parents, from all through the measured time.
+    pub fn traced(&self, fleet: &Fleet) -> Vec<TransactionId> {
+        self.traced_entries(fleet).into_iter().map(|entry| entry.id).collect()
+    }
+
+    pub(super) fn traced_entries(&self, fleet: &Fleet) -> Vec<&super::Entry> {
+        let timed = self.entries.iter().map(|(_, entry)| entry).filter(|entry| fleet.is_sampled(&entry.id));
+        let fit: Vec<_> = timed.filter(|it| it.parents.is_empty() && it.made_at >= fleet.scenario.warm_up).collect();
+        fit.iter().copied().step_by(fit.len().div_ceil(TRACED_MAX).max(1)).collect()
     }
 }

@@ -159,6 +159,12 @@ pub struct Ending {
     pub recovered: Vec<(u64, u64)>,
     /// For each transaction that is timed, in the order of the load.
     pub arrivals: Vec<Arrivals>,
+    /// From the start of its nodes until all were ready and linked, if they were before the load began.
+    pub linked_after: Option<Duration>,
+    /// For each of the [first faults](Fleet::first_faults), one for each of its nodes.
+    pub catch_ups: Vec<Vec<CatchUp>>,
+    /// One for each of its nodes.
+    pub trails: Vec<Trail>,
     /// How many bodies were checked against their IDs.
     pub bodies: u64,
     /// How its clock stands to the first machine's, if that ever answered.
@@ -172,6 +178,41 @@ pub struct Ending {
 /// Of each group of a machine's nodes that the faults treat alike, the last to admit a transaction, and how many
 /// milliseconds after its making it did so, if ever.
 pub type Arrivals = Vec<(usize, Option<u32>)>;
+
+/// What a node has admitted of the timed transactions that were made before a fault ended.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// How many.
+    pub count: usize,
+    /// When the last.
+    pub last_ms: u64,
+}
+
+/// How the [traced](crate::Checker::traced) transactions came to one node.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// The start of its key.
+    pub key: u64,
+    /// For each that it remembers.
+    pub steps: Vec<Option<Step>>,
+}
+
+/// The last step of a transaction's way to a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// When the node admitted it.
+    pub at_ms: u64,
+    /// The start of the sender's key, unless that was a client.
+    pub from: Option<u64>,
+    /// Or else the flood brought it.
+    pub is_repaired: bool,
+}
+
+impl Step {
+    pub(crate) fn at(self) -> Duration {
+        Duration::from_millis(self.at_ms)
+    }
+}
 
 /// The clock is ahead by an amount between these two.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

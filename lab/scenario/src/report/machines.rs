@@ -14,12 +14,20 @@ pub enum Gauge {
     Lag,
     /// The share of the cores' time that was not idle.
     Busy,
+    /// The share that programs spent computing.
+    Computing,
+    /// The share that the kernel spent for them, mostly on sending, receiving and waking threads.
+    Kernel,
     /// The share for which the hypervisor ran something else. It counts as busy too.
     Stolen,
     /// The share that was idle while something waited for the disk.
     DiskWait,
     /// The cores that the nodes used.
     Nodes,
+    /// The share of the time for which the mean node's relay thread ran.
+    RelayRunning,
+    /// The share for which it had work, and waited for a core. For the rest it waits for a packet or a timer.
+    RelayQueued,
     /// The cores that the harness used.
     Harness,
     /// How long the slowest node took to give its status, which waits its turn with the node's other work.
@@ -43,9 +51,27 @@ pub type Readings = BTreeMap<Gauge, f32>;
 
 impl Gauge {
     /// In the order of a table's columns.
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 17] = {
         use Gauge::*;
-        [Lag, Busy, Stolen, DiskWait, Nodes, Harness, Answer, Unread, Packets, Resent, RoundTrip, Intended, PathExcess]
+        [
+            Lag,
+            Busy,
+            Computing,
+            Kernel,
+            Stolen,
+            DiskWait,
+            Nodes,
+            RelayRunning,
+            RelayQueued,
+            Harness,
+            Answer,
+            Unread,
+            Packets,
+            Resent,
+            RoundTrip,
+            Intended,
+            PathExcess,
+        ]
     };
 
     /// A column's heading, and its unit.
@@ -53,6 +79,10 @@ impl Gauge {
         match self {
             Self::Lag => ("lag", "ms"),
             Self::Busy => ("busy", "%"),
+            Self::Computing => ("computing", "%"),
+            Self::Kernel => ("kernel", "%"),
+            Self::RelayRunning => ("running", "% of a relay"),
+            Self::RelayQueued => ("queued", "% of a relay"),
             Self::Stolen => ("stolen", "%"),
             Self::DiskWait => ("disk", "%"),
             Self::Nodes => ("nodes", "cores"),
@@ -69,7 +99,11 @@ impl Gauge {
 
     /// Its reading among these, with as many digits as are worth reading.
     pub fn show(self, readings: &Readings) -> String {
-        let digits = if matches!(self, Self::Nodes | Self::Harness) { 2 } else { 0 };
+        let digits = match self {
+            Self::Nodes | Self::Harness => 2,
+            Self::RelayRunning | Self::RelayQueued => 1,
+            _ => 0,
+        };
         readings.get(&self).map_or("-".into(), |value| format!("{value:.digits$}"))
     }
 }
@@ -128,7 +162,7 @@ impl Machines {
         let (second, lag, usual) = machine.worst_second(&self.median)?;
         // While those transactions were on their way.
         let on_their_way = second..=second + 1 + (lag / 1e3) as u64;
-        let then = sum_up(machine.seconds.range(on_their_way).map(|(_, it)| it), mean);
+        let then = mean_of(machine.seconds.range(on_their_way).map(|(_, it)| it));
         let suspects = [
             (Gauge::Stolen, 10.0, "the hypervisor took {}% of its cores"),
             (Gauge::Busy, 90.0, "its cores were {}% busy"),
@@ -150,7 +184,7 @@ impl Machines {
 
 impl Machine {
     pub(crate) fn new(name: String, last_for: f32, seconds: BTreeMap<u64, Readings>) -> Self {
-        Self { name, last_for, means: sum_up(seconds.values(), mean), seconds }
+        Self { name, last_for, means: mean_of(seconds.values()), seconds }
     }
 
     /// The second in which its lag was furthest above the median's, and those two lags.
@@ -168,8 +202,8 @@ fn sum_up<'a>(all: impl IntoIterator<Item = &'a Readings>, figure: fn(Vec<f32>) 
     values.into_iter().map(|(gauge, values)| (gauge, figure(values))).collect()
 }
 
-fn mean(values: Vec<f32>) -> f32 {
-    values.iter().sum::<f32>() / values.len() as f32
+pub(crate) fn mean_of<'a>(all: impl IntoIterator<Item = &'a Readings>) -> Readings {
+    sum_up(all, |values| values.iter().sum::<f32>() / values.len() as f32)
 }
 
 pub(crate) fn median(values: Vec<f32>) -> f32 {

@@ -86,6 +86,7 @@ impl Display for Report {
         write_pairs(out, "Counters, summed over nodes", self.counters.iter().filter(|(_, count)| **count > 0))?;
         write_pairs(out, "The harness", self.driver.iter().map(|(name, value)| (name, format!("{value:.1}"))))?;
         self.machines.iter().try_for_each(|machines| write!(out, "\n{machines}"))?;
+        self.phases.iter().try_for_each(|phases| write!(out, "\n{phases}"))?;
         self.write_heals(out)?;
         writeln!(out)?;
         self.verdicts.iter().try_for_each(|verdict| writeln!(out, "{verdict}"))?;

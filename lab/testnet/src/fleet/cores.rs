@@ -6,6 +6,8 @@ use tidewire_scenario::report::{Gauge, Readings};
 #[derive(Clone, Copy, Default)]
 pub(super) struct CoreTimes {
     all: u64,
+    computing: u64,
+    kernel: u64,
     idle: u64,
     disk_wait: u64,
     stolen: u64,
@@ -20,10 +22,11 @@ impl CoreTimes {
         // The two after these are for guests of our own, and are part of the first two.
         let ticks: Vec<u64> =
             stat.split_whitespace().skip(1).take(8).map(|it| it.parse().ok()).collect::<Option<_>>()?;
-        let &[_user, _nice, _system, idle, disk_wait, _interrupts, _soft_interrupts, stolen] = &ticks[..] else {
+        let &[user, nice, system, idle, disk_wait, interrupts, soft_interrupts, stolen] = &ticks[..] else {
             return None;
         };
-        Some(Self { all: ticks.iter().sum(), idle, disk_wait, stolen })
+        let (computing, kernel) = (user + nice, system + interrupts + soft_interrupts);
+        Some(Self { all: ticks.iter().sum(), computing, kernel, idle, disk_wait, stolen })
     }
 
     /// The gauges for the time since an earlier reading.
@@ -32,6 +35,8 @@ impl CoreTimes {
         let percent = |ticks| 100.0 * rise(ticks) / rise(|it| it.all);
         let readings = [
             (Gauge::Busy, 100.0 - percent(|it| it.idle + it.disk_wait)),
+            (Gauge::Computing, percent(|it| it.computing)),
+            (Gauge::Kernel, percent(|it| it.kernel)),
             (Gauge::Stolen, percent(|it| it.stolen)),
             (Gauge::DiskWait, percent(|it| it.disk_wait)),
         ];
@@ -47,7 +52,13 @@ mod tests {
     fn stolen_time_is_busy_and_waiting_for_the_disk_is_not() {
         let [earlier, later] =
             ["cpu 5 5 5 5 5 5 5 5 0 0\ncpu0 1", "cpu 15 15 15 20 15 5 5 50 7 0\ncpu0 2"].map(CoreTimes::parse);
-        let readings = [(Gauge::Busy, 75.0), (Gauge::Stolen, 45.0), (Gauge::DiskWait, 10.0)];
+        let readings = [
+            (Gauge::Busy, 75.0),
+            (Gauge::Computing, 20.0),
+            (Gauge::Kernel, 10.0),
+            (Gauge::Stolen, 45.0),
+            (Gauge::DiskWait, 10.0),
+        ];
         assert_eq!(later.unwrap().since(earlier.unwrap()), readings.into());
         assert!(CoreTimes::default().since(CoreTimes::default()).is_empty());
     }

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::cores::CoreTimes;
 use super::member::Member;
 use super::real::Census;
+use super::relay_threads::RelayThreads;
 use crate::machine::Gauges;
 use crate::node::{Node, scrape_all};
 use crate::progress;
@@ -34,7 +35,7 @@ pub(super) async fn read_until_deadline(member: &Arc<Member>, host: SocketAddr, 
     let runtimes = [("clients", &clients)].into_iter().chain(real.is_none().then_some(("wires", wires)));
     let mut gauges = run.read(Gauges::new(run.nodes.len(), runtimes), false).await?;
     let mut networks = Networks::new_with_refreshed_list();
-    let mut last = Look::take(member, &gauges).await?;
+    let mut last = Look::take(member, &gauges, &RelayThreads::default()).await?;
     // Nodes that have restarted have been catching up since then, and all of that counts.
     let has_restarted = journal.read(|record| !record.outages.is_empty());
     let traffic_before = if has_restarted { Vec::new() } else { last.traffic.clone() };
@@ -54,7 +55,7 @@ pub(super) async fn read_until_deadline(member: &Arc<Member>, host: SocketAddr, 
     for time in times.into_iter().filter(|&time| time >= member.present_since) {
         run.sleep_until(time).await;
         gauges = run.read(gauges, true).await?;
-        let look = Look::take(member, &gauges).await?;
+        let look = Look::take(member, &gauges, &last.relays).await?;
         let slowest_answer = count_held(run, &mut held).await;
         journal.note(second(time.as_secs(), &held));
         if marks.contains(&time) {
@@ -90,6 +91,7 @@ pub(super) async fn read_until_deadline(member: &Arc<Member>, host: SocketAddr, 
 struct Look {
     at: Instant,
     cores: CoreTimes,
+    relays: RelayThreads,
     /// The CPU time of the nodes, and of the harness.
     spent: [Duration; 2],
     /// For every node of the run.
@@ -100,16 +102,25 @@ struct Look {
 }
 
 impl Look {
-    async fn take(Member { run, real, .. }: &Member, gauges: &Gauges) -> Result<Self> {
+    async fn take(Member { run, real, .. }: &Member, gauges: &Gauges, relays: &RelayThreads) -> Result<Self> {
         let (at, cores, spent) = (Instant::now(), CoreTimes::read(), gauges.cpu_so_far());
+        let relays = relays.read(run.nodes.iter().filter_map(|node| node.process_id()));
         let nodes = 0..run.plan.topology.nodes();
         let Some(real) = real else {
             let traffic = nodes.map(|node| run.wan.traffic(node)).collect();
-            return Ok(Self { at, cores, spent, traffic, links_held: run.wan.links_held(), census: Census::default() });
+            return Ok(Self {
+                at,
+                cores,
+                relays,
+                spent,
+                traffic,
+                links_held: run.wan.links_held(),
+                census: Census::default(),
+            });
         };
         let (census, mut traffic) = (real.census().await?, vec![Traffic::default(); nodes.len()]);
         run.nodes.iter().zip(&census.traffic).for_each(|(node, own)| traffic[node.index] = *own);
-        Ok(Self { at, cores, spent, traffic, links_held: census.links_held(), census })
+        Ok(Self { at, cores, relays, spent, traffic, links_held: census.links_held(), census })
     }
 
     fn readings_since(&self, earlier: &Self, member: &Member, slowest_answer: Duration) -> Readings {
@@ -120,6 +131,7 @@ impl Look {
             (Gauge::Harness, harness),
             (Gauge::Answer, 1e3 * slowest_answer.as_secs_f32()),
         ]);
+        readings.extend(self.relays.since(&earlier.relays, elapsed));
         readings.extend(member.real.iter().flat_map(|real| real.readings(&earlier.census, &self.census, elapsed)));
         readings.extend(member.prober.as_ref().and_then(|it| Some((Gauge::PathExcess, it.take_excess_ms()?))));
         // More digits would only make the result larger.

@@ -4,7 +4,7 @@ use anyhow::Context;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::{AdmissionsQuery, Error, Readiness};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::member::Member;
 use crate::faults::hold_down;
@@ -16,15 +16,15 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// Nodes that have gained no outbound link in this long have all that they will get.
 const LINKING_PAUSE: Duration = Duration::from_secs(2);
 
-/// Returns once all the nodes say that they are ready, and have stopped gaining links.
-pub(super) async fn until_linked(nodes: &[Arc<Node>]) {
-    let mut most = None;
+/// Returns once all the nodes say that they are ready, and have stopped gaining links, with the time since which they have.
+pub(super) async fn until_linked(nodes: &[Arc<Node>]) -> Instant {
+    let (mut most, mut looked_at) = (None, Instant::now());
     loop {
         let links = outbound_if_ready(nodes).await;
         if links.is_some() && links <= most {
-            return;
+            return looked_at;
         }
-        most = most.max(links);
+        (most, looked_at) = (most.max(links), Instant::now());
         links.into_iter().for_each(|links| progress::say(&format!("Its nodes are ready, with {links} outbound links")));
         sleep(if links.is_some() { LINKING_PAUSE } else { RECONNECT_PAUSE }).await;
     }

@@ -39,6 +39,7 @@ impl Merge<'_> {
         report.unexcused_answers = report.answers;
         report.backlog = self.backlog();
         report.machines = Some(self.machines());
+        report.phases = Some(self.phases());
         report.heals.iter_mut().filter(|heal| !heal.kind.is_partition()).for_each(|heal| heal.storm = None);
         let doubts = self.doubts(&report, are_bytes_known);
         report.costs = costs;

@@ -38,10 +38,14 @@ impl Merge<'_> {
         let (accepted, deadline) = (entry.accepted.get()?, self.fleet.scenario.deadline());
         let lag = |&(node, delay_ms): &(usize, Option<u32>)| {
             let at = delay_ms.map_or(deadline, |ms| entry.made_at + Duration::from_millis(ms.into()));
-            let mut faults = self.checker.plan.episodes_ending_after(entry.family_made_at);
-            let was_held_back = faults.any(|(_, it)| it.from <= at && it.separates(accepted.node, node));
-            (!was_held_back).then(|| at.saturating_sub(accepted.at))
+            (!self.was_held_back(entry, accepted.node, node, at)).then(|| at.saturating_sub(accepted.at))
         };
         arrivals.iter().filter_map(lag).max()
+    }
+
+    /// Whether a fault came between a transaction's origin and a node before it arrived there.
+    pub(super) fn was_held_back(&self, entry: &Entry, origin: usize, node: usize, arrived_at: Duration) -> bool {
+        let mut faults = self.checker.plan.episodes_ending_after(entry.family_made_at);
+        faults.any(|(_, it)| it.from <= arrived_at && it.separates(origin, node))
     }
 }

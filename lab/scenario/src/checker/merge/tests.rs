@@ -1,5 +1,6 @@
 //! Each test has three machines keep records of a make-believe network with one thing wrong, and merges them.
 
+mod phases;
 mod real;
 
 use super::*;
