@@ -3,7 +3,8 @@ use crate::fleet::{CatchUp, Step, Trail};
 
 #[test]
 fn a_payment_is_traced_back_through_the_machines_to_its_origin() {
-    let fleet = Fleet { scenario: Scenario { faults: Vec::new(), ..fleet().scenario }, ..fleet() };
+    let mut fleet = fleet();
+    fleet.scenario.faults.clear();
     let mut records = records_of(fleet.clone(), |_| Answer::Accepted, |sent, _| Some(sent.at + SECOND));
     let (checker, mut clients) = clients(&fleet);
     let sent: HashMap<_, _> =
