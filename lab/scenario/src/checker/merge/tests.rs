@@ -45,7 +45,11 @@ fn clients(fleet: &Fleet) -> (Arc<Checker>, Clients) {
 }
 
 fn load() -> Vec<Sent> {
-    let mut clients = clients(&fleet()).1;
+    load_of(&fleet())
+}
+
+fn load_of(fleet: &Fleet) -> Vec<Sent> {
+    let mut clients = clients(fleet).1;
     let sent = |it: Submission| Sent {
         id: *it.transaction.id(),
         at: it.sent_at,
@@ -74,7 +78,7 @@ fn records_of(
     answer: impl Fn(&TransactionId) -> Answer,
     admits: impl Fn(&Sent, usize) -> Option<Duration>,
 ) -> Vec<Record> {
-    let load = load();
+    let load = load_of(&fleet);
     let by_id: HashMap<_, _> = load.iter().map(|sent| (sent.id, sent)).collect();
     let record = |machine| {
         let (nodes, mut record) = (fleet.nodes_of(machine), Record::new(fleet.clone(), machine));
