@@ -203,6 +203,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | The phases of a run at full size beside their limits, and who is last |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |
 | [final-comparison](decisions/final-comparison.md) | The release beside its two baselines |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |

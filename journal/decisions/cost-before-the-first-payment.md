@@ -48,5 +48,8 @@ Three networks of 60 nodes shared five cores at a time, once each. Only the firs
 
 All three together would give about 72%, so even they would not reach the aim.
 
+**The driver has no more to give.** A later profile of 100 nodes at 300 tx/s, with call graphs, had 40% of the relay's thread in system calls, 18% in ticks and 15% in handling messages. No part of the driver had over 3% of its own.
+What stands in the way is the number of packets, 170 a second at each node, and of ticks.
+
 **My wrong guess** was that the passes over all links were the cost of 32 links. The first pass of a tick pays for the cache misses, and the repair still makes one.
 The ticks of the flood's credit, outbox and requests, and the driver's count of its links, also still go through every link. Each is too small to show in the profile.
