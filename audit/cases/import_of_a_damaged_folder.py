@@ -9,13 +9,24 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import ROOT, Node, make, need, say
+from harness import ROOT, Node, make, need, say, until
 from importing import chains, holds_just, run_import, stopped_node_with
 
 parent = make()
 child = make([parent])
 payments = [parent, *(make(size=4000) for _ in range(3000)), child]
 source = stopped_node_with(payments)
+
+
+def has_each_segment_once() -> bool:
+    """A kill while one is sealed leaves it under two names, and then removing one loses nothing. The next run tidies that."""
+    numbers = [it.stem.partition("-")[0] for it in source.segments()]
+    if len(set(numbers)) < len(numbers):
+        source.start().stop()
+    return len(set(numbers)) == len(numbers)
+
+
+need(until(has_each_segment_once), "a segment stays under two names")
 need(len(source.segments()) >= 3, "too few segments")
 
 
