@@ -118,6 +118,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [store-index](decisions/store-index.md), [store-recovery](decisions/store-recovery.md) | 50 million transactions in little memory, and through a loss of power |
 | [log-reader](decisions/log-reader.md) | Listing the log for a replay without waiting for the disk, and what bounds a copy |
+| [heal-tail](decisions/heal-tail.md) | Why the last nodes of a heal were last, and what still bounds it |
 | [replay-timeline](decisions/replay-timeline.md) | Where the time of a heal goes, node by node, and six changes that follow from it |
 | [mending-a-full-pool](decisions/mending-a-full-pool.md) | Getting back what damage has taken, ahead of a backlog |
 | [pledge](decisions/pledge.md) | A second witness of each OK, so that a vanished, rolled-back or damaged pool is never taken for whole |
