@@ -10,7 +10,7 @@
 
 | Test | Cause | Cure |
 |---|---|---|
-| A node was ready without 353 payments | Not the replay's. A peer's record was full, and dropped all that had gathered since | H890, which is fixed in the product |
+| A node was ready without 353 payments | Not the replay's. A peer's record was full, and dropped all that had gathered since | A full record makes room for later counts (H890) |
 | A stranger left something unproven | A lane for the last half minute ended in vain and left the liar's older landmarks standing. They held up the pulls that show a liar up, so its claims counted for 3.4 s in place of 1.2 | A lane that has brought nothing takes its landmarks with it |
 | Delivery took 15.21 s after a surge, for a limit of 15 | Two or three nodes whose flood was 4 s late began lanes for what it was still bringing. The lanes kept the flood out of those slices, and fetched much twice. The code before took 12.7 s | 9.8 to 12.6 s on three seeds with the changes below, which is a new draw. A lane should end where the late flood begins |
 
