@@ -1,5 +1,7 @@
 # Reviewing every change to a test
 
+The changes for gaps and the mark have had [a second reading](changed-tests-gaps.md).
+
 - **The problem.** Whoever must make a failing test pass is tempted to change the test, and seldom notices doing so.
 - **The choice.** After each round, someone who wrote none of it reads every change to a test, a scenario or the checker, and asks whether a defect could now pass. Some also break the code on purpose, and try attacks of their own.
 - **The number.** One scenario's warm-up had grown from 14 s to 109 as it kept failing, and five more changes in one round let defects through. All six were undone.
