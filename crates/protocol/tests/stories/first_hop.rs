@@ -4,7 +4,7 @@ use tidewire_protocol::wire::Features;
 use tidewire_protocol::{Config, Event, Message, Room, Traffic, Verdict};
 use tidewire_transaction::Transaction;
 
-use crate::interceptors::{behave, never_announce, never_pull, stay_mute, withhold_bodies};
+use crate::interceptors::{Kept, behave, never_announce, never_pull, stay_mute, withhold_bodies};
 use crate::network::Network;
 use crate::*;
 
@@ -367,4 +367,48 @@ fn a_peer_whose_receipt_does_not_vouch_for_admission_is_asked_at_once() {
     });
     let payments = [network.transaction(), network.transaction()];
     assert_eq!(relayed_within(&mut network, &payments, milliseconds(400)), payments.len());
+}
+
+/// D16. The first hop confirms all else at a brisk rate, and no echo shows whether that one batch has reached it.
+#[test]
+fn what_a_brisk_first_hop_never_confirms_is_announced_to_another_within_seven_seconds() {
+    let mut network = Network::mesh(2, |_, config| config.features = NO_PUSH);
+    let submitter = network.join(Config { features: NO_PUSH, first_hops: 1, ..Config::default() }, &[ALICE, BOB]);
+    network.run_for(seconds(5));
+    let submit_briskly = |network: &mut Network, time: Duration| {
+        for _ in 0..time.as_millis() / 20 {
+            for _ in 0..200 {
+                let transaction = network.transaction();
+                network.accept(submitter, &transaction);
+            }
+            network.run_for(milliseconds(20));
+        }
+    };
+    submit_briskly(&mut network, seconds(4));
+    let announced = Kept::default();
+    let notes = announced.clone();
+    network.intercept(submitter, move |to, message| {
+        if matches!(&message, Message::Announce(it) if it.receipt.is_some()) {
+            notes.borrow_mut().push_back((to, message.clone()));
+        }
+        Some(message)
+    });
+    submit_briskly(&mut network, milliseconds(60));
+    let Some((hop, Message::Announce(first))) = announced.borrow_mut().pop_back() else { panic!("none has left") };
+    let withheld = first.receipt;
+    network.intercept(hop, move |to, message| match message {
+        Message::Ack { credit, mut receipts } if to == submitter => {
+            receipts.retain(|&it| Some(it) != withheld);
+            Some(Message::Ack { credit, receipts })
+        }
+        Message::Echo(_) if to == submitter => None,
+        other => Some(other),
+    });
+    let is_told_again = |(to, message): &(usize, Message)| {
+        *to != hop && matches!(message, Message::Announce(it) if it.receipt == withheld)
+    };
+    submit_briskly(&mut network, seconds(7));
+    assert!(announced.borrow().iter().any(is_told_again));
+    network.run_for(seconds(1));
+    assert_eq!(network.status(submitter).unbroadcast, 0);
 }
