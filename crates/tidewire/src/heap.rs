@@ -14,9 +14,14 @@ pub struct ByThread;
 
 /// A thread can get one of mimalloc's blocks only after this was set, by something that orders the two.
 static HAS_HELPERS: AtomicBool = AtomicBool::new(false);
+static ARE_ALL_HELPERS: AtomicBool = AtomicBool::new(false);
+
+pub fn use_mimalloc_on_all_threads() {
+    ARE_ALL_HELPERS.store(true, Relaxed);
+}
 
 fn wants_mimalloc() -> bool {
-    let is_helper = tidewire_node::is_helper_thread();
+    let is_helper = tidewire_node::is_helper_thread() || ARE_ALL_HELPERS.load(Relaxed);
     if is_helper && !HAS_HELPERS.load(Relaxed) {
         HAS_HELPERS.store(true, Relaxed);
     }
@@ -31,15 +36,20 @@ fn is_from_mimalloc(block: *mut u8) -> bool {
 // SAFETY: Each call is passed on unchanged, and a block always to the allocator that it came from.
 unsafe impl GlobalAlloc for ByThread {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        #[cfg(target_os = "linux")]
-        crate::huge_pages::follow_heap();
         // SAFETY: As above.
-        unsafe { if wants_mimalloc() { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        let block = unsafe { if wants_mimalloc() { MiMalloc.alloc(layout) } else { System.alloc(layout) } };
+        #[cfg(target_os = "linux")]
+        crate::huge_pages::follow(block, layout.size());
+        block
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: As above.
-        unsafe { if wants_mimalloc() { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+        let block =
+            unsafe { if wants_mimalloc() { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } };
+        #[cfg(target_os = "linux")]
+        crate::huge_pages::follow(block, layout.size());
+        block
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {

@@ -13,6 +13,7 @@ const HUGE_PAGE: usize = 2 << 20;
 const HEAP_STEP: i32 = 28 << 20;
 /// Only so much of it is asked for. Beyond that it is mostly the buffers of a crowd of clients, which are half untouched.
 const HUGE_HEAP_MAX: usize = 128 << 20;
+const HUGE_BLOCK_FROM: usize = 16 << 20;
 
 /// The part of the heap that has been asked for. Both are null unless the process is a node.
 static HEAP_START: AtomicPtr<c_void> = AtomicPtr::new(ptr::null_mut());
@@ -41,12 +42,20 @@ pub fn ask() {
 }
 
 /// Asks for what the heap has gained since the last call. If that is nothing, it takes no system call.
-pub fn follow_heap() {
+fn follow_heap() {
     // SAFETY: As above.
     let (start, end) = (HEAP_START.load(Relaxed), unsafe { libc::sbrk(0) });
     if !start.is_null() && HEAP_END.load(Relaxed) != end {
         HEAP_END.store(end, Relaxed);
         advise(start, end.min(start.wrapping_byte_add(HUGE_HEAP_MAX)), libc::MADV_HUGEPAGE);
+    }
+}
+
+/// Call it for each new block. One that lies outside the heap is asked for if a part of a page more does not count beside it.
+pub fn follow(block: *mut u8, size: usize) {
+    follow_heap();
+    if size >= HUGE_BLOCK_FROM && !block.is_null() {
+        advise(block.cast(), block.wrapping_add(size).cast(), libc::MADV_HUGEPAGE);
     }
 }
 

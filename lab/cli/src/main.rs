@@ -53,7 +53,10 @@ fn main() -> ExitCode {
 
 fn run(command: Command, listing: &Listing) -> Result<ExitCode> {
     match command {
-        Command::Testnet(flags) => Ok(testnet::run(*flags)),
+        Command::Testnet(flags) => {
+            tidewire::allocate_for_many_threads();
+            Ok(testnet::run(*flags))
+        }
         Command::Fleet(command) => Ok(command.run()),
         Command::Sim(flags) => sim::run(*flags),
         Command::Sweep(flags) => sweep::run(flags).or_else(|error| Ok(experiment::exit_status(Err(error)))),

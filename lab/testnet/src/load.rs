@@ -84,7 +84,7 @@ struct Exchange {
 
 /// Sends the whole load, and returns when the last client has had its last answer.
 pub(crate) async fn send(run: Arc<Run>) {
-    send_for(&run, &mut Clients::new(run.checker.clone()), |_, _| {}).await;
+    send_for(&run, &mut Clients::new(run.checker.clone()).making_ahead(), |_, _| {}).await;
 }
 
 /// The same for the clients of this machine's nodes. It also shows the answers to each request to `overhear`.
@@ -106,9 +106,7 @@ pub(crate) async fn send_for(
             *(if is_batch { &mut lane.batches } else { &mut lane.singles }) -= 1;
             lane.stream.take_if(|_| !is_batch && answers[0].1 == Answer::None);
             overhear(ended_at, &answers);
-            for (submission, answer) in answers {
-                clients.answered(ended_at, submission, answer);
-            }
+            clients.answered_all(ended_at, answers);
         }
         let now = run.now();
         while let Some(submission) = clients.poll(now) {
