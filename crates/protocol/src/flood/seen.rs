@@ -10,7 +10,7 @@ use hashbrown::HashTable;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
-use tidewire_transaction::{Slice, TransactionId};
+use tidewire_transaction::{Slice, TransactionId, prefetch};
 
 use super::volume::Volume;
 use crate::types::SeenIndex;
@@ -30,6 +30,9 @@ const CROWDED_FROM: usize = 8192;
 /// A slice is forgotten within a second as a rule, so its table is only swept once it has shrunk this much. One that is
 /// being stuffed is never forgotten, and is swept as soon as a third of its rows are dead.
 const ROWS_PER_RECORD_MAX: usize = 8;
+
+/// The tables of fuller slices do not stay in the cache.
+const COLD_FROM: usize = 2048;
 
 /// A peer's bit in each record. Only the flood's neighbours have one.
 #[derive(Debug, Clone, Copy, Default)]
@@ -130,6 +133,18 @@ impl Seen {
         *count += 1;
         self.records.push_back(Record { slice, long_id, holders: holder.0 });
         SeenIndex(number)
+    }
+
+    /// Makes it quicker to look these up at once. A look-up waits for three misses of the cache in turn, and here they overlap.
+    pub fn warm(&self, short_ids: &[ShortId]) {
+        for group in short_ids.chunk_by(|one, next| one.slice == next.slice) {
+            let Some(table) = self.tables.get(&group[0].slice).filter(|it| it.rows.len() > COLD_FROM) else { continue };
+            let first_row =
+                |it: &ShortId| table.rows.iter_hash(self.hasher.hash_one(self.naming.narrow(it.tag))).next();
+            group.iter().filter_map(first_row).for_each(|row| prefetch(std::slice::from_ref(row)));
+            let records = group.iter().filter_map(|it| self.records.get(self.index_of(first_row(it)?.number)));
+            records.for_each(|record| prefetch(std::slice::from_ref(record)));
+        }
     }
 
     /// From now on its short ID does not lead to its record, if it has one.

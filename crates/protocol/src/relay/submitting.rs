@@ -12,6 +12,7 @@ impl<P: Pool> Relay<P> {
     /// admitted as they came. Those are [`Verdict::Held`], and only the others get an [`Output::Answer`].
     pub fn submit_batch(&mut self, now: Now, first: Ticket, batch: &[Transaction]) -> Vec<Range<usize>> {
         self.begin_input(now, false);
+        self.flood.warm(batch);
         let mut runs = Vec::<Range<usize>>::new();
         for (at, transaction) in batch.iter().enumerate() {
             match (self.submit(Ticket(first.0 + at as u64), transaction), runs.last_mut()) {
