@@ -6,6 +6,7 @@
 
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 use tidewire_protocol::{Input, Now, Ticket};
 use tidewire_transaction::Transaction;
@@ -19,6 +20,8 @@ use crate::pace::Pace;
 
 /// A turn takes no further submission once it has had so much.
 const TURN_WEIGHT: u64 = 256 * USUAL_WEIGHT;
+/// Or this part of a second of the flood. A turn of the links can bring as much, and a burst would get only what they leave.
+const TURNS_PER_SECOND: u64 = 25;
 /// Submissions under way, from which on more are likely to come at once.
 const MANY_FROM: usize = 8;
 /// With this wait, `busy` still comes within a second.
@@ -58,6 +61,8 @@ pub(crate) struct Intake {
     bell: Notify,
     /// Each claim has a clone.
     claims: Arc<()>,
+    /// The transactions a second that the node has lately admitted, with which the room for submissions grows.
+    pub flood_rate: AtomicUsize,
 }
 
 pub(crate) struct Bell<'a> {
@@ -126,10 +131,11 @@ impl Driver {
     /// Judges one turn's worth. A turn of all links is long when the processor is short, so that is more than one request.
     /// They enter the pool together, and share one wait for the disk.
     pub(super) fn take_in(&mut self, intake: &Intake) {
-        let (mut now, mut room, mut opened) = (self.clocks.now(), TURN_WEIGHT, Vec::new());
+        let (mut now, mut opened) = (self.clocks.now(), Vec::new());
+        let mut room = TURN_WEIGHT.max(self.relay.flood_rate() as u64 * USUAL_WEIGHT / TURNS_PER_SECOND);
         self.relay.pool_mut().check_syncs();
         while room > 0 {
-            let Some((share, weight, slots)) = intake.queue.lock().pop(room) else { break };
+            let Some((share, weight, slots)) = intake.queue.lock().pop(room.min(TURN_WEIGHT)) else { break };
             self.relay.set_customer(share.customer());
             // Followers start by the time of admission, so that must not be from before the submission came.
             (now, room) = (self.clocks.now(), room.saturating_sub(weight));

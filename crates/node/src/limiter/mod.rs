@@ -36,6 +36,10 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Submissions under way: 50,000 a second for a sixth of a second. More would only wait longer, where `busy` comes at once.
 const SUBMISSIONS_MAX: usize = 8192;
+/// The least memory for them is a hundred of the usual batches of 1,000 x 400 B. A gateway that fails over sends its last second
+/// all at once, and it may be any node's. So there is room for a second of the whole flood, with its answers, up to a limit.
+const SUBMITTING_BYTES: [usize; 2] = [64 << 20, 256 << 20];
+const SUBMITTING_PER_RATE: usize = 660;
 /// A surge begins with so many under way, and ends so long after that last was.
 const SURGE_FROM: usize = CONNECTIONS_MAX / 2;
 const SURGE_FOR: Duration = Duration::from_secs(10);
@@ -63,10 +67,10 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    pub const fn memory_max(self) -> usize {
+    /// Under a flood of so many transactions a second.
+    pub fn memory_max(self, flood_rate: usize) -> usize {
         match self {
-            // A hundred of the usual batches of 1,000 x 400 B. A gateway that fails over sends its last second all at once.
-            Self::Submitting => 64 << 20,
+            Self::Submitting => (SUBMITTING_PER_RATE * flood_rate).clamp(SUBMITTING_BYTES[0], SUBMITTING_BYTES[1]),
             Self::Reading | Self::Waiting => 8 << 20,
         }
     }
@@ -98,6 +102,7 @@ struct Ledger {
     waiters_max: usize,
     /// How many the process may have open.
     files_max: u64,
+    flood_rate: usize,
 }
 
 struct Seat {
@@ -213,6 +218,15 @@ impl Limiter {
             }
             limiter.lock().hang_up(seat);
         }
+    }
+
+    /// The node admits so many transactions a second.
+    pub fn note_flood(&self, rate: usize) {
+        self.lock().flood_rate = rate;
+    }
+
+    pub fn memory_max(&self, purpose: Purpose) -> usize {
+        purpose.memory_max(self.lock().flood_rate)
     }
 
     pub fn files_max(&self) -> u64 {
@@ -332,11 +346,11 @@ impl Ledger {
     }
 
     fn make_room(&mut self, purpose: Purpose, now: Instant) -> bool {
-        self.lend_no_more_than(purpose.memory_max(), purpose, Duration::ZERO, now)
+        self.lend_no_more_than(purpose.memory_max(self.flood_rate), purpose, Duration::ZERO, now)
     }
 
     fn room_for_a_chunk(&mut self, now: Instant) -> usize {
-        let (purpose, memory_max) = (Purpose::Reading, Purpose::Reading.memory_max());
+        let (purpose, memory_max) = (Purpose::Reading, Purpose::Reading.memory_max(self.flood_rate));
         self.lend_no_more_than(memory_max / 2, purpose, LONG_GRACE - GRACE, now);
         self.make_room(purpose, now);
         memory_max.saturating_sub(self.lent[purpose as usize]) / CHUNK_SHARE

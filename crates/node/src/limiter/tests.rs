@@ -65,7 +65,7 @@ fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
 fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_node() {
     let (limiter, start) = (Limiter::default(), Instant::now());
     let [(waiting, waiting_is_gone), (stalled, stalled_is_gone)] = [connect(&limiter), connect(&limiter)];
-    let loans = (waiting.lend(Submitting, Submitting.memory_max()).secure(), stalled.lend(Submitting, 1));
+    let loans = (waiting.lend(Submitting, Submitting.memory_max(0)).secure(), stalled.lend(Submitting, 1));
     assert!(!limiter.lock().make_room(Submitting, start));
     assert!(limiter.lock().make_room(Reading, start));
     assert!(limiter.lock().make_room(Submitting, Instant::now() + GRACE));
@@ -104,7 +104,7 @@ fn the_upload_furthest_from_its_end_gives_way_and_keeps_its_connection() {
     let (limiter, start) = (Limiter::default(), Instant::now());
     let (client, is_gone) = connect(&limiter);
     let uploads: Vec<_> =
-        (0..=Submitting.memory_max() / (3 * MIB)).map(|at| client.begin_upload(4 * MIB - at)).collect();
+        (0..=Submitting.memory_max(0) / (3 * MIB)).map(|at| client.begin_upload(4 * MIB - at)).collect();
     assert!(uploads.iter().all(|upload| upload.grow_at(3 * MIB, start)));
     let recalled =
         || (0..uploads.len()).filter(|&at| uploads[at].recall().now_or_never().is_some()).collect::<Vec<_>>();
@@ -117,7 +117,7 @@ fn the_upload_furthest_from_its_end_gives_way_and_keeps_its_connection() {
 #[test]
 fn an_upload_that_trickles_gives_way_before_one_that_keeps_up() {
     let limiter = Limiter::default();
-    let (client, half) = (connect(&limiter).0, Submitting.memory_max() / 2);
+    let (client, half) = (connect(&limiter).0, Submitting.memory_max(0) / 2);
     let (steady, trickle) = (client.begin_upload(2 * half), client.begin_upload(half + 100));
     let start = Instant::now();
     assert!(steady.grow_at(half / 2, start) && trickle.grow_at(half, start));
