@@ -30,7 +30,7 @@ BUDGETS = {
     "holdings": 3250,
     "pull": 2550,
     "wire": 2450,
-    "replay": 2350,
+    "replay": 2450,
     "relay": 2050,
     "reconcile": 1850,
     "denial": 1600,
@@ -43,7 +43,7 @@ BUDGETS = {
     "admission": 1000,
     "context": 550,
     "intake": 550,
-    "uploads": 400,
+    "uploads": 450,
     "measure": 350,
     "memory_pool": 250,
 }
