@@ -201,6 +201,9 @@ impl Supplier {
         self.rests_until = context.now + rest;
         if end == End::Unsound {
             (self.window, self.sample) = (Window::default(), self.sample.emptied());
+        } else if end == End::Done && it.admitted + it.admitted_before == 0 {
+            // Its landmarks have had their try, and hold its claims up no longer.
+            self.sample.discard();
         } else if end == End::Done && it.aim != Aim::Recent {
             self.sample.pass(it.lane.stamps(), if it.lane.is_dry() { u64::MAX } else { it.lane.listed_until() });
         }
