@@ -49,6 +49,11 @@ impl Links {
         }
     }
 
+    /// Whether the answers of most outbound peers queue, and there are several.
+    pub fn are_queues_common(&self) -> bool {
+        self.outbound().nth(1).is_some_and(|(_, it)| it.round_trip().are_queues_common)
+    }
+
     pub(super) fn dead(&mut self, now: Instant) -> Vec<LinkId> {
         if now - self.overview.heard_since <= SILENCE_MAX {
             return Vec::new();

@@ -185,9 +185,9 @@ impl Readiness {
         self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound)
     }
 
-    /// The peers that have said that they are stopping.
-    pub fn leavers(&self) -> impl Iterator<Item = LinkId> {
-        self.witnesses.iter().filter(|(_, it)| it.is_leaving).map(|(&link, _)| link)
+    /// Whether a peer has said that it is stopping.
+    pub fn is_leaving(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.is_leaving)
     }
 
     /// Whether a peer says that it is catching up.

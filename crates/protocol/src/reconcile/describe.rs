@@ -44,6 +44,18 @@ pub(crate) fn describe(
     })
 }
 
+/// The answer to a terse probe: that the node holds the same, or else how many it does.
+pub(crate) fn count(
+    holdings: &mut Holdings<impl Pool>,
+    salt: &Salt,
+    query: Query,
+    hash: u32,
+) -> Result<Parts, Unreadable> {
+    holdings.require_settled(query.range)?;
+    let ours = holdings.fingerprint_for_peer(query, salt)?;
+    Ok(if ours.hash == hash { Parts::Same } else { Parts::Counts(vec![ours.count]) })
+}
+
 /// A peer whose clock is wrong asks about the flood's own slices too. Any of those may be on its way.
 fn in_flight(holdings: &mut Holdings<impl Pool>, zones: Zones, range: SliceRange) -> u64 {
     let late: u64 = holdings.arrivals.by_bucket(range).map(|(_, count)| count).sum();

@@ -4,12 +4,13 @@
 //! Where transactions are [in flight](crate::holdings::Arrivals) they go by sums, which need no hashing anew, and are answered
 //! with parities.
 
+use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Scope;
 use crate::SliceRange;
 use crate::holdings::Arrivals;
-use crate::types::range::{BUCKET, FLOOD_TIME, live_at};
+use crate::types::range::{BUCKET, live_at};
 use crate::wire::{Method, Query};
 
 /// The newest zone has so many slices, and up to a bucket more. A probe of each of 32 peers falls within it.
@@ -24,12 +25,23 @@ const _: () = assert!(NEWEST_SLICES + BUCKET <= Query::SLICES_MAX, "an echo must
 #[derive(Clone, Copy)]
 pub(crate) struct Zones {
     pub now_ms: u64,
+    /// The flood is given so much longer than usual, for a late [mark](super::mark).
+    pub lag: Duration,
 }
 
 impl Zones {
+    pub fn at(now_ms: u64) -> Self {
+        Self { now_ms, lag: Duration::ZERO }
+    }
+
+    /// As they were so long ago.
+    pub fn before(&self, time: Duration) -> Self {
+        Self { now_ms: self.now_ms.saturating_sub(time.as_millis() as u64), ..*self }
+    }
+
     /// The slices that are left to the flood.
     pub fn live(&self) -> SliceRange {
-        live_at(self.now_ms)
+        SliceRange { start: live_at(self.before(self.lag).now_ms).start, ..live_at(self.now_ms) }
     }
 
     /// Those that it has just left, where most of its misses are.
@@ -51,11 +63,6 @@ impl Zones {
     /// The ranges of a comparison, in order, within the `span` that both ends hold.
     pub(super) fn queries(&self, scope: Scope, span: SliceRange, arrivals: &Arrivals) -> Vec<Query> {
         let (newest, live, reach) = (self.newest(), self.live(), Query::SUM_WIDTH_MAX - BUCKET);
-        // Behind a late flood, the newest zone ends with the span, and next to nothing is in flight.
-        if span.end < live.start {
-            let then = Self { now_ms: span.end.start_ms() + FLOOD_TIME.as_millis() as u64 };
-            return then.queries(scope, span, &Arrivals::default());
-        }
         let past = SliceRange { start: Slice(live.start.0.saturating_sub(reach) / BUCKET * BUCKET), end: live.start };
         let future = SliceRange { start: live.end, end: Slice(live.end.0 + reach) };
         let (mut start, mut end, mut method) = (newest.start, live.end, Method::Tree);
@@ -102,7 +109,7 @@ mod tests {
 
     #[test]
     fn late_stamps_are_in_flight_for_a_while() {
-        let (zones, late) = (Zones { now_ms: START_MS }, slice_before(1000));
+        let (zones, late) = (Zones::at(START_MS), slice_before(1000));
         let mut arrivals = arrivals(&[late; NOISY_FROM as usize]);
         assert_eq!((arrivals.in_flight(late), zones.is_noisy(&arrivals)), (NOISY_FROM, true));
         arrivals.tick(at(1) + FLIGHT_TIME);
@@ -113,10 +120,11 @@ mod tests {
         #[test]
         fn a_comparison_of_all_covers_the_span_but_for_the_floods_slices(
             now_ms in prop_oneof![0..10_000u64, START_MS..START_MS + 10_000],
+            lag_ms in prop_oneof![Just(0), 0..8000u64],
             (before, after) in (0..5000u64, 1..5000u64),
             offsets in prop::collection::vec(-4000..4000i64, 0..6),
         ) {
-            let (zones, now) = (Zones { now_ms }, Slice::containing(now_ms));
+            let (zones, now) = (Zones { now_ms, lag: ms(lag_ms) }, Slice::containing(now_ms));
             let span = SliceRange { start: Slice(now.0.saturating_sub(before)), end: Slice(now.0 + after) };
             let late = Vec::from_iter(offsets.into_iter().map(|it| Slice(now.0.saturating_add_signed(it))));
             let queries = zones.queries(Scope::All, span, &arrivals(&late));

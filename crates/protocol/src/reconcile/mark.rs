@@ -1,0 +1,131 @@
+//! The *mark*: how far behind the clock the flood has finished at this node.
+//!
+//! Stamps normally leave the flood after [`FLOOD_TIME`]. When processors are short it takes longer, and every two nodes differ by
+//! what is still on its way. Comparing that costs several times what relaying it does, which makes the flood later still.
+//!
+//! 1. The mark lies at twice the age that seven in eight of the flood's arrivals stay under. A pause holds it where it was.
+//! 2. Anyone can choose old stamps, and peers can deliver late. So the mark is *firm* only beside a cause that they cannot stage:
+//!    the node misses its own deadlines, its flood is heavy, or **every** outbound peer says that it is late too.
+//! 3. A node whose answers queue tells its mark even if that is not firm. Peers take it only as a witness for their own.
+//! 4. A light flood is cheap to compare, so it is never late.
+//!
+//! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`].
+
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use crate::Instant;
+use crate::context::pace::Conditions;
+use crate::links::Links;
+use crate::types::range::{FLIGHT_TIME, FLOOD_TIME, SEEN_FOR};
+use crate::wire::Mark;
+
+/// Peers have forgotten the short IDs of anything later.
+const LAG_MAX: Duration = SEEN_FOR.saturating_sub(FLOOD_TIME);
+/// Ages are counted in so many steps of this length. No flood explains a greater one.
+const STEP: Duration = Duration::from_millis(128);
+const STEPS: usize = 96;
+/// The counts fall to 1/e in this time.
+const MEMORY: Duration = Duration::from_millis(500);
+/// The oldest one in so many, and at least so many, hold nothing up.
+const STRAGGLERS: f32 = 8.0;
+/// In transactions a second. The flood is light once it has brought fewer than the first for so long.
+const LIGHT_BELOW: f64 = 300.0;
+const LIGHT_AFTER: Duration = Duration::from_secs(15);
+const HEAVY_FROM: f32 = 8000.0;
+/// A cause counts for so long after it was last seen.
+const CAUSE_LIFE: Duration = Duration::from_secs(4);
+/// A longer gap between two ticks is a pause.
+const TICK_GAP_MAX: Duration = Duration::from_millis(500);
+
+pub(crate) struct MarkMeter {
+    /// How many of each age the flood has lately brought.
+    ages: [f32; STEPS],
+    ticked_at: Instant,
+    /// How far the ages put the mark behind its usual place, whatever the cause.
+    measured: Duration,
+    busy_until: Instant,
+    starved_until: Instant,
+    /// What peers are told.
+    mark: Mark,
+    are_all_late: bool,
+    are_many_late: bool,
+}
+
+impl MarkMeter {
+    pub fn new(now: Instant) -> Self {
+        let (measured, mark, are_all_late, are_many_late) = Default::default();
+        let [ticked_at, busy_until, starved_until] = [now; 3];
+        Self { ages: [0.0; STEPS], ticked_at, measured, busy_until, starved_until, mark, are_all_late, are_many_late }
+    }
+
+    /// The flood has brought something so long after its stamp.
+    pub fn arrived(&mut self, age: Duration) {
+        let step = (age.as_millis() / STEP.as_millis()) as usize;
+        self.ages[if step < STEPS { step } else { 0 }] += 1.0;
+    }
+
+    /// The rate in the `conditions` is that of the flood alone.
+    pub fn tick(&mut self, now: Instant, links: &Links, conditions: Conditions) {
+        let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+        let is_heavy = self.measure(elapsed) > HEAVY_FROM;
+        if conditions.rate >= LIGHT_BELOW || conditions.is_flood_slow {
+            self.busy_until = now + LIGHT_AFTER;
+        }
+        if conditions.is_short_of_time || elapsed > FLIGHT_TIME {
+            self.starved_until = now + CAUSE_LIFE;
+        }
+        let (is_starved, is_late) = (now < self.starved_until, !self.measured.is_zero());
+        (self.mark, self.are_all_late, self.are_many_late) = Default::default();
+        if !self.is_busy() || !is_starved && !is_late {
+            return;
+        }
+        let heard = || links.outbound().filter(|(_, it)| now - it.link.heard_at < CAUSE_LIFE).map(|(_, it)| it.mark);
+        let late = heard().filter(|it| it.is_late()).count();
+        (self.are_all_late, self.are_many_late) = (late > 0 && late == heard().count(), 3 * late > heard().count());
+        let lag = (self.measured.as_millis() as u64).div_ceil(Slice::MS) as u8;
+        let has_sign = links.are_queues_common() || conditions.is_delay_reported || conditions.is_overloaded;
+        if is_starved || is_heavy || conditions.is_flood_slow || has_sign {
+            let is_firm = is_starved || is_heavy || conditions.is_flood_slow || self.are_all_late;
+            self.mark = Mark { lag, is_firm, is_terse: false };
+        }
+    }
+
+    /// Moves the mark by the ages. Returns how many have arrived in a second.
+    fn measure(&mut self, elapsed: Duration) -> f32 {
+        let (all, mut older) = (self.ages.iter().sum::<f32>(), 0.0);
+        let most = self.ages.iter().rposition(|it| (older += it, older > STRAGGLERS.max(all / STRAGGLERS)).1);
+        // The last of a slice take about twice as long as most do.
+        let wanted = (2 * STEP * most.unwrap_or(0) as u32).saturating_sub(FLOOD_TIME);
+        // It moves on at twice the clock's pace at most, so that a lull is not taken for the end.
+        let held = (self.measured + elapsed.saturating_sub(TICK_GAP_MAX)).saturating_sub(elapsed.min(TICK_GAP_MAX));
+        self.measured = held.max(wanted).min(LAG_MAX);
+        let kept = MEMORY.div_duration_f32(MEMORY + elapsed);
+        self.ages.iter_mut().for_each(|it| *it = if *it < f32::EPSILON { 0.0 } else { *it * kept });
+        all / MEMORY.as_secs_f32()
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    /// Whether the flood is more than light.
+    pub fn is_busy(&self) -> bool {
+        self.ticked_at < self.busy_until
+    }
+
+    /// Whether the node is late, and so is every outbound peer by its own word.
+    pub fn are_all_late(&self) -> bool {
+        self.are_all_late
+    }
+
+    /// Whether its mark is firm, or a third of its outbound peers bear it out. They could be lying, so this must delay no repair.
+    pub fn seems_late(&self) -> bool {
+        self.mark.is_firm || self.are_many_late
+    }
+}
+
+/// How much later than usual a slice is compared with the node that has this mark.
+pub(crate) fn lag_of(mark: Mark) -> Duration {
+    Duration::from_millis(if mark.is_firm { u64::from(mark.lag) * Slice::MS } else { 0 }).min(LAG_MAX)
+}
