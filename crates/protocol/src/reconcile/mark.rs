@@ -5,8 +5,9 @@
 //!
 //! 1. The mark lies at twice the age that seven in eight of the flood's arrivals stay under. A pause holds it where it was.
 //! 2. Anyone can choose old stamps, and peers can deliver late. So the mark is *firm* only beside a cause that they cannot stage:
-//!    the node misses its own deadlines, its flood is heavy, or **every** outbound peer says that it is late too.
-//! 3. A node whose answers queue tells its mark even if that is not firm. Peers take it only as a witness for their own.
+//!    the node misses its own deadlines, or its flood is heavy. A firm mark counts on every link, at both ends.
+//! 3. A node whose answers merely queue tells its mark too. It is *borne out* once **every** outbound peer says that it is late.
+//!    It then heeds both marks, on the links to peers that say so. One honest and prompt peer prevents that.
 //! 4. A light flood is cheap to compare, so it is never late.
 //!
 //! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`].
@@ -22,6 +23,8 @@ use crate::wire::Mark;
 
 /// Peers have forgotten the short IDs of anything later.
 const LAG_MAX: Duration = SEEN_FOR.saturating_sub(FLOOD_TIME);
+/// In slices. Peers are told of no smaller change.
+const LAG_STEP: u64 = 4;
 /// Ages are counted in so many steps of this length. No flood explains a greater one.
 const STEP: Duration = Duration::from_millis(128);
 const STEPS: usize = 96;
@@ -29,9 +32,11 @@ const STEPS: usize = 96;
 const MEMORY: Duration = Duration::from_millis(500);
 /// The oldest one in so many, and at least so many, hold nothing up.
 const STRAGGLERS: f32 = 8.0;
-/// In transactions a second. The flood is light once it has brought fewer than the first for so long.
+/// The flood is light once it has brought fewer a second for so long. Beyond a few links, it takes fewer in proportion.
 const LIGHT_BELOW: f64 = 300.0;
 const LIGHT_AFTER: Duration = Duration::from_secs(15);
+const FEW_LINKS: usize = 8;
+/// So many a second are too dear to make up.
 const HEAVY_FROM: f32 = 8000.0;
 /// A cause counts for so long after it was last seen.
 const CAUSE_LIFE: Duration = Duration::from_secs(4);
@@ -48,15 +53,15 @@ pub(crate) struct MarkMeter {
     starved_until: Instant,
     /// What peers are told.
     mark: Mark,
-    are_all_late: bool,
+    is_borne_out: bool,
     are_many_late: bool,
 }
 
 impl MarkMeter {
     pub fn new(now: Instant) -> Self {
-        let (measured, mark, are_all_late, are_many_late) = Default::default();
+        let (measured, mark, is_borne_out, are_many_late) = Default::default();
         let [ticked_at, busy_until, starved_until] = [now; 3];
-        Self { ages: [0.0; STEPS], ticked_at, measured, busy_until, starved_until, mark, are_all_late, are_many_late }
+        Self { ages: [0.0; STEPS], ticked_at, measured, busy_until, starved_until, mark, is_borne_out, are_many_late }
     }
 
     /// The flood has brought something so long after its stamp.
@@ -69,25 +74,26 @@ impl MarkMeter {
     pub fn tick(&mut self, now: Instant, links: &Links, conditions: Conditions) {
         let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
         let is_heavy = self.measure(elapsed) > HEAVY_FROM;
-        if conditions.rate >= LIGHT_BELOW || conditions.is_flood_slow {
+        let weight = links.outbound_count().max(FEW_LINKS) as f64 / FEW_LINKS as f64;
+        if conditions.rate * weight >= LIGHT_BELOW || conditions.is_flood_slow {
             self.busy_until = now + LIGHT_AFTER;
         }
         if conditions.is_short_of_time || elapsed > FLIGHT_TIME {
             self.starved_until = now + CAUSE_LIFE;
         }
         let (is_starved, is_late) = (now < self.starved_until, !self.measured.is_zero());
-        (self.mark, self.are_all_late, self.are_many_late) = Default::default();
+        (self.mark, self.is_borne_out, self.are_many_late) = Default::default();
         if !self.is_busy() || !is_starved && !is_late {
             return;
         }
         let heard = || links.outbound().filter(|(_, it)| now - it.link.heard_at < CAUSE_LIFE).map(|(_, it)| it.mark);
         let late = heard().filter(|it| it.is_late()).count();
-        (self.are_all_late, self.are_many_late) = (late > 0 && late == heard().count(), 3 * late > heard().count());
-        let lag = (self.measured.as_millis() as u64).div_ceil(Slice::MS) as u8;
-        let has_sign = links.are_queues_common() || conditions.is_delay_reported || conditions.is_overloaded;
-        if is_starved || is_heavy || conditions.is_flood_slow || has_sign {
-            let is_firm = is_starved || is_heavy || conditions.is_flood_slow || self.are_all_late;
-            self.mark = Mark { lag, is_firm, is_terse: false };
+        self.are_many_late = 3 * late > heard().count();
+        let has_cause = is_starved || is_heavy || conditions.is_flood_slow;
+        if has_cause || links.are_queues_common() || conditions.is_delay_reported || conditions.is_overloaded {
+            let lag = (self.measured.as_millis() as u64).div_ceil(Slice::MS).next_multiple_of(LAG_STEP) as u8;
+            self.mark = Mark { lag, is_firm: has_cause, is_terse: false };
+            self.is_borne_out = late > 0 && late == heard().count();
         }
     }
 
@@ -109,23 +115,25 @@ impl MarkMeter {
         self.mark
     }
 
+    /// The node's own mark and a peer's, each if it counts on their link: how much later than usual a slice is compared.
+    pub fn lags(&self, theirs: Mark) -> [Option<Duration>; 2] {
+        let are_both_late = self.is_borne_out && theirs.is_late();
+        let lag = |it: Mark| Duration::from_millis(u64::from(it.lag) * Slice::MS).min(LAG_MAX);
+        [self.mark, theirs].map(|it| (it.is_firm || are_both_late).then(|| lag(it)))
+    }
+
+    /// Its own, as on a link to a peer that is as late.
+    pub fn own_lag(&self) -> Duration {
+        self.lags(self.mark)[0].unwrap_or_default()
+    }
+
     /// Whether the flood is more than light.
     pub fn is_busy(&self) -> bool {
         self.ticked_at < self.busy_until
-    }
-
-    /// Whether the node is late, and so is every outbound peer by its own word.
-    pub fn are_all_late(&self) -> bool {
-        self.are_all_late
     }
 
     /// Whether its mark is firm, or a third of its outbound peers bear it out. They could be lying, so this must delay no repair.
     pub fn seems_late(&self) -> bool {
         self.mark.is_firm || self.are_many_late
     }
-}
-
-/// How much later than usual a slice is compared with the node that has this mark.
-pub(crate) fn lag_of(mark: Mark) -> Duration {
-    Duration::from_millis(if mark.is_firm { u64::from(mark.lag) * Slice::MS } else { 0 }).min(LAG_MAX)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Parties, Repair};
 use crate::context::Context;
 use crate::links::Links;
-use crate::reconcile::{Reconciler, Scope, Seats, Turn, Zones, lag_of};
+use crate::reconcile::{Reconciler, Scope, Seats, Turn, Zones};
 use crate::wire::{Features, Mark, Query};
 use crate::{Instant, LinkId, Message, Pool, SliceRange};
 
@@ -21,20 +21,23 @@ impl Repair {
 
     /// The zones below the node's own mark.
     pub(super) fn own_zones(&self) -> Zones {
-        Zones { lag: lag_of(self.mark.mark()), ..self.zones }
+        Zones { lag: self.mark.own_lag(), ..self.zones }
     }
 
-    /// Those below the marks of both ends.
+    /// The node's own and a peer's, each if it counts on their link.
+    pub(super) fn lags(&self, links: &Links, link: LinkId) -> [Option<Duration>; 2] {
+        let lags = links.get(link).map(|peer| self.mark.lags(peer.mark));
+        lags.filter(|it| *it != [None; 2] && !self.is_urgent(link)).unwrap_or_default()
+    }
+
+    /// The zones below the marks of both ends.
     pub(super) fn zones_of(&self, links: &Links, link: LinkId) -> Zones {
-        let theirs = links.get(link).map_or(Duration::ZERO, |peer| lag_of(peer.mark));
-        let lag = theirs.max(self.own_zones().lag);
-        if lag.is_zero() || self.is_urgent(link) { self.zones } else { Zones { lag, ..self.zones } }
+        Zones { lag: self.lags(links, link).into_iter().flatten().max().unwrap_or_default(), ..self.zones }
     }
 
-    pub(super) fn needs_seat(&self, links: &Links, link: LinkId) -> bool {
-        let is_late =
-            links.get(link).is_some_and(|it| it.mark.is_firm || !it.is_outbound() && self.mark.mark().is_firm);
-        is_late && !link.is_circuit() && !self.is_urgent(link)
+    fn needs_seat(&self, links: &Links, link: LinkId) -> bool {
+        let [own, theirs] = self.lags(links, link);
+        !link.is_circuit() && (theirs.is_some() || own.is_some() && links.get(link).is_some_and(|it| !it.is_outbound()))
     }
 
     pub(super) fn seats_of(&mut self, links: &Links, link: LinkId) -> &mut Seats {
@@ -102,10 +105,12 @@ impl Repair {
         let Some(peer) = links.get(link).filter(|it| it.features.has(Features::MARKS) && !link.is_circuit()) else {
             return false;
         };
-        let start = Zones { lag: self.own_zones().lag.saturating_sub(SLACK), ..self.zones }.live().start;
+        let start = Zones { lag: self.lags(links, link)[0].unwrap_or_default().saturating_sub(SLACK), ..self.zones }
+            .live()
+            .start;
         let unfinished = SliceRange { start, end: self.zones.live().start };
         let is_early = zones.iter().any(|(query, _)| query.range.within(unfinished).width() > 0);
-        peer.mark.is_terse || is_early && !self.is_urgent(link)
+        peer.mark.is_terse || is_early
     }
 
     /// A peer has answered a probe with counts. Each zone comes with how many it holds there, and how many the node does.
