@@ -120,8 +120,11 @@ impl Repair {
         (link, scope): (LinkId, Scope),
         counts: &[(SliceRange, u64, u64)],
     ) {
+        // The peer's mark may have moved since the probe left. Beyond that, its count tells nothing.
+        let (live, asked) = (self.zones_of(links, link).live(), counts.len());
+        let counts = &Vec::from_iter(counts.iter().copied().filter(|it| it.0.within(live).width() == 0));
         let surplus = counts.iter().map(|(_, theirs, ours)| theirs.saturating_sub(*ours)).fold(0, u64::saturating_add);
-        if scope >= Scope::All && links.get(link).is_some_and(|it| it.is_outbound()) {
+        if scope >= Scope::All && counts.len() == asked && links.get(link).is_some_and(|it| it.is_outbound()) {
             self.backlog.shown(link, surplus);
         }
         self.replay.differs(now, link, counts, self.zones.young().start);
