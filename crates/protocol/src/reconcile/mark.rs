@@ -137,3 +137,58 @@ impl MarkMeter {
         self.mark.is_firm || self.are_many_late
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    const WEAK: Mark = Mark { lag: 16, is_firm: false, is_terse: false };
+
+    /// After two seconds of a flood in which one in so many is three seconds old.
+    fn meter(bench: &mut Bench, one_in: usize, conditions: Conditions) -> MarkMeter {
+        let mut meter = MarkMeter::new(bench.now());
+        for _ in 0..20 {
+            bench.pass(ms(100));
+            (0..conditions.rate as usize / 10)
+                .for_each(|it| meter.arrived(ms(if it % one_in == 0 { 3000 } else { 300 })));
+            meter.tick(bench.now(), &bench.links, conditions);
+        }
+        meter
+    }
+
+    fn seconds(one_in: usize, rate: f64, is_short_of_time: bool) -> Option<u64> {
+        let meter = meter(&mut Bench::new(4), one_in, Conditions { rate, is_short_of_time, ..Conditions::default() });
+        meter.lags(Mark::default())[0].map(|it| it.as_secs())
+    }
+
+    #[test]
+    fn the_mark_keeps_behind_the_bulk_of_a_flood_but_not_behind_stragglers() {
+        assert_eq!([4, 20].map(|one_in| seconds(one_in, 2000.0, true)), [Some(4), Some(0)]);
+    }
+
+    #[test]
+    fn old_stamps_count_only_in_a_heavy_flood_or_in_a_busy_one_at_a_node_that_is_short_of_time() {
+        let cases = [(20_000.0, false), (7000.0, false), (300.0, true), (200.0, true)];
+        assert_eq!(cases.map(|(rate, is_short)| seconds(1, rate, is_short)), [Some(4), None, Some(4), None]);
+    }
+
+    #[test]
+    fn one_outbound_peer_that_is_prompt_keeps_the_others_from_bearing_a_mark_out() {
+        for late in [3, 4] {
+            let mut bench = Bench::new(4);
+            (1..=late).for_each(|link| bench.peer(LinkId(link)).mark = WEAK);
+            let meter =
+                meter(&mut bench, 1, Conditions { rate: 2000.0, is_delay_reported: true, ..Conditions::default() });
+            assert!(meter.mark().is_late() && !meter.mark().is_firm);
+            assert_eq!(meter.lags(WEAK).map(|it| it.is_some()), [late == 4; 2]);
+            assert_eq!(meter.lags(Mark::default()), [None; 2]);
+        }
+    }
+
+    #[test]
+    fn a_peer_can_hold_up_only_its_own_link_and_only_for_so_long() {
+        let meter = meter(&mut Bench::new(4), 20, Conditions { rate: 2000.0, ..Conditions::default() });
+        assert_eq!(meter.lags(Mark { lag: u8::MAX, is_firm: true, ..WEAK }), [None, Some(LAG_MAX)]);
+    }
+}

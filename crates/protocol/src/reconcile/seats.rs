@@ -96,3 +96,43 @@ impl Seats {
         self.waiting.remove(&link);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    const PROBE: Turn = Turn::Probe(Scope::All);
+
+    #[test]
+    fn links_that_never_deliver_take_turns_and_one_that_does_keeps_its_seat() {
+        let (mut seats, mut seated) = (Seats::default(), Vec::new());
+        assert!(seats.take(at(0), ALICE));
+        for second in 0..4 * 8 {
+            (2..=9).for_each(|link| seats.wait(at(second), LinkId(link), PROBE));
+            seats.renew(at(second), ALICE);
+            seats.review(at(second), |_| true);
+            seated.extend(std::iter::from_fn(|| seats.next(at(second), |_| true)).map(|(link, _)| link.0));
+            assert!(seats.has(ALICE) && seats.taken.len() == SEATS && !seats.take(at(second), LinkId(10)));
+        }
+        assert_eq!(seated, Vec::from_iter(2..=9));
+    }
+
+    #[test]
+    fn a_seat_that_nobody_waits_for_is_kept_while_it_is_in_use() {
+        let mut seats = Seats::default();
+        assert!(seats.take(at(0), ALICE) && seats.take(at(0), BOB));
+        seats.review(at(60), |link| link == ALICE);
+        assert_eq!([ALICE, BOB].map(|link| seats.has(link)), [true, false]);
+    }
+
+    #[test]
+    fn a_probe_overtakes_a_pass_but_not_for_ever() {
+        for (second, first) in [(7, (BOB, PROBE)), (9, (ALICE, Turn::Pass))] {
+            let mut seats = Seats::default();
+            seats.wait(at(0), ALICE, Turn::Pass);
+            seats.wait(at(second), BOB, PROBE);
+            assert_eq!(seats.next(at(second), |_| true), Some(first));
+        }
+    }
+}

@@ -119,6 +119,7 @@ impl Repair {
         (now, links): (Instant, &Links),
         (link, scope): (LinkId, Scope),
         counts: &[(SliceRange, u64, u64)],
+        was_refused: bool,
     ) {
         // The peer's mark may have moved since the probe left. Beyond that, its count tells nothing.
         let (live, asked) = (self.zones_of(links, link).live(), counts.len());
@@ -128,7 +129,7 @@ impl Repair {
             self.backlog.shown(link, surplus);
         }
         self.replay.differs(now, link, counts, self.zones.young().start);
-        let is_awaited = self.readiness.counted(now, link, counts);
+        let is_awaited = self.readiness.counted(now, link, counts, was_refused);
         if surplus > 0 || is_awaited {
             self.seats_of(links, link).wait(now, link, Turn::Probe(scope.min(Scope::All)));
         }
