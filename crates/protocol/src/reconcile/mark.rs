@@ -143,6 +143,8 @@ mod tests {
     use super::*;
     use crate::testing::*;
 
+    use crate::LinkId;
+
     const WEAK: Mark = Mark { lag: 16, is_firm: false, is_terse: false };
 
     /// After two seconds of a flood in which one in so many is three seconds old.
