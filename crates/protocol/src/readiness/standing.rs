@@ -185,6 +185,11 @@ impl Readiness {
         self.witnesses.get(&link).map(|it| !it.is_familiar() && it.identity.dialled.is_none() && self.has_outbound)
     }
 
+    /// Whether the node is trying to cover a peer.
+    pub fn is_covering(&self, link: LinkId) -> bool {
+        self.witnesses.get(&link).is_some_and(|it| it.cover.is_wanted())
+    }
+
     /// Whether a peer has said that it is stopping.
     pub fn is_leaving(&self, link: LinkId) -> bool {
         self.witnesses.get(&link).is_some_and(|it| it.is_leaving)

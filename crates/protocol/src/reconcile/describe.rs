@@ -44,8 +44,8 @@ pub(crate) fn describe(
     })
 }
 
-/// The answer to a terse probe: that the node holds the same, or else how many it does.
-pub(crate) fn count(
+/// The answer to a terse probe: that the node holds the same, or else one fingerprint of the whole.
+pub(crate) fn outline(
     holdings: &mut Holdings<impl Pool>,
     salt: &Salt,
     query: Query,
@@ -53,7 +53,7 @@ pub(crate) fn count(
 ) -> Result<Parts, Unreadable> {
     holdings.require_settled(query.range)?;
     let ours = holdings.fingerprint_for_peer(query, salt)?;
-    Ok(if ours.hash == hash { Parts::Same } else { Parts::Counts(vec![ours.count]) })
+    Ok(if ours.hash == hash { Parts::Same } else { Parts::Ranges(vec![ours]) })
 }
 
 /// A peer whose clock is wrong asks about the flood's own slices too. Any of those may be on its way.

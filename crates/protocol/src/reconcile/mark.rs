@@ -90,7 +90,9 @@ impl MarkMeter {
         let late = heard().filter(|it| it.is_late()).count();
         self.are_many_late = 3 * late > heard().count();
         let has_cause = is_starved || is_heavy || conditions.is_flood_slow;
-        if has_cause || links.are_queues_common() || conditions.is_delay_reported || conditions.is_overloaded {
+        // Behind a thin uplink all answers queue, and that says nothing of the network.
+        let has_queues = links.are_queues_common() && !conditions.are_requests_delayed;
+        if has_cause || has_queues || conditions.is_delay_reported || conditions.is_overloaded {
             let lag = (self.measured.as_millis() as u64).div_ceil(Slice::MS).next_multiple_of(LAG_STEP) as u8;
             self.mark = Mark { lag, is_firm: has_cause, is_terse: false };
             self.is_borne_out = late > 0 && late == heard().count();

@@ -9,7 +9,7 @@ use crate::context::Violation;
 use crate::context::work::price;
 use crate::holdings::{self, Busy};
 use crate::types::range::live_at;
-use crate::wire::{Fingerprint, Method, Parity, Parts, Query, SliceFingerprint};
+use crate::wire::{Features, Fingerprint, Method, Parity, Parts, Query, SliceFingerprint};
 use crate::{Instant, Pool, SliceRange, Unreadable};
 
 pub(super) const UNFITTING: Violation = Violation("an answer that does not fit its question");
@@ -23,6 +23,8 @@ pub(crate) struct Findings {
     /// Of the probe that this answers, or of the look that it follows up.
     pub scope: Option<Scope>,
     pub is_echo: bool,
+    /// It is the answer to a terse probe, and differs somewhere. That is reported, and not followed up.
+    pub is_outline: bool,
     /// The flood's slices, if they were asked for only to be reported.
     pub live: Option<SliceRange>,
     /// The node has admitted all that the peer held here. Orphans do not count.
@@ -91,6 +93,11 @@ impl Findings {
         Self { asked_at, answered_at, covered: vec![range], ..Self::default() }
     }
 
+    /// Whether the two hold the same in all that was asked about.
+    pub fn is_agreement(&self) -> bool {
+        !self.was_refused && self.ranges.is_empty() && self.slices.is_empty() && self.covered == self.confirmed
+    }
+
     pub fn is_live(&self, shown: &Shown) -> bool {
         self.live.is_some_and(|it| it.contains(shown.slice))
     }
@@ -117,15 +124,20 @@ impl Findings {
                 Ok(())
             }
             _ if !pair.holdings.pool.is_settled(query.range) => Err(Unreadable),
+            Parts::Ranges(whole) if self.is_echo && whole.len() == 1 && pair.peer.features.has(Features::MARKS) => {
+                self.is_outline = true;
+                self.read_ranges(pair, query, [(query.range, (whole[0], Parity::default()))].into_iter());
+                Ok(())
+            }
             Parts::Slices(slices) if query.is_narrow() && slices.len() as u64 == query.range.width() => {
                 query.range.slices().zip(slices).try_for_each(|(slice, theirs)| self.read_slice(pair, slice, theirs))
             }
             Parts::Ranges(ranges) if is_wide(ranges.len()) => {
-                self.read_ranges(pair, query, ranges.into_iter().map(|it| (it, Parity::default())));
+                self.read_ranges(pair, query, query.parts().zip(ranges.into_iter().map(|it| (it, Parity::default()))));
                 Ok(())
             }
             Parts::Busy(ranges) if is_wide(ranges.len()) && query.method == Method::Sum => {
-                self.read_ranges(pair, query, ranges.into_iter());
+                self.read_ranges(pair, query, query.parts().zip(ranges));
                 Ok(())
             }
             _ => return Err(UNFITTING),
@@ -147,9 +159,9 @@ impl Findings {
         &mut self,
         Pair { holdings, peer, .. }: &mut Pair<impl Pool>,
         whole: Query,
-        answers: impl Iterator<Item = (Fingerprint, Parity)>,
+        answers: impl Iterator<Item = (SliceRange, (Fingerprint, Parity))>,
     ) {
-        for (range, (theirs, parity)) in whole.parts().zip(answers) {
+        for (range, (theirs, parity)) in answers {
             let query = Query { range, ..whole };
             // Counts cost nothing, and in a catch-up they tell. A sum is kept with its count.
             let count = (query.method != Method::Sum).then(|| holdings.count(range));

@@ -3,7 +3,8 @@
 //! Each difference that is followed up leaves parts, parities, claims and names to be worked through. A late node differs from all
 //! its peers, and on every link at once that work keeps it late. So such links share a few *seats*.
 //!
-//! 1. A link without a seat gets *terse* probes, which are answered with "same" or a count, and leave nothing to work through.
+//! 1. A link without a seat gets *terse* probes, which are answered with "same" or one fingerprint for each zone.
+//!    Such an *outline* shows a difference like any other answer, but leaves nothing to work through.
 //! 2. One that differs waits for a seat: for a probe if the peer has more or something waits for its answer, and else for its pass.
 //! 3. A seat is kept until the link has nothing left to split or pull. If another link waits, it is lost after [`PATIENCE`] without
 //!    a new transaction, and all that was found is forgotten.

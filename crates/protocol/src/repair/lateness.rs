@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Parties, Repair};
 use crate::context::Context;
 use crate::links::Links;
-use crate::reconcile::{Reconciler, Scope, Seats, Turn, Zones};
+use crate::reconcile::{Difference, Findings, Reconciler, Scope, Seats, Turn, Zones};
 use crate::wire::{Features, Mark, Query};
 use crate::{Instant, LinkId, Message, Pool, SliceRange};
 
@@ -99,7 +99,7 @@ impl Repair {
         }
     }
 
-    /// Whether the zones of a peer's probe that differ are only counted: it has asked for that, or about what the flood is still
+    /// Whether the zones of a peer's probe that differ get only an outline: it has asked for that, or about what the flood is still
     /// bringing here.
     pub(super) fn answers_tersely(&self, links: &Links, link: LinkId, zones: &[(Query, Option<u32>)]) -> bool {
         let Some(peer) = links.get(link).filter(|it| it.features.has(Features::MARKS) && !link.is_circuit()) else {
@@ -113,25 +113,22 @@ impl Repair {
         peer.mark.is_terse || is_early
     }
 
-    /// A peer has answered a probe with counts. Each zone comes with how many it holds there, and how many the node does.
-    pub(super) fn counted(
-        &mut self,
-        (now, links): (Instant, &Links),
-        (link, scope): (LinkId, Scope),
-        counts: &[(SliceRange, u64, u64)],
-        was_refused: bool,
-    ) {
-        // The peer's mark may have moved since the probe left. Beyond that, its count tells nothing.
-        let (live, asked) = (self.zones_of(links, link).live(), counts.len());
-        let counts = &Vec::from_iter(counts.iter().copied().filter(|it| it.0.within(live).width() == 0));
-        let surplus = counts.iter().map(|(_, theirs, ours)| theirs.saturating_sub(*ours)).fold(0, u64::saturating_add);
-        if scope >= Scope::All && counts.len() == asked && links.get(link).is_some_and(|it| it.is_outbound()) {
-            self.backlog.shown(link, surplus);
-        }
-        self.replay.differs(now, link, counts, self.zones.young().start);
-        let is_awaited = self.readiness.counted(now, link, counts, was_refused);
-        if surplus > 0 || is_awaited {
-            self.seats_of(links, link).wait(now, link, Turn::Probe(scope.min(Scope::All)));
+    /// Has a link wait for a seat if its outline calls for a closer look, and no longer if the two agree.
+    pub(super) fn note_echo(&mut self, now: Instant, links: &Links, link: LinkId, echo: &Findings) {
+        let scope = echo.scope.map_or(Scope::Ping, |it| it.min(Scope::All));
+        if echo.is_outline
+            && (settled(echo, self.zones_of(links, link)).any(Difference::is_surplus)
+                || self.readiness.is_covering(link))
+        {
+            self.seats_of(links, link).wait(now, link, Turn::Probe(scope));
+        } else if scope == Scope::All && echo.is_agreement() {
+            self.seats_of(links, link).stop_waiting(link);
         }
     }
+}
+
+/// The wide parts that differ, but for those that the flood may explain. A mark may have moved since the question left.
+pub(super) fn settled(found: &Findings, zones: Zones) -> impl Iterator<Item = &Difference> {
+    let is_early = move |it: &Difference| found.is_outline && it.query.range.within(zones.live()).width() > 0;
+    found.ranges.iter().filter(move |it| !it.may_be_in_flight && !is_early(it))
 }

@@ -70,6 +70,8 @@ pub(super) struct Open {
     pub bytes: usize,
     pub is_promising: bool,
     pub has_delivered: bool,
+    /// Its peer had lately delivered when it was sent.
+    pub has_earned: bool,
     pub is_holding: bool,
     pub keeps_flood_out_until: Instant,
 }
@@ -249,6 +251,7 @@ impl Source {
             bytes: 0,
             is_promising,
             has_delivered: false,
+            has_earned: peer.repair.earned(now) > 0,
             is_holding: true,
             keeps_flood_out_until,
         };
