@@ -3,7 +3,7 @@
 use tidewire_scenario::{Override, Plan, Scenario};
 use tidewire_sim::Machines;
 
-/// `journal/decisions/crowds.md`.
+/// `journal/decisions/the-mark.md`.
 #[test]
 fn a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes() {
     let shrunk =
@@ -14,10 +14,9 @@ fn a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes() {
     assert!(report.verdicts.iter().all(|it| it.kept), "{report}");
 }
 
-/// A known issue: `journal/bugs/open/T160-surge-short-of-processor-time.md`. Without the fault, nobody is turned away.
+/// T160.
 #[test]
-#[should_panic(expected = "BROKEN  busy")]
-fn processors_that_carry_a_surge_should_get_over_a_shortage() {
+fn processors_that_carry_a_surge_get_over_a_shortage() {
     let shrunk = "network.cores=0.09 load.warm_up_rate=2000 load.rate=10000 duration='20s' \
         fault=[{kind='slow-cpu',at='6s',lasting='5s',share=1.0,degree=0.3}]";
     let changes: Vec<Override> = shrunk.split(' ').map(|it| it.parse().unwrap()).collect();

@@ -2,8 +2,15 @@ use super::*;
 use crate::measure::RoundTrip;
 use crate::testing::{ALICE, Bench, items, ms};
 
-const CALM: Signs =
-    Signs { is_lagging: false, is_behind: false, is_in_crowd: false, lateness: 0.0, unreceipted: 0, receipt_rate: 0.0 };
+const CALM: Signs = Signs {
+    is_lagging: false,
+    is_behind: false,
+    is_in_crowd: false,
+    was_starved: false,
+    lateness: 0.0,
+    unreceipted: 0,
+    receipt_rate: 0.0,
+};
 const LAGGING: Signs = Signs { is_lagging: true, ..CALM };
 const BEHIND: Signs = Signs { is_behind: true, ..LAGGING };
 

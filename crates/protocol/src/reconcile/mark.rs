@@ -81,7 +81,7 @@ impl MarkMeter {
         if conditions.is_short_of_time || elapsed > FLIGHT_TIME {
             self.starved_until = now + CAUSE_LIFE;
         }
-        let (is_starved, is_late) = (now < self.starved_until, !self.measured.is_zero());
+        let (is_starved, is_late) = (self.is_starved(), !self.measured.is_zero());
         (self.mark, self.is_borne_out, self.are_many_late) = Default::default();
         if !self.is_busy() || !is_starved && !is_late {
             return;
@@ -110,7 +110,7 @@ impl MarkMeter {
         self.measured = held.max(wanted).min(LAG_MAX);
         let kept = MEMORY.div_duration_f32(MEMORY + elapsed);
         self.ages.iter_mut().for_each(|it| *it = if *it < f32::EPSILON { 0.0 } else { *it * kept });
-        all / MEMORY.as_secs_f32()
+        all / (MEMORY + elapsed).as_secs_f32()
     }
 
     pub fn mark(&self) -> Mark {
@@ -127,6 +127,11 @@ impl MarkMeter {
     /// Its own, as on a link to a peer that is as late.
     pub fn own_lag(&self) -> Duration {
         self.lags(self.mark)[0].unwrap_or_default()
+    }
+
+    /// Whether the node has lately had to wait for a processor.
+    pub fn is_starved(&self) -> bool {
+        self.ticked_at < self.starved_until
     }
 
     /// Whether the flood is more than light.

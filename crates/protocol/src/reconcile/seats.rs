@@ -110,11 +110,11 @@ mod tests {
         let (mut seats, mut seated) = (Seats::default(), Vec::new());
         assert!(seats.take(at(0), ALICE));
         for second in 0..4 * 8 {
-            (2..=9).for_each(|link| seats.wait(at(second), LinkId(link), PROBE));
-            seats.renew(at(second), ALICE);
-            seats.review(at(second), |_| true);
-            seated.extend(std::iter::from_fn(|| seats.next(at(second), |_| true)).map(|(link, _)| link.0));
-            assert!(seats.has(ALICE) && seats.taken.len() == SEATS && !seats.take(at(second), LinkId(10)));
+            (2..=9).for_each(|link| seats.wait(at(1000 * second), LinkId(link), PROBE));
+            seats.renew(at(1000 * second), ALICE);
+            seats.review(at(1000 * second), |_| true);
+            seated.extend(std::iter::from_fn(|| seats.next(at(1000 * second), |_| true)).map(|(link, _)| link.0));
+            assert!(seats.has(ALICE) && seats.taken.len() == SEATS && !seats.take(at(1000 * second), LinkId(10)));
         }
         assert_eq!(seated, Vec::from_iter(2..=9));
     }
@@ -123,7 +123,7 @@ mod tests {
     fn a_seat_that_nobody_waits_for_is_kept_while_it_is_in_use() {
         let mut seats = Seats::default();
         assert!(seats.take(at(0), ALICE) && seats.take(at(0), BOB));
-        seats.review(at(60), |link| link == ALICE);
+        seats.review(at(60_000), |link| link == ALICE);
         assert_eq!([ALICE, BOB].map(|link| seats.has(link)), [true, false]);
     }
 
@@ -132,8 +132,8 @@ mod tests {
         for (second, first) in [(7, (BOB, PROBE)), (9, (ALICE, Turn::Pass))] {
             let mut seats = Seats::default();
             seats.wait(at(0), ALICE, Turn::Pass);
-            seats.wait(at(second), BOB, PROBE);
-            assert_eq!(seats.next(at(second), |_| true), Some(first));
+            seats.wait(at(1000 * second), BOB, PROBE);
+            assert_eq!(seats.next(at(1000 * second), |_| true), Some(first));
         }
     }
 }
