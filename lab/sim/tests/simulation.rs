@@ -108,7 +108,7 @@ fn the_search_notices_a_heal_that_is_late() {
 #[test]
 fn children_that_set_out_late_in_a_slow_network_cost_few_exchanges() {
     let plan = plan(&["network.nodes=100", "load.rate=2000", "duration='12s'", "drain='10s'"]);
-    let machines = Machines { processor_wait: Duration::from_millis(80), ..Machines::default() };
+    let machines = Machines { processor_wait: Duration::from_millis(90), ..Machines::default() };
     let report = tidewire_sim::run(plan, machines, None, |_| ());
     assert_eq!(report.outcome, Outcome::Pass, "{report}");
     assert!(report.time_to_ok_with_parents.p99 > 2.5, "no child was late\n{report}");
