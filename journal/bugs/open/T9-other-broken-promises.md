@@ -35,7 +35,8 @@ These have no test.
 
 - **Cost.** None.
 
-## Staged crowds
+## Staged marks
 
-Since [the rule for crowds](../../decisions/crowds.md), peers that answer late can make a busy node with over 16 outbound links compare on fewer. That adds a round trip for a prompt honest peer, and 20 s or more for a slow or inbound one.
-The threat model first gave that as an exception. It is known by reading, and has no test that is expected to fail.
+Peers that answer late can no longer put a node in [a crowd](../../decisions/crowds.md). But at a node that is short of processor time, or carries 8,000 tx/s, whoever gives an eighth of the flood stamps that are 5 to 12 s old
+moves [its mark](../../decisions/the-mark.md) by 8 s. A miss is then repaired that much later. Hostile peers that say that they are late also hold the seats for 4 s each, which delays an honest peer that is late too.
+It is known by reading, and has no test that is expected to fail.
