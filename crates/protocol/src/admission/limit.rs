@@ -22,8 +22,8 @@ const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
 /// Clients start with so many seconds of their usual rate, and can save so many of their limit.
 const FIRST_SECONDS: f64 = 0.5;
 const SAVED_SECONDS: f64 = 2.0;
-/// A crowd is late after any hiccup. There they start with all that they can save, up to so many bytes: a few batches.
-const FIRST_IN_CROWD_MAX: f64 = 32_000.0;
+/// Short processors are late after any hiccup. There they start with all that they can save, up to so many bytes: a few batches.
+const FIRST_WHEN_LATE_MAX: f64 = 32_000.0;
 /// Two seconds of a small origin's rate are a few payments, which chance exceeds. So where a light flood is late only by hearsay,
 /// clients start with so many bytes, and can save as many.
 const SAVED_ON_HEARSAY_MIN: f64 = 8000.0;
@@ -98,7 +98,7 @@ pub(super) struct Reading {
     /// It has to wait for a processor, and its clients have just submitted far more than usual, or than it can send.
     pub is_starved: bool,
     pub has_surged: bool,
-    pub is_in_crowd: bool,
+    pub is_late: bool,
     /// None of its outbound peers is heard, so it accepts everything.
     pub is_cut_off: bool,
     pub flood: f64,
@@ -125,7 +125,7 @@ impl Reading {
 impl Limit {
     pub fn new(it: &Reading) -> Self {
         let capacity = it.capacity().unwrap_or(CAPACITY_MIN).max(it.sustained);
-        let saved = if it.is_in_crowd { FIRST_IN_CROWD_MAX.min(SAVED_SECONDS * it.usual.own) } else { 0.0 };
+        let saved = if it.is_late { FIRST_WHEN_LATE_MAX.min(SAVED_SECONDS * it.usual.own) } else { 0.0 };
         Self {
             fair_rate: (capacity - it.usual.all.min(UNMOVED[1] * capacity)) / (FIRST_ORIGINS * it.listeners),
             proven_rate: capacity,

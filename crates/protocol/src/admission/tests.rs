@@ -5,7 +5,7 @@ use crate::testing::{ALICE, Bench, items, ms};
 const CALM: Signs = Signs {
     is_lagging: false,
     is_behind: false,
-    is_in_crowd: false,
+    is_late: false,
     was_starved: false,
     lateness: 0.0,
     unreceipted: 0,

@@ -54,8 +54,8 @@ pub(crate) struct Conditions {
     pub is_flood_slow: bool,
     /// A third of them or more report one, however short.
     pub is_delay_reported: bool,
-    /// It has many links, and their answers queue.
-    pub is_in_crowd: bool,
+    /// Its [mark](crate::reconcile::MarkMeter) is firm, or many peers bear it out.
+    pub is_late: bool,
     /// What the node asks for waits behind its own submissions, on a thin uplink.
     pub are_requests_delayed: bool,
     pub pace: Pace,
