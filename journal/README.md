@@ -62,6 +62,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |
 | [beyond-the-ceiling](decisions/beyond-the-ceiling.md) | A pair that is offered more than it carries, and why a surge gets so much in |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
+| [the mark](decisions/the-mark.md) | Why links compare only what the flood has finished, and few at a time |
 | [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few |
 | [late-flood](decisions/late-flood.md) | Why a surge collapsed, and why the repair keeps behind a late flood |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |

@@ -1284,3 +1284,11 @@ The second reader wrote none of these changes.
 | [A revocation beyond the limit](#a-revocation-beyond-the-limit) | Stricter: the old form pinned a wrong answer, and the digests' checks stand |
 | [The distance of admission's peers](#the-unit-tests-of-admission) | As strict: a shorter path means less patience, so more chances of a needless refusal |
 | `hearsay_that_began_under_a_light_flood_holds_back_no_rise` | **Weaker.** With 1 s it ran and passed from `8c3a3db4` until the rewrite in `6bb3088f`, so the rewrite broke it unseen. Nor does `…but_not_for_good` bound the harm, since its liars pause every 15 s. The form with 1 s is back beside it, and one with steady liars. Both are expected to fail: [T920](bugs/open/T920-steady-hearsay-holds-a-surge-back.md) |
+
+## With the mark
+
+| Test | What it demanded, and demands now | Why that is as strict |
+|---|---|---|
+| The unit tests of `crowd.rs` and `late_flood.rs` | They went with their modules. Those of `mark.rs` and `seats.rs` demand the same of their successors: a prompt peer is never held up, late ones take turns, a light flood is never late, and stragglers hold nothing up | The stories and simulations that guarded the crowd are unchanged |
+| `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` | It first checks that children were over 2.5 s late at p99. With the mark they took 2.48 s, where they had taken 2.84. So nodes now wait 90 ms for a processor, in place of 80, and children take 2.88 s | The network is slower, and every limit stands. It makes 410 exchanges, for a limit of 8,000 |
+| `processors_that_carry_a_surge_get_over_a_shortage` | It was expected to fail, and now has to pass | |

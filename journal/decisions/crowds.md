@@ -1,6 +1,6 @@
 # Comparing on few links while answers queue on many
 
-**Status:** adopted.
+**Status:** superseded by [the mark](the-mark.md).
 
 - **The problem.** A hundred nodes with 32 links on six cores collapsed at 2,000 tx/s, with no fault, and stayed so. With 8 links they did not ([T180](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links)). [One budget](one-budget.md) had been tried, and taken back.
 - **The design.** A node whose echoes queue is *in a crowd*. It then compares only on links that have a permit, and a prompt echo earns one (`reconcile/crowd.rs`).

@@ -1,6 +1,6 @@
 # A flood that is late
 
-**Status:** current.
+**Status:** partly superseded. The repair now keeps behind [the mark](the-mark.md).
 
 - **The problem.** A surge collapsed if processors were short for a few seconds, and stayed collapsed. Sixteen nodes on five cores carried 55,000 tx/s at 4.4 µs each. Offered 75,000, they carried about 8,000, at 20 to 25 µs. And the surge's outage cost 16 to 21 B of overhead, where the limit is 8.
 - **The choice.** The flood is the cheapest way to move a transaction, so a late one is left to finish. The repair keeps behind the stamps that it is still bringing. A heavy flood's announcements wait 5 s in place of 2.5. A node that is short of time keeps its upstream peers. The room for orphans grows with the rate.

@@ -1,0 +1,99 @@
+# Comparing only what the flood has finished
+
+**Status:** current. It replaces [permits in a crowd](crowds.md), and the first rule of [a late flood](late-flood.md).
+
+- **The problem.** Short processors tipped a network with 32 links into a state that it did not leave ([T180](../bugs/open/T180-starved-machines-stop-answers.md)). On four cores, 100 nodes at 2,000 tx/s answered 91% `busy` after half of them had paused for 3 s.
+- **The choice.** Each node tells a *mark*, up to which its flood has finished, and a link compares only below both ends' marks. Links to late peers share two *seats* in each direction. The rest get *terse* probes, whose answers are recorded and not followed up. [The protocol](../../docs/protocol.md#a-late-flood) has the rules.
+- **The number.** SUMMARY
+- **The misses.** [A node that cannot carry its links](#a-slow-node) still stops others' 404s, and [an idle node](#ticks) costs what it did.
+
+## Why it tipped
+
+A trial on `274c38e1` took the parts out one at a time, on 100 real nodes and six cores. These are its figures, for a pause of half, and all but the first two rows are single runs.
+
+| The trial | p99, s | `busy`, % | Overhead, B |
+|---|---|---|---|
+| Unchanged, six runs | Never | 4 to 53 | 21 to 49 |
+| A mark, seats, and words that ride on probes | 3.2, 3.3, 2.5 | 0.29, 0.26, 0 | 10.1, 9.6, 10.1 |
+| An earlier form of that, without the mark | 11.5 | 2.2 | 17.5 |
+| Without seats | 9.3 | 0.83 | 14.9 |
+| Without riding | 5.1 | 1.7 | 9.9 |
+| With riding alone | Never | 80 | 167 |
+| Unchanged, with readiness stubbed out and no repair | 2.2 | 0 | 7.0 |
+
+So the flood alone gets over the pause. What keeps it late is the state that comparisons leave: parts, parities, claims and names, on every link, for transactions that are about to arrive.
+The trial also found that seats for all links break the bound under siege, in 11 runs of 12, and that stamps alone must not move the mark: that took a siege to 25 s.
+
+## What differs from the trial
+
+| The trial | Now | Why |
+|---|---|---|
+| A byte in each probe and echo | A message of its own, sent ahead of those when it changes | It costs nothing in calm, and 0.2.1 skips it |
+| Lateness needs the node's own missed deadlines, or a heavy flood | Or its answers queue, and every outbound peer says that it is late too | Simulated processors keep their deadlines however loaded they are, and so does a node behind a full tunnel. The crowded simulation took 20 s at p99 in the trial, and takes 4.8 |
+| A terse probe gets "same" or nothing | "Same" or one fingerprint | See [the wrong guesses](#wrong-guesses). Its count also says who should have the next seat |
+| Whoever is probed while a seat is free gets it | Links that differ wait in line. Those that have more go first | A holder among 80 diallers would have waited for minutes |
+| Probes slow down if all peers are late | A late peer gets a third of the probes | That also spares one slow node among prompt ones |
+| Any flood can be late | Only a busy one | A light flood is cheap to compare, and most stories keep their timing |
+| All words ride | What withholds more still leaves at once | A doubt that is late could let a peer deny |
+
+## Real nodes
+
+BENCH
+
+## Each change by itself
+
+| Change | Without | With | Method |
+|---|---|---|---|
+| The mark and seats, in their first form | Never, 91% `busy`, 50.6 B | 5.5 s, 3.4%, 9.7 B | Pause on four cores of a busy machine, one run each |
+| Reports ride on echoes, and outlines beyond the mark start no replay | 14.8 s, 0.82%, 14.1 B | 4.7 s, 0.06%, 9.1 B | The same on five cores, with dev builds. Reports fell from 3,000 a second to 800, and the repair brought 1,400 in place of 41,000. The two were not run apart |
+| They ride only at a node that is short of processor time | Clients resume after 12 s | 9 s | The simulated fivefold surge on 32 links, where lines are the limit. Reports steer admission there, and packets cost nothing |
+| A heavy flood's window is not widened | 55,000, 38,000 and 23,000 announced again | 11,000, 6,000 and 10,000 | `a_heavy_flood_that_is_seconds_late…` on seeds 1 to 3. A wider window only deepened the queues |
+| A mark without a cause counts only between two late nodes | A payment is late 7.8 s into the siege | It is not, until 12.7 s | `…the_attackers_stage_a_crowd_by_answering_late`. The attackers were all the honest peer's outbound links |
+| After two pulls of a slice have stalled, only a peer that has delivered holds others up | Late at 12.7 s | Never late | The same. Each of 31 untried attackers had been given half a second in turn |
+
+In the simulated fivefold surge on 32 links, overhead fell from 56 and 63 B to 30 and 37, and pulls to a fifth. Delivery at p99 rose from 16.6 and 18.6 s to 17.4 and 19.1, and at the median from 5 s to 8. Those are seeds 1001 and 1002.
+
+## Where the time goes
+
+TIME
+
+## A slow node
+
+These are 98 real nodes at 2,000 tx/s on seven cores of a busy machine, one run each. Fourteen share a core of which a part is stolen, and five of them listen. Each node is asked for an absent ID and a digest every 5 s.
+
+    tidewire-lab fleet local scenarios/fleet-twenty-thousand.toml --nodes 98 --rate 2000 --seed 1 --stolen 0,0,0,0,0,0,62
+        --set network.listening=0.4 --set 'load.reads_every="5s"' --set 'fault=[]' --set 'drain="8s"'
+
+| A slow node's share of a core | The others' lag | `busy` | 404s; digests answered | p99 to all |
+|---|---|---|---|---|
+| 3.9% | 0.3 s | 0 | 100%; 100% | 0.5 s |
+| 2.7% | 0.3 s | 0 | 100%; 100% | 0.6 s |
+| 1.7% | 0.2 s | 0 | **17%; 19%** | Never |
+| That, if a slow listener closes half of its inbound links each second | 0.2 s | 0 | 4%; 7% | 33 s |
+| That, if no question is forwarded to a peer whose mark is firm | 0.2 s | 0 | 51%; 62% | 15 s |
+
+A slow node makes no other late or `busy`. But once a listener cannot keep up with its links, the rule that a 404 takes every peer's "no" stops the 404s of all its peers. Nodes that only dial coped on the same share.
+
+**Forwarding feeds that.** A peer that is mute or behind "gives cause", so each of its peers forwards every question to it, though it has mostly been asked already. The slow nodes went from 740 replies a second to 3,000 within 10 s of the first that was mute.
+Not forwarding was not adopted, since it can deny a payment that a slow node two links away has accepted. Closing links was not either: the listeners still fell 19 s behind. It also asked no question of a peer that had owed a reply for a second. Both were switches in a traced build, and were not committed.
+What is untried is to bound the questions that a node forwards to one peer by what that peer has lately answered, and to let a node that returns on a short processor take diallers only once it has caught up.
+
+## Ticks
+
+Ticks still go through every link. In a profile of 100 nodes at 300 tx/s, the kernel has 33% of a node's time, the node's crate and its runtime 23%, and libraries 25%. The whole protocol has 19%, of which the repair, readiness, the replay, checks and pulls have 8.
+No function of those has over 0.8%. So even ticks that cost nothing would not bring a node to 60% of 0.2.1's time. That takes [fewer wake-ups](cost-before-the-first-payment.md).
+
+## What it costs
+
+- A miss at a late node is repaired up to 8 s later. Clients that retry in bulk with old stamps keep the mark there.
+- A paused node covers its peers by two probes each, since the slices beyond the mark differ. While the network is late that takes 20 to 30 s.
+- [Old stamps can move the mark](../bugs/open/T9-other-broken-promises.md#staged-marks) of a node that has a cause.
+- A peer of 0.2.1 is never taken for late, so among those only a node's own mark protects it.
+- The code grew by about 200 lines.
+
+## Wrong guesses
+
+- **That a count is enough for a terse answer** (COUNTS). Nothing was recorded of a peer that had fewer, and little of one that had more. With marks forced in the oracle's worlds, a second reader found wrong 404s in 8 of 1,200: the holder had answered, and left. The worlds are too light ever to have a mark, so a green search had said nothing. `LATE=1` now stages marks there.
+- **That a mark which all outbound peers bear out is as good as a firm one.** Those peers may be the attackers, and the besieged node an inbound one.
+- **That the siege's last failure was the mark's.** It was an old weakness of the pulls, which the crowd had hidden by not comparing with slow peers. Three fixes by reading changed nothing, and printing one claim's state showed it.
+- **That packets do not matter,** as the trial concluded. They do not cause the collapse. But once it is gone, reports were a third of what kept a full machine from draining its backlog.
