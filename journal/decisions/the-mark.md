@@ -48,6 +48,7 @@ BENCH
 | Reports ride on echoes, and outlines beyond the mark start no replay | 14.8 s, 0.82%, 14.1 B | 4.7 s, 0.06%, 9.1 B | The same on five cores, with dev builds. Reports fell from 3,000 a second to 800, and the repair brought 1,400 in place of 41,000. The two were not run apart |
 | They ride only at a node that is short of processor time | Clients resume after 12 s | 9 s | The simulated fivefold surge on 32 links, where lines are the limit. Reports steer admission there, and packets cost nothing |
 | A heavy flood's window is not widened | 55,000, 38,000 and 23,000 announced again | 11,000, 6,000 and 10,000 | `a_heavy_flood_that_is_seconds_late…` on seeds 1 to 3. A wider window only deepened the queues |
+| With 16 outbound links or fewer, only a heavy flood or missed deadlines make a node late | Clients resume after 8, 10 and 16 s, and never. p99 up to 12.8 s | 3 to 7 s, as before the mark. p99 up to 6.5 s | `overload-mild-surge.toml` on 24 nodes with 8 links, at 250 tx/s of 1,600 B, on seeds 21 to 24. Lines are the limit. A node stood 6 s behind and never gave the flood up. No test had shown it, and why 32 links do not suffer alike was not traced |
 | A mark without a cause counts only between two late nodes | A payment is late 7.8 s into the siege | It is not, until 12.7 s | `…the_attackers_stage_a_crowd_by_answering_late`. The attackers were all the honest peer's outbound links |
 | After two pulls of a slice have stalled, only a peer that has delivered holds others up | Late at 12.7 s | Never late | The same. Each of 31 untried attackers had been given half a second in turn |
 

@@ -8,7 +8,7 @@
 //!    the node misses its own deadlines, or its flood is heavy. A firm mark counts on every link, at both ends.
 //! 3. A node whose answers merely queue tells its mark too. It is *borne out* once **every** outbound peer says that it is late.
 //!    It then heeds both marks, on the links to peers that say so. One honest and prompt peer prevents that.
-//! 4. A light flood is cheap to compare, so it is never late.
+//! 4. A light flood is cheap to compare, so it is never late. Nor is one on few links, unless it is heavy or time is short.
 //!
 //! Whoever can make up a heavy flood, or starve the node, delays the repair of a miss by [`LAG_MAX`].
 
@@ -21,6 +21,8 @@ use crate::links::Links;
 use crate::types::range::{FLIGHT_TIME, FLOOD_TIME, SEEN_FOR};
 use crate::wire::Mark;
 
+/// With so few outbound links, comparing on all of them is cheap.
+pub(crate) const FEW_OUTBOUND: usize = 16;
 /// Peers have forgotten the short IDs of anything later.
 const LAG_MAX: Duration = SEEN_FOR.saturating_sub(FLOOD_TIME);
 /// In slices. Peers are told of no smaller change.
@@ -83,7 +85,8 @@ impl MarkMeter {
         }
         let (is_starved, is_late) = (self.is_starved(), !self.measured.is_zero());
         (self.mark, self.is_borne_out, self.are_many_late) = Default::default();
-        if !self.is_busy() || !is_starved && !is_late {
+        let is_dear = is_heavy || links.outbound_count() > FEW_OUTBOUND;
+        if !self.is_busy() || !(is_starved || is_late && is_dear) {
             return;
         }
         let heard = || links.outbound().filter(|(_, it)| now - it.link.heard_at < CAUSE_LIFE).map(|(_, it)| it.mark);
@@ -184,13 +187,13 @@ mod tests {
 
     #[test]
     fn one_outbound_peer_that_is_prompt_keeps_the_others_from_bearing_a_mark_out() {
-        for late in [3, 4] {
-            let mut bench = Bench::new(4);
+        for late in [31, 32] {
+            let mut bench = Bench::new(32);
             (1..=late).for_each(|link| bench.peer(LinkId(link)).mark = WEAK);
             let meter =
                 meter(&mut bench, 1, Conditions { rate: 2000.0, is_delay_reported: true, ..Conditions::default() });
             assert!(meter.mark().is_late() && !meter.mark().is_firm);
-            assert_eq!(meter.lags(WEAK).map(|it| it.is_some()), [late == 4; 2]);
+            assert_eq!(meter.lags(WEAK).map(|it| it.is_some()), [late == 32; 2]);
             assert_eq!(meter.lags(Mark::default()), [None; 2]);
         }
     }
