@@ -20,7 +20,7 @@ from twofold import AILMENTS
 
 # No time is promised for becoming whole, and among late stamps each return takes about 35 s: see W1's cost.
 SETTLE_S = 2 * HEAL_S
-# What T33 breaks.
+# What T600 breaks.
 UNPROVEN = [
     "a node says not_ready only for a cause",
     "a node that no fault troubles says what is absent",

@@ -34,6 +34,28 @@ groups:
           summary: "{{ $labels.instance }} is not ready"
           runbook: docs/runbook.md#a-node-is-not-ready
 
+      - alert: TidewireGap
+        expr: tidewire_gap_age_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} and its peers refuse digests: the peer {{ printf "%.8s" $labels.peer }} {{ $labels.address }}
+            left {{ $value | humanizeDuration }} ago, and may have held more
+          description: >-
+            {{ $which := printf "{instance=%q,peer=%q,address=%q,cause=%q}" $labels.instance $labels.peer $labels.address $labels.cause -}}
+            The gap is from {{ range printf "tidewire_gap_from_timestamp_seconds%s" $which | query }}{{ .Value | humanizeTimestamp }}{{ end }}
+            to {{ range printf "tidewire_gap_to_timestamp_seconds%s" $which | query }}{{ .Value | humanizeTimestamp }}{{ end }}.
+          runbook: docs/runbook.md#a-gap
+
+      # The cause is mostly a gap at a peer, which only that peer's operator can end.
+      - alert: TidewirePartial
+        expr: tidewire_partial == 1 and tidewire_ready == 1 and tidewire_gaps == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is ready, but refuses digests of the whole pool"
+          runbook: docs/runbook.md#a-gap
+
       - alert: TidewireRefusingSubmissions
         expr: |
           sum without (code) (rate(tidewire_submissions_total{code="busy"}[5m]))

@@ -4,7 +4,8 @@
     TIDEWIRE_API=10.0.0.1:7401,https://relay.example examples/ledger.py books.sqlite
 
 It ends with status 0 only after --no-follow has reached the end of a node that has caught up. It ends with 1 if every
-node finds fault with the request, and with 3 if none has served it for --patience.
+node finds fault with the request, and with 3 if none has served it for --patience. With --gaps, it ends with 4 if the
+node may lack payments of some times, which it prints. The next run books any that arrive later.
 """
 
 import argparse
@@ -18,6 +19,7 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("books")
 parser.add_argument("--from", dest="start", help="where new books start: now, or milliseconds since 1970")
 parser.add_argument("--no-follow", dest="follow", action="store_false", help="stop at the end of what the node holds")
+parser.add_argument("--gaps", action="store_true", help="with --no-follow, also stop at a node that has gaps")
 parser.add_argument("--sponsored", action="store_true", help="the payments are those of crates/payments")
 parser.add_argument("--patience", type=float, default=30, metavar="SECONDS")
 flags = parser.parse_args()
@@ -39,8 +41,11 @@ def book(transactions: list[tidewire.Transaction]) -> list[tidewire.Transaction]
 
 
 nodes = tidewire.nodes_from_environment()
+follower = tidewire.Follower(
+    nodes, after=cursor, start=flags.start, follow=flags.follow, gaps=flags.gaps, patience=flags.patience
+)
 try:
-    for page in tidewire.Follower(nodes, after=cursor, start=flags.start, follow=flags.follow, patience=flags.patience):
+    for page in follower:
         # The payments and the cursor are saved together or not at all.
         with books:
             new = book(page.transactions)
@@ -49,3 +54,6 @@ try:
 except tidewire.TidewireError as error:
     print(error, file=sys.stderr)
     sys.exit(1 if isinstance(error, tidewire.Rejected) else 3)
+for gap in follower.gaps:
+    print(f"the books may lack payments created from {gap.from_ms} to {gap.to_ms or 'now'}", file=sys.stderr)
+sys.exit(4 if follower.gaps else 0)

@@ -25,7 +25,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 Over 900 bugs have a file, and over 350 of them were filed after `16d6c9c3`. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../docs/known-issues.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
 
-[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/open/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
+[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
 Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
 
 Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
@@ -80,13 +80,9 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
 | [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
-| [snapshots](decisions/snapshots.md) | How a node proves that it holds all that a dead peer did |
-| [evidence](decisions/evidence.md) | The gaps that are to replace debts and snapshots: claims, lists and samples |
-| [holding-back-gaps](decisions/holding-back-gaps.md) | Why that switch is not in the product, and how to bring it back |
-| [evidence-in-shadow](decisions/evidence-in-shadow.md) | The shadow that is in it, and the first plan |
-| [showing-gaps](decisions/showing-gaps.md) | Held back too: digests that leave out gaps, saving gaps, and ending them on a running node |
-| [searching-for-losses](decisions/searching-for-losses.md) | The same losses, played on debts and on gaps |
-| [a-thousand-on-one-machine](decisions/a-thousand-on-one-machine.md) | One command for 1,000 nodes, and how 2,000 collapse |
+| [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did |
+| [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |
+| [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
@@ -197,6 +193,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [testnet-wires](decisions/testnet-wires.md), [testnet-checker](decisions/testnet-checker.md), [testnet-faults](decisions/testnet-faults.md) | Real processes, judged from outside |
 | [audit-of-promises](decisions/audit-of-promises.md) | An outsider's recorder, and what it found |
+| [searching-for-losses](decisions/searching-for-losses.md) | The same losses, played on debts and on gaps |
 | [changed-tests](changed-tests.md) | Which tests had been eased, and the attacks that reviewers wrote |
 | [contradictions](decisions/contradictions.md), [more-contradictions](decisions/more-contradictions.md) | Where the documents contradicted each other, and how each was settled |
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
@@ -204,6 +201,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
 | [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
+| [a-thousand-on-one-machine](decisions/a-thousand-on-one-machine.md) | One command for 1,000 nodes, and how 2,000 collapse |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The phases of a run at full size beside their limits, and who is last |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |

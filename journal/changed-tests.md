@@ -801,7 +801,7 @@ By somebody who had changed none of them. The fixes for L34, L35 and W51 changed
 
 | Change | Verdict |
 |---|---|
-| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bugs/open/T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
+| A round of `balanced` waited for `debts.txt` to empty | **Weaker, and undone.** The wait moved the kill out of the moment in which it shows [T33](bugs/closed/T33-unproven-for-a-lifetime.md#killed-just-after-a-debt-was-paid). The trial was right. Its timing is as before, and the check of the disk comes after the last round |
 | Where a taker was killed with a debt on its disk, `balanced` now prints a failure to give digests in 30 s as T33, and does not count it | That is an expected failure. A check that counts then leads to each other listener for 10 s, and demands the digests. Other rounds are as before. A second reading is [below](#a-second-reading-of-balanced-and-two-reverts) |
 | `a_debtor_that_is_back_with_an_empty_folder_and_a_new_key_still_settles_it` is expected to fail | **Weaker**, as its entry says: the test is right, and the product has become worse there to end a wrong answer. The README's T33 and the runbook now name that as W47's cost |
 | The helpers in `balanced_debts.rs`, and Folder in the fuzzers | As strict |
@@ -1031,7 +1031,7 @@ The Rust tests were judged from their commits and the promises. The cases were r
 
 | Test | Change | Verdict |
 |---|---|---|
-| Two stories, in `places.rs` and `balanced_debts.rs`, that are now `and_should_settle_its_debt` (`9adc5412`) | They passed, and are expected to fail | **The old tests were right, and the system got worse:** after a fault, all nodes are promised to give digests. But they passed by a guess that also gave wrong 404s (W47, W98), so the change should stay. Their assertions and 15 s are intact. The bug is [T33](bugs/open/T33-unproven-for-a-lifetime.md) |
+| Two stories, in `places.rs` and `balanced_debts.rs`, that are now `and_should_settle_its_debt` (`9adc5412`) | They passed, and are expected to fail | **The old tests were right, and the system got worse:** after a fault, all nodes are promised to give digests. But they passed by a guess that also gave wrong 404s (W47, W98), so the change should stay. Their assertions and 15 s are intact. The bug is [T33](bugs/closed/T33-unproven-for-a-lifetime.md) |
 | `new_volume_is_never_known_again` (`51cf6c59`) | Likewise | **The same.** It still fails: after 75 s both nodes are ready, and refuse a digest. Its control passes |
 | `one_wrong_dialler_makes_a_listener_deny_its_pool` (`e9e8c481`) | 503 for what it accepted, where it demanded 200 | **The old test is wrong by [the rules of time](decisions/clock-rules.md),** which changed the promise. This listener has no outbound peer, and to serve on its diallers' word lets strangers revive what has expired (W11). The new form allows no 404 either, and also demands that each repeat is `accepted`. It passes, and the old form stops at its first 503 |
 | `a_node_that_starts_hours_ahead_…` (`1d8af974`) | It serves once two peers refute its clock, where one did | **Wrong by the same rules:** one peer makes a dispute. With one, it still demands the relay, and now the 503. **But it no longer checked `busy` with one peer.** The case `one_peer_refutes_a_clock_that_is_ahead` restores that, and passed four runs of four |
@@ -1220,8 +1220,6 @@ They [had not been compiled](bugs/closed/T750-admissions-unit-tests-never-ran.md
 | `every_route_for_every_caller` | Its table gained `/v1/submissions`, with the scope `submit` | Only a route was added |
 ## Gaps are saved in place of debts
 
-These changes are [held back](decisions/holding-back-gaps.md) with their code.
-
 All are in `node/src/state`, but for the last.
 
 | Test | What it demanded, and demands now | Why that is as strict |
@@ -1236,8 +1234,6 @@ All are in `node/src/state`, but for the last.
 
 ## Answers go by gaps
 
-These changes are [held back](decisions/holding-back-gaps.md) with their code.
-
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
 | The unit tests of debts, the prover, snapshots, busy slices and `holdings/earlier`, the snapshot's wire vector, and its arms in `arbitrary_messages` | Removed with that code | `absence/tests.rs` covers what is kept now. `Inventory` and `Unlisted` have vectors and arms |
@@ -1249,8 +1245,6 @@ These changes are [held back](decisions/holding-back-gaps.md) with their code.
 | Three in `deaths.rs`, `a_listener_that_was_merely_behind_leaves_no_gap`, and the oracle's `a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain` | They were expected to fail, and must pass | Stricter. Three more are only renamed |
 | The oracle's judge of the shadow (`GapMissing`, `GapNeedless`, `GAPS=1`) | Removed. Its seeds now run under the usual judge, with gaps in force | That judges the answers themselves |
 ## Gaps are shown
-
-These changes are [held back](decisions/holding-back-gaps.md) with their code.
 
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 The holder runs as docs/installing.md has it: a volume is mounted on its data folder. It has an address of its own. It is killed while a peer is
 fetching a backlog, and started on a new, empty volume: same machine, same host name, same path, same address. What only it held is lost, and the
-peer must become ready and give a digest. With --control the same volume is emptied instead. With --dialler the holder dials, which is T33.
+peer must become ready and give a digest. With --control the same volume is emptied instead. With --dialler the holder dials, which is T600.
 With --remount the holder keeps its folder, whole, and only its file system is mounted anew under another device number. It needs `unshare`.
 """
 

@@ -113,3 +113,29 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: '{alertname="TidewirePoolTooSmall", instance="grown"}', value: 1}]
+
+  - name: a gap that lasts is an alert with its peer and range, and so is a lasting refusal without one
+    interval: 1m
+    input_series:
+      - {series: 'tidewire_gap_age_seconds{instance="bereaved", peer="0123456789", address="a:1", cause="held_alone"}', values: 0+60x20}
+      - {series: 'tidewire_gap_from_timestamp_seconds{instance="bereaved", peer="0123456789", address="a:1", cause="held_alone"}', values: 86400x20}
+      - {series: 'tidewire_gap_to_timestamp_seconds{instance="bereaved", peer="0123456789", address="a:1", cause="held_alone"}', values: 86416x20}
+      - {series: 'tidewire_partial{instance="beside"}', values: 1x20}
+      - {series: 'tidewire_ready{instance="beside"}', values: 1x20}
+      - {series: 'tidewire_gaps{instance="beside"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname="TidewirePartial"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="TidewirePartial", instance="beside"}', value: 1}]
+    alert_rule_test:
+      - alertname: TidewireGap
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: bereaved, peer: "0123456789", address: "a:1", cause: held_alone, severity: warning}
+            exp_annotations:
+              summary: "bereaved and its peers refuse digests: the peer 01234567 a:1 left 10m 0s ago, and may have held more"
+              description: The gap is from 1970-01-02 00:00:00 +0000 UTC to 1970-01-02 00:00:16 +0000 UTC.
+              runbook: docs/runbook.md#a-gap

@@ -31,7 +31,7 @@ DEADLINE_SECONDS = 120
 SOUND = ["first", "second", "third"]
 EXPECTED_ALERTS = {
     "dead": {"TidewireDown"},
-    "lonely": {"TidewireNotReady", "TidewireFewPeers", "TidewireCutOff"},
+    "lonely": {"TidewireNotReady", "TidewireFewPeers", "TidewireCutOff", "TidewireGap"},
     "full": {"TidewireBusy", "TidewirePoolNearlyFull", "TidewireRefusingSubmissions"},
     "early": {"TidewireWrongClock"},
     "damaged": {"TidewireDamage"},
@@ -145,6 +145,10 @@ def stage_ailments(network):
         network.start_node(name, "--listen", network.listen[name])
     nowhere = network.api["dead"]
     network.start_node("hidden", "--listen", network.reserve(), "--advertise", nowhere, "--peer", nowhere)
+    # Ten minutes ago, a peer left it a debt in the form of 0.1.1.
+    start = int(time.time() - 600) * 1000 // 64
+    (network.folder / "lonely").mkdir()
+    (network.folder / "lonely/debts.txt").write_text(f"{1:064x} - claimed {start + 1} {start}?{start + 1}\n")
     network.start_node("lonely", seeds=network.api["dead"])
     network.start_node("early", under=["faketime", "-m", "--exclude-monotonic", "-f", "+60s"])
     network.start_node("full", "--max-pool-size", "4MiB")

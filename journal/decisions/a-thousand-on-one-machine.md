@@ -6,7 +6,7 @@
 - **The choice.** `tidewire-lab fleet local` runs a fleet as one loopback address for each 200 nodes.
 - **The numbers.** A thousand nodes keep every promise at 300 tx/s, with 0.49 s at p99. **Two thousand collapse before the load begins.**
 
-These are single runs of `1758eccc`, which answers by [gaps, since held back](holding-back-gaps.md), with thin LTO on 32 hardware threads of a quiet AMD EPYC. No build with debts was run beside it.
+These are single runs of `1758eccc`, which [answers by gaps](evidence.md), with thin LTO on 32 hardware threads of a quiet AMD EPYC. No build with debts was run beside it.
 
     tidewire-lab fleet local scenarios/fleet-thousand.toml --data-dir /dev/shm --seed 7701 [--outbound 8] [--nodes 2000]
 

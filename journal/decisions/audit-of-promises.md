@@ -139,7 +139,7 @@ Ten trials were then added, from `bereft` to `bridged`. Each ran between one and
 |---|---|
 | `tumult` | [H32](../bugs/closed/H32-all-wait-for-a-peer-that-was-behind.md), in one run of two: no node of eight gave a digest or a 404 again, though all were linked |
 | `absentee` | [W48](../bugs/closed/W48-backlog-that-comes-by-other-peers.md) |
-| `forsaken` | What is left of [T33](../bugs/open/T33-unproven-for-a-lifetime.md). Three of five survivors gave no 404 for any stamp within eight minutes, the present among them |
+| `forsaken` | What is left of [T33](../bugs/closed/T33-unproven-for-a-lifetime.md). Three of five survivors gave no 404 for any stamp within eight minutes, the present among them |
 | All with late stamps | A return then takes its whole timeout. A restarted node was ready after 3 s among 2 late stamps a second, 11 s among 10, and 32 s among 50 or 500. So these trials allow a minute, where their drafts allowed 30 s |
 
 Since digests and listings are refused over unproven stamps, T33 takes those away too, until expiry: from a survivor or more in both runs of `forsaken`, and from one in one of two runs of `bereft`, where all clocks are right.

@@ -38,7 +38,7 @@ These are single runs on a busy Intel machine, with three cores for the gateway 
 | The window at 128 MiB | `d1bd21cc` | None in the rate. The lag fell from 3 s to 1, and clients no longer meet 3 s without any OK |
 | Batches go unread beyond 100,000 refusals a second | `e2d9281f` | Under a cap of 175,000 tx/s and offered 1,200,000, the gateway took 13 s of processor time in place of 20, and answered half as many again |
 
-That commit is [held back](holding-back-gaps.md). It also refills a heavy flood's window only once a third of it is free, since each small request costs both ends a frame. That made `a_heavy_flood_that_is_seconds_late…` pass again beside gaps, as did a fifth, and a ninth did not.
+`1758eccc` also refills a heavy flood's window only once a third of it is free, since each small request costs both ends a frame. That made `a_heavy_flood_that_is_seconds_late…` pass again beside gaps, as did a fifth, and a ninth did not.
 It was tried on that test's seed alone, and three seeds of one build differ by a tenth, so **its gain is unproven.**
 
 The trial's table let rows stay owed for good. Here a row has a place for a record and one for a hold, and is swept once both have ended.

@@ -65,7 +65,7 @@ Ordinary life is 30 real nodes on four cores for 11 minutes, with churn, a rolli
 
 In the four that were over, the recorder also stood still for 3 to 4 s, so the trial gave no verdict. No run had a wrong 404 later than 10 s after a heal.
 
-Seed 2 with 2% was run again with a trace, on five other cores, and refused 2.1% of fresh 404s and 11.9% of digests. Of the seconds in which a ready node was partial, 72% had a lasting debt ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)).
+Seed 2 with 2% was run again with a trace, on five other cores, and refused 2.1% of fresh 404s and 11.9% of digests. Of the seconds in which a ready node was partial, 72% had a lasting debt ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)).
 Most were from two listeners that left while three nodes were catching up. One had shown parts of the flood's slices, and the other 13,248 payments of a slice that grew to 14,789.
 In 15%, a peer that was catching up had just delivered an old stamp, which stops digests for 8 s.
 

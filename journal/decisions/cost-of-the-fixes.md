@@ -67,7 +67,7 @@ overhead was 4.89 B before and 4.77 after, p99 0.93 and 0.95 s, CPU 9.9 and 10.3
 
 ## Answers
 
-The other cost is time in which a node [answers 503](../bugs/closed/W1-denials-while-behind.md), where it used to deny. After a peer has died for good, that can last [until expiry](../bugs/open/T33-unproven-for-a-lifetime.md).
+The other cost is time in which a node [answers 503](../bugs/closed/W1-denials-while-behind.md), where it used to deny. After a peer has died for good, that can last [until expiry](../bugs/closed/T33-unproven-for-a-lifetime.md).
 
 ## The fixes after `16d6c9c3`
 

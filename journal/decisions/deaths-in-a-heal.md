@@ -4,7 +4,7 @@
 
 ## The problem
 
-One death could leave a debt that nothing proved, and all nodes then refused digests until expiry ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)).
+One death could leave a debt that nothing proved, and all nodes then refused digests until expiry ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)).
 Such a death is rare: 2 of 15 simulated lives with four deaths each had one. So real deaths were too few to learn from.
 
 A build for tracing therefore *pretended* deaths. Every 2.4 s, each node made the debt that each peer would leave, gave it to the usual proofs, and printed what was left after 40 s.

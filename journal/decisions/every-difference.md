@@ -1,6 +1,6 @@
 # Keeping every difference
 
-**Status:** current.
+**Status:** replaced by [gaps](evidence.md), as far as a departed peer goes. A linked peer that is slow still counts wherever it differs.
 
 ## The problem
 

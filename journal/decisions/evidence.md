@@ -1,13 +1,13 @@
 # Keep only evidence that can be checked
 
-**Status:** built, [not ready](#where-the-switch-stands), and [held back](holding-back-gaps.md). The product has only its shadow, as [planned in `a24fd5c7`](evidence-in-shadow.md). In `9730092b`, which this page describes, it has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. There `docs/protocol.md` has the rules, and `protocol/src/absence` the code.
+**Status:** built, and [not ready](#where-the-switch-stands). In `9730092b` it has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
 
-**Problem.** One node's death could make all others refuse digests for two hours ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). A node kept each hash in which a departed peer had differed. To prove one it had to guess which of its own payments that peer held, which seldom works.
+**Problem.** One node's death could make all others refuse digests for two hours ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A node kept each hash in which a departed peer had differed. To prove one it had to guess which of its own payments that peer held, which seldom works.
 In a trial of ordinary life on 24 nodes, 0.2.1 refused 55 and 60% of digests in two runs of three.
 
 **Choice.** The holder says what it holds alone, and gives IDs from the end of its log. A departed peer leaves those, and counts, as *gaps*. Most end when the payments arrive, from anywhere. A differing hash alone leaves nothing.
 
-**Left:** [T600](../bugs/held-back/T600-gap-though-nothing-is-lost.md), [W601](../bugs/held-back/W601-holder-dies-before-it-has-told.md).
+**Left:** [T600](../bugs/open/T600-gap-though-nothing-is-lost.md), [W601](../bugs/open/W601-holder-dies-before-it-has-told.md).
 
 ## Why it is sound
 
@@ -95,7 +95,7 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 - A first `Samples` or `Inventory` is up to 50 kB on each new link that differs. The budget pays for about six at once, so **in a heal of a node with many links most get only a mark,** which lasts if it dies before it is covered. Under `--max-upload` they get a 32nd of the cap, and on a thin uplink a few at a time. What does not fit is marked.
 - Over 11 sizes, a large backlog on a line of 1 Mbit/s takes 1.36 times what the line needs, against 1.26 with claims and IDs off.
 - Whoever can dial a full node that is a peer's only way can leave that peer a lasting gap by a false mark. It took one valid payment before.
-- Two stories of thin lines miss their limits ([T602](../bugs/held-back/T602-two-thin-lines-since-gaps.md)).
+- Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).
 - A migrated fingerprint can no longer be proven. A node that upgrades with one refuses those stamps until its peer is back or they expire.
 - While a network has nodes of 0.2.1, each that dies for good with an open difference leaves a lasting gap.
 

@@ -7,7 +7,7 @@ A review of `16d6c9c3` found these. [As before](contradictions.md), the stronger
 | | The stronger promise | What another page said | Now |
 |---|---|---|---|
 | X13 | `/readyz` is 200 only once the node has caught up | It is 200 after 30 s of nothing; or 503 until expiry | The first is marked as [W187](../bugs/open/W187-ready-though-behind.md). The second was [H35](../bugs/closed/H35-claim-passes-for-a-delivery.md), and is fixed |
-| X14 | After faults, all nodes give 404s and digests | That takes `forget`, or expiry | Broken: [T33](../bugs/open/T33-unproven-for-a-lifetime.md). The runbook says that its steps work round a bug |
+| X14 | After faults, all nodes give 404s and digests | That takes `forget`, or expiry | Broken: [T33](../bugs/closed/T33-unproven-for-a-lifetime.md). The runbook says that its steps work round a bug |
 | X15 | `busy` ends in about 15 s, and every submission is answered | T12 allows 10 s; a stop left some unanswered | The 10 s are one scenario's stricter limit, and stay. The answer and the overloaded node's `busy` have daggers for [T185](../bugs/open/T185-untraced-under-load.md) |
 | X16 | One honest link is enough, and peers cause no `busy` | Not if it is inbound or long; they can | Broken: [T9](../bugs/open/T9-other-broken-promises.md). Both pages said so already |
 | X17 | A network upgrades node by node | Versions do not link; 0.1.0 needs a full stop | "Version" is the protocol's. 0.1.0 upgrades node by node through `c1710f9c`, which the changelog now gives first |

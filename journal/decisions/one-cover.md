@@ -6,7 +6,7 @@
 
 Readiness had 5,100 lines without its tests, and healthy nodes refused up to 16% of 404s in ordinary life. [Two attempts](catching-up-sooner.md) to remove single machines had gained 170 lines.
 
-The refusals were put down to [lasting debts](../bugs/open/T33-unproven-for-a-lifetime.md). For 404s that was a wrong guess. In a run of 30 real nodes, nearly all came in the 80 s after a heal, in which every node refused everything.
+The refusals were put down to [lasting debts](../bugs/closed/T33-unproven-for-a-lifetime.md). For 404s that was a wrong guess. In a run of 30 real nodes, nearly all came in the 80 s after a heal, in which every node refused everything.
 A node that fell behind began a full catch-up. So did all the others, none could vouch, and each had to cover all its peers several times.
 
 ## The design

@@ -34,7 +34,7 @@ The worlds in which both deny were not traced. In some the holder has shown noth
 | The oracle, 700 fresh loss worlds | `6649dac2` | No wrong answer. 14 needless refusals, or 2% |
 | The oracle, at least 180 usual worlds, until it was stopped | The same | No wrong answer. Two needless refusals (620079, 620171) and one late payment (620186), none traced |
 | 21 trials of real nodes under faults, judged by their clients' records, with half of the batches on streams | The same | No loss or wrong answer. T242's `busy`, and refused connections after a failed sync, as in 0.2.1. In one storm, repeats of destroyed payments took 2 to 5 s to get `busy`, which was not compared |
-| 28 cases about debts and denials | The same | One fails: [T648](../bugs/held-back/T648-claimed-range-outlasts-a-restart.md) |
+| 28 cases about debts and denials | The same | One fails: [T648](../bugs/open/T648-claimed-range-outlasts-a-restart.md) |
 | Three wiped nodes, whose only source returns on 60 kB/s | Just before it | They stayed ready for 3.6 to 4.7 s, against 0.8 to 2.2 s with debts (T647). With the echo ahead of the IDs (`e8df32f6`) it is still 3.2 to 4.1 s |
 | 12 of those trials again | `e8df32f6` | No loss or wrong answer. T242's `busy`, which once took 1.1 s at p99 on the busy machine. T648 still fails |
 

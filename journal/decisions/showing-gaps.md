@@ -1,6 +1,6 @@
 # Save, show and work round each gap
 
-**Status:** built in `872f49ff`, and [held back](holding-back-gaps.md) with the switch. [evidence](evidence.md) decides what a gap is. This is what lies outside the protocol.
+**Status:** current. [evidence](evidence.md) decides what a gap is. This is what lies outside the protocol.
 
 **Problem.** One thin node of 20 died with part of a burst. All 19 others refused whole digests for two hours, and 14 of them said `partial: false`. The 503 named nothing, though the doubt covered seconds.
 The remedy was to search every `state` file, and to stop four nodes.

@@ -1,9 +1,9 @@
 # Proving that a dead peer held nothing more
 
-**Status:** current, but for when a snapshot is asked for, which [has changed](every-difference.md#snapshots).
+**Status:** replaced by [gaps](evidence.md). It describes 0.2.1, but for when a snapshot was asked for, which [had changed](every-difference.md#snapshots).
 
 What a peer has shown is owed after it has gone. But a fingerprint proves only the very same set, and a node that is catching up among late stamps never has that set.
-So a listener that died during a catch-up made the node refuse until expiry ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)).
+So a listener that died during a catch-up made the node refuse until expiry ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)).
 Now each description by hashes is followed by a *snapshot*, which can be checked against any superset. In a story, 1 newcomer of 40 is left refusing, where 25 were.
 
 ## How it showed

@@ -8,7 +8,7 @@ The audit's `tumult` failed three runs of four, and now all nodes settle in each
 
 ## How it showed
 
-- **After a heal.** Among 30 real nodes, one newcomer had [unproven stamps](../bugs/open/T33-unproven-for-a-lifetime.md). Two minutes later a cut healed, and all 30 refused every whole digest until the second in which those stamps expired.
+- **After a heal.** Among 30 real nodes, one newcomer had [unproven stamps](../bugs/closed/T33-unproven-for-a-lifetime.md). Two minutes later a cut healed, and all 30 refused every whole digest until the second in which those stamps expired.
 - **After many faults at once** ([H85](../bugs/closed/H85-all-refuse-after-many-faults.md)). Eight nodes were all linked and held the same, and none gave a 404.
 
 The first guess was that these were one bug. They were three: with the first cured, `tumult` still failed four runs of four.

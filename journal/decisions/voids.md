@@ -55,7 +55,7 @@ On gaps as they landed, or just before:
 | `--nodes 8 --rate 200 --events 15 --spam 0` | **2 of 8 failed** likewise. The thief's node still keeps and shows void payments |
 | `--honest-nodes`, with 4, 8 or 20 nodes, also at those seeds | All 31 passed, with one digest within 7 s |
 
-Four of the five were examined, and the departed peers of their gaps looked like the thief's node: T670. The search with honest nodes only, and its place in CI, are [held back](holding-back-gaps.md) with the gaps.
+Four of the five were examined, and the departed peers of their gaps looked like the thief's node: T670. So the search in CI has honest nodes only, and the full one can fail.
 Sound payments got `busy` only while earlier ones had yet to leave their node, or after all its links had been reset.
 
 Eight faults were put into the node on purpose, and its tests caught seven. None misses `note_void`, since a waiting child is accepted after its 8 s anyway.

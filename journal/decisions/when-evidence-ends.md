@@ -85,6 +85,6 @@ One run says little about a cost that comes by rare deaths. An [earlier trial](.
 
 ## What it costs
 
-- A peer that is no stranger, and goes for good while it differs, can leave stamps unproven until expiry ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). A hostile dialler can do so on purpose, once it has delivered one payment.
+- A peer that is no stranger, and goes for good while it differs, can leave stamps unproven until expiry ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A hostile dialler can do so on purpose, once it has delivered one payment.
 - One brief link to each former listener, and about 25 dials in two hours if that does not answer.
 - One new message, `Owed`, which earlier releases skip, and `call-back` lines in `state`.

@@ -26,7 +26,7 @@ The path alone once decided within a boot, which was wrong both ways: [W149](../
 ## What it costs
 
 - About 30 B each way on each link, behind feature 8,192, and 80 B for each debt.
-- A node without a `key-file` that is moved to another machine or path counts as [gone for good](../bugs/open/T33-unproven-for-a-lifetime.md). It still delivers what it holds, which mostly settles its debts.
+- A node without a `key-file` that is moved to another machine or path counts as [gone for good](../bugs/closed/T33-unproven-for-a-lifetime.md). It still delivers what it holds, which mostly settles its debts.
 - A listener knows a dialler again though `secret` has been removed.
 
 ## Rejected

@@ -34,7 +34,7 @@ To let the heir's word *settle* the debt was rejected unbuilt. One lying peer co
 | Before | 9.0% | 18.6% |
 | After | 3.3% | 9.8% |
 
-The changes were not measured one by one. One seed of the ten then had a lasting debt ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). The other nine refused 1.0% and 5.6%.
+The changes were not measured one by one. One seed of the ten then had a lasting debt ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). The other nine refused 1.0% and 5.6%.
 
 ## Debts that a stop leaves
 

@@ -26,7 +26,7 @@ That deleted the rules for uptimes, folders' ages, shared addresses and clones: 
 
 ## What it costs
 
-- A debtor may be back after a reboot or on a new volume, and have lost what it showed, or have shown what no fingerprint proves. Its peers then refuse those stamps and whole digests until expiry, as if it were [gone for good](../bugs/open/T33-unproven-for-a-lifetime.md).
+- A debtor may be back after a reboot or on a new volume, and have lost what it showed, or have shown what no fingerprint proves. Its peers then refuse those stamps and whole digests until expiry, as if it were [gone for good](../bugs/closed/T33-unproven-for-a-lifetime.md).
   They are ready after 30 s, where it took a few. Two stories that passed are now expected to fail. A lost payment that had been [named](digests-and-names.md) stopped the digests already. A `key-file` avoids the rest.
 - On a system that does not name its boots, every restart without a `key-file` is such a case.
 - Within one boot, a listener knows a dialler again after a wipe, now also through a proxy ([H82](../bugs/open/H82-dialler-is-known-by-its-place.md)).

@@ -2,7 +2,7 @@
 
 import { sleep } from "./clock.js";
 import { NodeError, Rejected, Unavailable } from "./errors.js";
-import type { Node, Query } from "./node.js";
+import { DIGEST_TIMEOUT_MS, type Gap, type Node, type Query, TIMEOUT_MS } from "./node.js";
 import { Recent } from "./recent.js";
 import { Rotation } from "./rotation.js";
 import { type Bytes, concat, Transaction } from "./transaction.js";
@@ -31,6 +31,8 @@ export interface FollowerOptions {
   keys?: readonly Uint8Array[];
   /** If false, it ends at the end of a node that has caught up. */
   follow?: boolean;
+  /** With `follow: false`, that node may lack something in some ranges of stamps. The follower's `gaps` then has those. */
+  gaps?: boolean;
   /** For how long no node may serve. 30 s by default. */
   patienceMs?: number;
   signal?: AbortSignal;
@@ -57,6 +59,8 @@ interface Answer {
   behind: boolean;
   overdue?: boolean;
   voids?: NamedVoid[];
+  /** A listing with gaps has reached its end. */
+  gaps?: Gap[];
 }
 
 interface CheckedAnswer extends Answer {
@@ -70,6 +74,8 @@ interface CheckedAnswer extends Answer {
  * It throws `Rejected` if every node finds fault with the request, and `Unavailable` once its patience has ended.
  */
 export class Follower {
+  /** Once it has ended: the ranges of stamps in which it may not have given all. */
+  gaps: Gap[] = [];
   readonly #nodes: Rotation;
   readonly #options: FollowerOptions;
   readonly #filter: Query;
@@ -121,7 +127,7 @@ export class Follower {
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Page> {
-    const { follow = true, patienceMs = 30_000, signal } = this.#options;
+    const { follow = true, gaps = false, patienceMs = 30_000, signal } = this.#options;
     const tried = new Set<Node>();
     let failingSince: number | undefined;
     let [isAtEnd, hasListed, misses, refusals] = [false, false, 0, 0];
@@ -142,14 +148,19 @@ export class Follower {
       } else {
         const givenAt = performance.now();
         yield this.#take(page);
+        if (page.gaps) {
+          this.gaps = page.gaps;
+          return;
+        }
         failingSince &&= failingSince + performance.now() - givenAt;
+        const isLacking: boolean = gaps && !follow ? page.behind : page.partial;
         const isFruitless = page.partial && page.admissions.length === 0;
-        [isAtEnd, misses, refusals] = [!page.more && !page.partial, isFruitless ? misses + 1 : 0, 0];
+        [isAtEnd, misses, refusals] = [!page.more && !isLacking, isFruitless ? misses + 1 : 0, 0];
         // `fetch` can take an answer that was broken off for a whole one, so pages have to show the listing's end.
         hasListed = (hasListed || isListing) && !page.partial;
         if (isAtEnd && !follow) {
           // A node checks an empty page with its peers, but not always one that has admissions.
-          if (!isListing && (hasListed || page.admissions.length === 0)) return;
+          if (!isListing && !page.partial && (hasListed || page.admissions.length === 0)) return;
           continue;
         }
         // A node that lacks something is still better than none, unless the end is wanted.
@@ -237,18 +248,21 @@ export class Follower {
       ...this.#filter,
       follow: false,
       partial: inPart,
+      gaps: (this.#options.gaps && !inPart) || undefined,
       portable: true,
       heartbeats: true,
       after: this.#cursor,
     };
-    const request = { query, body: this.#keys, inPart, signal: this.#options.signal };
+    const timeoutMs = query.gaps ? DIGEST_TIMEOUT_MS : TIMEOUT_MS;
+    const request = { query, body: this.#keys, inPart, timeoutMs, signal: this.#options.signal };
     const text = await this.#nodes.current.download("/v1/admissions", request);
     const lines = (text.match(/.+/g) ?? []).map((line) => JSON.parse(line));
     const [admissions, overdue] = [lines.filter((it) => it.id), lines.some((it) => it.overdue)];
     const [partial, behind] = [inPart && lines.some((it) => it.partial), inPart && lines.some((it) => it.behind)];
     const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
-    const voids = lines.findLast((it) => it.voids)?.voids;
-    return { admissions, next, overdue, more: inPart, partial, behind, voids };
+    const [voids, gaps] = [lines.findLast((it) => it.voids)?.voids, lines.at(-1)?.gaps];
+    if (query.gaps && !gaps) throw new NodeError(`${this.#nodes.current.url}: the listing was broken off`);
+    return { admissions, next, overdue, more: inPart, partial, behind, voids, gaps };
   }
 
   async #check(answer: Answer): Promise<CheckedAnswer> {

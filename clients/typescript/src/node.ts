@@ -4,6 +4,8 @@ import { type Bytes, concat, type Transaction } from "./transaction.js";
 
 export const BATCH_MAX = 1000;
 export const TIMEOUT_MS = 15_000;
+/** A node may ask its peers three times, and then read all of its pool. */
+export const DIGEST_TIMEOUT_MS = 60_000;
 /** A node waits no longer for a request's body. */
 const UPLOAD_MAX_MS = 60_000;
 const LIMIT_WAITS_MAX = 5;
@@ -30,6 +32,19 @@ export interface Lookup {
   state: "held" | "absent" | "expired" | "void" | "unknown";
   peers_asked?: number;
   peers_holding?: number;
+}
+
+/** A range of stamps in which a node may lack something. `to_ms` is the one after the last, if there is a last. */
+export interface Gap {
+  from_ms: number;
+  to_ms: number | null;
+}
+
+/** `sha256` is of the 40-byte IDs, sorted and joined, of all that a node holds in a range and outside the `gaps`. */
+export interface Digest {
+  count: number;
+  sha256: string;
+  gaps: Gap[];
 }
 
 /** A node's answer to one submission. */
@@ -94,6 +109,14 @@ export class Node {
       }
     }
     return results;
+  }
+
+  /** A node that may lack something there refuses, or with `gaps` leaves that out. It also leaves out the ranges in `except`. */
+  async digest(fromMs: number, toMs: number, options: { gaps?: boolean; except?: Gap[] } = {}): Promise<Digest> {
+    const except = [...new Set(options.except?.map((it) => `${it.from_ms}-${it.to_ms ?? ""}`))].join() || undefined;
+    const query = { from_ms: fromMs, to_ms: toMs, gaps: options.gaps || undefined, except };
+    const digest = await this.request<Digest>("/v1/digest", "sha256", { query, timeoutMs: DIGEST_TIMEOUT_MS });
+    return { ...digest, gaps: digest.gaps ?? [] };
   }
 
   /** It waits for no parent. */

@@ -5,8 +5,8 @@ use hyper::{Method, StatusCode};
 use serde::Deserialize;
 use std::time::Duration;
 
-use crate::client::{read, refusal};
-use crate::{Client, Error};
+use crate::client::{read, refusal, require_ok};
+use crate::{Client, Error, Gap};
 
 /// A peer that a node has no link with.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -15,6 +15,15 @@ pub struct Ban {
     pub target: String,
     /// When the ban ends, in milliseconds since 1970.
     pub until_ms: u64,
+}
+
+/// What a node has forgotten at its operator's word.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Deserialize)]
+pub struct Forgotten {
+    /// The gaps that have ended.
+    pub gaps: Vec<Gap>,
+    /// How many IDs that peers had named it no longer waits for.
+    pub missing: usize,
 }
 
 impl Client {
@@ -46,6 +55,21 @@ impl Client {
     /// The bans in force.
     pub async fn bans(&self) -> Result<Vec<Ban>, Error> {
         self.get_json("/v1/admin/bans").await
+    }
+
+    /// Accepts the loss of what the departed peer with this key may have held, or any. The node may then deny that.
+    pub async fn forget_gaps(&self, peer: Option<&str>) -> Result<Forgotten, Error> {
+        self.forget(&peer.map_or("gaps".into(), |key| format!("gaps?peer={}", escape(key)))).await
+    }
+
+    /// The same for the IDs that peers have named and not sent, and for what has been lost with a pool or to damage.
+    pub async fn forget_missing(&self) -> Result<Forgotten, Error> {
+        self.forget("missing").await
+    }
+
+    async fn forget(&self, path: &str) -> Result<Forgotten, Error> {
+        let response = self.send(Method::DELETE, &format!("/v1/admin/{path}"), Bytes::new()).await?;
+        Ok(serde_json::from_slice(&read(require_ok(response).await?).await?)?)
     }
 
     async fn order(&self, method: Method, path: &str) -> Result<(), Error> {

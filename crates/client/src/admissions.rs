@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::Instant;
 
-use crate::{Error, Void};
+use crate::{Error, Stamps, Void};
 
 /// Room for the largest body in base64.
 const LINE_BYTES_MAX: usize = 2 * Transaction::SIZE_MAX;
@@ -37,6 +37,8 @@ pub struct AdmissionsQuery {
     /// Be served even by a node that has not caught up. Otherwise it refuses a listing without `follow`,
     /// and another node's portable cursor.
     pub partial: bool,
+    /// Without `follow`: be served even by a node that may lack something in some ranges, and [be told those](Admissions::gaps).
+    pub gaps: bool,
     /// Include the transactions' bytes.
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
@@ -86,6 +88,7 @@ impl AdmissionsQuery {
     pub(crate) fn path(&self) -> String {
         let mut path = format!("/v1/admissions?follow={}&bodies={}", self.follow, self.bodies);
         path.extend(self.partial.then_some("&partial=true"));
+        path.extend(self.gaps.then_some("&gaps=true"));
         path.extend(self.sample.map(|sample| format!("&sample={sample}")));
         path.extend(self.key.as_ref().map(|key| format!("&key={}", HEXLOWER.encode(key))));
         path.extend(self.heartbeats.then_some("&heartbeats=true"));
@@ -147,6 +150,7 @@ struct Line {
     overdue: bool,
     /// Only when they have changed.
     voids: Option<Vec<Void>>,
+    gaps: Option<Vec<Stamps>>,
 }
 
 /// What a node may lack, from worst to best.
@@ -175,6 +179,7 @@ pub struct Admissions {
     is_overdue: bool,
     /// What a heartbeat has last named, until that is taken.
     voids: Option<Vec<Void>>,
+    gaps: Option<Vec<Stamps>>,
     heard_at: Instant,
     /// The node's time when it answered, unless it is of an earlier release.
     opened_at_ms: Option<u64>,
@@ -196,6 +201,7 @@ impl Admissions {
             condition: Condition::Whole,
             is_overdue: false,
             voids: None,
+            gaps: None,
             heard_at: Instant::now(),
         }
     }
@@ -229,6 +235,11 @@ impl Admissions {
     /// All the voids that the node knows of, if a heartbeat has named them since this was last called.
     pub fn take_voids(&mut self) -> Option<Vec<Void>> {
         self.voids.take()
+    }
+
+    /// The ranges in which the node may lack something, once a listing with `gaps` has reached its end.
+    pub fn gaps(&self) -> Option<&[Stamps]> {
+        self.gaps.as_deref()
     }
 
     /// Where to resume after all that has been returned, once anything has.
@@ -316,13 +327,14 @@ impl Admissions {
 
     /// Returns its cursor.
     fn note_heartbeat(&mut self, line: Line) -> Result<CompactString, Error> {
-        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue, voids } = line else {
+        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue, voids, gaps } = line
+        else {
             return Err(Error::Malformed("a line lacks its ID or its time".into()));
         };
         let at_best = if partial { Condition::Partial } else { Condition::Whole };
         self.condition = if behind { Condition::Behind } else { at_best };
         self.is_overdue |= overdue;
-        self.voids = voids.or(self.voids.take());
+        (self.voids, self.gaps) = (voids.or(self.voids.take()), gaps);
         Ok(cursor)
     }
 }

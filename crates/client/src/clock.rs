@@ -137,6 +137,7 @@ mod tests {
             caught_up,
             transactions: 0,
             peers,
+            gaps: Vec::new(),
         }
     }
 

@@ -6,6 +6,7 @@ const POOL_NEARLY_FULL = 0.85;
 const PROMISED_MS = 10_000;
 /** With fewer, overhead would only show what idle links cost. */
 const TRANSACTIONS_MIN = 100;
+const REASONS_MAX = 3;
 
 const KINDS = {
   transactions: "The first copy of each transaction",
@@ -64,7 +65,8 @@ function judge(status) {
   const doubts = warnings(status);
   if (status.busy) return ["bad", "Busy", [sentence(`it is turning submissions away: ${status.busy}`), ...doubts]];
   if (status.not_ready) return ["doubt", status.catch_up ? "Catching up" : "Not ready", [sentence(status.not_ready), ...doubts]];
-  doubts.unshift(...status.may_lack.map(({ reason }) => sentence(`it may lack some transactions, and refuses a digest of them: ${reason}`)));
+  const lacks = status.may_lack.map(({ reason, from_ms, to_ms }) => sentence(`it refuses digests from ${clock(from_ms)} to ${clock(to_ms)}: ${reason}`));
+  doubts.unshift(...lacks.slice(0, REASONS_MAX), ...(lacks.length > REASONS_MAX ? [`The status has ${lacks.length - REASONS_MAX} more such reasons.`] : []));
   if (doubts.length) return ["doubt", "Ready, but needs a look", doubts];
   const isAlone = status.links.length === 0;
   return ["good", "Ready", [isAlone ? "It is a network of one, and has room." : "It has peers, has caught up with them, and has room."]];
@@ -164,6 +166,23 @@ function peers({ links, peers: counts, known_addresses, bans }) {
   ];
 }
 
+/** A timestamp as a time of day, by the reader's zone. */
+const clock = (ms) => (ms ? new Date(ms).toLocaleTimeString() : "any time");
+
+function gaps({ gaps: all }) {
+  const row = (gap) => h("tr",
+    h("td", gap.address ?? (gap.peer ? "inbound" : "unknown")),
+    h("td", gap.peer && h("code", { title: gap.peer }, gap.peer.slice(0, 8))),
+    h("td", { title: `${gap.from_ms} to ${gap.to_ms ?? "no end"}` }, `${clock(gap.from_ms)} to ${clock(gap.to_ms)}`),
+    h("td.number", time(gap.age_ms)),
+    h("td", gap.cause.replace("_", " ")));
+  const headings = h("tr", h("th", "Peer"), h("th", "Key"), h("th", "Created from"), h("th.number", "Age"), h("th", "Cause"));
+  return [
+    h("div.scrolls", h("table", headings, all.map(row))),
+    h("p.note", "These peers have left, and may have held transactions that this node lacks. Bring one back, import its folder, or accept the loss with ", h("code", "tidewire forget gaps"), "."),
+  ];
+}
+
 function showStatus(status) {
   const listening = status.address ? `listens as ${status.address}` : "only dials";
   show(byId("identity"), h("code", { title: status.key }, status.key.slice(0, 8)), ` · ${listening} · version ${status.version} · up ${time(status.uptime_ms)}`);
@@ -171,6 +190,8 @@ function showStatus(status) {
   show(byId("figures"), figures(status));
   show(byId("delivery"), delivery(status.recent));
   show(byId("traffic"), traffic(status.recent));
+  show(byId("gaps"), gaps(status));
+  byId("gaps").parentNode.hidden = status.gaps.length === 0;
   show(byId("peers"), peers(status));
   byId("details").hidden = false;
 }

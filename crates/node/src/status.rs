@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewire_protocol::{PeerAddress, PeerStatus, Status};
+use std::fmt;
+use std::ops::Range;
+use tidewire_protocol::{GapCause, PeerAddress, PeerStatus, SliceRange, Status};
 use utoipa::ToSchema;
 
 /// Peers' clocks are known only to a second or so, and links may lag by several.
@@ -72,6 +74,9 @@ pub struct Report {
     /// What it may lack, and why. It is empty unless it is `partial`.
     #[serde(default)]
     pub may_lack: Vec<MayLack>,
+    /// What departed peers may have held that it lacks, oldest first, and 256 ranges at most. Only such a node's operator can end those.
+    #[serde(default)]
+    pub gaps: Vec<Gap>,
     /// How far it has come, while it is catching up.
     pub catch_up: Option<CatchUp>,
     /// How many transactions are on their way to it.
@@ -165,20 +170,96 @@ pub struct GrantUse {
 pub struct MayLack {
     /// Why, for a person to read.
     pub reason: String,
+    /// Which.
+    #[serde(flatten)]
+    pub stamps: Stamps,
+}
+
+/// A range of timestamps, in milliseconds since 1970.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stamps {
     /// The first of them.
     pub from_ms: u64,
     /// The one after the last, or null if there is no last.
     pub to_ms: Option<u64>,
 }
 
-impl MayLack {
-    /// Which transactions, in words.
-    pub fn stamps(&self) -> String {
+/// One range in which a peer that has left may have held something that the node lacks.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Gap {
+    /// The key that the peer had, or null if that is not known.
+    pub peer: Option<String>,
+    /// Where it was dialled, or null if it dialled this node.
+    pub address: Option<String>,
+    /// Which.
+    #[serde(flatten)]
+    pub stamps: Stamps,
+    /// How long ago it left.
+    pub age_ms: u64,
+    /// `unarrived`, `held_alone`, `never_covered`, `no_claim` or `undescribed`. Later releases may add others.
+    pub cause: String,
+}
+
+/// What a node has forgotten at its operator's word.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Forgotten {
+    /// The gaps that have ended.
+    pub gaps: Vec<Gap>,
+    /// How many IDs that peers had named it no longer waits for.
+    pub missing: usize,
+}
+
+impl Stamps {
+    /// One with no end has the greatest.
+    pub fn range(self) -> Range<u64> {
+        self.from_ms..self.to_ms.unwrap_or(u64::MAX)
+    }
+}
+
+impl From<Range<u64>> for Stamps {
+    fn from(range: Range<u64>) -> Self {
+        Self { from_ms: range.start, to_ms: (range.end < SliceRange::END_MAX.start_ms()).then_some(range.end) }
+    }
+}
+
+/// Which transactions, in words.
+impl fmt::Display for Stamps {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match (self.from_ms, self.to_ms) {
-            (0, None) => "transactions with any timestamp".into(),
-            (0, Some(to_ms)) => format!("transactions created before {to_ms}"),
-            (from_ms, None) => format!("transactions created from {from_ms} on"),
-            (from_ms, Some(to_ms)) => format!("transactions created from {from_ms} to {to_ms}"),
+            (0, None) => write!(out, "transactions with any timestamp"),
+            (0, Some(to_ms)) => write!(out, "transactions created before {to_ms}"),
+            (from_ms, None) => write!(out, "transactions created from {from_ms} on"),
+            (from_ms, Some(to_ms)) => write!(out, "transactions created from {from_ms} to {to_ms}"),
+        }
+    }
+}
+
+impl Gap {
+    /// The peer, as an operator would know it.
+    pub fn peer_name(&self) -> String {
+        match (&self.peer, &self.address) {
+            (Some(key), Some(address)) => format!("the peer {key:.8} ({address})"),
+            (Some(key), None) => format!("the inbound peer {key:.8}"),
+            (None, _) => "an unknown peer".into(),
+        }
+    }
+}
+
+impl From<&tidewire_protocol::Gap> for Gap {
+    fn from(gap: &tidewire_protocol::Gap) -> Self {
+        let cause = match gap.cause {
+            GapCause::Unarrived => "unarrived",
+            GapCause::HeldAlone => "held_alone",
+            GapCause::NeverCovered => "never_covered",
+            GapCause::NoClaim => "no_claim",
+            GapCause::Undescribed => "undescribed",
+        };
+        Self {
+            peer: gap.peer.map(|key| key.to_string()),
+            address: gap.dialled.as_ref().map(ToString::to_string),
+            stamps: gap.created_ms.clone().into(),
+            age_ms: gap.age.as_millis() as u64,
+            cause: cause.into(),
         }
     }
 }

@@ -149,6 +149,12 @@ impl Lost {
         }
     }
 
+    /// Nothing is waited for any more. That counts as a return, since it lifts a doubt.
+    pub fn give_up(&mut self) {
+        self.returned += u64::from(self.bytes > 0);
+        self.expire_before(Slice(u64::MAX));
+    }
+
     pub fn may_include(&self, id: &TransactionId) -> bool {
         self.positions.contains_key(id) || self.shares.contains_key(&id.slice())
     }

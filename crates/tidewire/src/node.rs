@@ -63,7 +63,7 @@ pub struct Flags {
     tuning: TuningFlags,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub(crate) struct DataDir {
     /// Where the node keeps everything [default: tidewire in $XDG_DATA_HOME or ~/.local/share]
     #[arg(long, value_name = "DIR")]

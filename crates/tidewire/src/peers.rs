@@ -11,7 +11,7 @@ use tidewire_node::{BanTarget, PeerAddress};
 use crate::{print, status};
 
 /// As much of a key as the list of peers shows.
-const KEY_PREFIX_MIN: usize = 8;
+pub const KEY_PREFIX_MIN: usize = 8;
 /// The end of the year 9999. A ban that was written into the file by hand may last longer.
 const LAST_PRINTABLE_MS: u64 = 253_402_300_799_000;
 

@@ -1,11 +1,14 @@
 //! `tidewire status` and `tidewire peers`: two views of `GET /v1/status`.
 
+mod fleet;
 mod peers;
 mod summary;
+mod table;
 mod units;
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
+use futures_util::future::join_all;
 use serde_json::Value;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,9 +18,11 @@ use tidewire_node::status::Report;
 
 use crate::{connect, print};
 pub use peers::name;
+pub use units::stamps;
 
 const UNREACHABLE: u8 = 1;
 const NOT_READY: u8 = 3;
+const UNREADABLE: &str = "its answer is not that of a release that this one can read";
 /// The kernel accepts connections even for a process that is paused.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -34,11 +39,31 @@ pub struct Flags {
     pub admin_token_file: Option<PathBuf>,
 }
 
-pub fn status(flags: Flags) -> Result<ExitCode> {
+#[derive(Args)]
+pub struct StatusFlags {
+    #[command(flatten)]
+    flags: Flags,
+    /// Describe each of several nodes in full, in place of the table
+    #[arg(long, conflicts_with = "json")]
+    long: bool,
+}
+
+pub fn status(StatusFlags { flags, long }: StatusFlags) -> Result<ExitCode> {
+    let exit_status = |report: &Report| if report.not_ready.is_some() { NOT_READY } else { 0 };
+    if flags.nodes.addresses().len() > 1 && !flags.json && !long {
+        let read = |(address, document): (_, Result<Value>)| {
+            let report = document.and_then(|it| serde_json::from_value(it).context(UNREADABLE));
+            (address, report.inspect_err(|error| crate::tell(format_args!("error: {address}: {error:#}"))).ok())
+        };
+        let nodes = Vec::from_iter(fetch_all(&flags)?.into_iter().map(read));
+        print(fleet::describe(&nodes))?;
+        let mut statuses = nodes.iter().map(|(_, report)| report.as_ref().map_or(UNREACHABLE, exit_status));
+        return Ok(statuses.find(|&it| it != 0).unwrap_or(0).into());
+    }
     show_each(&flags, |address, document| {
         let report: Report = serde_json::from_value(document.clone())?;
         let text = if flags.json { format!("{document}\n") } else { summary::describe(address, &report) };
-        Ok((text, if report.not_ready.is_some() { NOT_READY } else { 0 }))
+        Ok((text, exit_status(&report)))
     })
 }
 
@@ -51,12 +76,9 @@ pub fn peers(flags: Flags) -> Result<ExitCode> {
 
 /// Goes on past a node that fails, and ends with the exit status of the first that was not well.
 fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(String, u8)>) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut exit_status, mut gap) = (0, "");
-    for (address, client) in flags.nodes.addresses().iter().zip(flags.nodes.clients()?) {
-        let shown = runtime.block_on(patiently(fetch(flags, client))).and_then(|document| {
-            view(address, document).context("its answer is not that of a release that this one can read")
-        });
+    for (address, document) in fetch_all(flags)? {
+        let shown = document.and_then(|document| view(address, document).context(UNREADABLE));
         let status = match shown {
             Ok((text, status)) => print(format!("{gap}{text}")).map(|_| status)?,
             Err(error) => {
@@ -67,6 +89,14 @@ fn show_each(flags: &Flags, view: impl Fn(&str, Value) -> serde_json::Result<(St
         (exit_status, gap) = (if exit_status == 0 { status } else { exit_status }, if flags.json { "" } else { "\n" });
     }
     Ok(exit_status.into())
+}
+
+/// Asks all at once, so that nodes which are silent take the time of one.
+fn fetch_all(flags: &Flags) -> Result<Vec<(&str, Result<Value>)>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let documents =
+        runtime.block_on(join_all(flags.nodes.clients()?.into_iter().map(|it| patiently(fetch(flags, it)))));
+    Ok(flags.nodes.addresses().iter().map(String::as_str).zip(documents).collect())
 }
 
 /// An operator whose clients are all customers has only the admin token. Few may read that, so it is used only if the node asks.

@@ -8,4 +8,4 @@
 - **Test:** `protocol: a_slice_that_gains_by_salvage_before_the_node_is_told_still_meets_a_debt`.
 - **Cost:** One look-up each time that a slice's keys are used.
 - **Attacked:** In 400 stories, a slice of up to 900 gained and lost at random, also as many of each, up to 0.6 s before the node was told. It never aborted, denied nothing that was owed, and all spread.
-  In 369 the node stayed partial, and in 367 if it was told at once and lost nothing: it had more than the debtor, who never came back ([T33](../open/T33-unproven-for-a-lifetime.md)).
+  In 369 the node stayed partial, and in 367 if it was told at once and lost nothing: it had more than the debtor, who never came back ([T33](T33-unproven-for-a-lifetime.md)).

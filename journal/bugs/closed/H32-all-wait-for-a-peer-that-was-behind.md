@@ -1,7 +1,7 @@
 # H32: after a blackout, all nodes waited for a peer that had merely been behind
 
 - **State:** fixed. A debt of mere fingerprints [no longer keeps a node from being whole](../../decisions/every-difference.md), so `nor_for_a_listener_with_gaps` passes. The rest of this page is from before that.
-- **What you may still see:** The stamps that such a listener had described stay unproven, which is [T33](../open/T33-unproven-for-a-lifetime.md). All later ones get their 404s.
+- **What you may still see:** The stamps that such a listener had described stay unproven, which is [T33](T33-unproven-for-a-lifetime.md). All later ones get their 404s.
 - **How it showed:** All nodes started together. A dialler that was behind gave a listener one answer, and went on to dial another. No node gave a digest or a 404 until those stamps had expired, though all were linked and held the same.
 - **Cause:** The answer left a debt of wide ranges, which only the very same transactions meet, and the listener had more there. An inbound peer's debt ends once an outbound peer is whole, but none became whole while the listener doubted.
 - **Fix:** At the timeout of 30 s, an inbound peer's debt ends unless a count or a sample shows that the node lacks something.

@@ -8,6 +8,6 @@
 - **Test:** The case `clean_stop_after_a_blip_ends_all_digests`, and the story `a_node_that_has_handed_over_leaves_nothing_unproven`. Without the fix, 15 of that story's 17 networks refuse.
 - **Its diallers** were left out at first, and the case failed one run of four. A node that is still catching up now hands over to them too, within the stop's first 2 s. The test is `nor_does_it_at_a_peer_that_it_has_not_dialled`.
 - **Failed attempt:** Doing that at every stop [left more debts than it settled](../../decisions/which-doubts-bind.md#debts-that-a-stop-leaves).
-- **Left to [T33](../open/T33-unproven-for-a-lifetime.md):** A peer whose link is down just then, or that does not get all in time.
+- **Left to [T33](T33-unproven-for-a-lifetime.md):** A peer whose link is down just then, or that does not get all in time.
 - **Cost:** Such a stop can take 2 s.
 - **Attacked:** The fix was attacked on real nodes. [The list of tests](../../testing.md) has the finds.

@@ -7,5 +7,5 @@
 - **Fix:** A node tells each peer that has a caveat which runs have handed over to it (`readiness/inherited.rs`). That peer keeps their debts, and does not hold them against this node.
 - **Test:** `stopping/beside_a_full_peer.rs`, with two controls, and the case `clean_stop_beside_a_full_peer_ends_all_absences`.
 - **Cost:** The message `Inherited`, of at most 257 bytes, which earlier releases skip.
-- **Left to [T33](../open/T33-unproven-for-a-lifetime.md):** A node that the debtor did not hand over to, or that has restarted since.
+- **Left to [T33](T33-unproven-for-a-lifetime.md):** A node that the debtor did not hand over to, or that has restarted since.
 - **Wrong guess:** That an asker could overrule the doubt if it had been linked to the debtor to the end, and kept no debt of it. The debtor may have shown its last payments only to the full node. Nor is the key enough, since a later run may have the same.

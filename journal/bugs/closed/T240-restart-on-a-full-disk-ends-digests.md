@@ -8,4 +8,4 @@
 - **Test:** `node: debts_that_keep_changing_on_a_full_disk_keep_their_debtors_and_all_their_stamps`, and the case `restart_on_a_full_disk_ends_all_digests`.
 - **Cost:** A merged debt of over 1,024 ranges is abridged, so only its debtor can settle it. The merge goes by a debt's text, so a second place knows that form.
 - **Not built:** To keep only the latest version and that of the last sync. A payment that only a version between them shows may have come and not be synced, and would be denied after a loss of power. Nor to abridge every version, which loses the proofs by which other peers' payments settle it.
-- **What remains:** Names or debtors that do not fit on a full disk still give way to a debt of nobody, which is [T33](../open/T33-unproven-for-a-lifetime.md).
+- **What remains:** Names or debtors that do not fit on a full disk still give way to a debt of nobody, which is [T33](T33-unproven-for-a-lifetime.md).

@@ -1,6 +1,6 @@
 # T278: a clean stop under load left debts, and could end every node's digests until expiry
 
-- **State:** fixed between nodes of this release. What a *death* leaves is still [T33](../open/T33-unproven-for-a-lifetime.md).
+- **State:** fixed between nodes of this release. What a *death* leaves is still [T33](T33-unproven-for-a-lifetime.md).
 - **Found by:** Testing of ordinary life on real nodes.
 - **How it showed:** After one node had retired, all 24 refused digests to the end of the run, with nothing missing. Each restart beside a busy slice cost several seconds of digests too.
 - **Cause:** A stopping node admits nothing, so it has only part of its last seconds, and of any slice that busy wallets are filling. No guess proves such a fingerprint, in either direction.

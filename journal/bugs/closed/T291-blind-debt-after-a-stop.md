@@ -6,5 +6,5 @@
 - **Cause:** Names beyond a link's quota become a debt of four minutes of stamps, with no fingerprint.
 - **Fix:** What a stopping node leaves out may take all of the table, whatever its link.
 - **Test:** The case `clean_stop_under_load_leaves_a_blind_debt`.
-- **What is left:** A stop that takes in over 20,480, which is 3 s of the peak, still saves such a debt. That is a form of [T33](../open/T33-unproven-for-a-lifetime.md).
+- **What is left:** A stop that takes in over 20,480, which is 3 s of the peak, still saves such a debt. That is a form of [T33](T33-unproven-for-a-lifetime.md).
 - **Cost:** `state` can be 2 MB after such a stop.

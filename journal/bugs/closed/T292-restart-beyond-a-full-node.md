@@ -9,4 +9,4 @@
   `but_not_by_a_clone_of_the_holder_nor_while_that_cannot_read_its_pool` guards the other side.
 - **Wrong guess:** That the debt was the only cause. With it settled, the first case still failed at a listener that has no outbound peer, and so did its control. That is [T301](../open/T301-no-way-but-a-full-node.md), which keeps that case.
 - **Cost:** One more hash for each node of an opening, and 25 bytes for each such debt. Its old form is still read. An end can tell that a far end is the one that it has met through that carrier earlier in the same boot.
-- **Left to [T33](../open/T33-unproven-for-a-lifetime.md):** A reboot of a node along the way, a carrier of an older release, or a crossing that goes on by another way.
+- **Left to [T33](T33-unproven-for-a-lifetime.md):** A reboot of a node along the way, a carrier of an older release, or a crossing that goes on by another way.

@@ -11,4 +11,4 @@
 - **Not built:** Letting the carrier settle the debt once it says that it is whole. It keeps no debt for what lay beyond a further carrier, nor for all that a stranger has shown, so a holder that dies meanwhile would be denied.
   Opening circuits through nodes with room, on demand. That needs a feature bit, and a search for the far end among all their peers.
 - **Cost:** After such a restart the node says that it is full for 10 s more than its catch-up takes, 40 s at most. Its peers dial others in its place meanwhile.
-- **Left to [T33](../open/T33-unproven-for-a-lifetime.md):** A backlog that is still crossing when that time ends, or whose far end is away for all of it.
+- **Left to [T33](T33-unproven-for-a-lifetime.md):** A backlog that is still crossing when that time ends, or whose far end is away for all of it.

@@ -1,6 +1,6 @@
 # T35: a visit let a former outbound liar keep a node from being whole
 
-- **State:** fixed. It came with the fix of [T33](../open/T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost. Its part about the all-clear [has gone with that](../../decisions/a-stop-claims-nothing.md): a stop during such a visit still waits its 4 s, but does not warn if an honest peer holds the pool.
+- **State:** fixed. It came with the fix of [T33](T33-unproven-for-a-lifetime.md). No answer is wrong, and nothing is lost. Its part about the all-clear [has gone with that](../../decisions/a-stop-claims-nothing.md): a stop during such a visit still waits its 4 s, but does not warn if an honest peer holds the pool.
 - **How it showed:** In a story. A node with one slot visits a debtor that describes and never delivers, and is paused for 1 s.
   It was unready for 35 s, and 40 minutes later still not whole. With the debtor out of reach it was whole after 0.4 s.
   A stop during such a visit had no all-clear after 5 s, though the honest peer held the payment. With `--outbound 0` the node visited too, and that alone made it unready for 35 s.

@@ -1,6 +1,6 @@
 # T403: a slice that a dying peer had described while it was filling stayed unproven
 
-- **State:** narrowed to a form of [T33](../open/T33-unproven-for-a-lifetime.md), from 5 moments in 120 to about 2. No answer was wrong.
+- **State:** narrowed to a form of [T33](T33-unproven-for-a-lifetime.md), from 5 moments in 120 to about 2. No answer was wrong.
 - **Found by:** `at_whatever_moment_she_dies`, whose seed 18 passed at the switch to the replay and failed some commits later.
 - **How it showed:** A newcomer's listener died during the catch-up. One slice stayed unproven, in which she had shown 7 of what became 20.
 - **Cause:** A snapshot followed each probe, but the splits of that pass went on for 2 s, and described slices that were newer than the snapshot. The newcomer admitted those in another order than she had, so no guess found her subset.

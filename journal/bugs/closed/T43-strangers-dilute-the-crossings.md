@@ -3,6 +3,7 @@
 - **State:** fixed, by [circuits](../../decisions/circuits.md) and by opening them faster in a crowd.
 - **With circuits:** Each stranger added half a second until two honest peers met again. The worst of eight batches took 13 s among 40 strangers and 21 s among 70. Among 118, some took over 30 s.
 - **Fix:** Nothing tells the two from the strangers, so all pairs must meet. A node that has more than eight circuits opens five a second in place of two. Among 118, five batches of five cross within 30 s. A node with several full peers still divides its openings among them.
+- **Again:** A change of timing showed a batch that took over 30 s. The carrier shuffled each round anew, so two turns of one peer could be 47 s apart. A round of over 16 now keeps its order, and is shuffled only among 16 neighbours.
 - **Cost:** Two and a half times the openings, only beside a full node with many peers that are not linked with each other.
 
 ## With the ferry

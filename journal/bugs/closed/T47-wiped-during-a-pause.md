@@ -1,6 +1,6 @@
 # T47: a debtor that was wiped while the node was paused never settles its debt
 
-- **State:** fixed, where the listener says [where it runs](../../decisions/where-a-node-runs.md) and has not been rebooted. Otherwise it is [T33](../open/T33-unproven-for-a-lifetime.md). It came with the second fix for [W47](W47-debt-settled-behind-a-balancer.md), which is kept, since a wrong answer is worse.
+- **State:** fixed, where the listener says [where it runs](../../decisions/where-a-node-runs.md) and has not been rebooted. Otherwise it is [T33](T33-unproven-for-a-lifetime.md). It came with the second fix for [W47](W47-debt-settled-behind-a-balancer.md), which is kept, since a wrong answer is worse.
 - **How it showed:** In a story. A node was paused for 8 s, while its debtor's last answer was on its way. The debtor, at an address of its own, was wiped meanwhile. The node took it for a second listener there, and was still not whole a minute later.
   That happened in 76 of 270 stories with pauses of 0.5 to 20 s.
 - **Cause:** When the debtor was last alive is counted back from the reading of its answer, by timers that stand still in a pause. So it seems to have been alive beside its own new folder.

@@ -1,6 +1,6 @@
 # W1: a node denied accepted payments while it said itself that it was behind
 
-- **State:** fixed, [the last cases](#unproven-stamps) at a high price in availability, which is [T33](../open/T33-unproven-for-a-lifetime.md).
+- **State:** fixed, [the last cases](#unproven-stamps) at a high price in availability, which is [T33](T33-unproven-for-a-lifetime.md).
   It has no row among the known issues, since each denial that is left has its own: [W35](W35-denied-behind-a-full-peer.md), [W40](W40-backlog-among-shared-payments.md), [W47](W47-debt-settled-behind-a-balancer.md) and [W48](W48-backlog-that-comes-by-other-peers.md).
 - **How it showed:** After a pause, a cut, a full disk or an overload it answered 404 and `clock`, and passed off digests as whole.
 - **Cause:** Having caught up was latched for the API.
@@ -36,7 +36,7 @@
   The node refused the 404, since the stamp was [unproven](W33-debts-met-by-others.md). But its digests and listings passed for whole without the payment, and it vouched, so its peers answered 404.
 - **Fix:** `CaughtUp::holds_within` refuses any range that touches unproven stamps. And a node tells its peers of them, by the message Caveat (`readiness/caveats.rs`). They count there too, unless another outbound peer is whole and has no caveat.
 - **Test:** `protocol: caveats.rs`; `a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves`. The case `full_disks_share_a_slice` now asks both nodes, for digests too. It fails before the fix, and passes after.
-- **Cost:** One more message, which is never sent while nothing is unproven. And the needless refusals of [T33](../open/T33-unproven-for-a-lifetime.md) now take digests and listings away, for up to a lifetime. `/readyz` is as it was.
+- **Cost:** One more message, which is never sent while nothing is unproven. And the needless refusals of [T33](T33-unproven-for-a-lifetime.md) now take digests and listings away, for up to a lifetime. `/readyz` is as it was.
 - **Not covered:** A node that has a whole outbound peer which knows nothing of it. That has never heard from the holder, and is among [the exceptions](../../../docs/promises.md#what-ready-means).
   A caveat is only of peers that have gone, so it does not tell of what a linked one is still delivering.
 - **Attacked:** With strangers, rings, restarts and retirements, which found [T39](T39-caveats-that-stay.md). With caveats ignored, four of its stories fail. With digests given over unproven stamps, the node's test does.

@@ -7,6 +7,6 @@
 - **Fix:** What a peer announces of its own clients' payments, it has shown. If it is heard 2.5 s and four round trips later and they have not all come, their slices are unresolved, and are a debt with all stamps up to the present.
   A peer that dies silently is not heard that late, so this is not [H81](H81-silent-death-leaves-a-debt.md) again.
 - **Test:** `protocol: the_rest_of_a_seeds_burst_is_not_denied_however_long_that_has_been_dead`, and the case `burst_is_denied_once_its_holder_dies`.
-- **Cost:** No fingerprint can prove those stamps. So if the holder never comes back, they stay [unproven](../open/T33-unproven-for-a-lifetime.md) until they expire, even if other peers bring the rest.
+- **Cost:** No fingerprint can prove those stamps. So if the holder never comes back, they stay [unproven](T33-unproven-for-a-lifetime.md) until they expire, even if other peers bring the rest.
 - **Left:** A holder that dies in the first 2.5 s, as in [W48](W48-backlog-that-comes-by-other-peers.md).
 - **Attacked:** The fix was attacked on real nodes. [The list of tests](../../testing.md) has the finds.

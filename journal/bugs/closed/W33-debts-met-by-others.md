@@ -13,12 +13,12 @@
 - **Test:** `protocol: unproven.rs`, `nor_is_a_range_met_by_others_because_the_peer_shared_a_later_payment`, `no_change_to_a_sealed_list_goes_unnoticed`, `a_node_whose_debts_are_damaged_denies_nothing_from_before_and_still_serves`.
   The case `full_disks_share_a_slice` shows the third way on real nodes: in six runs of six before the fix, and in none after.
 - **Cost:** `not_ready` in place of 404, and `busy` in place of `clock`, for some stamps, for up to a lifetime. `/readyz` and the node's doubt are as they were.
-  - That is needless if a peer that was behind, or had late stamps in flight, or whose clock differs by seconds, leaves during the node's catch-up and is never in reach again. [T33](../open/T33-unproven-for-a-lifetime.md) has measurements. A peer that held the same as the others costs nothing once the node has been filled,
+  - That is needless if a peer that was behind, or had late stamps in flight, or whose clock differs by seconds, leaves during the node's catch-up and is never in reach again. [T33](T33-unproven-for-a-lifetime.md) has measurements. A peer that held the same as the others costs nothing once the node has been filled,
     but for the oldest range if that has begun to expire. A range is up to 262 s wide at the usual `ttl`, and all stamps between two that are unproven count too.
   - After damage to `debts.txt` it is all stamps up to twice `max-clock-error` after the return.
   - `debts.txt` is about twice as large during a catch-up.
 - **Not covered:** The removal of both `debts.txt` and `debts.mark`, which is how an operator forgives debts. A backlog that no count or sample shows is [W40](W40-backlog-among-shared-payments.md).
 - **Failed attempt:** Reading the samples of every peer that delivers. Overloaded nodes paid for that, and `overload-cpu.toml` fell to a throughput of 1.37 on seed 1. They are now read only if nothing else shows that the node is behind.
-- **Attacked:** in the simulator, with kills, partitions, churn and wrong clocks, which found [T33](../open/T33-unproven-for-a-lifetime.md). Two more holes were found by reading, and closed.
+- **Attacked:** in the simulator, with kills, partitions, churn and wrong clocks, which found [T33](T33-unproven-for-a-lifetime.md). Two more holes were found by reading, and closed.
   At a node without outbound peers, 64 strangers that left pushed out what an honest one had left unproven (`no_number_of_departures_pushes_out_what_is_unproven_or_lends_it_weight`).
   A list that lacked its mark after a loss of power did not gain it until it changed, so its removal went unnoticed (`a_list_without_its_mark_is_believed_and_gains_it`). One without a checksum is believed.

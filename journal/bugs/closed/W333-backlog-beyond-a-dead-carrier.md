@@ -6,6 +6,6 @@
 - **Cause:** A circuit's far end is no witness, so all that was kept of what it had shown was a timer.
 - **Fix:** A circuit's fingerprints are kept like a peer's. Once it has begun on a backlog, they are part of its carrier's debt (`readiness/uncrossed.rs`). So they are saved, and are proven if the backlog comes another way.
 - **Test:** `nor_is_it_once_its_carrier_has_gone_until_it_has_come_another_way`, and the case `backlog_beyond_a_dead_full_node_is_denied`.
-- **Cost:** A carrier that goes for good amid a crossing can leave [T33](../open/T33-unproven-for-a-lifetime.md).
+- **Cost:** A carrier that goes for good amid a crossing can leave [T33](T33-unproven-for-a-lifetime.md).
 - **Attacked:** The first fix forgot a circuit 20 s after its holder had died, and let the carrier's handover excuse that debt. It is now kept while the carrier doubts, and cannot be inherited. Each has a story beside the first.
 - **Not built:** To keep only the stamps would have been shorter, but nothing could then have proven them.

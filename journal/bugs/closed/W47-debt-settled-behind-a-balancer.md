@@ -6,7 +6,7 @@
 - **Fix:** A listener says for how long it has been running. One that was running when the debtor's link came up is not the debtor. The address is then visited, although it has a link, until the balancer leads to the debtor.
 - **Test:** `what_the_debtor_has_shown_is_not_denied_and_is_fetched_once_the_balancer_leads_to_it`, and `visits_that_lead_to_yet_another_keep_their_pause`.
 - **Cost:** One message on each link, Uptime, behind feature 256. A peer learns when a listener started. A dial every 3 s while such a debt lasts.
-  If the balancer never leads to the debtor again, that is one that is [gone for good](../open/T33-unproven-for-a-lifetime.md).
+  If the balancer never leads to the debtor again, that is one that is [gone for good](T33-unproven-for-a-lifetime.md).
 - **Failed attempts:** A pseudonym for listeners and nothing more, on paper. A debtor that is back with an empty folder has a new one, so it could never settle what it has lost, and the node would not be whole until that expired.
 - **Attacked:** Both fuzzers now send Uptime, up to the greatest number. In 30 stories a listener restarted four times with a new key, among wrong clocks and starved nodes. There were as many dials as without the feature, and no debt was left.
 
@@ -17,7 +17,7 @@
   Once that has shown an address to lead to several, only the debtor's name or key settles the debt. A wrong clock cannot keep a debtor with its own folder from being known.
 - **Test:** `nor_does_one_that_has_restarted_since`, and the five after it, fail without it.
 - **Cost:** About 12 B on each link of a listener, by a message behind feature 1,024 that takes the place of Uptime, and about 30 B for each debt. Peers learn a lasting name of the listener's folder, and its age.
-  These debtors are no longer known again without a `key-file`, and count as [gone for good](../open/T33-unproven-for-a-lifetime.md):
+  These debtors are no longer known again without a `key-file`, and count as [gone for good](T33-unproven-for-a-lifetime.md):
   - One that is back with an empty folder, at an address that has led to several.
   - One that is back as 0.1.0, or with another folder that is older than its last answer. A backup that is copied back counts as new.
   - One that is back with an empty folder, if a step of either clock makes that seem older.

@@ -9,7 +9,7 @@
   2. All other outbound peers doubt, and there is one at least. Then no peer that could vouch says otherwise.
 - **Test:** `a_backlog_that_comes_by_way_of_others_is_owed` fails without the first, and `so_is_one_of_which_nothing_comes_if_all_other_outbound_peers_wait_for_it_too` without the second. `absentee` denied nothing in five runs of five.
 - **Cost:** While all its other outbound peers are catching up, one outbound liar can suspend a node's denials by its word, and leave a debt. If those wait for this very node, it lasts as long as the lie. `/readyz` stays 200. Before, that took one old transaction in 30 s.
-  Eight nodes in a story at 7,000 tx/s, with up to half of the stamps late, with and without a death, stayed whole throughout. In three runs of `forsaken` no debt came of either rule. [T33](../open/T33-unproven-for-a-lifetime.md) showed there as before.
+  Eight nodes in a story at 7,000 tx/s, with up to half of the stamps late, with and without a death, stayed whole throughout. In three runs of `forsaken` no debt came of either rule. [T33](T33-unproven-for-a-lifetime.md) showed there as before.
 - **Failed attempt:** Going by the count alone, without the fingerprint. Late stamps then bore out a liar within 6 s (`late_stamps_that_meet_a_liars_counts_do_not_bear_it_out_while_one_other_peer_is_whole`).
 - **Attacked:** With networks that fill and lose a node, which found [H34](H34-uncontested-word-keeps-nodes-unready.md).
 

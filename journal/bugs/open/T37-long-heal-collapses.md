@@ -34,7 +34,7 @@
   2. The status reads them in place.
   3. The caveats are joined once a tick. Neither this nor the second changes any answer or message.
 - **Measured,** with all three, in one overloaded network of 60 nodes and 32 outbound links, half of them with the fix, at 2,000 tx/s after a cut of 45 s. The three took 27% of the thread without it, and 9% with it.
-  Listeners with it pulled about twice as much, and nodes that only dial about the same. That network was still `busy`. The status then read only the two ends of a description, which [T33's fix](T33-unproven-for-a-lifetime.md) no longer allows.
+  Listeners with it pulled about twice as much, and nodes that only dial about the same. That network was still `busy`. The status then read only the two ends of a description, which [T33's fix](../closed/T33-unproven-for-a-lifetime.md) no longer allows.
   Two whole runs of 26 nodes, with 18 links, showed no gain: 46 s with it and 41 s without, and no `busy`. The machine's speed varied by a factor of two.
   **Nor did 40 nodes with 18 links gain:** with it and without, they had not healed when the run ended, and 65% of the answers were `busy`. Those builds had no LTO, and took half as much time again.
   With LTO, such a run of `7837c82` had 38% `busy` and did not heal, and one of `4d7d72a` healed in 45 s with none.

@@ -22,5 +22,5 @@ At 5 s that disk looks just like one that will finish at 6. Ending then could ha
 
 - **Second fix:** The 15 s used to run from the signal. The node now times each write, so they run from the start of the one that hangs. An operator who stops a node because its disk hangs so gets the stop in 5.25 s
   (`whatever_is_unsaved_if_the_disk_has_hung_for_ten_seconds_before`). A disk that returns after over 15 s may now miss a save that it would have got.
-- **Considered, and not tried:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](T33-unproven-for-a-lifetime.md).
+- **Considered, and not tried:** A mark at the signal, for the next run to treat its debts as forgotten. A hung disk would not take it, and after a slow one the node would [refuse digests for a lifetime](../closed/T33-unproven-for-a-lifetime.md).
 - **Test:** `even_if_it_has_yet_to_record_that_it_has_had_a_peer` is expected to fail.

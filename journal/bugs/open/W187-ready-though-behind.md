@@ -1,8 +1,8 @@
 # W187: `/readyz` is 200 at a node that knows that it may be behind
 
 - **Kind:** Wrong answers
-- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. Its body then names what the node may lack, the status is `partial`, and none of that is denied.
-- **State:** fixed where a peer is delivering a backlog. In the three forms below the status code is still 200, but the node [says what it may lack](#saying-so), and denies none of it.
+- **Summary:** `/readyz` can be 200 while all a node's outbound peers are behind, some stamps are unproven, or a backlog trickles at under 8 kB/s. Its body then names what the node may lack, the status is `partial`, and none of that is denied. `/readyz?whole=true` fails then.
+- **State:** fixed where a peer is delivering a backlog. In the three forms below the status code is still 200, but the node [says what it may lack](#saying-so), and denies none of it. [No design can do more](#why-no-design-can-close-it), so the operator chooses.
 - **Found by:** reading the documents against the promises. They gave it as an exception.
 - **How it showed:** One of three outbound peers slowly delivered a backlog, and the node stayed ready. On real nodes, `/readyz` was 200 in 29 of 29 askings meanwhile, and now in none.
 - **Cause:** That was chosen, so that no liar could keep a node out of service.
@@ -12,12 +12,23 @@
 
 ## Saying so
 
-A 200 said only `ready`. And `partial` was false while one peer's doubt, silence or undelivered payment refused every digest, so long as another peer was sure. That is how most nodes see [T33](T33-unproven-for-a-lifetime.md).
+A 200 said only `ready`. And `partial` was false while one peer's doubt, silence or undelivered payment refused every digest, so long as another peer was sure. That is how most nodes see [T33](../closed/T33-unproven-for-a-lifetime.md).
 
 Now `/readyz` has a line for each range that the node may lack, and the status has each with its reason in `may_lack` (`node/src/api/may_lack.rs`). `partial` is true whenever that list is not empty. The case `ready_node_does_not_say_what_it_refuses` found 10 of 10 refusals unexplained on 0.2.1, and finds none. The stories are the four `every_no::the_status_names_…`.
 
 No refusal was added, and pages and heartbeats keep their `partial`: followers leave a node while that lasts, and one silent peer of 150 is no reason to.
 A status asks nobody. So it still misses a refusal that only the asking brings about: a peer that is out of budget, or has fallen silent since it was last compared with.
+
+## Why no design can close it
+
+Two things are promised of the status code. **A:** it is 503 while the node lacks a payment that a peer has shown. **B:** one peer that lies, or a fault that is over, keeps it 503 for 30 s at most.
+
+The code is a function of what the node has received, and when. Take a history H in which an honest peer shows a backlog and then, for over 30 s, sends it slowly, waits for it itself, or is dead.
+Take H′, in which a liar with no backlog sends the same bytes at the same times. It can: counts and hashes cost nothing, and it needs only the payments that H has delivered so far. No other peer can tell them apart, since none has the rest in either.
+So the node answers the same in both. A demands 503 in H, and B demands 200 in H′. Only delivery would prove the claim, and then nothing is lacking.
+
+So each probe keeps one. `/readyz` keeps B, and names in its body every range for which the node would refuse a digest before asking: that list is made from the very verdict that digests go by. `/readyz?whole=true` keeps A.
+The test is `gaps::an_operator_sees_each_gaps_peer_and_ends_it_for_good_without_a_restart`.
 
 ## After the holder's death
 
@@ -55,13 +66,3 @@ The wait after a holder's death is [30 s again](../closed/H35-claim-passes-for-a
 With the allowance of 30 s taken out, the first form's story passes, and `but_one_that_only_trickles_keeps_it_out_of_service_for_half_a_minute_at_most` fails. They are the same history.
 It was not kept: one listener with a valid old payment every 30 s could take all its diallers out of their load balancers for good. The third form cannot be fixed without [H35](../closed/H35-claim-passes-for-a-delivery.md).
 - **An untraced report,** which may be this: in one of six runs of `peak.toml` with 100 nodes, 8 links and a restart of a tenth (seed 9201, `22eb5d76`), a node was ready while it lacked payments. The details were not kept, and three more runs of that seed passed.
-
-## Why no design can close it
-
-Two things are promised of the status code. **A:** it is 503 while the node lacks a payment that a peer has shown. **B:** one peer that lies, or a fault that is over, keeps it 503 for 30 s at most.
-
-The code is a function of what the node has received, and when. Take a history H in which an honest peer shows a backlog and then, for over 30 s, sends it slowly, waits for it itself, or is dead.
-Take H′, in which a liar with no backlog sends the same bytes at the same times. It can: counts and hashes cost nothing, and it needs only the payments that H has delivered so far. No other peer can tell them apart, since none has the rest in either.
-So the node answers the same in both. A demands 503 in H, and B demands 200 in H′. Only delivery would prove the claim, and then nothing is lacking.
-
-`/readyz` keeps B, and names in its body what the node may lack. A form that keeps A, `/readyz?whole=true`, is [held back](../../decisions/holding-back-gaps.md).

@@ -25,7 +25,12 @@ impl Ledger {
             let stamps = page[0].created_ms..page[page.len() - 1].created_ms + 1;
             self.0.push((
                 stamps,
-                Digest { count: page.len() as u64, sha256: const_hex::encode(hash), voids: Vec::new() },
+                Digest {
+                    count: page.len() as u64,
+                    sha256: const_hex::encode(hash),
+                    voids: Vec::new(),
+                    gaps: Vec::new(),
+                },
             ));
         }
     }

@@ -149,9 +149,9 @@ impl Protocol for Tidewire {
     }
 
     fn into_pool(self) -> LeanPool {
-        let Saved { time_ms, went_down_ms, debts, .. } = self.saved();
+        let Saved { time_ms, went_down_ms, gaps, claim, .. } = self.saved();
         let mut pool = Relay::into_pool(self);
-        pool.saved = Saved { time_ms, went_down_ms, debts, ..Saved::default() };
+        pool.saved = Saved { time_ms, went_down_ms, gaps, claim, ..Saved::default() };
         pool
     }
 

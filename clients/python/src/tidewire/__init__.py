@@ -1,8 +1,9 @@
 """Submit payments to a Tidewire network, and follow what it relays."""
 
+from .digests import comparable_digests
 from .errors import NodeError, Outdated, Rejected, TidewireError, Unavailable, Unconfirmed, Voided
 from .follower import Follower, Page
-from .node import Lookup, Node, nodes_from_environment
+from .node import Digest, Gap, Lookup, Node, nodes_from_environment
 from .outbox import Outbox
 from .signer import Signer
 from .sponsor import Endorsements, Sponsor
@@ -12,8 +13,10 @@ from .voids import Void
 from .wallet import Wallet
 
 __all__ = [
+    "Digest",
     "Endorsements",
     "Follower",
+    "Gap",
     "Lookup",
     "Node",
     "NodeError",
@@ -32,5 +35,6 @@ __all__ = [
     "Void",
     "Voided",
     "Wallet",
+    "comparable_digests",
     "nodes_from_environment",
 ]

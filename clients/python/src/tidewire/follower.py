@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .errors import NodeError, Rejected, Unavailable
-from .node import Json, Node, as_nodes
+from .node import DIGEST_TIMEOUT, TIMEOUT, Gap, Json, Node, as_gaps, as_nodes
 from .transaction import Transaction
 from .voids import Void
 
@@ -50,6 +50,7 @@ class Follower:
     - `shard=(i, n)` keeps the share of worker `i` of `n`, which `shard_by` divides by ID or by key.
     - `keys` keeps the transactions to which the network's rule gives one of those keys.
     - With `follow=False` it ends at the end of a node that has caught up.
+    - With `gaps=True` too, that node may lack something in some ranges of stamps. The attribute `gaps` then has those.
 
     It raises `Rejected` if every node finds fault with the request, and `Unavailable` if none has served for `patience` seconds.
     """
@@ -64,10 +65,13 @@ class Follower:
         shard_by: Literal["id", "key"] | None = None,
         keys: Collection[bytes] | None = None,
         follow: bool = True,
+        gaps: bool = False,
         patience: float = 30,
     ) -> None:
         self._nodes = as_nodes(nodes)
         self._cursor, self._start, self._follow, self._patience = after, start, follow, patience
+        self._takes_gaps = gaps and not follow
+        self.gaps: tuple[Gap, ...] = ()
         key_size, *other_sizes = {len(key) for key in keys or ()} or [None]
         if other_sizes:
             raise ValueError("the keys are not all of one size")
@@ -125,10 +129,11 @@ class Follower:
                 yield taken
                 failing_since = failing_since and failing_since + time.monotonic() - given_at
                 refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
-                is_at_end = not page["more"] and not page["partial"]
+                is_at_end = not page["more"] and not page["behind" if self._takes_gaps else "partial"]
                 if is_at_end and not self._follow:
                     # A node checks an empty page with its peers, but not always one that has admissions.
-                    if is_listing or not page["admissions"]:
+                    if is_listing or not (page["admissions"] or page["partial"]):
+                        self.gaps = as_gaps(page.get("gaps", ()))
                         return
                     continue
                 is_fruitless = page["partial"] and not page["admissions"]
@@ -197,11 +202,14 @@ class Follower:
     def _list_once(self, in_part: bool) -> Json:
         """A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it."""
         manner = {"follow": False, "partial": in_part, "bodies": True, "portable": True, "heartbeats": True}
-        text = self._nodes[0].download(
-            "/v1/admissions", {**manner, **self._filter, "after": self._cursor}, self._keys, in_part=in_part
-        )
+        query = {**manner, **self._filter, "after": self._cursor, "gaps": (self._takes_gaps and not in_part) or None}
+        timeout = DIGEST_TIMEOUT if query["gaps"] else TIMEOUT
+        text = self._nodes[0].download("/v1/admissions", query, self._keys, timeout, in_part=in_part)
         lines = lines_of(self._nodes[0], text)
+        if query["gaps"] and not (lines and "gaps" in lines[-1]):
+            raise NodeError(f"{self._nodes[0].url}: the listing was broken off")
         return {
+            "gaps": lines[-1]["gaps"] if query["gaps"] else (),
             "admissions": [it for it in lines if "id" in it],
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
             "overdue": any(it.get("overdue") for it in lines),

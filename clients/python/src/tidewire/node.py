@@ -10,7 +10,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -21,6 +21,8 @@ from .transaction import Transaction
 
 BATCH_MAX = 1000
 TIMEOUT = 15.0
+# A node may ask its peers three times, and then read all of its pool.
+DIGEST_TIMEOUT = 60.0
 # A node waits no longer for a request's body.
 UPLOAD_TIME_MAX = 60.0
 LIMIT_WAITS_MAX = 5
@@ -40,6 +42,26 @@ class Lookup:
     state: Literal["held", "absent", "expired", "void", "unknown"]
     peers_asked: int | None
     peers_holding: int | None
+
+
+@dataclass(frozen=True)
+class Gap:
+    """A range of stamps in which a node may lack something. `to_ms` is the one after the last, if there is a last."""
+
+    from_ms: int
+    to_ms: int | None
+
+    def __contains__(self, created_ms: int) -> bool:
+        return self.from_ms <= created_ms and (self.to_ms is None or created_ms < self.to_ms)
+
+
+@dataclass(frozen=True)
+class Digest:
+    """`sha256` is of the 40-byte IDs, sorted and joined, of all that a node holds in a range and outside the `gaps`."""
+
+    count: int
+    sha256: str
+    gaps: tuple[Gap, ...]
 
 
 class Node:
@@ -78,6 +100,13 @@ class Node:
                         raise
                     time.sleep(error.retry_after)
         return [Lookup(it["id"], it["state"], it.get("peers_asked"), it.get("peers_holding")) for it in results]
+
+    def digest(self, from_ms: int, to_ms: int, *, gaps: bool = False, without: Iterable[Gap] = ()) -> Digest:
+        """A node that may lack something there refuses, or with `gaps` leaves that out. It also leaves out the ranges `without`."""
+        ranges = ",".join(f"{it.from_ms}-{'' if it.to_ms is None else it.to_ms}" for it in without)
+        query = {"from_ms": from_ms, "to_ms": to_ms, "gaps": gaps or None, "except": ranges or None}
+        answer = self.request("/v1/digest", "sha256", query, timeout=DIGEST_TIMEOUT)
+        return Digest(answer["count"], answer["sha256"], as_gaps(answer.get("gaps", ())))
 
     def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None) -> list[Json]:
         """The node's answer to each, with its `code`. It waits for no parent. An OK that another `tag` has had says `taken`."""
@@ -181,6 +210,10 @@ def read(response: http.client.HTTPResponse, in_part: bool) -> bytes:
     if response.length:
         raise ValueError("the answer was cut short")
     return bytes(answer)
+
+
+def as_gaps(ranges: Iterable[Json]) -> tuple[Gap, ...]:
+    return tuple(Gap(it["from_ms"], it["to_ms"]) for it in ranges)
 
 
 def as_nodes(nodes: Sequence[Node | str]) -> list[Node]:

@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::streams::{Candidate, check_alive, ended, first_cursor, first_that, open_since, opening_time};
 use super::tries::{ANSWER_TIMEOUT, Setback, Tries, Unavailable, within};
 use super::{Network, Node};
-use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Start, Void};
+use crate::{Admission, Admissions, AdmissionsQuery, Condition, Error, Shard, Stamps, Start, Void};
 
 /// How long a node that is being followed may be away before another is tried.
 const GRACE: Duration = Duration::from_secs(5);
@@ -55,6 +55,8 @@ pub struct FollowOptions {
     pub stop_at_end: bool,
     /// Do not wait for a node that has caught up, though the end may then come too soon, and a move may repeat much.
     pub partial: bool,
+    /// With `stop_at_end`: also end at a node that may lack something in some ranges of stamps. [`Follower::gaps`] then has those.
+    pub gaps: bool,
     /// Include the transactions themselves.
     pub bodies: bool,
     /// Keep only the IDs whose [sample number](TransactionId::sample_number) divides by this.
@@ -102,6 +104,7 @@ pub struct Follower {
     position: Arc<Mutex<Option<Position>>>,
     may_have_missed: Arc<AtomicBool>,
     voids: Arc<Mutex<Vec<Void>>>,
+    gaps: Vec<Stamps>,
 }
 
 /// A [`Reader`] at work on one call of [`Follower::next`].
@@ -165,7 +168,7 @@ impl Network {
             position: position.clone(),
             delivered,
         };
-        Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed, voids }
+        Follower { reading: Mutex::new(reader.into_reading()), position, may_have_missed, voids, gaps: Vec::new() }
     }
 
     /// A position that a node has fixed during this call. A follower that starts after it gives nothing that this node had
@@ -188,13 +191,15 @@ impl Network {
 }
 
 fn query_for(options: FollowOptions) -> AdmissionsQuery {
-    let FollowOptions { after: _, from, stop_at_end, partial, bodies, sample, key, keys, shard, binary } = options;
+    let FollowOptions { after: _, from, stop_at_end, partial, gaps, bodies, sample, key, keys, shard, binary } =
+        options;
     let (follow, heartbeats, portable) = (!stop_at_end, true, true);
     AdmissionsQuery {
         after: None,
         from,
         follow,
         partial,
+        gaps: gaps && stop_at_end,
         bodies,
         sample,
         key,
@@ -214,6 +219,7 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Option<Vec<Arrival>>, Unavailable> {
         let reading = self.reading.get_mut().expect("it is never locked");
         let (reader, outcome) = reading.as_mut().await;
+        self.gaps = reader.stream.as_ref().and_then(Admissions::gaps).unwrap_or_default().into();
         *reading = reader.into_reading();
         outcome
     }
@@ -227,6 +233,13 @@ impl Follower {
     /// All the voids that a node has last named, which may be while a call waits. They may cover what was delivered long ago.
     pub fn voids(&self) -> Vec<Void> {
         self.voids.lock().expect("no holder panics").clone()
+    }
+
+    /// Once it has ended: the ranges of stamps in which it may not have delivered all. There are none unless its options allow that.
+    ///
+    /// What arrives there later is delivered after its [position](Self::position), like anything else.
+    pub fn gaps(&self) -> &[Stamps] {
+        &self.gaps
     }
 
     /// Where to resume after all that has been delivered. It moves on while nothing is, as when one key is followed.
@@ -306,7 +319,9 @@ impl Reader {
                 Some(read) => match read.map_err(Setback::Failed)? {
                     Some(heartbeat) if heartbeat.is_empty() => _ = self.take(heartbeat)?,
                     Some(admissions) => return self.take(admissions).map(Some),
-                    None if self.query.follow => return Err(Setback::Failed(ended())),
+                    None if self.query.follow || self.query.gaps && stream.gaps().is_none() => {
+                        return Err(Setback::Failed(ended()));
+                    }
                     None => return Ok(None),
                 },
                 None if !is_due && self.silence() >= SILENCE_MAX => {

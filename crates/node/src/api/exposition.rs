@@ -1,6 +1,6 @@
 //! Prometheus's text format, version 0.0.4, which every scraper and `promtool` read.
 //!
-//! Names, help and all labels but a customer's are constants of this crate, so nothing here needs escaping.
+//! Names, help and all labels but a customer's and a gap's are constants of this crate, so nothing here needs escaping.
 
 use std::fmt::{Display, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

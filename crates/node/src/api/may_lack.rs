@@ -1,20 +1,25 @@
-//! What a node knows that it may lack, without asking its peers. The status and `/readyz` name all of it.
+//! What a node knows that it may lack, without asking its peers. The status, `/readyz` and each refusal of a digest name all of it.
 
 use std::ops::Range;
-use tidewire_protocol::{PeerDoubt, PeerStatus, Status};
+use tidewire_protocol::{GapCause, PeerDoubt, PeerStatus, Status};
 
 use super::Api;
-use crate::status::MayLack;
-
-const ALL_STAMPS: Range<u64> = 0..u64::MAX;
+use super::stamps::{ALL_STAMPS, StampSet};
+use crate::driver::Snapshot;
+use crate::status::{Gap, MayLack};
 
 impl Api {
-    /// It is empty only if nothing that the node knows of would refuse a digest of the whole pool.
-    pub(super) fn may_lack(&self, status: &Status, stands_alone: bool) -> Vec<MayLack> {
-        let mut all = if stands_alone { Vec::new() } else { by_the_protocol(status) };
-        let is_named = !stands_alone && !status.completeness().is_whole();
-        if !is_named && !self.caught_up().holds_for(&self.pool) {
-            all.push(entry("the node has lost or cannot read part of its pool, or has just been held up", ALL_STAMPS));
+    /// It has every stamp for which the node would refuse a digest before it asks its peers, and what it has heard from those.
+    pub(super) fn may_lack(&self, Snapshot { status, stands_alone, .. }: &Snapshot) -> Vec<MayLack> {
+        let mut all = if *stands_alone { Vec::new() } else { by_the_protocol(status) };
+        let caught_up = self.caught_up();
+        let own = StampSet::from_iter(caught_up.may_lack(&self.pool)).without(all.iter().map(|it| it.stamps.range()));
+        let reason = "the node has lost or cannot read part of its pool, or has just been held up";
+        all.extend(own.ranges().map(|stamps| entry(reason, stamps)));
+        if all.is_empty() {
+            let unsure =
+                if caught_up.holds_for(&self.pool) { self.milestones.last_refusal() } else { Some(ALL_STAMPS) };
+            all.extend(unsure.map(|stamps| entry("its peers have not just confirmed that they hold no more", stamps)));
         }
         all
     }
@@ -24,16 +29,34 @@ fn by_the_protocol(status: &Status) -> Vec<MayLack> {
     if !status.caught_up {
         return vec![entry("the node has not caught up", ALL_STAMPS)];
     }
-    let own = [
+    let mut all = Vec::from_iter(status.gaps.iter().map(by_a_gap).chain(status.peers.iter().filter_map(by_a_peer)));
+    let unproven = StampSet::from_iter(status.unproven_parts_ms.iter().cloned());
+    let rest = unproven.without(all.iter().map(|it| it.stamps.range()));
+    all.extend(
+        rest.ranges().map(|stamps| entry("a peer that is slow, or a node beyond its peers, may hold more", stamps)),
+    );
+    let others = [
         (
             "a peer has shown more than has come, or all the node's outbound peers are behind",
             0..status.unverified_before_ms.unwrap_or(0),
         ),
-        ("a peer that has left or is slow may have held more", status.unproven_ms.clone()),
-        ("peers have named transactions that have not come", if status.missing > 0 { ALL_STAMPS } else { 0..0 }),
+        ("peers have named transactions that have not come", status.missing_ms.clone()),
     ];
-    let own = own.into_iter().filter(|(_, stamps)| !stamps.is_empty()).map(|(reason, stamps)| entry(reason, stamps));
-    own.chain(status.peers.iter().filter_map(by_a_peer)).collect()
+    all.extend(
+        others.into_iter().filter(|(_, stamps)| !stamps.is_empty()).map(|(reason, stamps)| entry(reason, stamps)),
+    );
+    all
+}
+
+fn by_a_gap(gap: &tidewire_protocol::Gap) -> MayLack {
+    let deed = match gap.cause {
+        GapCause::Unarrived => "had shown transactions that have not come",
+        GapCause::HeldAlone => "held transactions that no other node had confirmed",
+        GapCause::NeverCovered => "was passing on a backlog",
+        GapCause::NoClaim => "held other transactions than this node",
+        GapCause::Undescribed => "may have held more",
+    };
+    entry(&format!("{} has left, and {deed}", Gap::from(gap).peer_name()), gap.created_ms.clone())
 }
 
 fn by_a_peer(peer: &PeerStatus) -> Option<MayLack> {
@@ -48,5 +71,5 @@ fn by_a_peer(peer: &PeerStatus) -> Option<MayLack> {
 }
 
 fn entry(reason: &str, stamps: Range<u64>) -> MayLack {
-    MayLack { reason: reason.into(), from_ms: stamps.start, to_ms: (stamps.end < u64::MAX).then_some(stamps.end) }
+    MayLack { reason: reason.into(), stamps: stamps.into() }
 }

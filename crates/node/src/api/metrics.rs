@@ -2,8 +2,10 @@
 
 use axum::extract::State;
 use axum::response::Response;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewire_protocol::Event;
 use tidewire_store::Stats;
 
@@ -13,7 +15,12 @@ use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
 use crate::ages;
 use crate::driver::{Request, Snapshot};
-use crate::status::{PeerCounts, Pin};
+use crate::state::hull;
+use crate::status::{Gap, PeerCounts, Pin};
+
+/// Most gaps end sooner, and each that is listed adds series to the monitoring. So does each peer, of which the oldest are listed.
+const GAP_AGE_MIN: Duration = Duration::from_secs(30);
+const GAP_SERIES_MAX: usize = 16;
 
 /// How many submissions got each answer, and how soon.
 #[derive(Default)]
@@ -57,12 +64,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
     metrics.add_traffic(&api, &snapshot);
     metrics.add_relay(&api, &snapshot);
     metrics.add_peering(&api, &snapshot);
-    let is_partial = !api.may_lack(&snapshot.status, snapshot.stands_alone).is_empty();
-    metrics.gauge(
-        "partial",
-        "Whether it may lack something, and so refuses a digest of the whole pool",
-        u8::from(is_partial),
-    );
+    metrics.add_gaps(&api, &snapshot);
     metrics.add_validator(&api);
     metrics.add_grants(&api, &snapshot.budgets);
     Some(api.tokens.get()).filter(|tokens| tokens.are_shared()).inspect(|it| metrics.add_customers(&it.customers));
@@ -139,6 +141,34 @@ impl Metrics {
         self.gauge("dead_letters", "Submissions that expired with no sign that a peer has them", snapshot.dead_letters);
         self.counter("dead_letters_dropped", "Dead letters whose bytes are not kept", snapshot.dead_letters_dropped);
         self.gauge("orphan_bytes", "Bytes of transactions that wait for a parent", status.orphan_bytes as u64);
+    }
+
+    /// A range is a value and no label, since expiry moves its start.
+    fn add_gaps(&mut self, api: &Api, snapshot: &Snapshot) {
+        let help = "Whether it may lack something, and so refuses a digest of the whole pool";
+        self.gauge("partial", help, u8::from(!api.may_lack(snapshot).is_empty()));
+        let gaps = &snapshot.status.gaps;
+        self.gauge("gaps", "Ranges of stamps in which a peer that has left may have held more", gaps.len());
+        let mut lasting = BTreeMap::<String, (Duration, Range<u64>)>::new();
+        for gap in gaps.iter().filter(|it| it.age >= GAP_AGE_MIN) {
+            let Gap { peer, address, cause, .. } = gap.into();
+            let (peer, address) = (peer.unwrap_or_default(), address.unwrap_or_default());
+            let labels = format!("{{peer={peer:?},address={address:?},cause={cause:?}}}");
+            if lasting.len() < GAP_SERIES_MAX || lasting.contains_key(&labels) {
+                let (age, stamps) = lasting.entry(labels).or_default();
+                (*age, *stamps) = (gap.age.max(*age), hull(stamps.clone(), gap.created_ms.clone()));
+            }
+        }
+        let each =
+            |value: fn(&(Duration, Range<u64>)) -> u64| lasting.iter().map(move |(it, gap)| (it.clone(), value(gap)));
+        self.family(
+            "gauge",
+            "gap_age_seconds",
+            "How long ago the peer of a lasting gap left",
+            each(|it| it.0.as_secs()),
+        );
+        self.family("gauge", "gap_from_timestamp_seconds", "Where its stamps begin", each(|it| it.1.start / 1000));
+        self.family("gauge", "gap_to_timestamp_seconds", "Where they end", each(|it| it.1.end.div_ceil(1000)));
     }
 
     fn add_peering(&mut self, api: &Api, Snapshot { status, .. }: &Snapshot) {

@@ -19,7 +19,7 @@ use super::answer::{JSON, PROBLEM_JSON, Problem, respond, to_json};
 use super::lines::Heartbeat;
 use super::query::{Parameters, refuse_unknown};
 use super::{
-    Api, Scope, admin, admissions, health, import, lookups, metrics, page, read, stream, submit, token, trace,
+    Api, Scope, admin, admissions, forget, health, import, lookups, metrics, page, read, stream, submit, token, trace,
 };
 
 const TOKEN_SCHEME: &str = "token";
@@ -54,6 +54,8 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .routes(routes!(trace::show))
         .routes(routes!(admin::drop_link))
         .routes(routes!(admin::bans, admin::ban, admin::unban))
+        .routes(routes!(forget::gaps))
+        .routes(routes!(forget::missing))
         .split_for_parts();
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme(TOKEN_SCHEME, token);

@@ -9,6 +9,9 @@ use super::{Driver, LACKS_ANCESTORS};
 use crate::ages::Ages;
 use crate::status::{self, CatchUp, Recent};
 
+/// The stamps of any more are still among the unproven ones.
+const GAPS_MAX: usize = 256;
+
 pub(crate) struct Snapshot {
     pub uptime: Duration,
     pub status: Status,
@@ -31,7 +34,8 @@ pub(crate) struct Snapshot {
 
 impl Driver {
     pub(super) fn snapshot(&self) -> Snapshot {
-        let (status, shortage, totals) = (self.relay.status(), self.relay.pool().shortage(), self.totals());
+        let (mut status, shortage, totals) = (self.relay.status(), self.relay.pool().shortage(), self.totals());
+        status.gaps.truncate(GAPS_MAX);
         let lacks_ancestors = || (!self.network.bodies.has_all_ancestors()).then(|| LACKS_ANCESTORS.into());
         let (dead_letters, dead_letters_dropped) = self.relay.pool().pledge.dead_letters();
         Snapshot {

@@ -5,7 +5,7 @@
 //!
 //! A node sends no void body once it has read the evidence, and its echo of a later probe shows that it has. So a void body
 //! behind that echo proves that the peer runs altered code. It loses its link, or it could have every node fetch and check a
-//! thief's payments for as long as it liked.
+//! thief's payments for as long as it liked. And it leaves no gap, since those payments will never come.
 
 use std::sync::Arc;
 use tidewire_grants::{Evidence, Voids};
@@ -45,8 +45,15 @@ impl Driver {
 
     /// Hands the protocol a link's input, after acting on all in it that concerns voids.
     pub(super) fn handle_from_link(&mut self, input: Input) {
-        let input = self.heed_voids_in(&input).map_or_else(Input::Refused, |()| input);
-        self.handle(self.clocks.now(), input);
+        match self.heed_voids_in(&input) {
+            Ok(()) => self.handle(self.clocks.now(), input),
+            Err(link) => {
+                let key = self.links.get(&link).map(|open| open.facts.key);
+                self.give(self.clocks.now(), Input::Refused(link));
+                self.relay.forget_gaps(|gap| key.is_some() && gap.peer == key);
+                self.carry_out(self.clocks.now());
+            }
+        }
     }
 
     /// Fails with the link if the input proves its peer dishonest.

@@ -44,7 +44,7 @@ pub(super) struct Found {
     pub text: String,
     /// Nothing shows that the node has run since this was written.
     pub is_latest: bool,
-    /// Nothing shows that it lacks a debt, or that the node has had a peer.
+    /// Nothing shows that it lacks a gap, or that the node has had a peer.
     pub is_complete: bool,
 }
 
@@ -162,13 +162,13 @@ pub(super) fn unpadded(text: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::record::{Lines, Record};
+    use crate::state::record::Record;
 
     #[test]
     fn a_mark_that_a_lone_node_has_lost_is_told_from_one_that_it_has_removed() {
         let folder = tempfile::tempdir().unwrap();
         let (mut copies, _) = Copies::read(folder.path());
-        copies.save(&mut Lines::default().of(&Record::default(), None)).unwrap();
+        copies.save(&mut Record::default().text(None)).unwrap();
         fs::remove_file(folder.path().join(MARK)).unwrap();
         assert!(Copies::read(folder.path()).1.is_complete);
         copies.declare_incomplete();

@@ -7,11 +7,12 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io};
-use tidewire_protocol::{Debt, Diallers, Evidence, Saved, Stance, Stray, Testimony, TimeSource, Told};
+use tidewire_protocol::{Diallers, Evidence, Saved, SavedGap, Stance, Stray, Testimony, TimeSource, Told};
 use tidewire_transaction::Lifetime;
 use tracing::warn;
 
 use super::ban_file::{self, Bans};
+use super::debt_lines::read_debt;
 use super::downtime::Uptime;
 use super::record::{Record, parse_testimony, union};
 use super::{copies, network_file, second_copy, small_file};
@@ -43,11 +44,11 @@ pub(super) fn add_old_files(record: &mut Record, data_dir: &Path, lifetime: &Lif
     {
         (saved.time_ms, saved.went_down_ms, saved.evidence) = (old.time_ms, old.time_ms, old.evidence);
     }
-    let (debts, is_whole) = debts(data_dir);
+    let (gaps, is_whole) = debts(data_dir, Some(saved.evidence.wall_ms).filter(|&ms| ms > 0));
     if !is_whole {
         warn!(path = %data_dir.join("debts.txt").display(), "the list of what peers have shown is damaged, or was not saved");
     }
-    saved.debts = union(&saved.debts, debts.into_iter().chain((!is_whole).then(Debt::forgotten)));
+    saved.gaps = union(&saved.gaps, gaps.into_iter().chain((!is_whole).then(SavedGap::forgotten)));
     saved.names = union(&saved.names, list(data_dir, "missing.txt").0);
     saved.strays = union(&saved.strays, list(data_dir, "unbroadcast.txt").0);
     let is_put_back = fs::metadata(data_dir.join("diallers.txt")).is_ok_and(|it| copies::is_put_back(&it));
@@ -71,9 +72,9 @@ pub(super) fn take_over_spares(data_dir: &Path) -> bool {
 }
 
 /// No record can be saved at all, so the next run will read these files again. This leaves the signs that need no room.
-pub(super) fn declare_outdated(data_dir: &Path, are_debts_too: bool) {
+pub(super) fn declare_outdated(data_dir: &Path, are_gaps_too: bool) {
     let of_debts = if data_dir.join("debts.mark").exists() { "debts.txt" } else { "debts.spare" };
-    let names = ["diallers.txt", "clock.tidewire-copy"].into_iter().chain(are_debts_too.then_some(of_debts));
+    let names = ["diallers.txt", "clock.tidewire-copy"].into_iter().chain(are_gaps_too.then_some(of_debts));
     names.for_each(|name| _ = small_file::remove(&data_dir.join(name)));
 }
 
@@ -83,29 +84,34 @@ pub(super) fn has_had_peers(data_dir: &Path) -> bool {
 
 pub(super) fn damaged_files(data_dir: &Path) -> impl Iterator<Item = &'static str> {
     let verdicts = [
-        ("debts.txt", debts(data_dir).1),
+        ("debts.txt", debts(data_dir, None).1),
         ("unbroadcast.txt", list::<Stray>(data_dir, "unbroadcast.txt").1),
         ("diallers.txt", list::<Dated>(data_dir, "diallers.txt").1),
     ];
     verdicts.into_iter().filter(|(_, is_sound)| !is_sound).map(|(name, _)| name)
 }
 
-/// With whether those are all. A mark without debts shows that some are lost, and so does an empty file without its spare.
-fn debts(data_dir: &Path) -> (Vec<Debt>, bool) {
-    let ((debts, is_intact), exists) = (list(data_dir, "debts.txt"), |name| data_dir.join(name).exists());
+/// As gaps, with whether those are all. A mark without debts shows that some are lost, and so does an empty file without its spare.
+fn debts(data_dir: &Path, saved_at_ms: Option<u64>) -> (Vec<SavedGap>, bool) {
+    let (debts, is_intact) = list_by(data_dir, "debts.txt", |line| read_debt(line, saved_at_ms));
+    let exists = |name| data_dir.join(name).exists();
     let is_voided = fs::metadata(data_dir.join("debts.txt")).is_ok_and(|it| it.len() == 0) && !exists("debts.spare");
     let is_gone = debts.is_empty() && (exists("debts.mark") || is_voided);
-    (debts, is_intact && !is_gone)
+    (debts.concat(), is_intact && !is_gone)
 }
 
 /// The items that can be read, one a line, and whether those are all. The first line may be a checksum, and blanks may follow the last.
 fn list<T: FromStr>(data_dir: &Path, name: &str) -> (Vec<T>, bool) {
+    list_by(data_dir, name, |line| line.parse().ok())
+}
+
+fn list_by<T>(data_dir: &Path, name: &str, read: impl Fn(&str) -> Option<T>) -> (Vec<T>, bool) {
     let Ok(text) = small_file::read(&data_dir.join(name)).map(Option::unwrap_or_default) else {
         return (Vec::new(), false);
     };
     let sealed = copies::unpadded(&text).strip_prefix("# ");
     let lines = sealed.map_or(copies::unpadded(&text), |it| it.split_once('\n').map_or("", |(_, lines)| lines));
-    let items = Vec::from_iter(lines.lines().filter_map(|line| line.parse().ok()));
+    let items = Vec::from_iter(lines.lines().filter_map(read));
     let is_intact = items.len() >= lines.trim_end().lines().count() && sealed.is_none_or(second_copy::is_sealed);
     (items, is_intact)
 }

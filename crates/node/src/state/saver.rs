@@ -10,7 +10,7 @@ use tracing::warn;
 
 use super::copies::Copies;
 use super::downtime::Uptime;
-use super::record::{Lines, Record};
+use super::record::Record;
 use super::superseded::{self, SyncPool};
 use super::unsaved::Pending;
 use super::{migrate, time};
@@ -20,7 +20,7 @@ use crate::timed_disk::Calls;
 const TIME_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for the diallers, and how often a save that has failed is tried again.
 const INTERVAL: Duration = Duration::from_millis(500);
-/// Missing IDs and strays wait so long for each byte of the last save, or they would have a heal's debts written with each change.
+/// Missing IDs and strays wait so long for each byte of the last save, or they would have a heal's gaps written with each change.
 const PAUSE_PER_BYTE: Duration = Duration::from_micros(1);
 /// How long new evidence waits for a sync of the pool, and how long a save waits after that to leave out the old.
 const SYNC_WAIT: Duration = Duration::from_millis(100);
@@ -45,7 +45,6 @@ pub(crate) struct Saver {
 struct Writer {
     data_dir: PathBuf,
     copies: Copies,
-    lines: Lines,
     sync_pool: SyncPool,
     /// What the disk has.
     kept: Record,
@@ -63,11 +62,10 @@ struct Writer {
 impl Saver {
     /// It begins with what [`Record::load`] has given.
     pub fn new(data_dir: &Path, lifetime: Lifetime, (kept, copies): (Record, Copies), sync_pool: SyncPool) -> Self {
-        let (latest, lines) = ((kept.clone(), Instant::now()), Lines::default());
+        let latest = (kept.clone(), Instant::now());
         let writer = Writer {
             data_dir: data_dir.into(),
             copies,
-            lines,
             sync_pool,
             kept,
             has_superseded: false,
@@ -108,7 +106,7 @@ impl Saver {
         let ((now, at), (then, given_at)) = (&self.latest, &self.given);
         let are_lists_new =
             differ(&now.saved.names, &then.saved.names) || differ(&now.saved.strays, &then.saved.strays);
-        let is_weighty = differ(&now.saved.debts, &then.saved.debts) || now.has_had_peers != then.has_had_peers;
+        let is_weighty = differ(&now.saved.gaps, &then.saved.gaps) || now.has_had_peers != then.has_had_peers;
         if are_lists_new || is_weighty {
             self.pending.note();
         }
@@ -125,6 +123,7 @@ impl Saver {
             || age >= INTERVAL
                 && (is_failing
                     || has_superseded
+                    || now.saved.claim != then.saved.claim
                     || now.saved.is_carrier != then.saved.is_carrier
                     || (&now.saved.diallers, &now.saved.callbacks) != (&then.saved.diallers, &then.saved.callbacks))
             || age >= TIME_INTERVAL && time::has_news(&now.saved, &then.saved, age, &self.lifetime)
@@ -213,7 +212,7 @@ impl Writer {
 
     /// Returns whether it has succeeded.
     fn write(&mut self, record: Record, uptime: Option<Uptime>) -> bool {
-        let (mut text_within, mut size) = (self.lines.of(&record, uptime), 0);
+        let (mut text_within, mut size) = (record.text(uptime), 0);
         let mut measured = |room| {
             let text = text_within(room);
             size = size.max(text.len());
@@ -231,7 +230,7 @@ impl Writer {
                 warn!(path = %self.data_dir.display(), "cannot save the node's state: {error}");
             }
             let is_incomplete = record.has_had_peers != self.kept.has_had_peers
-                || record.saved.debts.iter().any(|debt| !self.kept.saved.debts.contains(debt));
+                || record.saved.gaps.iter().any(|gap| !self.kept.saved.gaps.contains(gap));
             if is_incomplete {
                 self.copies.declare_incomplete();
             }

@@ -251,11 +251,16 @@ fn what_a_peer_had_shown_in_an_earlier_run_is_still_owed() {
     // A node that had forgotten the debt would have emptied the file by then.
     sleep(Duration::from_secs(2));
     assert_eq!(node.json("GET", "/v1/digest", b"")["code"], "not_ready");
-    let node = node.restart(|config| assert_eq!(recorded(config, "debt "), [debt.trim_end()]));
+    let node = node.restart(|config| {
+        let [gap] = &recorded(config, "gap ")[..] else { panic!("there is not just one gap") };
+        assert!(gap.contains("192.0.2.1:7400") && gap.contains(&format!("[[[{start},{end}],1]]")), "{gap}");
+    });
+    eventually("it has a peer again", || node.json("GET", "/v1/status", b"")["backlog"] == 0);
+    assert_eq!(node.json("GET", "/v1/digest", b"")["code"], "not_ready");
 
     accept_one(&other);
     eventually("it is met", || node.request("GET", "/v1/digest", b"").0 == 200);
-    eventually("it is struck off", || recorded(&node.config, "debt ").is_empty());
+    eventually("it is struck off", || recorded(&node.config, "gap ").is_empty());
 }
 
 #[test]

@@ -225,6 +225,21 @@ fn a_listing_that_meets_damage_is_broken_off_and_a_node_with_nobody_to_ask_denie
     eventually("it is denied", || status_of(&node, &held[220]) == 404);
 }
 
+#[test]
+fn a_running_node_gives_up_what_damage_has_taken_at_its_operators_word_and_for_good() {
+    let held = history();
+    let node = holding(&held).restart(|config| config.listen = None);
+    damage(&node, &held[220]);
+    eventually("it denies other stamps", || {
+        status_of(&node, &held[220]) == 503 && status_of(&node, &payment(100)) == 404
+    });
+    assert_eq!(node.json("GET", "/v1/status", b"")["partial"], true);
+    assert_eq!(node.request("DELETE", "/v1/admin/missing", b"").0, 200);
+    eventually("it is denied", || status_of(&node, &held[220]) == 404);
+    let node = node.restart(|_| {});
+    eventually("it is denied after a restart", || status_of(&node, &held[220]) == 404);
+}
+
 const VANISHINGS: [fn(&Path); 2] = [|path| fs::write(path, b"").unwrap(), |path| fs::remove_file(path).unwrap()];
 
 #[test]

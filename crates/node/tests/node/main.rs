@@ -11,6 +11,7 @@ mod disk;
 mod expiry;
 mod extremes;
 mod feeds;
+mod gaps;
 mod grants;
 mod harness;
 mod lookups;

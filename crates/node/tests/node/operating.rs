@@ -68,7 +68,12 @@ fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
     let listener = TestNode::start(|_| {});
     let dialler = listener.start_dialler(None);
     eventually("it has compared clocks", || status(&dialler).clock_ahead_ms.is_some());
-    let metrics = [dialler, listener].map(|node| String::from_utf8(node.request("GET", "/metrics", b"").1).unwrap());
+    let start = tidewire_node::WallClock::unix_ms(&tidewire_node::SystemClock) / 64 - 1000;
+    let debt = format!("{:064x} - claimed {1} {start}?{1}\n", 1, start + 1);
+    let bereaved =
+        TestNode::start(|_| {}).restart(|config| std::fs::write(config.data_dir.join("debts.txt"), debt).unwrap());
+    let metrics =
+        [dialler, listener, bereaved].map(|node| String::from_utf8(node.request("GET", "/metrics", b"").1).unwrap());
     let metrics = metrics.concat();
     let exported: Vec<_> = metrics.lines().filter_map(|line| line.split([' ', '{']).next()).collect();
     let files = [include_str!("../../../../deploy/dashboard.json"), include_str!("../../../../deploy/alerts.yml")];

@@ -16,7 +16,7 @@ use crate::{Instant, SliceRange};
 /// How many are named that no peer has confirmed, and how many that only one has.
 const ALONE_MAX: usize = 16;
 const CONFIRMED_ONCE_MAX: usize = 4;
-/// So names cost a link 40 B a second at most.
+/// So names cost a link 10 B a second at most.
 const NAMES_PER_SECOND: f64 = 1.0;
 const NAMES_SAVED_MAX: f64 = (2 * ALONE_MAX + CONFIRMED_ONCE_MAX) as f64;
 /// A range is rounded outwards to 16 s, so that it seldom has to be told again.
@@ -60,11 +60,14 @@ impl Claimant {
                 Claim { stamps, last: unconfirmed.last_alone(), names: Vec::new() }
             }
         };
-        let is_due = next.stamps != told.stamps || next.last != told.last && now - self.changed_at >= LAST_INTERVAL;
+        let is_due = next.stamps != told.stamps
+            || next.last != told.last
+                && (next.last.is_none() || told.last.is_none() || now - self.changed_at >= LAST_INTERVAL);
         // Half of the ration is kept for those that have no confirmation at all.
         let has_spare = balance >= (ALONE_MAX + next.names.len() + CONFIRMED_ONCE_MAX) as f64;
         let once = unconfirmed.oldest_of_each_confirmer(CONFIRMED_ONCE_MAX).into_iter();
         next.names.extend(once.filter(|id| has_spare || told.names.contains(id)));
+        next.names.sort_unstable();
         if is_due || !are_told(&next.names) {
             self.ration.spend(next.names.len() as f64);
             (self.claim, self.version, self.changed_at) = (next, self.version + 1, now);
@@ -75,7 +78,8 @@ impl Claimant {
         let is_named =
             unconfirmed.alone_if_few(ALONE_MAX).is_some_and(|it| it.iter().all(|id| self.claim.names.contains(id)));
         let is_spanned = |stamps: SliceRange| self.claim.stamps.is_some_and(|it| stamps.within(it) == stamps);
-        assert!(is_named || unconfirmed.alone_stamps().is_some_and(is_spanned));
+        let stamps = unconfirmed.alone_stamps();
+        assert!(is_named || stamps.is_some_and(is_spanned), "{stamps:?} are not in {:?}", self.claim);
     }
 }
 

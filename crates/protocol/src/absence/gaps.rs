@@ -5,81 +5,169 @@
 
 use tidewire_transaction::{Slice, TransactionId};
 
-use super::needs::Admitted;
+use super::needs::{Admitted, LookUps};
 use super::open_gap::OpenGap;
+use super::{GapEnd, Identity, SavedGap};
+use crate::types::range::{hull, join, touches};
 use crate::{Instant, SliceRange};
 
 /// Three for each of a listener's 152 links by default, and some to spare. Most take under 4 kB, and one with a whole message of
-/// samples takes 250 kB.
+/// samples takes 130 kB.
 pub(super) const GAPS_MAX: usize = 512;
 
-pub(super) struct Gaps<P> {
+#[derive(Default)]
+pub(crate) struct Gaps {
     /// Oldest first.
-    open: Vec<OpenGap<P>>,
+    open: Vec<OpenGap>,
     added_at: Instant,
+    /// The stamps of all of them, in order.
+    stamps: Vec<SliceRange>,
+    /// The same of those whose peers are not back.
+    out_of_reach: Vec<SliceRange>,
 }
 
-impl<P: PartialEq> Gaps<P> {
-    pub fn new(now: Instant) -> Self {
-        Self { open: Vec::new(), added_at: now }
-    }
-
-    pub fn add(&mut self, now: Instant, gap: OpenGap<P>) {
-        if gap.ranges().next().is_none() {
-            return;
+impl Gaps {
+    pub fn add(&mut self, now: Instant, gaps: impl IntoIterator<Item = SavedGap>) {
+        for gap in gaps.into_iter().filter(|it| it.hull().is_some()) {
+            // Each run and each link may leave the same.
+            self.open.retain(|it| **it != SavedGap { since: it.since, ..gap.clone() });
+            self.open.push(OpenGap::new(now, gap));
+            self.added_at = now;
+            if self.open.len() > GAPS_MAX {
+                let (one, other) = self.cheapest_pair();
+                let (other, first) = (self.open.remove(other), self.open.remove(one));
+                self.open.insert(one, first.merged(now, &other));
+            }
         }
-        self.open.push(gap);
-        self.added_at = now;
-        if self.open.len() > GAPS_MAX {
-            let (one, other) = self.cheapest_pair();
-            let (other, first) = (self.open.remove(other), self.open.remove(one));
-            self.open.insert(one, first.merged(now, other));
-        }
+        self.index();
     }
 
     /// Two waits stay a wait, and two gaps of one peer still end by its return. Failing those, the oldest two lose their peers.
     fn cheapest_pair(&self) -> (usize, usize) {
-        let find = |is_meant: &dyn Fn(&OpenGap<P>) -> bool| {
+        let find = |is_meant: &dyn Fn(&OpenGap) -> bool| {
             let mut meant = self.open.iter().enumerate().filter(|(_, it)| is_meant(it)).map(|(at, _)| at);
             meant.next().zip(meant.next())
         };
         let of_one_peer = || {
-            let mut peers = self.open.iter().filter_map(OpenGap::peer);
-            peers.find_map(|peer| find(&|it| !it.is_wait() && it.peer() == Some(peer)))
+            let mut peers = self.open.iter().filter_map(|it| it.peer.as_ref());
+            peers.find_map(|peer| find(&|it| !it.is_wait() && it.peer.as_ref() == Some(peer)))
         };
-        find(&OpenGap::is_wait).or_else(of_one_peer).or_else(|| find(&|it| !it.is_wait())).unwrap_or((0, 1))
+        find(&|it| it.is_wait()).or_else(of_one_peer).or_else(|| find(&|it| !it.is_wait())).unwrap_or((0, 1))
     }
 
-    /// A peer has been found to hold nothing more in a range, by a question that was sent then.
-    pub fn covered(&mut self, is_it: impl Fn(&P) -> bool, asked_at: Instant, ranges: &[SliceRange]) {
-        for gap in self.open.iter_mut().filter(|it| it.peer().is_some_and(&is_it)) {
-            ranges.iter().for_each(|&range| gap.covered(asked_at, range));
-        }
+    fn index(&mut self) {
+        self.open.retain(|it| !it.stamps.is_empty());
+        self.stamps = self.iter().flat_map(|it| &it.stamps).copied().collect();
+        self.out_of_reach = self.iter().filter(|it| !it.is_back).flat_map(|it| &it.stamps).copied().collect();
+        [&mut self.stamps, &mut self.out_of_reach].into_iter().for_each(join);
     }
 
-    pub fn bound_at(&mut self, now: Instant, end: Slice) {
-        self.open.iter_mut().for_each(|it| it.bound_at(now, end));
+    // What ends them.
+
+    /// A peer has been found to hold nothing more in these ranges, which are in order, by a question that was sent then.
+    ///
+    /// If it is proven to be the peer of one gap, it is that of all others with the same key: each of its links had told only part.
+    pub fn covered(&mut self, peer: &Identity, asked_at: Instant, ranges: &[SliceRange]) {
+        let proven = self.iter().filter_map(|it| it.peer.as_ref()).filter(|it| peer.is(it));
+        let keys @ [_, ..] = &Vec::from_iter(proven.map(|it| (it.key, it.way)))[..] else { return };
+        let is_it = |other: &Identity| keys.contains(&(other.key, other.way)) && !peer.is_namesake_of(other);
+        self.open
+            .iter_mut()
+            .filter(|it| it.peer.as_ref().is_some_and(is_it))
+            .for_each(|it| it.covered(asked_at, ranges));
+        self.index();
+    }
+
+    /// This peer holds nothing more than the node. If it resembles one that has left, it may be that, and have lost what it showed.
+    pub fn stop_awaiting(&mut self, peer: &Identity) {
+        let is_like = |it: &&mut OpenGap| it.peer.as_ref().is_some_and(|other| peer.resembles(other));
+        self.open.iter_mut().filter(is_like).for_each(OpenGap::stop_awaiting);
+    }
+
+    /// The node has caught up, so its clock is right, and no departed peer can have held a stamp from this slice on.
+    pub fn bound_at(&mut self, end: Slice) {
+        self.open.iter_mut().for_each(|it| it.bound_at(end));
+        self.index();
     }
 
     /// Takes the next IDs of an import, or none once the pool holds them all.
     pub fn imported(&mut self, ids: &[TransactionId]) {
         self.open.retain_mut(|it| !it.is_imported(ids));
+        self.index();
+    }
+
+    /// No wait lasts beyond the `latest` slice. Diallers may have `had_their_time`.
+    pub fn limit_waits(&mut self, latest: Slice, had_their_time: bool) {
+        self.open.iter_mut().for_each(|it| it.wait_no_longer_than(latest));
+        self.open.retain(|it| !had_their_time || it.end != GapEnd::TimeToDial);
+    }
+
+    pub fn remove(&mut self, is_meant: impl Fn(&SavedGap) -> bool) {
+        self.open.retain(|it| !is_meant(it));
+        self.index();
     }
 
     /// `alive` ends at the present.
-    pub fn tick(&mut self, pool: &mut impl Admitted, alive: SliceRange) {
+    pub(super) fn tick(&mut self, pool: &mut LookUps<impl Admitted>, alive: SliceRange) {
         self.open.retain_mut(|it| !it.review(pool, alive));
+        self.index();
     }
 
-    pub fn as_slice(&self) -> &[OpenGap<P>] {
-        &self.open
+    /// Notes whose peers are back.
+    pub fn find_returned(&mut self, mut is_back: impl FnMut(&Identity) -> bool) {
+        self.open.iter_mut().for_each(|it| it.is_back = it.peer.as_ref().is_some_and(&mut is_back));
+        self.index();
     }
 
+    // What follows from them.
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &OpenGap> {
+        self.open.iter()
+    }
+
+    /// Those that a catch-up waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = &OpenGap> {
+        self.iter().filter(|it| it.is_awaited)
+    }
+
+    /// Those that this peer has left.
+    pub fn of(&self, peer: &Identity) -> impl Iterator<Item = &OpenGap> {
+        self.iter().filter(|it| it.peer.as_ref().is_some_and(|other| peer.is(other)))
+    }
+
+    /// Whether this peer has left one, or resembles one that has. It is then the likeliest to hold what is lacking.
+    pub fn may_be_of(&self, peer: &Identity) -> bool {
+        self.iter().filter_map(|it| it.peer.as_ref()).any(|other| peer.is(other) || peer.resembles(other))
+    }
+
+    pub fn touch(&self, stamps: SliceRange) -> bool {
+        touches(&self.stamps, stamps)
+    }
+
+    /// Whether one does whose peer cannot be asked.
+    pub fn are_out_of_reach(&self, stamps: SliceRange) -> bool {
+        touches(&self.out_of_reach, stamps)
+    }
+
+    /// In order.
+    pub fn stamps(&self) -> &[SliceRange] {
+        &self.stamps
+    }
+
+    /// Their stamps, and those between.
+    pub fn hull(&self) -> Option<SliceRange> {
+        hull(self.stamps.first().into_iter().chain(self.stamps.last()).copied())
+    }
+
+    /// When one was last added.
     pub fn added_at(&self) -> Instant {
         self.added_at
     }
 
-    pub fn check_invariants(&self) {
+    pub(super) fn check_invariants(&self) {
         assert!(self.open.len() <= GAPS_MAX);
+        self.iter().for_each(OpenGap::check_invariants);
+        assert!(self.iter().flat_map(|it| &it.stamps).all(|&range| self.touch(range)));
     }
 }

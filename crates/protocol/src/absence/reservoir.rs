@@ -5,27 +5,34 @@
 
 use std::collections::VecDeque;
 
-use crate::Instant;
 use crate::wire::HalfId;
+use crate::{Instant, LinkId};
 
 pub(super) const COMPLETE: usize = 1024;
 /// Each further level takes one in four of what leaves the last, so the sixth reaches back by 1.4 million: 200 s of the peak.
 const THINNED_LEVELS: usize = 6;
 const THINNED_EACH: usize = 256;
-/// 24 B each.
+/// 40 B each.
 pub(super) const SIZE_MAX: usize = COMPLETE + THINNED_LEVELS * THINNED_EACH;
+
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub id: HalfId,
+    pub admitted_at: Instant,
+    /// The link on which it came, whose peer has no use for it.
+    pub source: Option<LinkId>,
+}
 
 #[derive(Default)]
 pub(super) struct Reservoir {
-    /// Each with when it was admitted, oldest first.
-    levels: [VecDeque<(HalfId, Instant)>; 1 + THINNED_LEVELS],
+    /// Oldest first.
+    levels: [VecDeque<Sample>; 1 + THINNED_LEVELS],
 }
 
 impl Reservoir {
-    pub fn add(&mut self, now: Instant, id: HalfId) {
-        let mut next = (id, now);
+    pub fn add(&mut self, mut next: Sample) {
         for (depth, level) in self.levels.iter_mut().enumerate() {
-            if u64::from_le_bytes(next.0.prefix).trailing_zeros() < 2 * depth as u32 {
+            if u64::from_le_bytes(next.id.prefix).trailing_zeros() < 2 * depth as u32 {
                 return;
             }
             let is_full = level.len() == if depth == 0 { COMPLETE } else { THINNED_EACH };
@@ -37,7 +44,7 @@ impl Reservoir {
     }
 
     /// Newest first.
-    pub fn iter(&self) -> impl Iterator<Item = (HalfId, Instant)> {
+    pub fn iter(&self) -> impl Iterator<Item = Sample> {
         self.levels.iter().flat_map(|level| level.iter().rev().copied())
     }
 

@@ -1,49 +1,111 @@
 //! What one peer has been told, and the receipts that it is owed.
 //!
-//! **Invariant:** a sample goes ahead of the first echo that differs in its slice after its admission. The receipts are bounded,
-//! and one that does not fit is left to the peer's comparisons.
+//! **Invariant:** ahead of the first echo that differs in some stamps go their samples, and all the IDs there if the node
+//! [holds them alone](super::holders). Whatever is left out of either is told as *unlisted*. The receipts are bounded, and one that
+//! does not fit is left to the peer's comparisons.
 
+use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::claimant::Claimant;
+use super::holders::Holders;
+use super::needs::Admitted;
 use super::sampler::Sampler;
 use super::spans::Spans;
-use crate::types::range::touches;
+use crate::types::range::{coarsen, hull, intersection, join, touches, without};
 use crate::wire::{HalfId, Holding};
-use crate::{Instant, SliceRange};
+use crate::{Instant, LinkId, NodeKey, SliceRange};
 
 /// A tick of a heal at 650,000 a second.
 const RECEIPTS_MAX: usize = 32 * Holding::KEPT_MAX;
+/// Another peer has confirmed what the flood brings by then. So a departure in a healthy network costs the other links nothing.
+const GRACE: Duration = Duration::from_secs(5);
+/// The peer is told so often that less is unlisted, and at once that nothing is.
+const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone.
+const PROMPT_MAX: usize = 64;
+/// An echo after the first has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
+const LATER_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Told {
+    link: Option<LinkId>,
+    /// The far end of a circuit has none.
+    key: Option<NodeKey>,
+    linked_at: Instant,
     /// The version of the claim, or 0.
     claim: u64,
     /// When an echo last answered for each slice.
     echoed: Spans,
-    /// Where the peer's own first differing echo did, until that has had its samples. A listener may never probe a dialler.
-    unsampled: Option<Vec<SliceRange>>,
+    /// Where an echo of either end has differed, and the peer has not been found to hold all since.
+    differing: Spans,
+    /// Whether the peer has probed the node on a link while it had room, or has been sent something that it lacked. Until then it
+    /// does not believe the node or has no use for IDs, and on a thin line they would hold up what bears the node out.
+    is_heeded: bool,
+    has_heard_echo: bool,
+    /// The stamps whose first samples wait for that.
+    deferred: Spans,
+    /// What the node holds alone: where the peer has had no word of that, and where that was too much to list.
+    due: Spans,
+    unlisted: Spans,
+    /// Where an echo has gone without its samples.
+    unsampled: Spans,
+    /// Those two, as they were last told, and when.
+    told: Vec<SliceRange>,
+    told_at: Instant,
     receipts: Vec<HalfId>,
 }
 
+/// What a peer's news are made from.
+pub(super) struct Sources<'a, P> {
+    pub now: Instant,
+    pub pool: &'a mut P,
+    /// The pool has no stamp outside these. Beyond them, a range may reach further than any comparison does.
+    pub held: SliceRange,
+    pub sampler: &'a mut Sampler,
+    pub holders: &'a Holders,
+}
+
+impl<P: Admitted> Sources<'_, P> {
+    /// There may be any number while that is not known.
+    fn count_in(&mut self, ranges: &[SliceRange]) -> usize {
+        ranges.iter().map(|&range| self.pool.count_in(range)).sum::<Option<u64>>().map_or(usize::MAX, |it| it as usize)
+    }
+}
+
 impl Told {
+    pub fn new(now: Instant, (link, key): (LinkId, Option<NodeKey>), holders: &Holders) -> Self {
+        Self { link: Some(link), key, linked_at: now, due: Spans::of(now, holders.alone_for(key)), ..Self::default() }
+    }
+
     pub fn owe_receipt(&mut self, id: &TransactionId) {
         self.receipts.extend((self.receipts.len() < RECEIPTS_MAX).then(|| HalfId::of(id)));
     }
 
-    /// The peer's echo differs in these ranges, which are in order. So it is about to be offered what it lacks there.
-    pub fn heard_echo(&mut self, differing: Vec<SliceRange>) {
-        if !differing.is_empty() {
-            self.unsampled.get_or_insert(differing);
-        }
+    /// The node has come to hold these stamps alone.
+    pub fn owe_list(&mut self, stamps: &Spans) {
+        self.due.absorb(stamps);
     }
 
-    /// The claim if that has changed, the samples for its first echo, and the receipts.
-    pub fn take_news(&mut self, now: Instant, claimant: &Claimant, sampler: &Sampler) -> Vec<Holding> {
+    /// The peer has been found to hold all that the node did in a range at that time.
+    pub fn confirmed(&mut self, as_of: Instant, range: SliceRange) {
+        self.spans().into_iter().for_each(|it| it.close(as_of, range));
+    }
+
+    pub fn expire(&mut self, alive_from: Slice) {
+        self.spans().into_iter().for_each(|it| it.expire(alive_from));
+        // The peer sees that for itself.
+        self.told = intersection(&self.told, &[SliceRange { start: alive_from, ..SliceRange::ALL }]);
+    }
+
+    fn spans(&mut self) -> [&mut Spans; 5] {
+        [&mut self.differing, &mut self.due, &mut self.unlisted, &mut self.unsampled, &mut self.deferred]
+    }
+
+    /// The claim if that has changed, and the receipts.
+    pub fn take_news(&mut self, claimant: &Claimant) -> Vec<Holding> {
         let is_new = std::mem::replace(&mut self.claim, claimant.version()) != claimant.version();
         let mut news = Vec::from_iter(is_new.then(|| Holding::Claim(claimant.claim().clone())));
-        let differing = self.unsampled.as_mut().map(std::mem::take).unwrap_or_default();
-        news.extend(self.take_samples(now, sampler, (&[], &differing)));
         let mut receipts = std::mem::take(&mut self.receipts);
         receipts.sort_unstable();
         news.extend(receipts.chunks(Holding::KEPT_MAX).map(|ids| Holding::Kept(ids.to_vec())));
@@ -51,32 +113,173 @@ impl Told {
     }
 
     /// What goes ahead of an echo that is the `same` in some ranges and differs in others. Each list is in order.
-    pub fn take_samples(
+    pub fn before_echo(
         &mut self,
-        now: Instant,
-        sampler: &Sampler,
+        from: &mut Sources<impl Admitted>,
         (same, differing): (&[SliceRange], &[SliceRange]),
-    ) -> Option<Holding> {
-        let differs_in = |slice: Slice| touches(differing, SliceRange::of_slice(slice));
-        let mut ids = Vec::new();
-        if differing.iter().any(|&range| !self.echoed.includes(range)) {
-            ids.extend(
-                sampler.first_samples().filter(|it| differs_in(it.slice) && self.echoed.time_of(it.slice).is_none()),
-            );
+    ) -> Vec<Holding> {
+        // A probe leaves out the flood's slices, but the flood does not bring what was stamped ahead and came before the link.
+        let unprobed = hull(same.iter().chain(differing).copied()).filter(|_| !differing.is_empty());
+        without(unprobed.as_slice(), same).into_iter().for_each(|range| self.differing.enter(from.now, range));
+        if !self.is_heeded {
+            for &range in differing {
+                [&mut self.deferred, &mut self.unsampled]
+                    .into_iter()
+                    .for_each(|it| it.enter(from.now, range.within(from.held)));
+            }
+            return self.take_ids(from, Vec::new(), &[]);
         }
+        let mut ids = self.first_samples(from.sampler, differing);
         if let Some(since) = differing.iter().filter_map(|&range| self.echoed.earliest_in(range)).min() {
-            let is_new =
-                |(id, at): &(HalfId, Instant)| differs_in(id.slice) && Some(*at) >= self.echoed.time_of(id.slice);
-            ids.extend(sampler.samples_since(since).filter(is_new).map(|(id, _)| id));
+            let is_new = |(id, at): &(HalfId, Instant)| {
+                touches(differing, SliceRange::of_slice(id.slice)) && Some(*at) >= self.echoed.time_of(id.slice)
+            };
+            let later = Vec::from_iter(from.sampler.samples_since(since, self.link).filter(is_new).map(|(id, _)| id));
+            ids.extend(later.iter().step_by(later.len().div_ceil(LATER_MAX).max(1)));
         }
-        same.iter().chain(differing).for_each(|&range| self.echoed.enter(now, range));
+        same.iter().chain(differing).for_each(|&range| self.echoed.enter(from.now, range));
+        self.take_ids(from, ids, differing)
+    }
+
+    /// What follows the peer's own echo, by which it may lack something in these ranges. They are in order. A listener may never
+    /// probe a dialler, so the first is answered as a probe would be.
+    pub fn after_echo(
+        &mut self,
+        from: &mut Sources<impl Admitted>,
+        differing: &[SliceRange],
+        live: SliceRange,
+    ) -> Vec<Holding> {
+        let old = without(differing, &[live]);
+        if !old.is_empty() && !std::mem::replace(&mut self.has_heard_echo, true) {
+            old.into_iter().for_each(|range| self.deferred.enter(from.now, range));
+        }
+        differing.iter().for_each(|&range| self.differing.enter(from.now, range));
+        self.take_due(from)
+    }
+
+    pub fn key(&self) -> Option<NodeKey> {
+        self.key
+    }
+
+    pub fn is_heeded(&self) -> bool {
+        self.is_heeded
+    }
+
+    /// The peer has a use for IDs from now on.
+    pub fn heed(&mut self) {
+        self.is_heeded = true;
+    }
+
+    /// What has come due since the last call.
+    pub fn take_due(&mut self, from: &mut Sources<impl Admitted>) -> Vec<Holding> {
+        let stamps = if self.is_heeded { std::mem::take(&mut self.deferred).to_vec() } else { Vec::new() };
+        let ids = self.first_samples(from.sampler, &stamps);
+        stamps.iter().for_each(|&range| self.unsampled.close(from.now, range));
+        without(&stamps, &self.echoed.to_vec()).into_iter().for_each(|range| self.echoed.enter(from.now, range));
+        self.take_ids(from, ids, &stamps)
+    }
+
+    /// What goes ahead of a list of the log in these stamps, which ends with this ID. A follower gets a log in its order, so that ID
+    /// is lacking until it has all of the list.
+    pub fn before_list(&mut self, from: &mut Sources<impl Admitted>, stamps: SliceRange, last: HalfId) -> Vec<Holding> {
+        if !self.is_heeded {
+            return self.after_echo(from, &[stamps], SliceRange { end: stamps.start, ..stamps });
+        }
+        let (mut ids, new) = (self.first_samples(from.sampler, &[stamps]), without(&[stamps], &self.echoed.to_vec()));
+        ids.push(last);
+        for &range in &new {
+            [&mut self.echoed, &mut self.differing].into_iter().for_each(|it| it.enter(from.now, range));
+        }
+        self.take_ids(from, ids, &new)
+    }
+
+    /// For the stamps in these ranges of which the peer has not been told before.
+    fn first_samples(&self, sampler: &Sampler, ranges: &[SliceRange]) -> Vec<HalfId> {
+        if ranges.iter().all(|&range| self.echoed.includes(range)) {
+            return Vec::new();
+        }
+        let is_new =
+            |slice: Slice| touches(ranges, SliceRange::of_slice(slice)) && self.echoed.time_of(slice).is_none();
+        sampler.first_samples(self.link).filter(|it| is_new(it.slice)).collect()
+    }
+
+    /// The list that is due, then these samples of some ranges, and any change in what is unlisted.
+    fn take_ids(&mut self, from: &mut Sources<impl Admitted>, mut ids: Vec<HalfId>, of: &[SliceRange]) -> Vec<Holding> {
+        let (stamps, was_deferred) = (self.due_stamps(from), of.iter().any(|&range| touches(&self.told, range)));
+        if !self.is_heeded && from.count_in(&stamps) > PROMPT_MAX {
+            return Vec::from_iter(self.take_unlisted(from, &stamps));
+        }
+        let (mut news, (stamps, list)) = (Vec::new(), self.take_list(from, stamps));
+        if list.len() > PROMPT_MAX {
+            news.extend(self.take_unlisted(from, &stamps));
+        }
+        ids.retain(|id| !touches(&stamps, SliceRange::of_slice(id.slice)));
         ids.sort_unstable();
         ids.dedup();
-        (!ids.is_empty()).then_some(Holding::Samples(ids))
+        if !from.sampler.pays_for(from.now, ids.len()) {
+            of.iter().for_each(|&range| self.unsampled.enter(from.now, range.within(from.held)));
+            ids.clear();
+        }
+        news.extend((!list.is_empty()).then_some(Holding::Inventory(list)));
+        let (unlisted, samples) = (self.take_unlisted(from, &[]), (!ids.is_empty()).then_some(Holding::Samples(ids)));
+        // Samples that were told as left out have to come before that is taken back.
+        news.extend(if was_deferred { [samples, unlisted] } else { [unlisted, samples] }.into_iter().flatten());
+        news
+    }
+
+    /// Those in which the node holds something alone, the peer may lack that, and it has had no word of it. They are in order.
+    fn due_stamps(&mut self, from: &mut Sources<impl Admitted>) -> Vec<SliceRange> {
+        if self.due.is_empty() && self.unlisted.is_empty() {
+            return Vec::new();
+        }
+        let alone = from.holders.alone_for(self.key);
+        [&mut self.due, &mut self.unlisted].into_iter().for_each(|it| it.keep_within(&alone));
+        let due = self.due.entered_by(self.linked_at.max(from.now - GRACE), SliceRange::ALL);
+        let mut stamps = intersection(&due, &self.differing.to_vec());
+        stamps
+            .extract_if(.., |range| from.pool.count_in(*range) == Some(0))
+            .for_each(|empty| self.due.close(from.now, empty));
+        stamps
+    }
+
+    /// Those stamps again, and all the IDs there. If those are too many, the stamps stay unlisted.
+    fn take_list(
+        &mut self,
+        from: &mut Sources<impl Admitted>,
+        stamps: Vec<SliceRange>,
+    ) -> (Vec<SliceRange>, Vec<HalfId>) {
+        stamps.iter().for_each(|&range| self.due.close(from.now, range));
+        let (count, mut ids) = (from.count_in(&stamps), Vec::new());
+        let is_read = count <= Holding::INVENTORY_MAX
+            && from.sampler.pays_for(from.now, count)
+            && stamps.iter().all(|&range| from.pool.for_each_in(range, |entry| ids.push(HalfId::of(&entry.id))));
+        if !is_read || ids.len() != count {
+            stamps.iter().for_each(|&range| self.unlisted.enter(from.now, range));
+            return Default::default();
+        }
+        ids.sort_unstable();
+        (stamps, ids)
+    }
+
+    /// What is unlisted, with these stamps too, if that is not what the peer has last been told.
+    fn take_unlisted(&mut self, from: &mut Sources<impl Admitted>, more: &[SliceRange]) -> Option<Holding> {
+        let mut all = Vec::from_iter(self.unlisted.ranges().chain(self.unsampled.ranges()).chain(more.iter().copied()));
+        join(&mut all);
+        // A comparison shrinks that step by step.
+        let may_wait = !all.is_empty() && from.now - self.told_at < SHRINKING_INTERVAL;
+        if all == self.told || may_wait && without(&all, &self.told).is_empty() {
+            return None;
+        }
+        (self.told, self.told_at) = (all.clone(), from.now);
+        all.retain(|&range| from.pool.count_in(range) != Some(0));
+        coarsen(&mut all, Holding::UNLISTED_MAX);
+        Some(Holding::Unlisted(all))
     }
 
     pub fn check_invariants(&self) {
-        self.echoed.check_invariants();
+        [&self.echoed, &self.differing, &self.due, &self.unlisted, &self.unsampled]
+            .into_iter()
+            .for_each(Spans::check_invariants);
         assert!(self.receipts.len() <= RECEIPTS_MAX);
     }
 }

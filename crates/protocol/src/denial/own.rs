@@ -41,13 +41,8 @@ impl Earlier {
     }
 
     pub fn proof_of(&mut self, holdings: &mut Holdings<impl Pool>, id: HalfId) -> Option<Proof> {
-        if let Some(mut stamps) = self.unread.take().map(|it| it.within(holdings.span())) {
-            let mut step = stamps.width().next_power_of_two();
-            while step > 0 {
-                let newer = SliceRange { start: Slice(stamps.start.0 + step).min(stamps.end), ..stamps };
-                stamps = if holdings.count(newer) >= KEPT_MAX as u64 { newer } else { stamps };
-                step /= 2;
-            }
+        if let Some(stamps) = self.unread.take().map(|it| it.within(holdings.span())) {
+            let stamps = holdings.newest(stamps, KEPT_MAX as u64);
             for slice in holdings.held_slices(stamps) {
                 if !holdings.is_stuffed(slice) {
                     _ = holdings.pool.for_each_entry(slice, |entry| self.own.add(&entry.id));

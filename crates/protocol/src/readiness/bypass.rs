@@ -69,8 +69,9 @@ impl Readiness {
             return None;
         }
         let linked = || self.witnesses.values().map(|witness| &witness.identity);
-        let debtors = self.debts.certain().map(|it| &it.debtor).filter(|peer| !linked().any(|it| it.is(peer)));
-        let mut keys: Vec<_> = linked().chain(debtors).chain(self.departed()).map(|peer| peer.key).collect();
+        let awaited = self.tracker.gaps.awaited().filter_map(|it| it.peer.as_ref());
+        let awaited = awaited.filter(|peer| !linked().any(|it| it.is(peer)));
+        let mut keys: Vec<_> = linked().chain(awaited).chain(self.departed()).map(|peer| peer.key).collect();
         keys.retain(|&key| key != receiver.identity.key);
         keys.sort_unstable();
         keys.dedup();

@@ -1,6 +1,6 @@
-//! Going back to the listeners that may be keeping a [debt](super::debts) of this node.
+//! Going back to the listeners that may be keeping a [gap](crate::absence) of this node.
 //!
-//! Often only the debtor can settle a debt, and a listener cannot visit one that had dialled it. So the node *calls back* each
+//! Often only the peer that has left a gap can end it, and a listener cannot visit one that had dialled it. So the node *calls back* each
 //! listener with which it no longer has a link, also after a restart. That is a brief visit. It is repeated until the listener has
 //! caught up, and does not say that the node owes it anything.
 
@@ -15,7 +15,7 @@ use crate::{Address, Instant, LinkId};
 const CALLBACKS_MAX: usize = 64;
 /// The pause after a try is this part of the time since the link ended. That makes some 25 dials in two hours.
 const BACKOFF_ONE_IN: u32 = 4;
-/// A listener knows its debtor at the tick after that has introduced itself. This allows for a long path.
+/// A listener knows the peer of a gap at the tick after that has introduced itself. This allows for a long path.
 const WORD_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl Witness {
         self.identity.dialled.as_ref().filter(|_| self.is_outbound)
     }
 
-    /// One without a caveat has no debts at all.
+    /// One without a caveat has no gaps at all.
     fn has_had_its_callback(&self, now: Instant) -> bool {
         !self.is_owed
             && self.word.heard.doubt == 0
@@ -90,7 +90,7 @@ impl Witness {
 impl Readiness {
     /// Such a visit mostly ends on the listener's first word. A comparison would keep it going, for seconds under load.
     pub fn is_only_called_back(&self, link: LinkId) -> bool {
-        self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.debts.may_be_debtor(it))
+        self.witnesses.get(&link).is_some_and(|it| it.is_visit && !self.tracker.gaps.may_be_of(&it.identity))
     }
 
     /// A node that may have been wiped calls back its seeds, which are the likeliest to have been its listeners.

@@ -13,13 +13,13 @@
 use std::collections::VecDeque;
 use tidewire_transaction::Slice;
 
-use super::identity::Identity;
-use super::unproven::hull;
 use super::witness::Witness;
 use super::word::{UNFED_MAX, Word};
 use super::{RETURN_TIME, Readiness, TIMEOUT};
+use crate::Identity;
+use crate::types::range::hull;
 use crate::wire::Caveat;
-use crate::{Instant, SliceRange};
+use crate::{Instant, NodeKey, SliceRange};
 
 /// That is still more than a full node can name as its sources.
 const DEPARTED_MAX: usize = 64;
@@ -36,7 +36,12 @@ pub(super) struct Hearsay {
 
 impl Hearsay {
     pub fn last_words(&self, now: Instant) -> impl Iterator<Item = &Word> {
-        self.departed.iter().filter(move |(_, at, _)| now - *at < RETURN_TIME).map(|(.., word)| word)
+        self.last_words_by(now).map(|(_, word)| word)
+    }
+
+    /// The same, each with whose it was.
+    pub fn last_words_by(&self, now: Instant) -> impl Iterator<Item = (NodeKey, &Word)> {
+        self.departed.iter().filter(move |(_, at, _)| now - *at < RETURN_TIME).map(|(peer, _, word)| (peer.key, word))
     }
 }
 

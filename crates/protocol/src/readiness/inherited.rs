@@ -1,16 +1,16 @@
-//! Whose debts a node does not hold against a peer: those of a debtor that has handed all that it held to that very peer.
+//! Whose gaps a node does not hold against a peer: those of a node that has handed all that it held to that very peer.
 //!
-//! A full node can prove no debt, and its doubt binds its peers. So any clean stop beside it would end their denials until expiry.
-//! The debt itself stays, so a peer that lies about this misleads only those who go by its word anyway.
+//! A full node can end no gap, and its doubt binds its peers. So any clean stop beside it would end their denials until expiry.
+//! The gap itself stays, so a peer that lies about this misleads only those who go by its word anyway.
 
 use super::Readiness;
-use super::debts::Debt;
 use super::witness::Witness;
+use crate::SavedGap;
 use crate::context::Context;
 use crate::wire::{SOURCES_MAX, Source};
 use crate::{LinkId, Message};
 
-/// The [runs](super::identity::Identity::run_name) that each end of a link has named.
+/// The [runs](crate::Identity::run_name) that each end of a link has named.
 #[derive(Default)]
 pub(super) struct Inherited {
     pub heard: Vec<Source>,
@@ -18,8 +18,8 @@ pub(super) struct Inherited {
 }
 
 impl Witness {
-    pub(super) fn has_inherited(&self, debt: &Debt) -> bool {
-        debt.debtor.run_name.is_some_and(|run| self.inherited.heard.contains(&run))
+    pub(super) fn has_inherited(&self, gap: &SavedGap) -> bool {
+        gap.peer.as_ref().and_then(|it| it.run_name).is_some_and(|run| self.inherited.heard.contains(&run))
     }
 }
 

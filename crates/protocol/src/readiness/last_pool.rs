@@ -1,7 +1,7 @@
 //! Covering a stopping peer near the present.
 //!
-//! Such a peer admits nothing more. So it has only part of its last seconds, and of any [busy slice](super::busy_slices), and no
-//! [guess](super::prover) finds which part. It is asked for its [parities](crate::holdings::subset) there as soon as it says that its pool
+//! Such a peer admits nothing more. So it has only part of its last seconds, and no fingerprint of those agrees
+//! with another's. It is asked for its [parities](crate::holdings::subset) there as soon as it says that its pool
 //! stands still. Those also stand for what it shows later, since it says so anew if its pool changes after all.
 //!
 //! The peer is told the outcome. Its own comparisons could not confirm those slices either, and its handover would run out of time.
@@ -10,14 +10,14 @@ use std::time::Duration;
 use tidewire_transaction::Slice;
 
 use super::Readiness;
-use super::busy_slices::GROUPS_MAX;
-use super::unproven::Unproven;
 use crate::context::Context;
 use crate::holdings::Holdings;
 use crate::holdings::subset::{ARRIVALS_PER_GROUP, is_subset_by_parities};
 use crate::wire::ParityQuery;
-use crate::{Instant, LinkId, Message, Pool, SliceRange};
+use crate::{Instant, Key, LinkId, Message, Pool, Salt, SliceRange};
 
+/// So an answer takes 4 kB at most.
+const GROUPS_MAX: usize = 256;
 /// For each link.
 const QUESTIONS_MAX: u8 = 4;
 /// Between the readings. What the node lacks is mostly in flight, and the peer is waiting.
@@ -27,15 +27,17 @@ const REST_FOR_EACH: Duration = Duration::from_micros(1);
 /// Over a minute of the peak.
 const COUNT_MAX: u64 = 1 << 19;
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub(super) struct LastPool {
     stage: Stage,
     /// The number of the peer's last [`Message::Still`].
     version: u64,
     questions: u8,
+    /// The open question, and whether a check's is to be answered first.
+    asked: Option<(ParityQuery, bool)>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Default, PartialEq, Eq)]
 enum Stage {
     #[default]
     Unknown,
@@ -62,20 +64,17 @@ impl LastPool {
         }
     }
 
-    /// Takes the answer to the link's open question, of which a refusal has no parities. Returns whether that was this one.
-    pub fn take(&mut self, query: ParityQuery, parities: &[u128]) -> bool {
-        let Stage::Asked(count) = self.stage else { return false };
-        self.stage = match parities.len() == query.groups {
-            true => Stage::Given { query, count, parities: parities.to_vec(), readings: 0, due_at: Instant::default() },
-            false => Stage::Wanted,
+    fn take(&mut self, parities: &[u128]) -> bool {
+        let Some((query, _)) = self.asked.take_if(|(_, is_behind_check)| !std::mem::take(is_behind_check)) else {
+            return false;
+        };
+        self.stage = match self.stage {
+            Stage::Asked(count) if parities.len() == query.groups => {
+                Stage::Given { query, count, parities: parities.to_vec(), readings: 0, due_at: Instant::default() }
+            }
+            _ => Stage::Wanted,
         };
         true
-    }
-
-    /// Whether the node holds all that a fingerprint of that peer stands for.
-    pub fn proves(&self, theirs: &Unproven) -> bool {
-        matches!(self.stage, Stage::Covered { range, .. } if range.within(theirs.range) == theirs.range)
-            && theirs.is_fingerprint()
     }
 
     /// Returns how many transactions that has gone through, if it was due.
@@ -88,7 +87,7 @@ impl LastPool {
         if is_subset_by_parities(holdings, *query, *count as usize, parities) {
             self.stage = Stage::Covered { range: query.range, is_told: false };
         }
-        // The peer may have gone, and no other is to pay for that.
+        // No peer has asked for that.
         holdings.take_work();
         Some(held)
     }
@@ -104,14 +103,20 @@ impl Readiness {
         flooded: SliceRange,
         is_behind_check: bool,
     ) -> Option<ParityQuery> {
-        let is_wanted = |it: &LastPool| it.stage == Stage::Wanted && it.questions < QUESTIONS_MAX;
+        let is_wanted = |it: &LastPool| it.stage == Stage::Wanted && it.asked.is_none() && it.questions < QUESTIONS_MAX;
         let it = self.witnesses.get_mut(&link).filter(|it| is_wanted(&it.last_pool))?;
         let range = SliceRange { end: Slice(flooded.start.0 + ParityQuery::WIDTH_MAX), ..flooded };
         let count = holdings.count(range);
         let groups = (count as usize / ARRIVALS_PER_GROUP + 1).min(GROUPS_MAX);
-        let query = it.busy_slices.ask(now, &it.salt, (range, groups), is_behind_check)?;
+        let salt = Salt([0, 1].map(|half| it.salt.hash(Key([now.since_start().as_micros() as u64, !half]))));
+        let (query, _) = *it.last_pool.asked.insert((ParityQuery { range, salt, groups }, is_behind_check));
         (it.last_pool.stage, it.last_pool.questions) = (Stage::Asked(count), it.last_pool.questions + 1);
         Some(query)
+    }
+
+    /// Takes the parities of a description, of which a refusal has none. Returns whether that answers such a question.
+    pub fn take_parities(&mut self, link: LinkId, parities: &[u128]) -> bool {
+        self.witnesses.get_mut(&link).is_some_and(|it| it.last_pool.take(parities))
     }
 
     /// Reads the parities of one peer at most. Those of strangers come last.
@@ -119,11 +124,16 @@ impl Readiness {
         let stopping = self.witnesses.values_mut().filter(|it| it.last_pool.stage != Stage::Unknown);
         let (strangers, others): (Vec<_>, Vec<_>) = stopping.partition(|it| it.is_stranger);
         let [others, strangers] = [others, strangers].map(|all| all.into_iter().map(|it| &mut it.last_pool));
-        let mut all = others.chain(self.debts.last_pools()).chain(strangers);
+        let mut all = others.chain(strangers);
         if now >= self.last_pools_due_at
             && let Some(held) = all.find_map(|it| it.read_if_due(now, holdings))
         {
             self.last_pools_due_at = now + REST_FOR_EACH * held as u32;
+        }
+        for (&link, it) in self.witnesses.iter().filter(|(_, it)| it.is_leaving) {
+            if let Stage::Covered { range, .. } = it.last_pool.stage {
+                self.tracker.covered(link, now, &[range]);
+            }
         }
     }
 

@@ -10,8 +10,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::TIMEOUT;
-use super::identity::Identity;
 use super::witness::Witness;
+use crate::Identity;
 use crate::Instant;
 use crate::links::{SILENCE_MAX, time_to_be_dialled, time_to_redial};
 use crate::wire::Pseudonym;

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use tidewire_transaction::Slice;
 
+use super::Readiness;
 use super::record::Record;
-use super::unproven::hull;
 use super::witness::Witness;
 use super::word::DOUBT_MAX;
-use super::{Debt, Readiness};
+use crate::absence::OpenGap;
 use crate::denial::{Role, Standing};
+use crate::types::range::{hull, join, touches};
 use crate::wire::Word;
 use crate::{Instant, LinkId, PeerDoubt, SliceRange};
 
@@ -35,15 +36,27 @@ impl Readiness {
     pub fn unverified_before(&self) -> Option<Slice> {
         let may_lack_any =
             self.pause.is_some() || self.hearsay.unfed > 0 || self.witnesses.values().any(|it| it.is_ahead());
-        let owed = self.debts.certain().map(|it| it.end).max();
+        let owed = self.tracker.gaps.awaited().filter_map(|it| Some(it.hull()?.end)).max();
         may_lack_any.then(|| self.latest_stamp()).max(self.absence.as_ref().map(|it| it.end)).max(owed)
     }
 
     /// Beside those, the stamps of which a peer may have held more.
     pub fn unproven(&self) -> Option<SliceRange> {
+        hull(self.unproven_beside_gaps().chain(self.tracker.gaps.hull()))
+    }
+
+    fn unproven_beside_gaps(&self) -> impl Iterator<Item = SliceRange> {
         let linked = self.witnesses.values().filter_map(|it| Some(it.unproven?.0));
         let hearsay = self.hearsay.caveat.0.into_iter().flatten().map(|it| it.within(self.all_stamps()));
-        hull(linked.chain(hearsay).chain(self.debts.hull()).chain(self.uncrossed()))
+        linked.chain(hearsay).chain(self.uncrossed())
+    }
+
+    /// The same one by one and in order. A peer's own caveat is only a hull, so a digest asks it instead.
+    pub fn unproven_ranges(&self) -> Vec<SliceRange> {
+        let mut all = Vec::from_iter(self.unproven_beside_gaps());
+        all.extend(self.tracker.gaps.stamps());
+        join(&mut all);
+        all
     }
 
     /// The stamps of which the node does not even ask its peers, though it is fit for use.
@@ -65,9 +78,9 @@ impl Readiness {
     }
 
     /// Whether the node has a reason of its own to think that it may lack something with these stamps.
-    /// A full node can never cover a debtor that is back, so it is enough that those `have_been_asked` for the very ID.
+    /// A full node can never cover the peer of a gap that is back, so it is enough that those `have_been_asked` for the very ID.
     pub fn may_lack_in(&self, now: Instant, stamps: SliceRange, have_been_asked: bool) -> bool {
-        self.debts.touch(stamps) && !(have_been_asked && self.was_full()) || self.is_unaskable(now, stamps)
+        self.tracker.gaps.touch(stamps) && !(have_been_asked && self.was_full()) || self.is_unaskable(now, stamps)
     }
 
     /// Whether its own question could miss that.
@@ -77,15 +90,16 @@ impl Readiness {
 
     /// Whether it knows at first hand that a node which nobody can ask may hold more there than the asker does.
     /// What a node leaves out since it is stopping is not that: its sender is still passing it on, and the node proves it if asked.
-    /// A debtor that is back can be asked only for an ID. But a full node could never cover it.
+    /// The peer of a gap that is back can be asked only for an ID. But a full node could never cover it.
     pub fn doubts_for(&self, now: Instant, asker: Option<LinkId>, stamps: SliceRange, is_of_id: bool) -> bool {
         let asker = asker.and_then(|link| self.witnesses.get(&link));
         let spares_returned = is_of_id || self.was_full();
-        let is_owed = if spares_returned { self.debts.are_out_of_reach(stamps) } else { self.debts.touch(stamps) };
-        let binds = |debt: &Debt| {
-            !(debt.is_back && spares_returned) && meets(debt.span, stamps) && !self.is_spared(asker, debt)
+        let is_owed =
+            if spares_returned { self.tracker.gaps.are_out_of_reach(stamps) } else { self.tracker.gaps.touch(stamps) };
+        let binds = |gap: &OpenGap| {
+            !(gap.is_back() && spares_returned) && touches(&gap.stamps, stamps) && !self.is_spared(asker, gap)
         };
-        is_owed && self.debts.iter().any(binds)
+        is_owed && self.tracker.gaps.iter().any(binds)
             || meets(self.uncrossed(), stamps)
             || self.was_full() && self.hearsay.last_words(now).next().is_some()
             || self.unfed_by_departed(now) > 0
@@ -123,7 +137,7 @@ impl Readiness {
     pub fn role(&self, now: Instant, link: LinkId) -> Role {
         let it = &self.witnesses[&link];
         let (word, owes) = (it.word.heeded, self.owed_by(link));
-        // A full peer cannot pay its debts by holding, but the node hears from all whom it could owe.
+        // A full peer cannot end its gaps by holding, but the node hears from all whom it could owe.
         let is_bypassed = it.is_bypassed() && word.own_caveat().is_none();
         let may_lead_to_more = it.record.is_overdue(now) || it.is_outbound && word.is_behind();
         Role {
@@ -151,7 +165,12 @@ impl Readiness {
         if it.is_ahead() || self.is_open(it) && self.is_believed(it) {
             Some(SliceRange::ALL)
         } else {
-            hull(it.unproven.map(|(stamps, _)| stamps).into_iter().chain(self.debts.hull().filter(|_| it.is_back)))
+            hull(
+                it.unproven
+                    .map(|(stamps, _)| stamps)
+                    .into_iter()
+                    .chain(self.tracker.gaps.hull().filter(|_| it.is_back)),
+            )
         }
     }
 
@@ -159,7 +178,7 @@ impl Readiness {
     /// stop a digest, though it takes most of them to make the node unready.
     pub fn peer_doubt(&self, now: Instant, link: LinkId, alive: SliceRange) -> Option<(PeerDoubt, Range<u64>)> {
         let Witness { record, word, .. } = self.witnesses.get(&link).filter(|it| !it.is_stranger)?;
-        let shown = || hull(record.counts().map(|it| it.range)).filter(|_| record.is_lacking(now));
+        let shown = || hull(record.counts()).filter(|_| record.is_lacking(now));
         let doubts = [
             (PeerDoubt::Unanswering, record.is_unanswering(now).then(|| self.all_stamps())),
             (PeerDoubt::HoldsMore, shown()),

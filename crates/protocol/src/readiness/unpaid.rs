@@ -1,11 +1,12 @@
 //! Noticing that what a departed peer had shown has expired, and was never seen to come. Followers are warned of that.
 //!
-//! The oldest stamps differ between any two pools, and expire before anything could prove them. So a debt counts only
-//! once its debtor has had time to come back.
+//! The oldest stamps differ between any two pools, and expire before anything could prove them. So a gap counts only
+//! once its peer has had time to come back.
 
 use tidewire_transaction::Slice;
 
-use super::{Debt, RETURN_TIME};
+use super::RETURN_TIME;
+use crate::absence::Gaps;
 use crate::{Instant, SliceRange};
 
 #[derive(Default)]
@@ -24,17 +25,14 @@ impl Unpaid {
         self.expired_before.max(if self.recalled <= self.alive_from { self.recalled } else { Slice(0) })
     }
 
-    /// Call it before the debts are settled, which drops what has expired. `alive` ends at the present.
-    pub fn look<'a>(&mut self, now: Instant, debts: impl Iterator<Item = &'a Debt>, alive: SliceRange) {
-        let (mut debts, newly) =
-            (debts.peekable(), std::mem::replace(&mut self.alive_from, alive.start).next()..=alive.start);
-        self.owed_since = debts.peek().map(|_| self.owed_since.unwrap_or(now));
+    /// Call it before the gaps are reviewed, which drops what has expired. `alive` ends at the present.
+    pub fn look(&mut self, now: Instant, gaps: &Gaps, alive: SliceRange) {
+        let newly = std::mem::replace(&mut self.alive_from, alive.start).next()..=alive.start;
+        self.owed_since = gaps.hull().map(|_| self.owed_since.unwrap_or(now));
         let have_lasted = self.owed_since.is_some_and(|since| now - since >= RETURN_TIME);
-        let has_expired = |debt: &Debt| {
-            debt.unproven.iter().any(|it| it.range.start < debt.end && newly.contains(&it.range.end.min(debt.end)))
-        };
-        // The end of its stamps tells the age of one from an earlier run.
-        if debts.any(|debt| (have_lasted || debt.end <= alive.end) && has_expired(debt)) {
+        let mut expired = gaps.iter().filter(|gap| gap.ends().any(|end| newly.contains(&end)));
+        // One from an earlier run has lasted too.
+        if expired.any(|gap| have_lasted || gap.since.0 + RETURN_TIME.as_millis() as u64 / Slice::MS <= alive.end.0) {
             self.expired_before = alive.start;
         } else if alive.start < self.expired_before {
             // That was by a clock that was ahead.
@@ -46,18 +44,22 @@ impl Unpaid {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{GapEnd, SavedGap};
     use std::time::Duration;
 
     /// W179.
     #[test]
-    fn a_debt_counts_once_as_it_expires_unless_its_debtor_has_only_just_left() {
-        for owed in ["100:110:5", "100?110"] {
-            let debt: Debt = format!("{:064x} 192.0.2.1:7400 claimed 900 {owed}", 1).parse().unwrap();
+    fn a_gap_counts_once_as_it_expires_unless_its_peer_has_only_just_left() {
+        let stamps = SliceRange { start: Slice(100), end: Slice(110) };
+        let counted = GapEnd::Arrival { ids: Vec::new(), counts: vec![(stamps, 5)] };
+        for (end, stamps) in [(counted, SliceRange { end: Slice(900), ..stamps }), (GapEnd::Return, stamps)] {
+            let mut gaps = Gaps::default();
+            gaps.add(Instant::default(), [SavedGap { end, since: Slice(790), ..SavedGap::undescribed(None, stamps) }]);
             let after = |looks: &[(u64, u64, u64)]| {
                 let mut unpaid = Unpaid::default();
                 for &(seconds, start, end) in looks {
                     let alive = SliceRange { start: Slice(start), end: Slice(end) };
-                    unpaid.look(Instant::from_start(Duration::from_secs(seconds)), [&debt].into_iter(), alive);
+                    unpaid.look(Instant::from_start(Duration::from_secs(seconds)), &gaps, alive);
                 }
                 unpaid.expired_before.0
             };

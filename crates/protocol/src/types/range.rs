@@ -7,6 +7,8 @@ use tidewire_transaction::{Slice, TransactionId};
 pub(crate) const FLOOD_TIME: Duration = Duration::from_secs(2);
 /// Stamps up to this far ahead are the flood's too.
 pub(crate) const LEAD_TIME: Duration = Duration::from_secs(1);
+/// The slices that are the flood's at one time.
+pub(crate) const FLOODED_SLICES: u64 = FLOOD_TIME.saturating_add(LEAD_TIME).as_millis() as u64 / Slice::MS;
 /// How long after a transaction has reached one node it may still be on its way to another.
 pub(crate) const FLIGHT_TIME: Duration = Duration::from_millis(1500);
 /// An announcement that has not been asked for after this long is left to the repair.
@@ -104,6 +106,34 @@ pub(crate) fn hull(ranges: impl IntoIterator<Item = SliceRange>) -> Option<Slice
         end: one.end.max(other.end),
     };
     ranges.into_iter().filter(|range| range.width() > 0).reduce(join)
+}
+
+/// Puts ranges in order, and joins those that meet.
+pub(crate) fn join(ranges: &mut Vec<SliceRange>) {
+    ranges.retain(|it| it.width() > 0);
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, range| {
+        let is_joined = next.start <= range.end;
+        range.end = if is_joined { range.end.max(next.end) } else { range.end };
+        is_joined
+    });
+}
+
+/// Joins the nearest neighbours among ranges that are in order, until there are only so many.
+pub(crate) fn coarsen(ranges: &mut Vec<SliceRange>, most: usize) {
+    while ranges.len() > most
+        && let Some(at) = (1..ranges.len()).min_by_key(|&at| ranges[at].start.0 - ranges[at - 1].end.0)
+    {
+        ranges[at - 1].end = ranges.remove(at).end;
+    }
+}
+
+/// What is left of some ranges once others are taken out. Each list is in order.
+pub(crate) fn without(ranges: &[SliceRange], taken: &[SliceRange]) -> Vec<SliceRange> {
+    let starts = [Slice(0)].into_iter().chain(taken.iter().map(|it| it.end));
+    let ends = taken.iter().map(|it| it.start).chain([SliceRange::END_MAX]);
+    let between = starts.zip(ends).map(|(start, end)| SliceRange { start, end }).filter(|it| it.width() > 0);
+    intersection(ranges, &Vec::from_iter(between))
 }
 
 /// Whether a range overlaps any of some that are in order.

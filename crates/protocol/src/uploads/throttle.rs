@@ -27,7 +27,7 @@ const OWED_MAX: Duration = Duration::from_secs(30);
 /// A peer that owes its share of so long is deep in debt. Its last answer can still be charged in full.
 const DEEP_DEBT: Duration = Duration::from_secs(15);
 /// It takes less at first, or a crowd of new links would overdraw the cap together.
-const AGE_PER_DEBT: u32 = 4;
+const AGE_PER_DEBT: u32 = 6;
 
 pub(crate) enum Question {
     Probe(Probe),

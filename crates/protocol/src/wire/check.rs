@@ -4,9 +4,9 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::cursor::{Reader, Result, Writer, require};
 use super::format::List::{Counted, Rest};
-use super::format::{BORDER, COUNT, Pair, Usual, Wire, layout};
+use super::format::{BORDER, Pair, Usual, Wire, layout};
 use super::repair::ZONE;
-use super::{Description, Fingerprint, Outcome, Parts, Pull, Query};
+use super::{Outcome, Parts, Pull, Query};
 use crate::{Salt, SliceRange};
 
 /// A question or its answer. A node has at most one question of each kind open on a link.
@@ -20,10 +20,10 @@ pub enum Check {
     Name(Pull),
     /// The answer to that: how each slice went, and the IDs in ascending order. A refusal has neither.
     Named(Vec<Outcome>, Vec<TransactionId>),
-    /// What do you hold from this slice on, in a form that a larger pool can be checked against?
+    /// Only release 0.2.1 asks this: what do you hold from this slice on?
     TakeSnapshot(Slice),
-    /// The answer to that, or a refusal.
-    Snapshot(Option<Snapshot>),
+    /// The answer to that, which is always a refusal.
+    NoSnapshot,
 }
 
 impl Check {
@@ -71,42 +71,9 @@ impl ParityQuery {
     pub const WIDTH_MAX: u64 = 2 * Query::SUM_WIDTH_MAX;
 }
 
-/// All that the sender holds from some slice on, in three ranges and under the link's salt.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Snapshot {
-    /// Where each range starts, in order. The last has no end.
-    pub borders: [Slice; 3],
-    /// By [`Method::Tree`](super::Method::Tree).
-    pub settled: Fingerprint,
-    /// Its words are a sketch, as in a pull.
-    pub sketched: Section,
-    /// Its words are the elements.
-    pub listed: Section,
-}
-
-/// One range of a [`Snapshot`].
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Section {
-    /// How many transactions.
-    pub count: u64,
-    /// Of their salted hashes, modulo 2^64.
-    pub sum: u64,
-    /// What tells which they are.
-    pub words: Vec<u32>,
-}
-
-impl Snapshot {
-    /// The ranges between such borders.
-    pub fn ranges([first, second, third]: [Slice; 3]) -> [SliceRange; 3] {
-        [(first, second), (second, third), (third, SliceRange::END_MAX)].map(|(start, end)| SliceRange { start, end })
-    }
-}
-
 layout! { Check, "type":
     [58] => [Self::TakeSnapshot(start)] start: BORDER;
-    [59] if is_end => [Self::Snapshot(None)];
-    [59] => [Self::Snapshot(Some(Snapshot { borders: [first, second, third], settled, sketched, listed }))]
-        first: BORDER, second: BORDER, third: BORDER, settled: SETTLED, sketched => has_sketch(&sketched), listed;
+    [59] => [Self::NoSnapshot];
     [60] => [Self::Describe(Describe { missing_in, parity, queries })]
         missing_in, parity, queries: Rest(Query::MAX, ZONE);
     [61] => [Self::Described(described)] described;
@@ -119,23 +86,9 @@ layout!(Described {
     parities: Counted(ParityQuery::GROUPS_MAX, Usual),
     parts
 });
-layout!(Section { count: COUNT, sum, words: Counted(Description::ELEMENTS_MAX, Usual) });
 
 const CLAIM: Pair<(Slice, u64)> =
     Pair(|(slice, count), out| _ = out.put(slice).number(*count), |input| Ok((input.get()?, input.count()?)));
-/// Its hash is sent though the count is 0.
-const SETTLED: Pair<Fingerprint> = Pair(
-    |it, out| _ = out.number(it.count).put(&it.hash),
-    |input| Ok(Fingerprint { count: input.count()?, hash: input.get()? }),
-);
-
-fn is_end(rest: &[u8]) -> bool {
-    rest.is_empty()
-}
-
-fn has_sketch(Section { words, .. }: &Section) -> Result<()> {
-    require(!words.is_empty() && words.len().is_multiple_of(Description::SYNDROMES_MAX), "number of syndromes")
-}
 
 impl Wire for Option<ParityQuery> {
     fn write(&self, out: &mut Writer) {

@@ -3,7 +3,7 @@
 use super::cursor::require;
 use super::format::{COUNT, NUMBER, Pair, Wire, layout};
 use super::framing::CIRCUIT;
-use super::{Features, Message, Source};
+use super::{Features, Holding, Message, Source};
 use crate::{Salt, Traffic};
 
 /// One step of one circuit, on one link.
@@ -53,6 +53,7 @@ impl Message {
     pub fn fits_circuit(&self) -> bool {
         match self {
             Self::Bodies { reason, .. } => reason.is_backlog(),
+            Self::Holding(holding) => !matches!(**holding, Holding::Claim(_) | Holding::Kept(_)),
             Self::Circuit(_) | Self::Check(_) | Self::Survey { .. } | Self::Surveyed(_) => false,
             _ => matches!(self.traffic(), Traffic::Probes | Traffic::Fingerprints | Traffic::Sketches),
         }

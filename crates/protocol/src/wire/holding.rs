@@ -5,6 +5,7 @@ use tidewire_transaction::TransactionId;
 use super::HalfId;
 use super::format::List::Rest;
 use super::format::{Usual, layout};
+use super::replay::STAMPS;
 use crate::SliceRange;
 
 /// One of those.
@@ -16,6 +17,11 @@ pub enum Holding {
     Samples(Vec<HalfId>),
     /// I have admitted these from you, in the range of your claim. They are in ascending order.
     Kept(Vec<HalfId>),
+    /// These are all that I hold in some stamps of which I know no other holder, and in which we differ. They are in ascending order.
+    Inventory(Vec<HalfId>),
+    /// In these stamps I may hold something that you lack, and have given you no IDs that would show it. They are in order, and
+    /// replace the last.
+    Unlisted(Vec<SliceRange>),
 }
 
 /// What a node has accepted or imported, and has not seen two peers get.
@@ -25,8 +31,8 @@ pub struct Claim {
     pub stamps: Option<SliceRange>,
     /// The last in its log that has such a stamp. An import that lists it has brought them all.
     pub last: Option<TransactionId>,
-    /// All others that no peer has confirmed, and some that only one has.
-    pub names: Vec<TransactionId>,
+    /// All others that no peer has confirmed, and some that only one has. On the wire they are in ascending order.
+    pub names: Vec<HalfId>,
 }
 
 impl Holding {
@@ -34,6 +40,10 @@ impl Holding {
     pub const NAMES_MAX: usize = 32;
     /// The most IDs in one `Samples`.
     pub const SAMPLES_MAX: usize = 8192;
+    /// The most IDs in one `Inventory`.
+    pub const INVENTORY_MAX: usize = 4096;
+    /// The most ranges in one `Unlisted`.
+    pub const UNLISTED_MAX: usize = 16;
     /// The most transactions in one `Kept`.
     pub const KEPT_MAX: usize = 2048;
 }
@@ -43,8 +53,10 @@ layout! { Holding, "type":
     [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::NAMES_MAX, Usual);
     [122] => [Self::Samples(ids)] ids: Rest(Holding::SAMPLES_MAX, Usual);
     [123] => [Self::Kept(ids)] ids: Rest(Holding::KEPT_MAX, Usual);
+    [124] => [Self::Inventory(ids)] ids: Rest(Holding::INVENTORY_MAX, Usual);
+    [125] => [Self::Unlisted(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
 }
 
 pub(super) fn is_holding(message: &[u8]) -> bool {
-    matches!(message, [120..=123, ..])
+    matches!(message, [120..=125, ..])
 }

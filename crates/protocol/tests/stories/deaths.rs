@@ -1,4 +1,4 @@
-//! T33. A node dies for good in a heal, or just after an answer. Nothing is missing, so no node is to keep a debt of it.
+//! T33. A node dies for good in a heal, or just after an answer. Nothing is missing, so no node is to keep a gap of it.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -68,7 +68,8 @@ impl Story {
         self.network.run_for(seconds(50));
         let others = || LISTENERS.into_iter().chain(DIALLERS).filter(|&it| it != victim);
         assert!(others().all(|it| self.network.holds_all(it, &self.payments)), "a payment is lost");
-        others().filter(|&it| self.network.is_partial(it)).count()
+        let unsure = others().filter(|&it| self.network.is_partial(it));
+        unsure.inspect(|&it| println!("node {it} has {:?}", self.network.gaps(it))).count()
     }
 }
 
@@ -94,31 +95,27 @@ fn unsure_after_heal(victim: usize, pause: Duration) -> usize {
     unsure.iter().sum()
 }
 
-/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`.
 #[test]
-#[should_panic(expected = "nothing is missing")]
-fn a_listener_that_dies_as_it_catches_up_after_a_cut_should_seldom_leave_a_debt() {
+fn a_listener_that_dies_as_it_catches_up_after_a_cut_seldom_leaves_a_gap() {
     let unsure = unsure_after_heal(BOB, seconds(1));
     assert!(unsure <= 2, "{unsure} refuse though nothing is missing");
 }
 
-/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`.
 #[test]
-#[should_panic(expected = "nothing is missing")]
-fn one_that_dies_as_it_supplies_a_heal_should_leave_none() {
+fn a_listener_that_dies_as_it_supplies_a_heal_leaves_no_gap() {
     assert_eq!(unsure_after_heal(ALICE, seconds(1)), 0, "some refuse though nothing is missing");
 }
 
-/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`.
+/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`.
 #[test]
 #[should_panic(expected = "nothing is missing")]
-fn nor_should_one_that_dies_before_it_has_given_its_parities() {
+fn a_listener_that_dies_just_after_an_answer_in_a_heal_should_leave_no_gap() {
     assert_eq!(unsure_after_heal(BOB, Duration::ZERO), 0, "some refuse though nothing is missing");
 }
 
-/// She delivers nothing and names nothing, but gives her parities.
+/// She delivers nothing and names nothing, but answers probes.
 #[test]
-fn but_her_parities_do_not_hide_a_payment_of_her_own() {
+fn a_heal_does_not_hide_a_payment_of_a_listener_that_dies_in_it() {
     let mut hers = Vec::new();
     let mut story = slow_heal(0, |network| {
         network.intercept(ALICE, |to, message| {
@@ -142,10 +139,8 @@ fn but_her_parities_do_not_hide_a_payment_of_her_own() {
     }
 }
 
-/// A known issue: `journal/bugs/open/T33-unproven-for-a-lifetime.md`.
 #[test]
-#[should_panic(expected = "nothing is missing")]
-fn a_dialler_that_has_supplied_its_backlog_should_leave_nothing_unproven() {
+fn a_dialler_that_has_supplied_its_backlog_leaves_no_gap() {
     let unsure = [8, 12, 16].map(|after| {
         let mut story = Story::new(after, &[CAROL, DIALLERS[0]]);
         story.cut_and_heal(&DIALLERS[..1]);

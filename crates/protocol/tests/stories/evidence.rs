@@ -1,7 +1,7 @@
 //! What a peer has shown ends only once it has arrived or expired, or that very peer is back without it. No timer or quota ends it.
 
 use tidewire_protocol::wire::Place;
-use tidewire_protocol::{Config, MemoryPool, Message};
+use tidewire_protocol::{Config, GapEnd, Identity, MemoryPool, Message, SavedGap, SliceRange};
 use tidewire_transaction::{Slice, Transaction};
 
 use crate::interceptors::{behave, is_delivery, name_nothing, never_announce};
@@ -181,8 +181,9 @@ fn a_dialler_goes_back_once_to_a_listener_that_it_has_left_with_a_debt() {
 fn a_wait_that_began_by_a_clock_that_was_ahead_is_no_longer_for_that() {
     let mut network = apart(|_| {});
     let (key, later) = (network.key_of(ALICE), Slice::containing(network.now_ms() + 3_600_000).0);
-    let wait = format!("{key} {} until:{later} {later} 0?{later}", address_of(ALICE));
-    network.plant_debt_line(CAROL, &wait);
+    let (peer, stamps) =
+        (Identity::new(key, Some(address_of(ALICE)), None), SliceRange { start: Slice(0), end: Slice(later) });
+    network.plant_gap(CAROL, SavedGap { end: GapEnd::Time(Slice(later)), ..SavedGap::undescribed(Some(peer), stamps) });
     network.restart(CAROL);
     network.run_for(seconds(20));
     assert!(network.is_partial(CAROL));

@@ -188,12 +188,11 @@ fn pair() -> (Kept, Kept) {
     (kept.clone(), kept)
 }
 
-/// It refuses to name what a peer lacks, and gives no snapshot, claim or sample.
+/// It refuses to name what a peer lacks, and gives no claim or sample.
 pub fn name_nothing(_to: usize, message: Message) -> Option<Message> {
     let Message::Check(check) = message else { return Some(message).filter(|it| !matches!(it, Message::Holding(_))) };
     let refusal = match *check {
         Check::Named(outcomes, _) => Check::Named(vec![Outcome::Refused; outcomes.len()], Vec::new()),
-        Check::Snapshot(_) => Check::Snapshot(None),
         other => other,
     };
     Some(Message::Check(Box::new(refusal)))

@@ -47,6 +47,9 @@ pub struct Flags {
     /// Do not wait for the node to catch up, though it may lack much, or repeat much that another has shown
     #[arg(long)]
     partial: bool,
+    /// With --no-follow: also stop at a node that may lack something in some ranges of timestamps, and report those
+    #[arg(long, requires = "no_follow", conflicts_with = "partial")]
+    gaps: bool,
     /// Show one transaction in about N. Every node shows the same ones
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     sample: Option<u32>,
@@ -61,7 +64,8 @@ pub fn run(flags: Flags) -> ExitCode {
 }
 
 fn watch(flags: Flags) -> Result<Outcome> {
-    let Flags { after, from, position, key, keys, shard, by_key, no_follow, partial, sample, output, network } = flags;
+    let Flags { after, from, position, key, keys, shard, by_key, no_follow, partial, gaps, sample, output, network } =
+        flags;
     let (network, runtime) = network.open()?;
     let bodies = output.format.is_some() || output.whole || output.json;
     let (from, key) = (from.unwrap_or_default(), key.map(Vec::from));
@@ -70,7 +74,7 @@ fn watch(flags: Flags) -> Result<Outcome> {
     // A node that knows either knows the binary form too. But that has no position for each line.
     let binary = !output.json && (keys.is_some() || shard.is_some());
     let options =
-        FollowOptions { after, from, stop_at_end: no_follow, partial, bodies, sample, key, keys, shard, binary };
+        FollowOptions { after, from, stop_at_end: no_follow, partial, gaps, bodies, sample, key, keys, shard, binary };
     if position {
         writeln!(io::stdout(), "{}", runtime.block_on(network.position_now(&options))?)?;
         return Ok(Outcome::Done);
@@ -110,6 +114,10 @@ fn parse_start(text: &str) -> Result<Start> {
     })
 }
 
+pub fn parse_stamp(text: &str) -> Result<u64> {
+    text.parse().or_else(|_| Ok(parse_time(text)?.duration_since(UNIX_EPOCH)?.as_millis() as u64))
+}
+
 /// `humantime` knows only UTC, and takes some other offsets for that.
 fn parse_time(text: &str) -> Result<SystemTime> {
     let Some(sign_at) = text.rfind(['+', '-']).filter(|&at| text[..at].contains(':')) else {
@@ -141,6 +149,12 @@ async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
             }
         }
         output.flush()?;
+    }
+    for gap in follower.gaps() {
+        crate::tell(format_args!(
+            "warning: some may be lacking that were created {}",
+            crate::status::stamps(gap.from_ms, gap.to_ms)
+        ));
     }
     Ok(())
 }

@@ -3,8 +3,9 @@
 use console::style;
 use tidewire_node::status::{CLOCK_TOLERANCE_MS, CatchUp, Recent, Report};
 
+use super::fleet::GAP_ADVICE;
 use super::peers::name;
-use super::units::{Count, Size, bandwidth, percent, time};
+use super::units::{Count, Size, bandwidth, percent, stamps, time};
 
 /// With fewer, the overhead would only show what an idle link costs.
 const TRANSACTIONS_MIN: u64 = 100;
@@ -26,6 +27,7 @@ pub fn describe(api: &str, report: &Report) -> String {
         ("Grants", grants(report)),
         ("Catching up", report.catch_up.as_ref().map(catch_up)),
         ("May lack", may_lack(report)),
+        ("Gaps", gaps(report)),
         ("Links", Some(links(report))),
         (
             "Path",
@@ -56,7 +58,18 @@ fn dead_letters(count: u64) -> Option<String> {
 fn may_lack(Report { may_lack, not_ready, .. }: &Report) -> Option<String> {
     let (first, others) = may_lack.split_first().filter(|_| not_ready.is_none())?;
     let more = if others.is_empty() { String::new() } else { format!(" (and {} more: see --json)", others.len()) };
-    Some(warning(&format!("{}: {}{more}", first.stamps(), first.reason)))
+    Some(warning(&format!("{}: {}{more}", first.stamps, first.reason)))
+}
+
+fn gaps(Report { gaps, .. }: &Report) -> Option<String> {
+    const SHOWN_MAX: usize = 3;
+    let mut lines = Vec::from_iter(gaps.iter().take(SHOWN_MAX).map(|it| {
+        let created = stamps(it.stamps.from_ms, it.stamps.to_ms);
+        warning(&format!("{created}: {} left {} ago ({})", it.peer_name(), time(it.age_ms), it.cause))
+    }));
+    lines.extend((gaps.len() > SHOWN_MAX).then(|| format!("and {} more: see --json", gaps.len() - SHOWN_MAX)));
+    lines.push(GAP_ADVICE.into());
+    (!gaps.is_empty()).then(|| lines.join(&format!("\n{:15}", "")))
 }
 
 fn small_pool(&Report { needed_disk_bytes, max_disk_bytes, .. }: &Report) -> Option<String> {

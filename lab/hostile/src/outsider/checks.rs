@@ -1,9 +1,8 @@
-//! Attacks on the comparison that comes before a digest, on names and on snapshots.
+//! Attacks on the comparison that comes before a digest, and on names.
 
 use rand::Rng;
 use tidewire_protocol::wire::{
-    Check, Describe, Described, Description, Fingerprint, Held, Method, Outcome, Page, ParityQuery, Pull, Query,
-    Section, Snapshot,
+    Check, Describe, Described, Description, Held, Method, Outcome, Page, ParityQuery, Pull, Query,
 };
 use tidewire_protocol::{LinkId, Message, Salt, SliceRange};
 use tidewire_transaction::{Slice, TransactionId};
@@ -47,13 +46,7 @@ pub(super) fn react(stage: &mut Stage, link: LinkId, check: Check) {
             let slices = Vec::from_iter(slices.iter().map(|it| it.slice));
             Check::Named(vec![Outcome::Done; slices.len()], invent(stage, &slices, Check::IDS_MAX.min(limit as usize)))
         }
-        // Its victim tries to decode that once it has hung up.
-        Check::TakeSnapshot(start) => {
-            let mut section = || Section { count: 0, sum: 1, words: noise(stage, Description::ELEMENTS_MAX) };
-            let (borders, settled) = ([start, start, start.max(present)], Fingerprint::default());
-            Check::Snapshot(Some(Snapshot { borders, settled, sketched: section(), listed: section() }))
-        }
-        Check::Described(_) | Check::Named(..) | Check::Snapshot(_) => return,
+        Check::Described(_) | Check::Named(..) | Check::TakeSnapshot(_) | Check::NoSnapshot => return,
     };
     send(stage, link, answer);
 }

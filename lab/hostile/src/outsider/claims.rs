@@ -13,15 +13,16 @@ const SLICES: u64 = 1024;
 /// Claims all stamps, and gives as many names, samples and receipts as it may, all of them made up. Now and then it hangs up on
 /// one of half of its links, so that they become a gap.
 pub(super) fn flood(stage: &mut Stage, link: LinkId) {
-    let names = invent(stage, Holding::NAMES_MAX);
+    let last = invent(stage, 1).pop();
     let stamps = Some(SliceRange { start: Slice(0), end: SliceRange::END_MAX });
-    let claim = Holding::Claim(Claim { stamps, last: names.last().copied(), names });
-    let [samples, kept] = [Holding::SAMPLES_MAX, Holding::KEPT_MAX].map(|count| {
+    let counts = [Holding::NAMES_MAX, Holding::SAMPLES_MAX, Holding::KEPT_MAX, Holding::INVENTORY_MAX];
+    let [names, samples, kept, inventory] = counts.map(|count| {
         let mut halves = Vec::from_iter(invent(stage, count).iter().map(HalfId::of));
         halves.sort_unstable();
         halves
     });
-    for holding in [claim, Holding::Samples(samples), Holding::Kept(kept)] {
+    let (claim, unlisted) = (Holding::Claim(Claim { stamps, last, names }), Holding::Unlisted(Vec::from_iter(stamps)));
+    for holding in [claim, Holding::Samples(samples), Holding::Kept(kept), Holding::Inventory(inventory), unlisted] {
         stage.send(link, Message::Holding(Box::new(holding)));
     }
     if is_even(link) && stage.random.random_ratio(1, 8) {

@@ -55,6 +55,9 @@ pub struct Options {
     /// Nodes dial the thief's, as they would a listener that they have heard of.
     #[arg(long)]
     dial_the_thief: bool,
+    /// All nodes heed voids, and keys are stolen only for use at APIs.
+    #[arg(long, conflicts_with = "dial_the_thief")]
+    honest_nodes: bool,
     /// The first.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -147,7 +150,7 @@ impl<'a> Run<'a> {
         run.nodes[0].kill()?;
         run.nodes[0].add_flag(&format!("--peer={line}"));
         run.nodes[0].start_again().await?;
-        if run.thief.is_none() {
+        if run.thief.is_none() && !options.honest_nodes {
             let victims = run.nodes.iter().map(|node| node.listen).collect();
             run.thief = Some(Thief::start(&run.folder.join("thief"), &network, victims)?);
         }

@@ -41,7 +41,7 @@ pub(super) async fn take_stock(member: &Arc<Member>) -> (Holdings, Vec<(u64, u64
     let (mut holdings, give_up_at) = (Holdings::default(), Instant::now() + LISTINGS_LAST_MAX);
     // The fullest come first, since only they can be complete.
     while let Some(((count, sha256), mut nodes)) = groups.pop_last() {
-        let (sync_peer, digest) = (nodes[0], Digest { count, sha256, voids: Vec::new() });
+        let (sync_peer, digest) = (nodes[0], Digest { count, sha256, voids: Vec::new(), gaps: Vec::new() });
         let mut lacking = None;
         if holdings.may_name(count) && Instant::now() < give_up_at {
             match list(run.machine(sync_peer), &digest).await {
@@ -92,7 +92,12 @@ async fn list(node: &Node, given: &Digest) -> Result<Listing> {
 fn digest_of(ids: &[TransactionId]) -> Digest {
     let mut ids: Vec<_> = ids.iter().map(|id| id.to_bytes()).collect();
     ids.sort_unstable();
-    Digest { count: ids.len() as u64, sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())), voids: Vec::new() }
+    Digest {
+        count: ids.len() as u64,
+        sha256: HEXLOWER.encode(&Sha256::digest(ids.as_flattened())),
+        voids: Vec::new(),
+        gaps: Vec::new(),
+    }
 }
 
 /// Holds a node that was restarted to the OKs that it had given before. If its machine had an outage, returns the

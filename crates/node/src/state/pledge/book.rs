@@ -198,6 +198,12 @@ impl Book {
         (self.vanished, self.damaged, self.proof) = (NO_SLICES, NO_SLICES, None);
     }
 
+    /// Takes out all that the pool lacks.
+    pub fn forget_losses(&mut self) {
+        self.rows.retain(|row| row.loss.is_none());
+        self.clear_doubts();
+    }
+
     /// What of it is stamped before this slice.
     pub fn before(&self, end: Slice) -> Self {
         let cut = |span: &Span| Span { slices: span.slices.start..span.slices.end.min(end), ..span.clone() };

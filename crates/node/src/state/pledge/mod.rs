@@ -29,7 +29,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 use std::{fs, io};
-use tidewire_protocol::wire::HalfId;
+use tidewire_protocol::SliceRange;
+use tidewire_protocol::wire::{Claim, HalfId};
 use tidewire_store::Store;
 use tidewire_transaction::{Entry, Slice};
 
@@ -90,6 +91,8 @@ struct News {
     oldest: Slice,
     /// OKs whose pledge the relay's thread would have had to write itself, each with where the log is synced to.
     waiting: Vec<(u64, Callback)>,
+    /// The operator has given up what the pool lacks.
+    gives_up_losses: bool,
     is_closing: bool,
 }
 type Callback = Box<dyn FnOnce(Result<(), io::ErrorKind>) + Send>;
@@ -162,6 +165,16 @@ impl Pledge {
         Ok((Self { shared, upkeep, tail, taken_before: 0 }, set_aside))
     }
 
+    /// The last run's claim, with all that it has given an OK for since that was saved, and that no peer had confirmed.
+    pub fn completed(&self, mut claim: Claim) -> Claim {
+        let book = &self.shared.writer.lock().book;
+        claim.names.extend(book.rows.iter().filter(|row| row.loss.is_none()).map(|row| HalfId::of(&row.entry.id)));
+        let spans = book.spans.iter().map(|span| span.slices.clone());
+        let slices = claim.stamps.iter().map(|it| it.start..it.end).chain(spans).reduce(hull);
+        // Later submissions may have those stamps too, so only the log's end shows that an import has them all.
+        Claim { stamps: slices.map(|it| SliceRange { start: it.start, end: it.end }), last: None, ..claim }
+    }
+
     /// The pool has taken this from a client or from the operator.
     pub fn take(&mut self, entry: Entry) {
         self.taken_before = self.taken_before.max(entry.position + 1);
@@ -224,6 +237,11 @@ impl Pledge {
         news.oldest
     }
 
+    /// As [`forget_losses`], within a fifth of a second.
+    pub fn forget_losses(&self) {
+        self.shared.news.lock().gives_up_losses = true;
+    }
+
     pub fn doubt(&self) -> Arc<Doubt> {
         self.shared.doubt.lock().clone()
     }
@@ -265,7 +283,18 @@ impl News {
     fn new(log_end: u64) -> Self {
         let (taken, receipts, agreements, damaged, waiting, is_closing) = Default::default();
         let expiry = Expiry { before: Slice(0), cut_short: NO_SLICES, is_alone: false };
-        Self { taken, receipts, agreements, damaged, expiry, log_end, oldest: NO_SLICE, waiting, is_closing }
+        Self {
+            taken,
+            receipts,
+            agreements,
+            damaged,
+            expiry,
+            log_end,
+            oldest: NO_SLICE,
+            waiting,
+            gives_up_losses: false,
+            is_closing,
+        }
     }
 }
 
@@ -400,8 +429,7 @@ pub(super) fn is_damaged(data_dir: &Path) -> bool {
 /// Takes all that the pool lacks out of a stopped node's pledge.
 pub(super) fn forget_losses(data_dir: &Path) -> io::Result<()> {
     let Found::Intact(head, mut book) = file::read(data_dir, Instant::now()) else { return Ok(()) };
-    book.rows.retain(|row| row.loss.is_none());
-    book.clear_doubts();
+    book.forget_losses();
     let mut file = PledgeFile::new(data_dir);
     file.write(&head, (&book, &book.outline()), 0)?;
     file.open()?.sync_data()

@@ -61,6 +61,11 @@ impl Upkeep {
     pub fn round(&mut self) {
         // The pool's losses come first, since a comparison says nothing of what the pool lacked.
         self.losses.review(&self.shared, self.set_aside.is_there());
+        if std::mem::take(&mut self.shared.news.lock().gives_up_losses) {
+            let mut writer = self.shared.writer.lock();
+            writer.book.forget_losses();
+            writer.note_change();
+        }
         self.shared.apply_signs(&mut self.shared.writer.lock());
         self.file_dead_letters();
         self.publish();

@@ -60,6 +60,8 @@ const SEEN_MAX: usize = 512;
 const DETOURS_MAX: usize = 8;
 /// A round has so many turns at most, and one more for each peer.
 const WEIGHTS_MAX: usize = 128;
+/// A longer round keeps its order, but among so many neighbours. With 120 peers, a turn then comes within 28 s.
+const SHUFFLED_MAX: usize = 16;
 /// No circuit has this label. A Close with it tells a distance.
 pub(super) const DISTANCE_LABEL: u64 = 0;
 
@@ -288,7 +290,7 @@ impl Links {
     }
 
     /// The number falls with each full node in a row, or a ring of them could keep it alive.
-    fn tell_fullness(&mut self, context: &mut Context) {
+    pub fn tell_fullness(&mut self, context: &mut Context) {
         let is_carrier = self.is_carrier();
         if !std::mem::replace(&mut self.overview.has_told_full, is_carrier) && !is_carrier {
             return;
@@ -390,7 +392,12 @@ impl Links {
             let unit = ways.iter().map(|way| way.1).sum::<usize>().div_ceil(WEIGHTS_MAX);
             turns.extend(ways.iter().flat_map(|&(link, weight)| std::iter::repeat_n(link, weight.div_ceil(unit))));
             // In a fixed order, those that stop short could always get the same turns.
-            turns.shuffle(&mut context.random);
+            // But in a new order each round, two turns of one peer could be nearly two rounds apart.
+            let is_crowd = !is_biased && turns.len() > SHUFFLED_MAX;
+            let first = if is_crowd { turns.partition_point(|&link| link < hop.0) } else { 0 };
+            turns.rotate_left(first);
+            let at_once = if is_crowd { SHUFFLED_MAX } else { usize::MAX };
+            turns.chunks_mut(at_once).for_each(|it| it.shuffle(&mut context.random));
         }
         let next = turns.pop()?;
         detours.retain(|&link| link != next);

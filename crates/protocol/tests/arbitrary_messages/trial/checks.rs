@@ -58,16 +58,7 @@ impl Trial {
                 }
                 Check::Named(slices.iter().map(|_| self.outcome()).collect(), ascending(ids, limit as usize))
             }
-            Check::TakeSnapshot(start) => {
-                let [sketched, listed] = [64, 2].map(|words| Section {
-                    count: self.count(),
-                    sum: 0,
-                    words: (0..words).map(|_| self.word()).collect(),
-                });
-                let snapshot = Snapshot { borders: [start; 3], settled: Default::default(), sketched, listed };
-                Check::Snapshot(self.lies().then_some(snapshot))
-            }
-            Check::Described(_) | Check::Named(..) | Check::Snapshot(_) => return None,
+            Check::Described(_) | Check::Named(..) | Check::TakeSnapshot(_) | Check::NoSnapshot => return None,
         };
         Some(Message::Check(Box::new(answer)))
     }

@@ -9,12 +9,14 @@ use super::Trial;
 
 impl Trial {
     pub(super) fn holding(&mut self) -> Message {
-        Message::Holding(Box::new(match self.random.random_range(0..3) {
+        Message::Holding(Box::new(match self.random.random_range(0..5) {
             0 => {
                 let last = self.some_ids(1).pop();
-                Holding::Claim(Claim { stamps: self.any_range(), last, names: self.some_ids(Holding::NAMES_MAX) })
+                Holding::Claim(Claim { stamps: self.any_range(), last, names: self.some_halves(Holding::NAMES_MAX) })
             }
             1 => Holding::Samples(self.some_halves(Holding::SAMPLES_MAX)),
+            2 => Holding::Inventory(self.some_halves(Holding::INVENTORY_MAX)),
+            3 => Holding::Unlisted((0..3).filter_map(|_| self.any_range()).filter(|it| it.start < it.end).collect()),
             _ => Holding::Kept(self.some_halves(Holding::KEPT_MAX)),
         }))
     }

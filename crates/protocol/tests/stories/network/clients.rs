@@ -122,8 +122,8 @@ impl Network {
         self.status(node).completeness().is_ready()
     }
 
-    pub fn verdicts(&self, node: usize) -> tidewire_protocol::Verdicts {
-        self.nodes[node].relay.verdicts()
+    pub fn gaps(&self, node: usize) -> Vec<tidewire_protocol::Gap> {
+        self.nodes[node].relay.gaps()
     }
 
     /// What its status and its heartbeats say.

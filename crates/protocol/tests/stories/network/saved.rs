@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use tidewire_protocol::wire::Source;
-use tidewire_protocol::{Debt, Relay, Saved};
+use tidewire_protocol::{Relay, Saved, SavedGap};
 
 use super::Network;
 
@@ -23,7 +23,7 @@ impl Network {
 
     /// Whether it has saved anything that it may lack because of this peer.
     pub fn has_gap_on_record_for(&self, node: usize, peer: usize) -> bool {
-        self.recorded_lines(node).iter().any(|it| it.contains(&self.key_of(peer).to_string()))
+        self.recorded(node).iter().filter_map(|it| it.peer.as_ref()).any(|it| it.key == self.key_of(peer))
     }
 
     /// For how many peers it has saved that.
@@ -33,37 +33,30 @@ impl Network {
 
     /// The runs of those peers.
     pub fn runs_on_record(&self, node: usize) -> Vec<Source> {
-        let run = |word: &str| word.strip_prefix("0/0/")?.strip_suffix("/9")?.parse().ok().map(Source);
-        self.recorded_lines(node).iter().flat_map(|it| it.split(' ').filter_map(run)).collect()
+        self.recorded(node).iter().filter_map(|it| it.peer.as_ref()?.run_name).collect()
     }
 
     /// One line for each, for a person to read.
     pub fn recorded_lines(&self, node: usize) -> Vec<String> {
-        self.nodes[node].relay.pool().saved.debts.iter().map(Debt::to_string).collect()
+        self.recorded(node).iter().map(|it| format!("{:?} {:?} of {:?}", it.cause, it.stamps, it.peer)).collect()
     }
 
-    /// The next start finds them as a file would give them back.
-    pub fn reread_gaps(&mut self, node: usize) {
-        let reread = |debt: &Debt| {
-            let mut read: Debt = debt.to_string().parse().unwrap();
-            debt.snapshot_text().inspect(|text| read.recall_snapshot(text).unwrap());
-            read
-        };
-        self.pool(node).saved.debts = self.pool(node).saved.debts.iter().map(reread).collect();
+    fn recorded(&self, node: usize) -> &[SavedGap] {
+        &self.nodes[node].relay.pool().saved.gaps
     }
 
     /// The next start finds those of an earlier save, beside all else of the last one.
     pub fn put_gaps_back(&mut self, node: usize, earlier: &Saved) {
-        self.pool(node).saved.debts = earlier.debts.clone();
+        self.pool(node).saved.gaps = earlier.gaps.clone();
     }
 
     /// The next start finds that their record is damaged.
     pub fn damage_gaps(&mut self, node: usize) {
-        self.pool(node).saved.debts = [Debt::forgotten()].into();
+        self.plant_gap(node, SavedGap::forgotten());
     }
 
-    /// The next start finds only this one, which is a `debt` line in the `state` of 0.2.1.
-    pub fn plant_debt_line(&mut self, node: usize, line: &str) {
-        self.pool(node).saved.debts = [line.parse().unwrap()].into();
+    /// The next start finds only this one.
+    pub fn plant_gap(&mut self, node: usize, gap: SavedGap) {
+        self.pool(node).saved.gaps = [gap].into();
     }
 }

@@ -5,7 +5,6 @@
 
 mod asking;
 mod duties;
-mod gaps;
 mod linked;
 mod watching;
 
@@ -13,7 +12,7 @@ use fixedbitset::FixedBitSet as Set;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use tidewire_protocol::wire::Probe;
-use tidewire_protocol::{LinkId, Status, Ticket, Verdicts};
+use tidewire_protocol::{Gap, LinkId, Status, Ticket};
 use tidewire_transaction::{Lifetime, Slice, Transaction, TransactionId};
 
 use super::world::{FOR_GOOD, Fault, Ingredient, World};
@@ -63,10 +62,6 @@ pub enum Rule {
     Unsure,
     /// The same, where a node has gone for good or lost its folder, but held nothing of its own.
     UnsureAfterLoss,
-    /// A debt keeps it from denying a duty, and no gap would.
-    GapMissing,
-    /// It still has a gap when it would break [`Unsure`](Self::Unsure) by a debt.
-    GapNeedless,
     Panic,
 }
 
@@ -146,8 +141,7 @@ struct Node {
     room_at: u64,
     full_at: Option<u64>,
     whole_at: u64,
-    verdicts: Verdicts,
-    gapless_at: u64,
+    gaps: Vec<Gap>,
     /// Since when it has kept on admitting what is overdue, and when it last did.
     gaining: (u64, u64),
     /// The open questions for what nobody has, when they were asked, and how they and the last have fared.
@@ -267,7 +261,7 @@ impl<'a> Judge<'a> {
         (0..self.nodes.len()).for_each(|node| self.note_admissions(network, node));
         (0..self.nodes.len()).for_each(|node| self.note_status(network, node));
         let duties = self.duties();
-        self.judge_gaps(network, &duties);
+        self.nodes.iter_mut().enumerate().for_each(|(node, it)| it.gaps = network.gaps(node));
         self.judge_answers(network, &duties);
         if self.now >= self.calm_at && self.now.is_multiple_of(200) {
             (0..self.nodes.len()).for_each(|node| self.judge_progress(node));
@@ -302,13 +296,11 @@ impl<'a> Judge<'a> {
         let is_all_there = self.alive.difference(&surviving).next().is_none() && full_at <= self.calm_at + LOOK;
         let is_unsure = is_all_there && it.whole_at < self.quiet_at;
         if age > 3000 && it.room_at == self.now
-            || it.whole_at.min(it.gapless_at) < self.now && (is_all_there || self.now < self.calm_at + SETTLING)
+            || it.whole_at < self.now && (is_all_there || self.now < self.calm_at + SETTLING)
         {
             self.unsettled_at = self.now;
         }
         let is_time_up = age < 3000 && self.now + 200 > self.quiet_at + heal + SETTLING;
-        let needless = it.verdicts.gaps.first().filter(|_| is_all_there && is_time_up && it.gapless_at < self.quiet_at);
-        let needless = needless.map(|gap| format!("still has {gap:?}"));
         if age.min(self.now - self.calm_at.max(it.full_at.unwrap_or(0))) > heal {
             // An orphan whose parent was lost with their holder is admitted only when that expires, and sets out then.
             let was_held = |it| part.iter().any(|&other| self.past.back().unwrap().held[other].contains(it));
@@ -328,9 +320,14 @@ impl<'a> Judge<'a> {
                 _ => matches!(it, Fault::Restore { .. }),
             };
             let rule = if world.faults().any(is_loss) { Rule::UnsureAfterLoss } else { Rule::Unsure };
-            self.fail(rule, node, &format!("has not been whole since {}", it.whole_at), &Set::new());
+            let causes = Vec::from_iter(it.gaps.iter().map(|gap| gap.cause));
+            self.fail(
+                rule,
+                node,
+                &format!("has not been whole since {}, with gaps {causes:?}", it.whole_at),
+                &Set::new(),
+            );
         }
-        needless.into_iter().for_each(|what| self.fail(Rule::GapNeedless, node, &what, &Set::new()));
     }
 
     // Telling.
@@ -362,7 +359,7 @@ impl<'a> Judge<'a> {
         let unproven = Some(&status.unproven_ms).filter(|it| !it.is_empty()).map(|it| since(it.start)..since(it.end));
         let (unverified, count) = (status.unverified_before_ms.map(since), held.intersection_count(&self.alive));
         let state = format!("out {outbound:?} in {inbound:?} ready {caught_up} busy {busy:?}");
-        let gaps = self.nodes[node].verdicts.gaps.iter();
+        let gaps = self.nodes[node].gaps.iter();
         let gaps = Vec::from_iter(gaps.map(|it| (it.cause, since(it.created_ms.start)..since(it.created_ms.end))));
         let state = if gaps.is_empty() { state } else { format!("{state} gaps {gaps:?}") };
         let brief = format!("{state} {} {} {}", unverified.is_some(), unproven.is_some(), self.now / 2000);

@@ -1,27 +1,10 @@
 //! Seeds that have broken a promise, or still do. Each is a test of its own.
 
-use super::judge::Rule;
-use super::world::World;
-
 macro_rules! cured {
     ($($name:ident: $seed:literal,)*) => {$(
         #[test]
         fn $name() {
             super::passes($seed);
-        }
-    )*};
-}
-
-/// Each is expected to break that rule, and no other. If one comes to pass, move it up.
-macro_rules! known_to_fail {
-    ($($name:ident: $seed:literal breaks $rule:ident,)*) => {$(
-        #[test]
-        #[should_panic(expected = "it is still broken")]
-        fn $name() {
-            let mut failures = super::run(&World::draw($seed), None, false);
-            let known = failures.remove(&Rule::$rule);
-            assert!(failures.is_empty(), "seed {} breaks another promise: {failures:?}", $seed);
-            assert!(known.is_none(), "it is still broken: {known:?}");
         }
     )*};
 }
@@ -97,9 +80,10 @@ fn a_payment_is_not_denied_behind_peers_that_wait_for_it() {
     super::passes_in(&crate::network::Form::ASKED, 914342);
 }
 
-// `journal/bugs/open/T33-unproven-for-a-lifetime.md`
-known_to_fail! {
-    a_peer_that_has_gone_leaves_stamps_unproven_in_vain: 8100351 breaks UnsureAfterLoss,
+/// T33.
+#[test]
+fn a_peer_that_has_gone_leaves_no_stamps_unproven_in_vain() {
+    super::passes(8100351);
 }
 
 /// W155.

@@ -1,5 +1,6 @@
 # T648: a dialler that comes back to another listener keeps the first one's claimed range
 
+- **Kind:** `not_ready` without need
 - **Summary:** A dialler that is killed just after a lone listener has claimed a range, and then dials another, can refuse digests of those stamps until they expire. So do its peers. 0.2.1 did not.
 - **State:** open.
 - **Found by:** the case of H32, after the switch to [gaps](../../decisions/evidence.md).

@@ -1,7 +1,7 @@
 //! What a peer is known by when it is back, perhaps with a new key.
 //!
-//! Only proof settles a debt: the same key, or the same [`Place`], since only one node at a time runs from one path in one boot.
-//! A key can be copied, so it proves nothing of a *namesake*: a node with another folder or place that was running while the debtor was.
+//! Only proof ends a gap: the same key, or the same [`Place`], since only one node at a time runs from one path in one boot.
+//! A key can be copied, so it proves nothing of a *namesake*: a node with another folder or place that was running while that peer was.
 //! One that only dials does not say since when it runs, so it is a namesake if both its place and its pseudonym differ.
 //!
 //! All else is a *resemblance*, which ends a wait and proves nothing. A load balancer gives several listeners one address, and a
@@ -15,58 +15,62 @@ use sha2::{Digest, Sha256};
 use std::net::IpAddr;
 use tidewire_transaction::Slice;
 
-use super::Readiness;
-use crate::wire::{Folder, Place, Pseudonym, Source};
-use crate::{Address, Instant, LinkId, NodeKey};
+use crate::wire::{Place, Pseudonym, Source};
+use crate::{Address, NodeKey};
 
-/// How a number of a place begins in a debt.
-pub(super) const PLACE_WORD: &str = "0/0/";
-/// The present is that of the last tick, and so up to so many slices old.
-const PRESENT_LAG_MAX: u64 = 3;
+/// The key of the far end of a circuit, which no peer has.
+const NO_KEY: NodeKey = NodeKey([0xfe; 32]);
 
+/// What a peer is known by when it is back.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub(super) struct Identity {
+pub struct Identity {
     /// A node may have a new one at each start.
     pub key: NodeKey,
     /// Where it has been dialled, on this link or another.
     pub dialled: Option<Address>,
     /// What it calls itself when it dials this node.
     pub pseudonym: Option<Pseudonym>,
-    /// Where it runs, as it says when it is dialled, and when it dials.
+    /// Where it runs, as it says when it is dialled.
     pub place_dialled: Option<Place>,
+    /// The same when it dials.
     pub place_dialling: Option<Place>,
     /// Only a listener tells that.
     pub run: Option<Run>,
     /// Its key under the salt of its short IDs. That is the same at all its peers, and of no other run, even with that key.
     pub run_name: Option<Source>,
-    /// All that is known of the far end of a [circuit](super::uncrossed).
+    /// All that is known of the far end of a circuit.
     pub way: Option<u64>,
 }
 
+/// One run of a listener.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Run {
-    folder: u64,
-    /// By the node's own present, it had begun by the first, and had not ended before the second.
-    began_by: Slice,
-    lasted_to: Slice,
+pub struct Run {
+    /// The name of its folder.
+    pub folder: u64,
+    /// By the node's own present, it had begun by then.
+    pub began_by: Slice,
+    /// It had not ended before then.
+    pub lasted_to: Slice,
 }
 
 impl Identity {
+    /// One of which no more is known.
     pub fn new(key: NodeKey, dialled: Option<Address>, pseudonym: Option<Pseudonym>) -> Self {
         Self { key, dialled, pseudonym, ..Self::default() }
     }
 
     /// That of the far end of a circuit, which no peer is.
     pub fn of_way(way: u64) -> Self {
-        Self { way: Some(way), ..Self::new(super::debts::STRANGERS, None, None) }
+        Self { way: Some(way), ..Self::new(NO_KEY, None, None) }
     }
 
     /// Whether it is a peer that the node has known earlier.
-    pub fn is(&self, earlier: &Self) -> bool {
-        if self.key == earlier.key { !self.is_namesake_of(earlier) } else { self.has_place_of(earlier) == Some(true) }
+    pub(crate) fn is(&self, earlier: &Self) -> bool {
+        let has_key = self.key == earlier.key && self.way == earlier.way;
+        if has_key { !self.is_namesake_of(earlier) } else { self.has_place_of(earlier) == Some(true) }
     }
 
-    pub fn is_namesake_of(&self, earlier: &Self) -> bool {
+    pub(crate) fn is_namesake_of(&self, earlier: &Self) -> bool {
         let is_elsewhere =
             differ(self.place_dialled, earlier.place_dialled) || differ(self.place_dialling, earlier.place_dialling);
         match self.run.zip(earlier.run) {
@@ -76,12 +80,12 @@ impl Identity {
         }
     }
 
-    pub fn resembles(&self, other: &Self) -> bool {
+    pub(crate) fn resembles(&self, other: &Self) -> bool {
         self.has_address_of(other) || self.pseudonym.is_some() && self.pseudonym == other.pseudonym
     }
 
     /// Whether it is the other, or resembles that and is not known to run elsewhere.
-    pub fn may_be(&self, other: &Self) -> bool {
+    pub(crate) fn may_be(&self, other: &Self) -> bool {
         self.key == other.key || self.has_place_of(other).unwrap_or_else(|| self.resembles(other))
     }
 
@@ -100,83 +104,22 @@ impl Identity {
     }
 
     /// Each of two links to one peer learns where the other has dialled it.
-    pub fn share_address(&mut self, twin: &mut Self) {
+    pub(crate) fn share_address(&mut self, twin: &mut Self) {
         self.dialled = self.dialled.take().or_else(|| twin.dialled.clone());
         twin.dialled = twin.dialled.take().or_else(|| self.dialled.clone());
         self.place_dialled = self.place_dialled.or(twin.place_dialled);
     }
 
     /// Takes the first pseudonym that a link brings.
-    pub fn name(&mut self, pseudonym: Pseudonym, ip: Option<IpAddr>) {
+    pub(crate) fn name(&mut self, pseudonym: Pseudonym, ip: Option<IpAddr>) {
         // Machines that were cloned from one disk share their secret.
         self.pseudonym.get_or_insert_with(|| derive(&pseudonym.0, &ip.map_or_else(String::new, |ip| ip.to_string())));
-    }
-
-    /// As ` 0/0/number/index` for each number of the two that is known, and of its run and its way.
-    pub fn places_as_text(&self) -> String {
-        let places = [self.place_dialled, self.place_dialling].into_iter().zip([0, 3]);
-        let numbers = places.filter_map(|(it, first)| Some([it?.host, it?.boot, it?.path].into_iter().zip(first..)));
-        let run = self.run.map(|it| [it.folder, it.began_by.0, it.lasted_to.0].into_iter().zip(6..));
-        numbers
-            .chain(run)
-            .flatten()
-            .chain(self.run_name.map(|it| (it.0, 9)))
-            .chain(self.way.map(|it| (it, 10)))
-            .map(|(number, index): (u64, u8)| format!(" {PLACE_WORD}{number}/{index}"))
-            .collect()
-    }
-
-    /// The reverse.
-    pub fn recall_places(&mut self, words: &[&str]) {
-        let number = |index: u8| {
-            let suffix = format!("/{index}");
-            words.iter().find_map(|word| word.strip_prefix(PLACE_WORD)?.strip_suffix(&suffix)?.parse().ok())
-        };
-        let place = |first| Some(Place { host: number(first)?, boot: number(first + 1)?, path: number(first + 2)? });
-        (self.place_dialled, self.place_dialling) = (place(0), place(3));
-        (self.run_name, self.way) = (number(9).map(Source), number(10));
-        let times = number(7).map(Slice).zip(number(8).map(Slice));
-        self.run = number(6).zip(times).map(|(folder, (began_by, lasted_to))| Run { folder, began_by, lasted_to });
     }
 }
 
 /// Whether both are known, and not the same.
 fn differ<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
     one.zip(other).is_some_and(|(one, other)| one != other)
-}
-
-impl Readiness {
-    /// A listener has said for how long it has been running, and from which folder. Only the first counts that a link brings.
-    pub(super) fn peer_run(&mut self, link: LinkId, uptime_s: u64, folder: Folder) {
-        let began_by =
-            Slice((self.present.0 + PRESENT_LAG_MAX).saturating_sub(uptime_s.saturating_mul(1000) / Slice::MS));
-        self.with(link, |it| {
-            _ = it.identity.run.get_or_insert(Run { folder: folder.name, began_by, lasted_to: Slice(0) })
-        });
-    }
-
-    /// A peer has answered a question that was sent then. How long ago that was is not known if the node has paused since.
-    pub(super) fn peer_ran(&mut self, now: Instant, link: LinkId, asked_at: Instant) {
-        let asked_in = Slice(self.present.0.saturating_sub(((now - asked_at).as_millis() as u64).div_ceil(Slice::MS)));
-        if asked_at > self.returned.0
-            && let Some(it) = self.witnesses.get_mut(&link).filter(|it| Some(asked_at) > it.paused_at)
-        {
-            it.identity.run.iter_mut().for_each(|run| run.lasted_to = asked_in);
-        }
-    }
-
-    /// A peer has said where it runs. Only the first counts that a link brings.
-    pub(super) fn peer_place(&mut self, link: LinkId, place: Place) {
-        let Some((key, is_outbound)) = self.witnesses.get(&link).map(|it| (it.identity.key, it.is_outbound)) else {
-            return;
-        };
-        for (_, it) in
-            self.witnesses.iter_mut().filter(|(at, it)| **at == link || is_outbound && it.identity.key == key)
-        {
-            let Identity { place_dialled, place_dialling, .. } = &mut it.identity;
-            if is_outbound { place_dialled } else { place_dialling }.get_or_insert(place);
-        }
-    }
 }
 
 impl Place {

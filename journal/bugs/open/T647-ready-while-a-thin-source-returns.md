@@ -1,5 +1,6 @@
 # T647: wiped nodes stay ready for seconds after their only source is back on a thin line
 
+- **Kind:** Stops, warnings and costs
 - **Summary:** Wiped nodes that have stopped waiting for their only source stay ready for 3 to 4 s after it returns on a thin line, where they took 1 to 2 s with debts. They deny nothing meanwhile.
 - **State:** open.
 - **How it showed:** Among four real nodes, the only holder of 11,000 payments came back on 60 kB/s. Its three peers stayed ready for 3.6 to 4.7 s, in two runs, against 0.8 to 2.2 s in one run with debts.

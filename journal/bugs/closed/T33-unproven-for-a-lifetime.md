@@ -1,16 +1,13 @@
 # T33: after a partition, healthy nodes refused some 404s for a lifetime
 
-- **Kind:** `not_ready` without need
-- **Summary:** After a peer has left for good, has rebooted without a `key-file` or has lost a payment that it had named, or `state` is damaged twice or outgrows a full disk, healthy nodes can refuse 404s and digests until expiry. Their linked peers then refuse too. Importing the dead peer's folder ends it in some cases. Amid deaths, restarts and a cut, 24 nodes refused 5, 5 and 64% of digests in three runs. In the last, all of them still refused at the end.
-- **State:** fixed, unless the peer is gone for good, has left no [snapshot](../../decisions/snapshots.md#what-is-left), and [no guess](#guessing-the-subset) finds what it held, or `debts.txt` is damaged. It came with the fix of [W33](../closed/W33-debts-met-by-others.md).
-- **What you may still see:** A peer leaves for good while a node is catching up with it, without a [snapshot](../../decisions/snapshots.md) of its last answer, and the node cannot guess which of its payments that one held. Mostly that takes many clients with wrong clocks, and a peer that leaves in the first seconds or behind congested lines. Or the peer had gaps itself. Or it has no `key-file` and is back as 0.1.0, or on another machine or path, or is a dialler whose folder is empty after a reboot or on a new volume. Or the node is killed just after catching up with it, and does not reach it again. Or `debts.txt` is damaged. The node, and those that rely on it, then refuse some 404s and all whole digests and listings until those stamps expire, though nothing is missing. [The runbook](../../../docs/runbook.md) says how to end that. A guess can also match by chance, and end in a wrong 404: [at most once in 4.8 million](../../../docs/promises.md#what-ready-means) for a range that hides a payment. It can also be a listener that was wiped while the node was paused, and does not say where it runs.
+- **State:** fixed by [gaps](../../decisions/evidence.md), but for [T600](../open/T600-gap-though-nothing-is-lost.md). The rest of this page describes the debts of 0.2.1.
 - **How it showed:** In the simulator, by reading each node's `unproven_ms` once a second. See the table. The stamps could span eight minutes, and include the present.
 - **Cause:** A node that is cut off dials stand-ins, and drops them when its lost peers are back. Those that it had not yet covered left unproven stamps, and were never dialled again. Nor need a debtor be after a restart.
 - **Fix:** The node *visits* each listener that has left a debt, until it has covered it (`links/visits.rs`). That also fetches what only such a peer holds.
 - **Test:** `a_debtor_for_which_there_is_no_slot_is_visited_until_it_has_been_covered`, `one_that_delivers_nothing_gains_no_lasting_link_by_that`.
 - **Cost:** One link beyond `--outbound`, for up to 30 s at a time. One dial every 3 s while a debtor is out of reach. A liar that was once an outbound peer can have that link again and again, until it is banned.
-- **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](../closed/W47-debt-settled-behind-a-balancer.md#after-a-restart).
-- **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](../closed/T35-visits-to-a-liar.md).
+- **Left:** A debtor that is gone for good, has no room for the link, or only dials, if the node cannot guess what it held. The same goes for one that [cannot be told from another listener](W47-debt-settled-behind-a-balancer.md#after-a-restart).
+- **Attacked:** In stories, with a debtor that never delivers, a pause, a stop, free slots and `--outbound 0`. That found [T35](T35-visits-to-a-liar.md).
   With real nodes and a debt written by hand, a visit settled it in under 0.1 s, and the node stayed ready. A debtor that hung up was dialled every 3 s.
 
 The share of the time for which a node was whole but had unproven stamps, before and after. One run each, of 150 s, with 60 nodes of 8 outbound links at 100 tx/s:
@@ -28,7 +25,7 @@ Six or eight listeners that died for good during the others' catch-up left no su
 
 ## Since digests and listings are refused too
 
-That is the price of [W1](../closed/W1-denials-while-behind.md#unproven-stamps). The share of nodes that were whole but had unproven stamps, among 60 of 8 outbound links at 100 tx/s, on three seeds:
+That is the price of [W1](W1-denials-while-behind.md#unproven-stamps). The share of nodes that were whole but had unproven stamps, among 60 of 8 outbound links at 100 tx/s, on three seeds:
 
 | Faults | Right clocks | 5% of clients up to 90 s wrong |
 |---|---|---|
@@ -82,7 +79,7 @@ With the six listeners, that ended when the listeners came back. These tables ar
   And keeping those to sweeps: in a long catch-up, three runs of six were left where one had been.
 - **Attacked:** A range first had 18,500 tries, so the chance was one in 230,000. In 60 random stories, 113 of 173 nodes refused without the search, 57 with those tries, and 57 with the 437 that it has now. The figures below are from before that cut.
   In 134 with a hidden payment, restarts, damage and expiry, the same 67 of 401 nodes denied at the same moments with and without the search. Of those, 53 had no link of their own to the holder when it left, and 13 had no debt of it on record 0.4 s later.
-  The last seems to be [W48](../closed/W48-backlog-that-comes-by-other-peers.md): it kept nothing of the one answer that covered the payment, which came just as a partition ended. `hostile_network` passed on 77 more seeds.
+  The last seems to be [W48](W48-backlog-that-comes-by-other-peers.md): it kept nothing of the one answer that covered the payment, which came just as a partition ended. `hostile_network` passed on 77 more seeds.
   A search also kept all later ranges from their plain comparison, for as long as it took. Those now come first (`what_needs_no_search_does_not_wait_for_one`).
 
 In a story of seven nodes at 290 tx/s, four come back from a wipe, a pause, a cut and a restart, and a listener dies for good 0.1 to 3 s later. Of those 48 nodes, on twelve seeds, so many still refused a minute later:

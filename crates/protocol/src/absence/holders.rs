@@ -1,0 +1,97 @@
+//! The stamps in which the node may hold something that would be lost with it, whoever had accepted that.
+//!
+//! A peer that sends a transaction, or confirms it, is its one known holder. Once a second peer has confirmed its stamps, the node
+//! keeps nothing more of it. If the first goes or falls silent before that, the node holds it *alone*. So it does with all that an
+//! earlier run has left. What came while the node had a single peer counts as such too, since the two may go together.
+//!
+//! **Invariant:** each transaction that two peers were never known to hold at once has its slice in `alone`, or in the list of a
+//! peer that has held it, or is [unconfirmed](super::unconfirmed).
+
+use std::collections::{BTreeMap, BTreeSet};
+use tidewire_transaction::Slice;
+
+use super::spans::Spans;
+use crate::types::range::join;
+use crate::{Instant, NodeKey, SliceRange};
+
+/// A tick of a heal mostly takes far fewer, since a log is nearly in the order of its stamps.
+const UNENTERED_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Holders {
+    alone: Spans,
+    /// Only those that are the one known holder of something.
+    peers: BTreeMap<NodeKey, Holder>,
+}
+
+#[derive(Default)]
+struct Holder {
+    stamps: Spans,
+    /// What has come since the last tick, so that an admission touches no map of ranges.
+    unentered: Vec<SliceRange>,
+    /// When it was last the node's only peer.
+    sole_at: Option<Instant>,
+}
+
+impl Holder {
+    fn enter(&mut self, now: Instant) {
+        join(&mut self.unentered);
+        self.unentered.drain(..).for_each(|range| self.stamps.enter(now, range));
+    }
+}
+
+impl Holders {
+    /// No peer is known to hold what the node does in these stamps.
+    pub fn add_alone(&mut self, now: Instant, stamps: SliceRange) {
+        self.alone.enter(now, stamps);
+    }
+
+    /// This peer is the only one that is known to hold something in these stamps.
+    pub fn add(&mut self, now: Instant, peer: NodeKey, stamps: SliceRange) {
+        let holder = self.peers.entry(peer).or_default();
+        if holder.unentered.last() != Some(&stamps) {
+            holder.unentered.push(stamps);
+        }
+        if holder.unentered.len() >= UNENTERED_MAX {
+            holder.enter(now);
+        }
+    }
+
+    /// A peer has been found to hold all that the node did in a range at that time.
+    pub fn compared(&mut self, now: Instant, peer: NodeKey, as_of: Instant, range: SliceRange) {
+        self.peers.iter_mut().filter(|(other, _)| **other != peer).for_each(|(_, it)| it.stamps.close(as_of, range));
+        self.alone.take(as_of, range).into_iter().for_each(|stamps| self.add(now, peer, stamps));
+    }
+
+    /// Takes the peers that are linked and not silent. Returns what the node has come to hold alone.
+    pub fn review(&mut self, now: Instant, live: &BTreeSet<NodeKey>, alive_from: Slice) -> Spans {
+        let mut left = Spans::default();
+        self.peers.retain(|peer, it| {
+            it.enter(now);
+            it.stamps.expire(alive_from);
+            it.sole_at = if live.len() == 1 { Some(now) } else { it.sole_at };
+            if !live.contains(peer) {
+                left.absorb(&it.stamps);
+            }
+            live.contains(peer) && !it.stamps.is_empty()
+        });
+        self.alone.absorb(&left);
+        self.alone.expire(alive_from);
+        left
+    }
+
+    /// The stamps that count as held alone, as far as this peer is concerned. They are in order.
+    pub fn alone_for(&self, peer: Option<NodeKey>) -> Vec<SliceRange> {
+        let mut all = self.alone.to_vec();
+        for (_, it) in self.peers.iter().filter(|(other, _)| Some(**other) != peer) {
+            all.extend(it.sole_at.into_iter().flat_map(|at| it.stamps.entered_by(at, SliceRange::ALL)));
+        }
+        join(&mut all);
+        all
+    }
+
+    pub fn check_invariants(&self) {
+        self.peers.values().map(|it| &it.stamps).chain([&self.alone]).for_each(Spans::check_invariants);
+        assert!(self.peers.values().all(|it| it.unentered.len() < UNENTERED_MAX));
+    }
+}

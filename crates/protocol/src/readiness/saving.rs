@@ -1,0 +1,112 @@
+//! The list of gaps that is kept for the next run.
+//!
+//! A crash ends every link at once. So that list also has what each linked peer would leave if it went now.
+
+use std::sync::Arc;
+use std::time::Duration;
+use tidewire_transaction::Slice;
+
+use super::witness::Witness;
+use super::{Lapse, Readiness};
+use crate::absence::Gaps;
+use crate::wire::Claim;
+use crate::{Instant, LinkId, SavedGap};
+
+/// How often the list is renewed while it has any.
+const RECORD_INTERVAL: Duration = Duration::from_millis(500);
+/// The samples that it keeps of all linked peers together, and of each one beyond those. They keep changing, and are mostly never
+/// read.
+const LINKS_IDS_MAX: usize = 4096;
+const LINK_IDS_MIN: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    saved: Arc<[SavedGap]>,
+    due_at: Instant,
+    has_new_peer: bool,
+    /// Those of the last run as they were, for as long as the clock by which they expire may be ahead.
+    recalled: Vec<SavedGap>,
+}
+
+impl Ledger {
+    pub fn new(saved: &[SavedGap], present: Slice) -> Self {
+        let dated = |it: &SavedGap| SavedGap { since: if it.since.0 == 0 { present } else { it.since }, ..it.clone() };
+        let recalled = saved.iter().filter(|it| it.lead.is_none()).map(dated).collect();
+        Self { saved: saved.into(), recalled, ..Self::default() }
+    }
+
+    /// Puts the last run's in the place of whatever is left of them.
+    pub fn restore(&self, now: Instant, gaps: &mut Gaps) {
+        gaps.remove(|gap| self.is_recalled(gap));
+        gaps.add(now, self.recalled.iter().cloned());
+    }
+
+    fn is_recalled(&self, gap: &SavedGap) -> bool {
+        self.recalled.iter().any(|it| (it.since, it.cause, &it.peer) == (gap.since, gap.cause, &gap.peer))
+    }
+
+    pub fn forget(&mut self, now: Instant, is_meant: impl Fn(&SavedGap) -> bool) {
+        self.recalled.retain(|it| !is_meant(it));
+        self.due_at = now;
+    }
+}
+
+impl Readiness {
+    pub fn saved_gaps(&self) -> (Arc<[SavedGap]>, Claim) {
+        (self.ledger.saved.clone(), self.tracker.claim().clone())
+    }
+
+    /// Whether those have gained a peer since the last call.
+    pub fn take_new_gap(&mut self) -> bool {
+        std::mem::take(&mut self.ledger.has_new_peer)
+    }
+
+    /// Brings them up to date, unless it has just done so.
+    pub(super) fn record_gaps(&mut self, now: Instant) {
+        if now < self.ledger.due_at {
+            return;
+        }
+        let mut all = self.ledger.recalled.clone();
+        all.extend(self.tracker.gaps.iter().filter(|it| !self.ledger.is_recalled(it)).map(|it| SavedGap::clone(it)));
+        let mut ids_left = LINKS_IDS_MAX;
+        for link in self.witnesses.iter().map(|(&link, _)| link).chain(self.uncrossed.links()) {
+            let ids_max = ids_left.max(LINK_IDS_MIN);
+            let gaps = match self.witnesses.get(&link) {
+                Some(it) => self.gaps_of(now, (link, it), ids_max),
+                None => self.gaps_of_circuit(link, ids_max),
+            };
+            ids_left = ids_left.saturating_sub(gaps.iter().map(SavedGap::id_count).sum());
+            all.extend(gaps);
+        }
+        all.extend(self.outvoted.saved(self.present.0.saturating_mul(Slice::MS)));
+        self.ledger.due_at = if all.is_empty() { now } else { now + RECORD_INTERVAL };
+        if *self.ledger.saved != *all {
+            self.ledger.saved = all.into();
+        }
+    }
+
+    /// It does so at once for a peer of which it has kept nothing since its return. So no crash loses a gap but one that comes
+    /// before the disk has had its time.
+    pub(super) fn record_new_gap(&mut self, now: Instant, link: LinkId) {
+        let is_new =
+            |it: &Witness| it.recorded_at < Some(self.returned.0) && !self.gaps_of(now, (link, it), 0).is_empty();
+        if self.witnesses.get(&link).is_some_and(is_new) {
+            self.with(link, |it| it.recorded_at = Some(now));
+            (self.ledger.due_at, self.ledger.has_new_peer) = (now, true);
+            self.record_gaps(now);
+        }
+    }
+
+    /// The time has moved back, so what had expired of the last run's gaps may be lacking again.
+    pub fn time_moved_back(&mut self, now: Instant, present: Slice) {
+        if !self.ledger.recalled.is_empty() {
+            self.ledger.restore(now, &mut self.tracker.gaps);
+            self.lapse(now, present, Lapse::Absence);
+        }
+    }
+
+    /// It can no longer do that.
+    pub fn time_is_certain(&mut self) {
+        self.ledger.recalled = Vec::new();
+    }
+}
