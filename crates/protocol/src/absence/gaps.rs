@@ -20,6 +20,8 @@ pub(crate) struct Gaps {
     /// Oldest first.
     open: Vec<OpenGap>,
     added_at: Instant,
+    /// Where the living stamps began at the last tick.
+    alive_from: Slice,
     /// The stamps of all of them, in order.
     stamps: Vec<SliceRange>,
     /// The same of those whose peers are not back.
@@ -109,6 +111,7 @@ impl Gaps {
 
     /// `alive` ends at the present.
     pub(super) fn tick(&mut self, pool: &mut LookUps<impl Admitted>, alive: SliceRange) {
+        self.alive_from = alive.start;
         self.open.retain_mut(|it| !it.review(pool, alive));
         self.index();
     }
@@ -158,6 +161,11 @@ impl Gaps {
     /// Their stamps, and those between.
     pub fn hull(&self) -> Option<SliceRange> {
         hull(self.stamps.first().into_iter().chain(self.stamps.last()).copied())
+    }
+
+    /// A gap's hull as peers are told it. They see for themselves what expires, and would otherwise be told at every tick.
+    pub fn told_hull(&self, gap: &OpenGap) -> Option<SliceRange> {
+        gap.hull().map(|it| if it.start <= self.alive_from { SliceRange { start: Slice(0), ..it } } else { it })
     }
 
     /// When one was last added.

@@ -1,8 +1,10 @@
 //! The IDs by which a peer can tell, after the node's departure, whether all that it was shown has come.
 //!
 //! A backlog is a run near the end of the log: what the flood brought during a cut, or what the node has just pulled from across
-//! one. So a new link gets a [reservoir](super::reservoir) of both, and an old link a few of the pulls. Of the flood
-//! an old link gets only what was latest 1, 2, 4 and so on seconds ago, and each source's last late stamp.
+//! one. So there is a [reservoir](super::reservoir) of each. For stamps that differ for the first time a link gets the sparse
+//! samples, which are about a hundred of a million, and all that came while the node had few peers. So the more links a node has,
+//! the less each gets. For stamps that differ again it gets a few of the pulls, what was latest 1, 2, 4 and so on seconds ago, and
+//! each source's last late stamp.
 //!
 //! **Invariant:** the size is fixed, and an admission costs a few steps.
 
@@ -26,9 +28,8 @@ const FREE_MAX: usize = 32;
 const CAP_SHARE_ONE_IN: f64 = 32.0;
 const ID_SIZE: f64 = 10.0;
 const SAVED_SECONDS: f64 = 4.0;
-/// Without one, all links together get so many a second. In a heal each link differs, and full lists for all would slow it.
-const IDS_PER_SECOND: f64 = 100.0;
-const IDS_SAVED_MAX: f64 = 16_384.0;
+/// What the node admits beside so many live peers is soon at too many nodes for a few deaths to take it.
+const MANY_PEERS: usize = 4;
 
 const _: () = assert!(3 * reservoir::SIZE_MAX + 2 * PERIODS + SOURCES_MAX < Holding::SAMPLES_MAX);
 
@@ -58,14 +59,20 @@ pub(super) struct Sampler {
     /// In IDs.
     budget: Option<TokenBucket>,
     pub is_uplink_thin: bool,
+    /// Those that are linked and not silent.
+    pub peers: usize,
 }
 
 impl Sampler {
     /// The upload may have a `cap`, in bytes a second.
     pub fn new(now: Instant, cap: Option<u64>) -> Self {
-        let share = cap.map_or(f64::INFINITY, |cap| cap as f64 / CAP_SHARE_ONE_IN / ID_SIZE);
-        let budget = TokenBucket::full(IDS_SAVED_MAX.min(SAVED_SECONDS * share), IDS_PER_SECOND.min(share), now);
-        Self { budget: Some(budget), ..Self::default() }
+        let share = cap.map(|cap| cap as f64 / CAP_SHARE_ONE_IN / ID_SIZE);
+        Self { budget: share.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)), ..Self::default() }
+    }
+
+    /// Whether the node has so few peers that all holders of what it admits may be lost together.
+    pub fn is_exposed(&self) -> bool {
+        self.peers < MANY_PEERS
     }
 
     /// The flood's slices end at the `present`.
@@ -74,7 +81,7 @@ impl Sampler {
             Origin::Own => None,
             Origin::Flooded(link) | Origin::Pulled(link) => Some(link),
         };
-        let sample = Sample { id, admitted_at: now, source };
+        let sample = Sample { id, admitted_at: now, source, is_exposed: self.is_exposed() };
         if id.slice >= present {
             self.ahead.add(sample);
         }
@@ -92,7 +99,8 @@ impl Sampler {
 
     /// One that the pool has been found to hold. The `newest` stamps stand for what the flood had brought.
     pub fn recall(&mut self, now: Instant, id: HalfId, is_newest: bool) {
-        if is_newest { &mut self.flooded } else { &mut self.pulled }.add(Sample { id, admitted_at: now, source: None });
+        let sample = Sample { id, admitted_at: now, source: None, is_exposed: true };
+        if is_newest { &mut self.flooded } else { &mut self.pulled }.add(sample);
     }
 
     pub fn tick(&mut self, now: Instant, present: Slice) {
@@ -106,9 +114,15 @@ impl Sampler {
 
     /// For stamps that this link's peer has not been told of before.
     pub fn first_samples(&self, link: Option<LinkId>) -> impl Iterator<Item = HalfId> {
-        let ahead = self.ahead.iter().filter(|it| it.id.slice.0 + FLOODED_SLICES >= self.present.0);
-        let all = self.flooded.iter().chain(self.pulled.iter()).chain(ahead);
+        let ahead = self.ahead.sparse().filter(|it| it.id.slice.0 + FLOODED_SLICES >= self.present.0);
+        let all = self.flooded.sparse().chain(self.pulled.sparse()).chain(ahead);
         all.filter(move |it| it.source != link).map(|it| it.id)
+    }
+
+    /// All that were admitted by then, but for the exposed ones, which are among the first samples.
+    pub fn dense_samples(&self, by: Instant) -> impl Iterator<Item = HalfId> {
+        let all = [&self.flooded, &self.pulled, &self.ahead].into_iter().flat_map(Reservoir::iter);
+        all.filter(move |it| it.admitted_at <= by && !it.is_exposed).map(|it| it.id)
     }
 
     /// For stamps that it has been told of, no earlier than that time. Each comes with when it was admitted.

@@ -43,6 +43,7 @@ pub(super) struct Told {
     /// does not believe the node or has no use for IDs, and on a thin line they would hold up what bears the node out.
     is_heeded: bool,
     has_heard_echo: bool,
+    has_pulled: bool,
     /// The stamps whose first samples wait for that.
     deferred: Spans,
     /// What the node holds alone: where the peer has had no word of that, and where that was too much to list.
@@ -193,6 +194,19 @@ impl Told {
         self.take_ids(from, ids, &new)
     }
 
+    /// What goes ahead of the answer to a pull. A backlog that is pulled comes in no order, so its sparse samples may all come before
+    /// the rest. So the first pull gets the dense ones of what the node had when the link began, wherever the two differ.
+    /// While the node `is_replaying`, backlogs are too long for those. Its peers follow logs too, and pull only their ends.
+    pub fn before_pull(&mut self, from: &mut Sources<impl Admitted>, is_replaying: bool) -> Vec<Holding> {
+        if std::mem::replace(&mut self.has_pulled, true) || is_replaying {
+            return Vec::new();
+        }
+        let differing = self.differing.to_vec();
+        let is_meant = |id: &HalfId| touches(&differing, SliceRange::of_slice(id.slice));
+        let ids = from.sampler.dense_samples(self.linked_at).filter(is_meant).collect();
+        self.take_ids(from, ids, &differing)
+    }
+
     /// For the stamps in these ranges of which the peer has not been told before.
     fn first_samples(&self, sampler: &Sampler, ranges: &[SliceRange]) -> Vec<HalfId> {
         if ranges.iter().all(|&range| self.echoed.includes(range)) {
@@ -248,9 +262,12 @@ impl Told {
         from: &mut Sources<impl Admitted>,
         stamps: Vec<SliceRange>,
     ) -> (Vec<SliceRange>, Vec<HalfId>) {
+        // Each peer that falls silent leaves something, and in an overload all do so in turn. Long lists on many links would feed that.
+        let is_first = stamps.iter().any(|&range| !self.due.entered_by(self.linked_at, range).is_empty());
+        let most = if is_first || from.sampler.is_exposed() { Holding::INVENTORY_MAX } else { PROMPT_MAX };
         stamps.iter().for_each(|&range| self.due.close(from.now, range));
         let (count, mut ids) = (from.count_in(&stamps), Vec::new());
-        let is_read = count <= Holding::INVENTORY_MAX
+        let is_read = count <= most
             && from.sampler.pays_for(from.now, count)
             && stamps.iter().all(|&range| from.pool.for_each_in(range, |entry| ids.push(HalfId::of(&entry.id))));
         if !is_read || ids.len() != count {

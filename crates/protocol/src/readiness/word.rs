@@ -18,6 +18,9 @@ pub(super) const BEHIND: u8 = UNFED_MAX + 1;
 /// A node that has said that it is unfed by 1 for so long says 2, so the word goes any distance. In a ring that has lost its
 /// cause, that first 1 makes the next node say 0, and the gap grows with each link until it covers the ring.
 const FAINT_TIME: Duration = Duration::from_millis(500);
+/// A node that is behind takes back caveats only so often. In a heal they come and go at every node, and each that goes is counted
+/// down on every link. Its peers cannot go by its word meanwhile anyway.
+const TAKING_BACK_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Word {
@@ -88,6 +91,7 @@ pub(super) struct Exchange {
     least_doubt: Option<u8>,
     pub told: Word,
     faint_since: Option<Instant>,
+    taken_back_at: Instant,
     /// What each end cannot read, once it has said so, and when the peer's last changed.
     unread_heard: Option<Option<SliceRange>>,
     unread_told: Option<Option<SliceRange>>,
@@ -164,6 +168,12 @@ impl Exchange {
     pub fn tell(&mut self, now: Instant, mut word: Word, is_faint: bool, unread: Option<SliceRange>) -> Vec<Message> {
         self.faint_since = self.faint_since.or(Some(now)).filter(|_| is_faint);
         word.unfed += u8::from(self.faint_since.is_some_and(|since| now - since >= FAINT_TIME));
+        let harsher = word.on_top_of(self.told).caveat;
+        if word.is_behind() && now - self.taken_back_at < TAKING_BACK_INTERVAL {
+            word.caveat = harsher;
+        } else if word.caveat != harsher {
+            self.taken_back_at = now;
+        }
         let old = std::mem::replace(&mut self.told, word);
         // That goes without saying until the node has a caveat.
         let is_unread_due = self.unread_told.map_or(word.own_caveat().is_some(), |told| told != unread);
