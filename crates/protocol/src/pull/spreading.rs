@@ -10,6 +10,7 @@
 //!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil. But once an overload
 //!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
 //! 3. **Its answers are short** from then on, since all that it asks of its peers waits behind them.
+//!    Among many peers, each further copy of a slice also waits until the last has had time to leave.
 //!
 //! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink, and none
 //! waits once first copies have run out.
@@ -48,6 +49,8 @@ const RUN_OUT_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Spreading {
     /// When each slice was last sent, and to whom.
     sent: BTreeMap<Slice, (Instant, LinkId)>,
+    /// When each of those that has been sent again may be so once more.
+    repeatable_at: BTreeMap<Slice, Instant>,
     takers: BTreeMap<LinkId, Taker>,
     /// The bytes of all the first copies that have been sent, and when the last was.
     first_copies: usize,
@@ -77,6 +80,7 @@ impl Default for Spreading {
         let served_lately = Rate::new(SERVED_MEMORY);
         Self {
             sent,
+            repeatable_at: BTreeMap::new(),
             takers,
             first_copies,
             served,
@@ -104,7 +108,8 @@ impl Spreading {
         let taker = self.takers.entry(link).or_insert(Taker { pulled_at: now, may_insist_from: 0 });
         taker.pulled_at = now;
         let has_share = !is_drained || is_idle || self.first_copies >= taker.may_insist_from;
-        now >= self.congested_until || insists && has_share
+        let is_spaced = !is_drained || self.repeatable_at.get(&slice).is_none_or(|&at| now >= at);
+        now >= self.congested_until || insists && has_share && is_spaced
     }
 
     /// So many transactions of it have been sent, of so many bytes.
@@ -116,6 +121,11 @@ impl Spreading {
             let price = if self.is_drained(now) { bytes * FIRST_COPIES_PER_REPEAT * self.takers.len() } else { 0 };
             let charge = |it: &mut Taker| it.may_insist_from = it.may_insist_from.max(self.first_copies) + price;
             self.takers.entry(link).and_modify(charge);
+            // Among many takers a copy is long on the line, and all others would insist on their own meanwhile.
+            if count > 0 && self.takers.len() > SHARERS_MAX {
+                let takes = (weight * self.takers.len()) as f64 / self.served_lately.per_second(now);
+                self.repeatable_at.insert(slice, now + Duration::from_secs_f64(takes).min(SPREADING_TIME));
+            }
         } else {
             self.first_copies += bytes;
             self.first_copy_at = if count > 0 { now } else { self.first_copy_at };
@@ -138,6 +148,7 @@ impl Spreading {
         let is_queueing = |link, peer: &Peer| is_queueing(link, peer) && !peer.is_silent(Instant::default(), now);
         let memory = if self.is_drained(now) { SPREADING_TIME_DRAINED } else { SPREADING_TIME };
         self.sent.retain(|_, (at, _)| now - *at < memory);
+        self.repeatable_at.retain(|_, at| now < *at);
         self.takers.retain(|&link, taker| now - taker.pulled_at < memory && links.get(link).is_some());
         let (served, served_min) = match self.is_drained(now) {
             true => (self.served_lately.per_second(now).max(self.served.per_second(now)), flooded),
