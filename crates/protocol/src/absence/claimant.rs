@@ -19,6 +19,10 @@ const CONFIRMED_ONCE_MAX: usize = 4;
 /// So names cost a link 10 B a second at most.
 const NAMES_PER_SECOND: f64 = 1.0;
 const NAMES_SAVED_MAX: f64 = (2 * ALONE_MAX + CONFIRMED_ONCE_MAX) as f64;
+/// Each claim also takes one from the ration for so many links, since it is a packet on each. While the flood is late, a claim would
+/// otherwise change every second at every node.
+const LINKS_PER_NAME: usize = 16;
+const PRICE_MAX: usize = 4;
 /// A range is rounded outwards to 16 s, so that it seldom has to be told again.
 const ROUNDED_TO: u64 = 256;
 /// While the range stays the same, its last ID is renewed so often.
@@ -49,8 +53,12 @@ impl Claimant {
     }
 
     /// A name that is no longer needed is not taken back, since it costs a peer nothing once it has the transaction.
-    pub fn review(&mut self, now: Instant, unconfirmed: &Unconfirmed) {
-        let (balance, told) = (self.ration.balance(now), &self.claim);
+    pub fn review(&mut self, now: Instant, unconfirmed: &Unconfirmed, links: usize) {
+        let price = PRICE_MAX.min(links / LINKS_PER_NAME) as f64;
+        let (balance, told) = (self.ration.balance(now) - price, &self.claim);
+        if balance < 0.0 && self.spans(unconfirmed.alone_stamps()) && unconfirmed.last_alone().is_some() {
+            return;
+        }
         let is_affordable = |alone: &Vec<_>| alone.len() as f64 <= balance;
         let are_told = |names: &Vec<_>| names.iter().all(|id| told.names.contains(id));
         let mut next = match unconfirmed.alone_if_few(ALONE_MAX).filter(|it| are_told(it) || is_affordable(it)) {
@@ -69,17 +77,21 @@ impl Claimant {
         next.names.extend(once.filter(|id| has_spare || told.names.contains(id)));
         next.names.sort_unstable();
         if is_due || !are_told(&next.names) {
-            self.ration.spend(next.names.len() as f64);
+            self.ration.spend(price + next.names.len() as f64);
             (self.claim, self.version, self.changed_at) = (next, self.version + 1, now);
         }
+    }
+
+    /// Whether the claim has a range, and that takes in these stamps.
+    fn spans(&self, stamps: Option<SliceRange>) -> bool {
+        self.claim.stamps.is_some_and(|range| stamps.is_none_or(|it| it.within(range) == it))
     }
 
     pub fn check_invariants(&self, unconfirmed: &Unconfirmed) {
         let is_named =
             unconfirmed.alone_if_few(ALONE_MAX).is_some_and(|it| it.iter().all(|id| self.claim.names.contains(id)));
-        let is_spanned = |stamps: SliceRange| self.claim.stamps.is_some_and(|it| stamps.within(it) == stamps);
         let stamps = unconfirmed.alone_stamps();
-        assert!(is_named || stamps.is_some_and(is_spanned), "{stamps:?} are not in {:?}", self.claim);
+        assert!(is_named || self.spans(stamps), "{stamps:?} are not in {:?}", self.claim);
     }
 }
 

@@ -1,13 +1,13 @@
 //! The stamps in which the node may hold something that would be lost with it, whoever had accepted that.
 //!
 //! A peer that sends a transaction, or confirms it, is its one known holder. Once a second peer has confirmed its stamps, the node
-//! keeps nothing more of it. If the first goes or falls silent before that, the node holds it *alone*. So it does with all that an
+//! keeps nothing more of it. If the first goes before that, or while it is silent, the node holds it *alone*. So it does with all that an
 //! earlier run has left. What came while the node had a single peer counts as such too, since the two may go together.
 //!
 //! **Invariant:** each transaction that two peers were never known to hold at once has its slice in `alone`, or in the list of a
 //! peer that has held it, or is [unconfirmed](super::unconfirmed).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewire_transaction::Slice;
 
 use super::spans::Spans;
@@ -31,6 +31,7 @@ struct Holder {
     unentered: Vec<SliceRange>,
     /// When it was last the node's only peer.
     sole_at: Option<Instant>,
+    is_silent: bool,
 }
 
 impl Holder {
@@ -59,23 +60,29 @@ impl Holders {
 
     /// A peer has been found to hold all that the node did in a range at that time.
     pub fn compared(&mut self, now: Instant, peer: NodeKey, as_of: Instant, range: SliceRange) {
+        let silent = self.peers.iter().filter(|(other, it)| it.is_silent && **other != peer);
+        let mut alone = Vec::from_iter(silent.flat_map(|(_, it)| it.stamps.entered_by(as_of, range)));
+        alone.extend(self.alone.take(as_of, range));
         self.peers.iter_mut().filter(|(other, _)| **other != peer).for_each(|(_, it)| it.stamps.close(as_of, range));
-        self.alone.take(as_of, range).into_iter().for_each(|stamps| self.add(now, peer, stamps));
+        alone.into_iter().for_each(|stamps| self.add(now, peer, stamps));
     }
 
-    /// Takes the peers that are linked and not silent. Returns what the node has come to hold alone.
-    pub fn review(&mut self, now: Instant, live: &BTreeSet<NodeKey>, alive_from: Slice) -> Spans {
-        let mut left = Spans::default();
+    /// Takes the peers that are linked, each with whether it is live. Returns what the node has come to hold alone.
+    pub fn review(&mut self, now: Instant, linked: &BTreeMap<NodeKey, bool>, alive_from: Slice) -> Spans {
+        let (mut left, has_one) = (Spans::default(), linked.values().filter(|is_live| **is_live).count() == 1);
         self.peers.retain(|peer, it| {
             it.enter(now);
             it.stamps.expire(alive_from);
-            it.sole_at = if live.len() == 1 { Some(now) } else { it.sole_at };
-            if !live.contains(peer) {
+            it.sole_at = if has_one { Some(now) } else { it.sole_at };
+            let was_silent = std::mem::replace(&mut it.is_silent, linked.get(peer) != Some(&true));
+            if it.is_silent && !was_silent {
                 left.absorb(&it.stamps);
             }
-            live.contains(peer) && !it.stamps.is_empty()
+            if !linked.contains_key(peer) {
+                self.alone.absorb(&it.stamps);
+            }
+            linked.contains_key(peer) && !it.stamps.is_empty()
         });
-        self.alone.absorb(&left);
         self.alone.expire(alive_from);
         left
     }
@@ -83,6 +90,7 @@ impl Holders {
     /// The stamps that count as held alone, as far as this peer is concerned. They are in order.
     pub fn alone_for(&self, peer: Option<NodeKey>) -> Vec<SliceRange> {
         let mut all = self.alone.to_vec();
+        all.extend(self.peers.values().filter(|it| it.is_silent).flat_map(|it| it.stamps.ranges()));
         for (_, it) in self.peers.iter().filter(|(other, _)| Some(**other) != peer) {
             all.extend(it.sole_at.into_iter().flat_map(|at| it.stamps.entered_by(at, SliceRange::ALL)));
         }

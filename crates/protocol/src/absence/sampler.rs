@@ -29,7 +29,7 @@ const CAP_SHARE_ONE_IN: f64 = 32.0;
 const ID_SIZE: f64 = 10.0;
 const SAVED_SECONDS: f64 = 4.0;
 /// What the node admits beside so many live peers is soon at too many nodes for a few deaths to take it.
-const MANY_PEERS: usize = 4;
+pub(super) const MANY_PEERS: usize = 4;
 
 const _: () = assert!(3 * reservoir::SIZE_MAX + 2 * PERIODS + SOURCES_MAX < Holding::SAMPLES_MAX);
 
@@ -70,18 +70,13 @@ impl Sampler {
         Self { budget: share.map(|it| TokenBucket::full(SAVED_SECONDS * it, it, now)), ..Self::default() }
     }
 
-    /// Whether the node has so few peers that all holders of what it admits may be lost together.
-    pub fn is_exposed(&self) -> bool {
-        self.peers < MANY_PEERS
-    }
-
     /// The flood's slices end at the `present`.
     pub fn admitted(&mut self, now: Instant, id: HalfId, origin: Origin, present: Slice) {
         let source = match origin {
             Origin::Own => None,
             Origin::Flooded(link) | Origin::Pulled(link) => Some(link),
         };
-        let sample = Sample { id, admitted_at: now, source, is_exposed: self.is_exposed() };
+        let sample = Sample { id, admitted_at: now, source, is_exposed: self.peers < MANY_PEERS };
         if id.slice >= present {
             self.ahead.add(sample);
         }
@@ -113,10 +108,10 @@ impl Sampler {
     }
 
     /// For stamps that this link's peer has not been told of before.
-    pub fn first_samples(&self, link: Option<LinkId>) -> impl Iterator<Item = HalfId> {
+    pub fn first_samples(&self, link: Option<LinkId>) -> impl Iterator<Item = Sample> {
         let ahead = self.ahead.sparse().filter(|it| it.id.slice.0 + FLOODED_SLICES >= self.present.0);
         let all = self.flooded.sparse().chain(self.pulled.sparse()).chain(ahead);
-        all.filter(move |it| it.source != link).map(|it| it.id)
+        all.filter(move |it| it.source != link)
     }
 
     /// All that were admitted by then, but for the exposed ones, which are among the first samples.

@@ -24,7 +24,7 @@ const GRACE: Duration = Duration::from_secs(5);
 const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone.
 const PROMPT_MAX: usize = 64;
-/// An echo after the first has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
+/// An echo after the first, or a pull, has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
 const LATER_MAX: usize = 8;
 
 #[derive(Default)]
@@ -33,6 +33,8 @@ pub(super) struct Told {
     /// The far end of a circuit has none.
     key: Option<NodeKey>,
     linked_at: Instant,
+    /// Where the flood's slices ended then.
+    present_at_link: Slice,
     /// The version of the claim, or 0.
     claim: u64,
     /// When an echo last answered for each slice.
@@ -43,7 +45,6 @@ pub(super) struct Told {
     /// does not believe the node or has no use for IDs, and on a thin line they would hold up what bears the node out.
     is_heeded: bool,
     has_heard_echo: bool,
-    has_pulled: bool,
     /// The stamps whose first samples wait for that.
     deferred: Spans,
     /// What the node holds alone: where the peer has had no word of that, and where that was too much to list.
@@ -65,6 +66,7 @@ pub(super) struct Sources<'a, P> {
     pub held: SliceRange,
     pub sampler: &'a mut Sampler,
     pub holders: &'a Holders,
+    pub has_many_links: bool,
 }
 
 impl<P: Admitted> Sources<'_, P> {
@@ -75,8 +77,10 @@ impl<P: Admitted> Sources<'_, P> {
 }
 
 impl Told {
-    pub fn new(now: Instant, (link, key): (LinkId, Option<NodeKey>), holders: &Holders) -> Self {
-        Self { link: Some(link), key, linked_at: now, due: Spans::of(now, holders.alone_for(key)), ..Self::default() }
+    /// The flood's slices end at the `present`.
+    pub fn new(now: Instant, present: Slice, (link, key): (LinkId, Option<NodeKey>), holders: &Holders) -> Self {
+        let due = Spans::of(now, holders.alone_for(key));
+        Self { link: Some(link), key, linked_at: now, present_at_link: present, due, ..Self::default() }
     }
 
     pub fn owe_receipt(&mut self, id: &TransactionId) {
@@ -135,8 +139,7 @@ impl Told {
             let is_new = |(id, at): &(HalfId, Instant)| {
                 touches(differing, SliceRange::of_slice(id.slice)) && Some(*at) >= self.echoed.time_of(id.slice)
             };
-            let later = Vec::from_iter(from.sampler.samples_since(since, self.link).filter(is_new).map(|(id, _)| id));
-            ids.extend(later.iter().step_by(later.len().div_ceil(LATER_MAX).max(1)));
+            ids.extend(few_of(from.sampler.samples_since(since, self.link).filter(is_new).map(|(id, _)| id).collect()));
         }
         same.iter().chain(differing).for_each(|&range| self.echoed.enter(from.now, range));
         self.take_ids(from, ids, differing)
@@ -194,17 +197,16 @@ impl Told {
         self.take_ids(from, ids, &new)
     }
 
-    /// What goes ahead of the answer to a pull. A backlog that is pulled comes in no order, so its sparse samples may all come before
-    /// the rest. So the first pull gets the dense ones of what the node had when the link began, wherever the two differ.
-    /// While the node `is_replaying`, backlogs are too long for those. Its peers follow logs too, and pull only their ends.
-    pub fn before_pull(&mut self, from: &mut Sources<impl Admitted>, is_replaying: bool) -> Vec<Holding> {
-        if std::mem::replace(&mut self.has_pulled, true) || is_replaying {
+    /// What goes with the answer to a pull that begins at a slice. A backlog comes from several peers and in no strict order, so all
+    /// its first samples may come before the rest. So each pull of one gets a few more, of what it has yet to reach.
+    pub fn with_pull(&mut self, from: &mut Sources<impl Admitted>, start: Slice) -> Vec<Holding> {
+        if start >= self.present_at_link {
             return Vec::new();
         }
-        let differing = self.differing.to_vec();
-        let is_meant = |id: &HalfId| touches(&differing, SliceRange::of_slice(id.slice));
-        let ids = from.sampler.dense_samples(self.linked_at).filter(is_meant).collect();
-        self.take_ids(from, ids, &differing)
+        let stamps = intersection(&self.differing.to_vec(), &[SliceRange { start, ..SliceRange::ALL }]);
+        let is_meant = |id: &HalfId| touches(&stamps, SliceRange::of_slice(id.slice));
+        let ids = few_of(from.sampler.dense_samples(self.linked_at).filter(is_meant).collect());
+        self.take_ids(from, ids, &[])
     }
 
     /// For the stamps in these ranges of which the peer has not been told before.
@@ -214,7 +216,10 @@ impl Told {
         }
         let is_new =
             |slice: Slice| touches(ranges, SliceRange::of_slice(slice)) && self.echoed.time_of(slice).is_none();
-        sampler.first_samples(self.link).filter(|it| is_new(it.slice)).collect()
+        // What has come since the link began is mostly on its way to the peer too, and every link differs while the flood is late.
+        let all = sampler.first_samples(self.link).filter(|it| is_new(it.id.slice));
+        let (kept, later): (Vec<_>, Vec<_>) = all.partition(|it| it.is_exposed || it.admitted_at <= self.linked_at);
+        kept.iter().map(|it| it.id).chain(few_of(later.iter().map(|it| it.id).collect())).collect()
     }
 
     /// The list that is due, then these samples of some ranges, and any change in what is unlisted.
@@ -264,7 +269,7 @@ impl Told {
     ) -> (Vec<SliceRange>, Vec<HalfId>) {
         // Each peer that falls silent leaves something, and in an overload all do so in turn. Long lists on many links would feed that.
         let is_first = stamps.iter().any(|&range| !self.due.entered_by(self.linked_at, range).is_empty());
-        let most = if is_first || from.sampler.is_exposed() { Holding::INVENTORY_MAX } else { PROMPT_MAX };
+        let most = if is_first || !from.has_many_links { Holding::INVENTORY_MAX } else { PROMPT_MAX };
         stamps.iter().for_each(|&range| self.due.close(from.now, range));
         let (count, mut ids) = (from.count_in(&stamps), Vec::new());
         let is_read = count <= most
@@ -299,4 +304,9 @@ impl Told {
             .for_each(Spans::check_invariants);
         assert!(self.receipts.len() <= RECEIPTS_MAX);
     }
+}
+
+/// At even steps, from the first.
+fn few_of(ids: Vec<HalfId>) -> Vec<HalfId> {
+    ids.iter().step_by(ids.len().div_ceil(LATER_MAX).max(1)).copied().collect()
 }

@@ -1,5 +1,6 @@
 //! Tells the [gap tracker](crate::absence) what the node holds and who has confirmed that, and carries its messages.
 
+use std::collections::BTreeMap;
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use super::Readiness;
@@ -161,8 +162,9 @@ impl Readiness {
     }
 
     pub(super) fn review_holders(&mut self, now: Instant, alive_from: Slice) {
-        let live = self.witnesses.values().filter(|it| !it.record.is_silent).map(|it| it.identity.key);
-        self.tracker.review_holders(now, &live.collect(), alive_from);
+        let mut linked = BTreeMap::new();
+        self.witnesses.values().for_each(|it| *linked.entry(it.identity.key).or_default() |= !it.record.is_silent);
+        self.tracker.review_holders(now, &linked, alive_from);
     }
 
     pub(super) fn flooded_slices(&self) -> SliceRange {
