@@ -22,7 +22,8 @@ const RECEIPTS_MAX: usize = 32 * Holding::KEPT_MAX;
 const GRACE: Duration = Duration::from_secs(5);
 /// The peer is told so often that less is unlisted, and at once that nothing is.
 const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
-/// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone.
+/// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone. It goes in pieces of this
+/// size, or the peer would hear nothing whole meanwhile, and take the node for silent.
 const PROMPT_MAX: usize = 64;
 /// An echo after the first, or a pull, has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
 const LATER_MAX: usize = 8;
@@ -239,8 +240,9 @@ impl Told {
             of.iter().for_each(|&range| self.unsampled.enter(from.now, range.within(from.held)));
             ids.clear();
         }
-        news.extend((!list.is_empty()).then_some(Holding::Inventory(list)));
-        let (unlisted, samples) = (self.take_unlisted(from, &[]), (!ids.is_empty()).then_some(Holding::Samples(ids)));
+        news.extend(list.chunks(PROMPT_MAX).map(|ids| Holding::Inventory(ids.to_vec())));
+        let unlisted = Vec::from_iter(self.take_unlisted(from, &[]));
+        let samples = Vec::from_iter(ids.chunks(PROMPT_MAX).map(|ids| Holding::Samples(ids.to_vec())));
         // Samples that were told as left out have to come before that is taken back.
         news.extend(if was_deferred { [samples, unlisted] } else { [unlisted, samples] }.into_iter().flatten());
         news
