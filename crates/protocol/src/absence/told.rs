@@ -206,8 +206,14 @@ impl Told {
         }
         let stamps = intersection(&self.differing.to_vec(), &[SliceRange { start, ..SliceRange::ALL }]);
         let is_meant = |id: &HalfId| touches(&stamps, SliceRange::of_slice(id.slice));
-        let ids = few_of(from.sampler.dense_samples(self.linked_at).filter(is_meant).collect());
-        self.take_ids(from, ids, &[])
+        let all = Vec::from_iter(from.sampler.dense_samples(self.linked_at).filter(is_meant));
+        // Its pulls are short and many.
+        if from.sampler.is_uplink_thin {
+            let left_out = hull(all.iter().map(|id| SliceRange::of_slice(id.slice)));
+            left_out.into_iter().for_each(|range| self.unsampled.enter(from.now, range));
+            return self.take_ids(from, Vec::new(), &[]);
+        }
+        self.take_ids(from, few_of(all), &[])
     }
 
     /// For the stamps in these ranges of which the peer has not been told before.

@@ -77,7 +77,10 @@ impl Readiness {
             self.is_open(it) || self.is_believed(it) && (it.is_ahead() || is_decisive && record.has_count_from(now));
         let owes_all = is_certain || self.has_more(now, it);
         // What is not yet overdue is mostly about to come, so it is not worth keeping against a crash.
-        let is_due = record.is_unheard() || record.is_lacking(now) || self.tracker.is_due(link);
+        let is_due = record.is_unheard()
+            || record.is_lacking(now)
+            || deliveries.is_amid_backlog(now, false)
+            || self.tracker.is_due(link);
         let is_mere_claim = it.is_stranger || it.is_outvoted || deliveries.has_disowned();
         let weight = if is_mere_claim { self.least_weight(now, it) } else { Some(Weight::Any) };
         let least = if owes_all { Some(Weight::Any) } else { weight.filter(|_| is_due) };
