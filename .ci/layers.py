@@ -35,7 +35,7 @@ BUDGETS = {
     "reconcile": 1850,
     "denial": 1600,
     "clock": 1550,
-    "absence": 2400,
+    "absence": 2500,
     "repair": 1150,
     "check": 1150,
     "io": 1100,

@@ -82,6 +82,8 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
 | [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did |
 | [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |
+| [sparse-samples](decisions/sparse-samples.md) | What made gaps cheap enough for heals and overloads, change by change |
+| [holding-back-gaps](decisions/holding-back-gaps.md), [evidence-in-shadow](decisions/evidence-in-shadow.md) | Why the first switch was taken out, and the plan before it |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
 | [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |

@@ -1,8 +1,8 @@
 # The evidence in shadow, and the plan for its switch
 
-**Status:** in shadow. Answers still go by [debts](every-difference.md). The gap tracker in `protocol/src/absence` runs beside them only in the oracle, under the feature `HOLDING`. [The switch](#the-switch) is planned below. It has since been [built](evidence.md), and [held back](holding-back-gaps.md).
+**Status:** superseded by [the switch](evidence.md). While this was current, answers went by [debts](every-difference.md), and the gap tracker ran beside them only in the oracle.
 
-**Problem.** One node's death can make all others refuse digests for two hours ([T33](../bugs/open/T33-unproven-for-a-lifetime.md)). A node keeps each hash in which a departed peer differed. To prove one it has to guess which of its own payments that peer held, which seldom works.
+**Problem.** One node's death can make all others refuse digests for two hours ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A node keeps each hash in which a departed peer differed. To prove one it has to guess which of its own payments that peer held, which seldom works.
 In a trial of ordinary life on 24 nodes, 0.2.1 refused 55 and 60% of digests in two runs of three.
 
 **Choice.** The holder says what it holds alone, and gives IDs from the end of its log. A departed peer leaves those, and counts. All but its claimed range end when the payments arrive, from anywhere.

@@ -1,6 +1,6 @@
 # Keep only evidence that can be checked
 
-**Status:** built, and [not ready](#where-the-switch-stands). In `9730092b` it has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
+**Status:** current, with [sparser samples](sparse-samples.md) and no budget of IDs. This page tells of its first form, which was [held back](holding-back-gaps.md). It has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
 
 **Problem.** One node's death could make all others refuse digests for two hours ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A node kept each hash in which a departed peer had differed. To prove one it had to guess which of its own payments that peer held, which seldom works.
 In a trial of ordinary life on 24 nodes, 0.2.1 refused 55 and 60% of digests in two runs of three.
@@ -95,13 +95,13 @@ A rehearsal of the switch (`bc5dc9dc`) had left these untraced. All pass.
 - A first `Samples` or `Inventory` is up to 50 kB on each new link that differs. The budget pays for about six at once, so **in a heal of a node with many links most get only a mark,** which lasts if it dies before it is covered. Under `--max-upload` they get a 32nd of the cap, and on a thin uplink a few at a time. What does not fit is marked.
 - Over 11 sizes, a large backlog on a line of 1 Mbit/s takes 1.36 times what the line needs, against 1.26 with claims and IDs off.
 - Whoever can dial a full node that is a peer's only way can leave that peer a lasting gap by a false mark. It took one valid payment before.
-- Two stories of thin lines miss their limits ([T602](../bugs/open/T602-two-thin-lines-since-gaps.md)).
+- Two stories of thin lines missed their limits ([T602](../bugs/closed/T602-two-thin-lines-since-gaps.md)).
 - A migrated fingerprint can no longer be proven. A node that upgrades with one refuses those stamps until its peer is back or they expire.
 - While a network has nodes of 0.2.1, each that dies for good with an open difference leaves a lasting gap.
 
-## Where the switch stands
+## Where the switch stood
 
-**It does not pass all tests.** Its best state is `9730092b`. The simulations were first run after it had landed, which left too little time. Run them, and `ordinary_life`, at every step.
+**It did not pass all tests.** Its best state was `9730092b`. The simulations were first run after it had landed, which left too little time. Run them, and `ordinary_life`, at every step.
 
 The fixes were (a) 8 samples in a later echo, (b) the budget of IDs, (c) marks in place of IDs and no `Kept` while the network is late, with fewer requests under a heavy flood (`1758eccc`), and (d) [a cheaper replay](replay-timeline.md) (`5b1bedff`).
 
@@ -125,7 +125,7 @@ The fixes were (a) 8 samples in a later echo, (b) the budget of IDs, (c) marks i
 
 The other stories, the oracle and the check of promises on real nodes have not run on `9730092b`.
 
-**The lesson.** Full IDs on every differing link cost too much, and a mark in their place brings lasting refusals back. A budget only chooses between the two. What has to shrink is the evidence that each link needs. Two ideas are untried:
+**The lesson.** Full IDs on every differing link cost too much, and a mark in their place brings lasting refusals back. A budget only chooses between the two. What has to shrink is the evidence that each link needs. Two ideas were untried then:
 
 - Give IDs only to a peer that pulls from the node. Give the others a handful, whose arrival shows that the side has been reached, and mark only what is held alone.
 - Let a mark carry the last ID of the log there, so that it can end by arrival.

@@ -1,6 +1,6 @@
-# The switch to gaps is held back
+# The switch to gaps was held back
 
-**Status:** current. Answers still go by [debts](every-difference.md), so [T33](../bugs/open/T33-unproven-for-a-lifetime.md) is open. [The switch](evidence.md) is whole in `0fe6d349`, and the commit after that takes it out.
+**Status:** superseded. It is back, with [sparse samples](sparse-samples.md) in place of a budget. [The switch](evidence.md) was whole in `0fe6d349`, and `f53bd733` took it out.
 
 - **The problem.** The switch (`6649dac2`) ended lasting refusals in ordinary life. It had been judged by stories, two searches and real nodes, but not by the simulations. Ten of those failed or timed out, and in three an overloaded network never recovered. Six were then run on its parent, and passed, as did the crowded one.
 - **The choice.** Keep it out of the product until it passes. With it go `gaps=true`, `forget` on a running node, the table of `status`, and forgetting a thief's gaps, which all rest on it.
@@ -26,8 +26,8 @@
 
 ## To bring it back
 
-1. Revert the commit after `0fe6d349`, and keep this page. [Its bugs](../bugs/held-back/README.md) and [its failing tests](evidence.md#where-the-switch-stands) are listed.
-2. Make what a link needs smaller: [two ideas](evidence.md#where-the-switch-stands) are untried. Take out `241ead59` and `1758eccc` first, which may be behind the wrong 404.
+1. Revert the commit after `0fe6d349`, and keep this page. [Its failing tests](evidence.md#where-the-switch-stood) are listed.
+2. Make what a link needs smaller: [two ideas](evidence.md#where-the-switch-stood) are untried. Take out `241ead59` and `1758eccc` first, which may be behind the wrong 404.
 3. Mend T315's story, which the switch had made an expected failure again.
 
 `e8df32f6` also has a fix that needs no gaps, and has not been taken over: a carrier with over 16 peers shuffles each round anew, so two turns of one peer can be 47 s apart.
