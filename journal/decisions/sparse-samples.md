@@ -27,7 +27,7 @@ The messages were counted by kind in the failing simulations. Each figure is of 
 | A claim costs more on many links, and lists go by the number of links | The same, and its claims | 7.8 s; 41,000 | 5.3 s; 14,000 |
 | IDs go in pieces of 64 | `nor_any_that_was_stamped_ahead` | A wrong status | None |
 
-A sample that was looked up in vain is also not looked up again until its slice has grown. That was not measured apart.
+An ID that is lacking is looked for twice a second, and not at each tick. In the overload of patient clients that saved at most 0.2 µs of 13, which is within the noise. All these figures are from before the mark and the seats.
 
 The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
@@ -37,12 +37,12 @@ The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 | Sparse samples and short lists | 39.5 | 37.6 | 41.6 | 37.7 |
 | That, without any for a peer that pulls | 37.9 | 36.5 | 40.1 | 35.0 |
 | The second row, with fewer caveats | 37.7 | 36.0 | 37.6 | 37.0 |
-| And eight with each pull, and [one lane up to the present](replay-timeline.md) | 35.6 | 34.2 | 33.9 | 32.3 |
+| And eight with each pull | 35.6 | 34.2 | 33.9 | 32.3 |
 
 ## Three faults that the switch had only uncovered
 
 - **A slice was sent 13 times up a thin line.** With 32 links a payment of 60 kB is 15 s on its way, and each peer may insist once. Further copies of a slice are now spaced. Over 11 sizes the worst fell from 1.56 times what the line needs to 1.44, and the mean from 1.36 to 1.30.
-- **A line of 30 kB/s took clients while it was full of stale copies.** Those have no receipts, and the line counted as jammed only if *all* links were stuck. Once it is limited, one will do. In 300 worlds 9 are late, for 10 before and 8 with debts, so this mends a case and not the family. With debts that story had passed by accepting nothing for 70 s.
+- **A line of 30 kB/s took clients while it was full of stale copies.** Those have no receipts, and the line counted as jammed only if *all* links were stuck. Once it is limited, two peers will do. One would not, since its own uplink may be the cause. With one, in 300 worlds 9 are late, for 10 before and 8 with debts, so this mends a case and not the family. With debts that story had passed by accepting nothing for 70 s.
 - **A crash in the middle of a backlog could leave no gap,** if others had met each count and the peer was prompt (world 2000537). What that peer would leave is now saved while its backlog comes.
 
 `so_does_a_node_that_only_dials` has gained no slack. Its slowest payment takes 9.75 s of 10, and each further 20 payments a second add about 0.2 s. Variants that differ by a few bytes gave 9.75 to 10.25 s.

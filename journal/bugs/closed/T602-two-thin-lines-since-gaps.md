@@ -11,4 +11,4 @@
   | `so_do_they_on_a_very_thin_line` | Seed 182: 33 of 1,987 took up to 11.9 s. Seed 216: 4 of 18 took up to 35 s | Of seeds 0 to 299, 12 are late, and 9 were with debts |
 
 - **Cause:** Neither came of gaps, which only drew the timing anew. In the first, each of 32 peers insisted on a slice that was still on the line. In the second, stale copies filled the line, and had no receipts to show that.
-- **Fix:** [Further copies are spaced, and one stuck link shows a limited line to be jammed](../../decisions/sparse-samples.md#three-faults-that-the-switch-had-only-uncovered).
+- **Fix:** [Further copies are spaced, and two stuck peers show a limited line to be jammed](../../decisions/sparse-samples.md#three-faults-that-the-switch-had-only-uncovered).
