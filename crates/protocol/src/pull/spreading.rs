@@ -10,7 +10,7 @@
 //!    of who else holds what, which a restart or a receipt from the same side of a cut would spoil. But once an overload
 //!    has shut admission, every listener shows those signs, and all would refuse the nodes that are behind.
 //! 3. **Its answers are short** from then on, since all that it asks of its peers waits behind them.
-//!    Among many peers, each further copy of a slice also waits until the last has had time to leave.
+//!    Among many peers, each further copy of large transactions also waits until the last has had time to leave.
 //!
 //! A stranger may take the first copies and keep them. So each peer that insists still gets a share of the uplink, and none
 //! waits once first copies have run out.
@@ -32,6 +32,7 @@ const DRAINED_FROM_TIMES: f64 = 4.0;
 const DRAINED_FROM: f64 = 100.0;
 /// A large one counts once for so many bytes.
 const TRANSACTION_BYTES: usize = 512;
+const LARGE_FROM: usize = 32 * TRANSACTION_BYTES;
 /// It stays so for this long after the last sign.
 const DRAINED_FOR: Duration = Duration::from_secs(2);
 /// On a very thin line, what has been served takes this long to leave.
@@ -121,8 +122,8 @@ impl Spreading {
             let price = if self.is_drained(now) { bytes * FIRST_COPIES_PER_REPEAT * self.takers.len() } else { 0 };
             let charge = |it: &mut Taker| it.may_insist_from = it.may_insist_from.max(self.first_copies) + price;
             self.takers.entry(link).and_modify(charge);
-            // Among many takers a copy is long on the line, and all others would insist on their own meanwhile.
-            if count > 0 && self.takers.len() > SHARERS_MAX {
+            // Among many takers a large transaction is long on the line, and all others would insist on their own meanwhile.
+            if count > 0 && bytes / count >= LARGE_FROM && self.takers.len() > SHARERS_MAX {
                 let takes = (weight * self.takers.len()) as f64 / self.served_lately.per_second(now);
                 self.repeatable_at.insert(slice, now + Duration::from_secs_f64(takes).min(SPREADING_TIME));
             }
