@@ -17,7 +17,16 @@ const LISTS_RECORDED_MAX: u8 = 4;
 
 impl<P: Pool> Admitted for Holdings<P> {
     fn includes(&mut self, id: HalfId) -> bool {
-        self.pool.count(id.slice) > 0 && self.pool.find(id).is_ok_and(|it| !it.is_empty())
+        if self.is_stuffed(id.slice) {
+            return self.pool.find(id).is_ok_and(|it| !it.is_empty());
+        }
+        // Many peers name samples of the same few slices, whose keys are at hand. Going through the pool for each took all the
+        // time of a node that was behind, and kept it there.
+        let mut is_held = false;
+        let is_read = self.for_each_key(id.slice, |key| is_held = is_held || id.proof_in(key).is_some()).is_ok();
+        // No peer has asked for that.
+        self.take_work();
+        is_read && is_held
     }
 
     fn count_in(&mut self, range: SliceRange) -> Option<u64> {
