@@ -8,6 +8,7 @@
 What a node holds *alone* is still listed in full or marked, so one death hides nothing.
 
 **What it costs.** A node with four peers or more no longer names its last 1,024. A payment can be denied if its holder and all others that had it are lost together, none of the lost is a sample, and other payments make up each count. At 7,000 a second the last 1,024 were 0.15 s, so little changes there.
+With sparse samples forced, the search of losses denied in 141 of 2,000 worlds, against 119 with dense ones and 173 with debts. **Debts got three of the new ones right** ([W601](../bugs/open/W601-holder-dies-before-it-has-told.md)).
 
 ## What each change gained
 
@@ -29,6 +30,9 @@ The messages were counted by kind in the failing simulations. Each figure is of 
 
 An ID that is lacking is looked for twice a second, and not at each tick. In the overload of patient clients that saved at most 0.2 µs of 13, which is within the noise. All these figures are from before the mark and the seats.
 
+**That overload still tipped in about one run of seven,** against none of 12 with debts. One listener stayed 50 s behind, and spent 84% of its core on looking samples up, each by a pass through its slice. They are now looked for among the keys that comparisons keep at hand, and seven seeds took 8.4 to 10.2 s at p99.
+Before that was measured, 12 combinations of fewer receipts, claims and caveats were tried, and only drew the seeds anew. Of those, `Kept` for pulls alone has stayed: it cut control from 5.7 to 3.8 B a payment on seed 6.
+
 The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
 | | Seed 1 | 2 | 3 | 4 |
@@ -41,8 +45,8 @@ The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
 ## Three faults that the switch had only uncovered
 
-- **A slice was sent 13 times up a thin line.** With 32 links a payment of 60 kB is 15 s on its way, and each peer may insist once. Further copies of a slice are now spaced. Over 11 sizes the worst fell from 1.56 times what the line needs to 1.44, and the mean from 1.36 to 1.30.
-- **A line of 30 kB/s took clients while it was full of stale copies.** Those have no receipts, and the line counted as jammed only if *all* links were stuck. Once it is limited, two peers will do. One would not, since its own uplink may be the cause. With one, in 300 worlds 9 are late, for 10 before and 8 with debts, so this mends a case and not the family. With debts that story had passed by accepting nothing for 70 s.
+- **A slice was sent 13 times up a thin line.** With 32 links a payment of 60 kB is 15 s on its way, and each peer may insist once. Further copies of large payments are now spaced. Over 11 sizes the worst fell from 1.56 times what the line needs to 1.44, and the mean from 1.36 to 1.30.
+- **A line of 30 kB/s took clients while it was full of stale copies.** Those have no receipts, and the line counted as jammed only if *all* links were stuck. Once it is limited and payments are large, two peers will do. A lone stuck peer no longer counts while others answer, since its own uplink may be full of IDs. With a first form of that rule, in 300 worlds 9 are late, for 10 before and 8 with debts, so this mends a case and not the family. With debts that story had passed by accepting nothing for 70 s.
 - **A crash in the middle of a backlog could leave no gap,** if others had met each count and the peer was prompt (world 2000537). What that peer would leave is now saved while its backlog comes.
 
 `so_does_a_node_that_only_dials` has gained no slack. Its slowest payment takes 9.75 s of 10, and each further 20 payments a second add about 0.2 s. Variants that differ by a few bytes gave 9.75 to 10.25 s.
