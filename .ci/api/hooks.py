@@ -60,7 +60,11 @@ def each_line_conforms(context, response, case):
         components = case.operation.schema.raw_schema["components"]
         line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
         validator = jsonschema_rs.validator_for(line)
-        for text in response.content.splitlines():
+        lines = response.content.splitlines()
+        if str(case.query.get("gaps")).lower() == "true":
+            last = {**components["schemas"]["Heartbeat"], "additionalProperties": False, "components": components}
+            assert jsonschema_rs.validator_for({**last, "required": ["cursor", "gaps"]}).is_valid(json.loads(lines.pop()))
+        for text in lines:
             members = json.loads(text)
             flags = {name for name in ("behind", "partial", "overdue") if members.get(name) is True}
             is_heartbeat = "heartbeats" in case.query and set(members) - flags == {"cursor"}
