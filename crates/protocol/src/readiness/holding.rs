@@ -14,10 +14,12 @@ use crate::{Instant, LinkId, Message, Pool, Reached, SliceRange};
 
 /// So many of a peer's lists, and words of what is unlisted, are saved at once.
 const LISTS_RECORDED_MAX: u8 = 4;
+/// A larger slice has few samples, and the pool's index finds one sooner.
+const KEYS_SEARCHED_MAX: u64 = 1024;
 
 impl<P: Pool> Admitted for Holdings<P> {
     fn includes(&mut self, id: HalfId) -> bool {
-        if self.is_stuffed(id.slice) {
+        if self.is_stuffed(id.slice) || self.pool.count(id.slice) > KEYS_SEARCHED_MAX {
             return self.pool.find(id).is_ok_and(|it| !it.is_empty());
         }
         // Many peers name samples of the same few slices, whose keys are at hand. Going through the pool for each took all the
