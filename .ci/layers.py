@@ -43,7 +43,7 @@ BUDGETS = {
     "admission": 1000,
     "context": 550,
     "intake": 550,
-    "uploads": 450,
+    "uploads": 400,
     "measure": 350,
     "memory_pool": 250,
 }

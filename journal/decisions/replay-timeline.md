@@ -1,6 +1,6 @@
 # Where the time of a heal goes
 
-**Status:** current. It follows [the replay](replay.md), which took 29 to 40 s on 80 real nodes where its trial had taken 15 to 25.
+**Status:** its findings are current, and most of its changes are [held back](#held-back). It follows [the replay](replay.md), which took 29 to 40 s on 80 real nodes where its trial had taken 15 to 25.
 
 - **How it was found.** Each node wrote a line twice a second: its lanes and their states, what had come by lane, pull and flood, and what it still lacked. These were summed over the nodes, beside the processor time of each thread.
 - **The choice.** Six small changes, and no new mechanism. The trial's lanes for live stamps and its room for children were not built.
@@ -87,3 +87,16 @@ After gaps replaced debts, this simulated heal took 34.6 s. Listeners with three
 | No second lane at a node that is short of time, unless 40 s are left | 38.5 |
 | The first, second and fourth | Under 30 |
 | The first for backlogs over a minute old, and the second if short of time, on `1758eccc` | 32.8 |
+
+## Held back
+
+`ab6850c8` has all the changes to the protocol above. Beside debts, a full run failed three tests with it that pass without it. It had been tried only on some of the tests.
+
+| Test | With it |
+|---|---|
+| The oracle's seed 1001473 | Node 4 is **ready without 353 payments** at 161 s. Its only peer has a cap of 100 kB/s |
+| `a_stranger_leaves_nothing_unproven_where_an_outbound_peer_is_whole` | Fails |
+| `comparing_on_32_links_does_not_keep_the_processors_overloaded_after_a_surge` | 15.21 s at p99, for a limit of 15 |
+
+None is traced, and the last may be only a new draw of a marginal test. But the first is a wrong answer, and the commit's one measured gain was a single uneven heal, 34 s for 40. So it is out until those are traced, and with it the fix of T404 and the gain in H451.
+The sender still does not hash what it replays (`dcc1b219`). That alone has not been timed in a heal.

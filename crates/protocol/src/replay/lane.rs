@@ -11,9 +11,8 @@ use tidewire_transaction::{Slice, Transaction};
 use super::queue::Queue;
 use super::supplier::USUAL_SIZE;
 use crate::holdings::Holdings;
-use crate::types::range::BUCKET;
-use crate::wire::{Landmark, List, Listed, Name, Replay};
-use crate::{Instant, Pool, Salt, SliceRange};
+use crate::wire::{List, Listed, Name, Replay};
+use crate::{Instant, Pool, SliceRange};
 
 /// The pages that a lane has at a time, the one that it is waiting for included. A peer remembers as many.
 pub(super) const PAGES_MAX: usize = 3;
@@ -42,9 +41,6 @@ pub(super) struct Lane {
     /// The names since the last that was wanted, and how many of those were to be expected.
     in_vain: usize,
     lead_in: usize,
-    /// The first landmark that is lacking, until a list has passed it, and the salt of the open list.
-    promised: Option<Landmark>,
-    salt: Salt,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +71,7 @@ pub(super) struct Wanted {
 impl Lane {
     /// About `lead_in` names from that position on, it expects the first that it wants.
     pub fn new(from: u64, stamps: SliceRange, lead_in: usize) -> Self {
-        let (checkpoints, pages, listing, list_at, newer_from, in_vain, promised, salt) = Default::default();
+        let (checkpoints, pages, listing, list_at, newer_from, in_vain) = Default::default();
         let reach = Reach::Midway;
         Self {
             stamps,
@@ -89,21 +85,14 @@ impl Lane {
             newer_from,
             in_vain,
             lead_in,
-            promised,
-            salt,
         }
-    }
-
-    /// If the list that passes this landmark neither names it nor has anything else to ask for, the lane is in vain.
-    pub fn expecting(self, promised: Option<Landmark>) -> Self {
-        Self { promised, ..self }
     }
 
     /// The next list, if one is due. It is to last for two windows of so many bytes, and leaves out what is older than `oldest`.
     pub fn list(&mut self, now: Instant, serial: u64, queue: &Queue, (window, oldest): (usize, Slice)) -> Option<List> {
         let lasting = 2 * window / self.pages.front().map_or(USUAL_SIZE, |page| page.mean_size);
         let most = lasting.max(self.in_vain).max(self.lead_in + 4 * PAGE_MIN).min(window / WINDOW_PER_NAME);
-        let most = most.max(PAGE_MIN);
+        let most = most.clamp(PAGE_MIN, Listed::NAMES_MAX);
         let left: usize = self.pages.iter().map(|page| page.names.len() - page.offset).sum();
         let is_due = self.listing.is_none() && self.reach != Reach::End && now >= self.list_at;
         if !is_due || self.pages.len() >= PAGES_MAX || left >= most || queue.is_broken() {
@@ -114,15 +103,8 @@ impl Lane {
             self.reach = Reach::End;
             return None;
         }
-        (self.listing, self.salt) = (Some((serial, now)), queue.salt());
-        Some(List {
-            serial,
-            from: self.next,
-            stamps,
-            most: most.min(Listed::NAMES_MAX) as u64,
-            salt: queue.salt(),
-            insists: false,
-        })
+        self.listing = Some((serial, now));
+        Some(List { serial, from: self.next, stamps, most: most as u64, salt: queue.salt(), insists: false })
     }
 
     pub fn awaits(&self, serial: u64) -> bool {
@@ -134,10 +116,6 @@ impl Lane {
         let took = self.listing.map_or(Duration::ZERO, |(_, at)| now - at);
         let Listed { serial, next, newer_from, is_at_end, is_replaying, bytes, names } = listed;
         let is_stuck = next <= self.next;
-        let passed = self.promised.take_if(|it| it.position < next);
-        if passed.is_some_and(|it| !names.contains(&Name::of(&it.id, &self.salt))) {
-            self.in_vain = IN_VAIN_MAX + 2 * self.lead_in + 1;
-        }
         (self.listing, self.next) = (None, next.max(self.next));
         self.list_at = if is_at_end || is_stuck { now + POLL } else { now };
         self.newer_from = self.newer_from.or((newer_from < next).then_some(newer_from));
@@ -220,11 +198,10 @@ impl Lane {
         *self = Self { newer_from: self.newer_from, ..Self::new(self.safe, self.stamps, self.lead_in) };
     }
 
-    /// The lane for what this one has left out as too new, and is stamped before `end`. It overlaps this one, whose last
-    /// stamps may not all have reached the peer when they were listed.
+    /// The lane for what this one has left out as too new, and is stamped before `end`.
     pub fn sequel(&self, end: Slice) -> Self {
         let from = self.newer_from.unwrap_or(self.next);
-        Self::new(from, SliceRange { start: Slice(self.stamps.end.0.saturating_sub(2 * BUCKET)), end }, 0)
+        Self::new(from, SliceRange { start: self.stamps.end, end }, 0)
     }
 
     // What others may know.

@@ -55,9 +55,6 @@ pub(super) struct Supplier {
     waiting_at: Option<Instant>,
     /// The lanes in which it has had its chance.
     tries: u32,
-    pub refused_at: Option<Instant>,
-    /// Its last lane was for the last half minute.
-    pub was_recent: bool,
     rests_until: Instant,
     rest: Duration,
 }
@@ -76,8 +73,8 @@ struct Following {
     admitted: u64,
     admitted_before: u64,
     orphaned: u64,
-    /// When one of its gets last fell short, and what had been admitted.
-    fell_short: Option<(Instant, u64)>,
+    /// What had been admitted when one of its gets last fell short.
+    fell_short_at: Option<u64>,
 }
 
 /// A get that it has yet to end.
@@ -146,10 +143,8 @@ impl Supplier {
         expected: u64,
         (insists, aim): (bool, Aim),
     ) {
-        let lane = Lane::new(start.position, stamps, start.lead_in as usize).expecting(start.first);
-        let oldest = start.stamps.start;
-        self.was_recent = aim == Aim::Recent;
-        let (admitted, admitted_before, orphaned, fell_short) = Default::default();
+        let (lane, oldest) = (Lane::new(start.position, stamps, start.lead_in as usize), start.stamps.start);
+        let (admitted, admitted_before, orphaned, fell_short_at) = Default::default();
         self.following = Some(Following {
             lane,
             began_at: now,
@@ -161,7 +156,7 @@ impl Supplier {
             admitted,
             admitted_before,
             orphaned,
-            fell_short,
+            fell_short_at,
         });
     }
 
@@ -172,7 +167,7 @@ impl Supplier {
         };
         self.sample.pass(it.lane.stamps(), it.lane.listed_until());
         it.admitted_before += std::mem::take(&mut it.admitted);
-        (it.lane, it.useful_at, it.fell_short) = (it.lane.sequel(end), now, None);
+        (it.lane, it.useful_at, it.fell_short_at) = (it.lane.sequel(end), now, None);
         true
     }
 
@@ -184,7 +179,6 @@ impl Supplier {
             self.sample.borne_out();
         }
         self.tries += u32::from(end != End::Refused);
-        self.refused_at = (end == End::Refused).then_some(context.now);
         let rest = match end {
             End::Refused => REFUSED_FOR,
             End::Left(rest) => rest,
@@ -201,10 +195,7 @@ impl Supplier {
         self.rests_until = context.now + rest;
         if end == End::Unsound {
             (self.window, self.sample) = (Window::default(), self.sample.emptied());
-        } else if end == End::Done && it.admitted + it.admitted_before == 0 {
-            // Its landmarks have had their try, and hold its claims up no longer.
-            self.sample.discard();
-        } else if end == End::Done && it.aim != Aim::Recent {
+        } else if end == End::Done {
             self.sample.pass(it.lane.stamps(), if it.lane.is_dry() { u64::MAX } else { it.lane.listed_until() });
         }
     }
@@ -220,11 +211,7 @@ impl Supplier {
         // Orphans are free to forge, so they open no window.
         let owed_max = if self.has_delivered() { OWED_MAX - Replay::GET_MAX } else { UNPROVEN_MAX };
         let owed_max = if self.is_unsound() { 0 } else { owed_max };
-        // A list that left after the gets would come behind their bodies, and the line would then be idle for a round trip.
-        if self.has_delivered() {
-            self.list(context, (link, queue), (window, oldest));
-        }
-        let Some(Following { lane, useful_at, .. }) = &mut self.following else { return };
+        let Some(Following { lane, useful_at, insists, .. }) = &mut self.following else { return };
         loop {
             let owed = self.open.iter().map(Open::owed).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             let room = window.saturating_sub(owed.1);
@@ -262,14 +249,9 @@ impl Supplier {
         self.waited.add(now, waited.map_or(0, |it| it.min(WAIT_MEMORY).as_millis() as usize));
         self.waited.memory = WAIT_MEMORY;
         self.wait = wait;
-        self.list(context, (link, queue), (window, oldest));
-    }
-
-    fn list(&mut self, context: &mut Context, (link, queue): (LinkId, &Queue), bounds: (usize, Slice)) {
-        let Some(it) = self.following.as_mut().filter(|it| !it.lane.is_in_vain()) else { return };
-        if let Some(list) = it.lane.list(context.now, self.lists, queue, bounds) {
+        if let Some(list) = lane.list(now, self.lists, queue, (window, oldest)).filter(|_| !lane.is_in_vain()) {
             self.lists += 1;
-            context.send(link, Replay::List(List { insists: it.insists, ..list }).into());
+            context.send(link, Replay::List(List { insists: *insists, ..list }).into());
         }
     }
 
@@ -324,12 +306,8 @@ impl Supplier {
         if let Some(it) = &mut self.following {
             it.useful_at = if bodies.is_empty() { it.useful_at } else { now };
             // Something has expired, or cannot be read. It gets another try if it has brought anything since the last time.
-            // Once the lane has paid, the gets that were open together are one try.
-            let has_paid = it.admitted + it.admitted_before >= PAID_FROM;
-            if is_last && !is_whole && it.fell_short.is_none_or(|(at, _)| asked_at >= at || !has_paid) {
-                let earlier = it.fell_short.replace((now, it.admitted));
-                it.orphaned =
-                    if earlier.is_some_and(|(_, admitted)| admitted == it.admitted) { u64::MAX } else { it.orphaned };
+            if is_last && !is_whole && it.fell_short_at.replace(it.admitted) == Some(it.admitted) {
+                it.orphaned = u64::MAX;
             }
         }
         let Some(queue) = queue else { return Ok(Some((asked_at, bodies))) };
@@ -370,9 +348,7 @@ impl Supplier {
 
     /// Whether its gets keep falling short, or its log does not have parents first.
     pub fn is_unsound(&self) -> bool {
-        // The first of the recent ones lack parents as a matter of course.
-        let per_orphan = |it: &Following| if it.aim == Aim::Recent { 1 } else { ORPHANS_MAX.1 };
-        let limit = |it: &Following| ORPHANS_MAX.0 + (it.admitted + it.admitted_before) / per_orphan(it);
+        let limit = |it: &Following| ORPHANS_MAX.0 + (it.admitted + it.admitted_before) / ORPHANS_MAX.1;
         self.following.as_ref().is_some_and(|it| it.orphaned > limit(it))
     }
 
@@ -399,10 +375,6 @@ impl Supplier {
     /// Whether its lane has lately waited little.
     pub fn is_patient(&self, now: Instant) -> bool {
         self.waited.per_second(now) < 250.0
-    }
-
-    pub fn is_owing(&self) -> bool {
-        !self.open.is_empty()
     }
 
     /// Whether it has been asked for something, or has delivered and is not through.
