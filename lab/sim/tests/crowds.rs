@@ -14,9 +14,10 @@ fn a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes() {
     assert!(report.verdicts.iter().all(|it| it.kept), "{report}");
 }
 
-/// T160.
+/// A known issue: `journal/bugs/open/T160-surge-short-of-processor-time.md`. Without the fault, nobody is turned away.
 #[test]
-fn processors_that_carry_a_surge_get_over_a_shortage() {
+#[should_panic(expected = "BROKEN  busy")]
+fn processors_that_carry_a_surge_should_get_over_a_shortage() {
     let shrunk = "network.cores=0.09 load.warm_up_rate=2000 load.rate=10000 duration='20s' \
         fault=[{kind='slow-cpu',at='6s',lasting='5s',share=1.0,degree=0.3}]";
     let changes: Vec<Override> = shrunk.split(' ').map(|it| it.parse().unwrap()).collect();

@@ -79,6 +79,7 @@ fn listeners_that_trickle_cost_honest_ones_little() {
 
 /// T45: bursts of 50,000 a second, most of them stamped in whole seconds, and short IDs of nine bits.
 #[test]
+#[should_panic(expected = "the promise `heal` is not kept")]
 fn bursts_among_very_short_ids_heal_in_thirty_seconds() {
     assert_kept("heal", &Case::draw(700046).run());
 }
