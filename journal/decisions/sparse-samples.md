@@ -31,7 +31,7 @@ The messages were counted by kind in the failing simulations. Each figure is of 
 An ID that is lacking is looked for twice a second, and not at each tick. In the overload of patient clients that saved at most 0.2 µs of 13, which is within the noise. All these figures are from before the mark and the seats.
 
 **That overload still tipped in about one run of seven,** against none of 12 with debts. One listener stayed 50 s behind, and spent 84% of its core on looking samples up, each by a pass through its slice. They are now looked for among the keys that comparisons keep at hand, and seven seeds took 8.4 to 10.2 s at p99.
-Before that was measured, 12 combinations of fewer receipts, claims and caveats were tried, and only drew the seeds anew. Of those, `Kept` for pulls alone has stayed: it cut control from 5.7 to 3.8 B a payment on seed 6.
+Before that was measured, 12 combinations of fewer receipts, claims and caveats were tried, and only drew the seeds anew. `Kept` for pulls alone cut control from 5.7 to 3.8 B a payment, but left the peers of a thin line behind in one world, and is out. Slices of over 1,024 go by the pool's index, or a heavy flood fails its test.
 
 The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
@@ -51,9 +51,17 @@ The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
 `so_does_a_node_that_only_dials` has gained no slack. Its slowest payment takes 9.75 s of 10, and each further 20 payments a second add about 0.2 s. Variants that differ by a few bytes gave 9.75 to 10.25 s.
 
+## What it has cost elsewhere
+
+- **A surge after a shortage of processors** ([T160](../bugs/open/T160-surge-short-of-processor-time.md)) passes with the mark and debts, and fails with gaps.
+- **The open case of a crowded pause** takes 16.9 to 19.2 s at p99 over four seeds, against 11.7 to 19.1 with the mark and debts, and 13 to 23% more processor time. That was on a build with the new lanes.
+- **The lane up to the present is held back again.** Beside gaps it failed `comparing_on_32_links…` and `peers_that_answer_each_get…`. With debts too, it draws three worlds of the search of losses the wrong way.
+- **The aim of 1% needless lasting refusals is missed.** The oracle's loss worlds from seed 30,700,000 have about 3.7%, and 9% with marks forced.
+
 ## Wrong guesses
 
 - **That the IDs were the cost of a starved heal.** Without any for pullers it was still 2.5 s slower than with debts. Half of all control messages were caveats: gaps come and go where debts stayed, and each that goes is counted down on every link.
+- **That the new rules for thin lines tipped the overload.** Narrowing both changed nothing in it. They stay narrow.
 - **That bytes were the cost of an ID.** In the simulator a look-up goes through a slice, and a message costs a frame at each end. 15 MB of IDs were 50 ms for each node.
 - **That a peer which pulls needs all dense samples once.** Every link pulls the end of a backlog, so that was 450,000 IDs in one heal.
 - **That a repeat can wait until the first copy has been read.** In two of three forms, one of 11 backlogs never crossed. That was not traced.

@@ -10,4 +10,4 @@
   | Seeds | Cause |
   |---|---|
   | 2000663, 2001428, 2001772 | Only with sparse samples. The holder and its live source are lost together, no sample is among what they had, and other payments make up each count |
-  | 2001425, 2001941 | Not traced. The holder only dials, and has delivered nothing. Gaps alone deny neither, and the mark and the new lanes deny both with debts too |
+  | 2001425, 2001941 | A wiped node is ready before it has probed a holder that only dials, and has delivered nothing. Only the timing of the lane up to the present shows that, with debts too. That lane is held back |
