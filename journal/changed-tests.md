@@ -1285,7 +1285,7 @@ The second reader wrote none of these changes.
 |---|---|---|
 | The unit tests of `crowd.rs` and `late_flood.rs` | They went with their modules. Those of `mark.rs` and `seats.rs` demand the same of their successors: a prompt peer is never held up, late ones take turns, a light flood is never late, and stragglers hold nothing up | The stories and simulations that guarded the crowd are unchanged |
 | `children_that_set_out_late_in_a_slow_network_cost_few_exchanges` | It first checks that children were over 2.5 s late at p99. With the mark they took 2.48 s, where they had taken 2.84. So nodes now wait 90 ms for a processor, in place of 80, and children take 2.88 s | The network is slower, and every limit stands. It makes 410 exchanges, for a limit of 8,000 |
-| `processors_that_carry_a_surge_get_over_a_shortage` | It was expected to fail, passed with the mark and debts, and is expected to fail again with gaps | **The test is right, and gaps are worse there:** 6 to 11% of answers are needlessly `busy` |
+| `processors_that_carry_a_surge_get_over_a_shortage` | It was expected to fail, passed with a first form of the mark, and is expected to fail again | As before. It also fails with the last form and debts, **but gaps are worse there:** 6 to 11% `busy`, against 0.25% |
 ## With sparse samples
 
 | Test | What it demanded, and demands now | Why that is as strict |

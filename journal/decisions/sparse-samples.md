@@ -53,7 +53,7 @@ The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
 ## What it has cost elsewhere
 
-- **A surge after a shortage of processors** ([T160](../bugs/open/T160-surge-short-of-processor-time.md)) passes with the mark and debts, and fails with gaps.
+- **A surge after a shortage of processors** ([T160](../bugs/open/T160-surge-short-of-processor-time.md)) has 0.25% of answers needlessly `busy` with the mark and debts, and 6 to 11% with gaps. The limit is 0.1%, and the cause is not traced.
 - **The open case of a crowded pause** takes 16.9 to 19.2 s at p99 over four seeds, against 11.7 to 19.1 with the mark and debts, and 13 to 23% more processor time. That was on a build with the new lanes.
 - **The lane up to the present is held back again.** Beside gaps it failed `comparing_on_32_links…` and `peers_that_answer_each_get…`. With debts too, it draws three worlds of the search of losses the wrong way.
 - **The aim of 1% needless lasting refusals is missed.** The oracle's loss worlds from seed 30,700,000 have about 3.7%, and 9% with marks forced.
