@@ -11,8 +11,10 @@ use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 const HUGE_PAGE: usize = 2 << 20;
 /// The heap grows by this, of which only the pages that it touches take memory.
 const HEAP_STEP: i32 = 28 << 20;
-/// Only so much of it is asked for. Beyond that it is mostly the buffers of a crowd of clients, which are half untouched.
+/// Only so much of it is asked for. Beyond that it is mostly the buffers of a crowd of clients, which are half untouched, unless
+/// the flood is so heavy that its last seconds take more.
 const HUGE_HEAP_MAX: usize = 128 << 20;
+const HEAP_PER_RATE: usize = 4096;
 const HUGE_BLOCK_FROM: usize = 16 << 20;
 
 /// The part of the heap that has been asked for. Both are null unless the process is a node.
@@ -47,7 +49,8 @@ fn follow_heap() {
     let (start, end) = (HEAP_START.load(Relaxed), unsafe { libc::sbrk(0) });
     if !start.is_null() && HEAP_END.load(Relaxed) != end {
         HEAP_END.store(end, Relaxed);
-        advise(start, end.min(start.wrapping_byte_add(HUGE_HEAP_MAX)), libc::MADV_HUGEPAGE);
+        let most = HUGE_HEAP_MAX.max(HEAP_PER_RATE * tidewire_node::highest_flood_rate());
+        advise(start, end.min(start.wrapping_byte_add(most)), libc::MADV_HUGEPAGE);
     }
 }
 

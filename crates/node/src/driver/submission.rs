@@ -20,8 +20,8 @@ use crate::pace::Pace;
 
 /// A turn takes no further submission once it has had so much.
 const TURN_WEIGHT: u64 = 256 * USUAL_WEIGHT;
-/// Or this part of a second of the flood. A turn of the links can bring as much, and a burst would get only what they leave.
-const TURNS_PER_SECOND: u64 = 25;
+/// Or this part of a second of the flood. A gateway that fails over brings a second of it at once, and waits only so long.
+const TURNS_PER_SECOND: u64 = 50;
 /// Submissions under way, from which on more are likely to come at once.
 const MANY_FROM: usize = 8;
 /// With this wait, `busy` still comes within a second.
