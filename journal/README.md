@@ -140,7 +140,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [api-refusals](decisions/api-refusals.md) | Three cases in which the API refuses rather than mislead |
 | [prompt-receipts](decisions/prompt-receipts.md) | Why receipts for large batches took seconds |
 | [a-quarter-of-a-million](decisions/a-quarter-of-a-million.md) | What bounds the rate through an outage: the harness, the room for a failover, and one thread |
-| [onset](decisions/onset.md) | Holding clients to their share of the flood in the first seconds of a surge |
+| [onset](decisions/onset.md) | Held back: holding clients to their share of the flood in the first seconds of a surge |
 | [hot-chains](decisions/hot-chains.md) | A chain of single submissions that never recovered from a late parent |
 | [streams-of-submissions](decisions/streams-of-submissions.md) | A streamed request against HTTP/2, and 100,000 a second on one connection |
 | [gateway-path](decisions/gateway-path.md) | What a submission costs at each stage, beside 0.2.1 and Redis |

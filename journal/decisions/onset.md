@@ -1,6 +1,6 @@
 # The first seconds of a surge
 
-**Status:** current. It adds to [fair-rate](fair-rate.md), and continues [beyond-the-ceiling](beyond-the-ceiling.md#the-tenfold-surge).
+**Status:** held back. Its code is in the commit "Hold clients to their share of the flood at the onset of a surge", with a cure for half of T920. It never had a run of all tests. It would add to [fair-rate](fair-rate.md), and continues [beyond-the-ceiling](beyond-the-ceiling.md#the-tenfold-surge).
 
 - **The problem.** In a tenfold surge the limit comes after 4.5 s. By then the network has accepted over ten seconds of its capacity, and p99 is 14 to 25 s where 15 are allowed.
 - **The choice.** While others surge too and anything seems late, clients get their usual share of what the flood brings, and may be 1.5 s ahead of that.
@@ -40,6 +40,12 @@ This is the command of [beyond-the-ceiling](beyond-the-ceiling.md#the-tenfold-su
 | That, without the peers' reports | Never; never | 34.4 s; never | 22.3 s; 13 s |
 
 Nine runs without the window on a quiet host, three at a time, took 13.6 to 25.4 s, and three never resumed. The window was not run there.
+
+## The tests
+
+The figures above are of its first form, which a ramp and a shortage 1 s later would arm too. That broke `a_heavy_flood_that_is_seconds_late…`, so it is now armed only in the first 4 s of a rise.
+That form passes admission's unit tests and that one, and leaves T45's expected failure as it was. The other overload simulations passed in the first form, and **neither they nor the figures were run again.**
+`processors_that_carry_a_surge_get_over_a_shortage` failed with it and without. I changed the rule twice more for that test before I ran it without.
 
 ## What it costs
 

@@ -1,8 +1,8 @@
 # T920: steady false reports hold a surge back for good
 
 - **Kind:** `busy` without need
-- **Summary:** If most of a node's outbound peers begin to report a false delay and a tiny fair rate just before its load rises, its clients keep their usual rate, but much of the rise is refused for up to three minutes.
-- **State:** partly fixed. Peers no longer pull the fair rate down once the network has had time to spare for 20 s, so the limit ends. Before, 89% of a rise from 100 a second to 5,000 was still refused after 15 minutes. It was seen only in the unit tests of admission.
+- **Summary:** If most of a node's outbound peers falsely report a delay and a tiny fair rate, its clients keep their usual rate, but most of a rise is refused for as long as the lie lasts.
+- **State:** open. It was seen only in the unit tests of admission: of a rise from 100 a second to 5,000, 89% was still refused after 15 minutes.
 - **How it showed:** A second reading of [a test that had been eased](../../changed-tests.md#second-reading-of-the-stream-the-grants-and-admission).
 - **Cause:** Two things, by reading. A report that began under a light flood becomes the usual delay only after 3 to 4 s, so an earlier rise gets a limit.
   And once the delay is usual, the reserve stops doubling, and the limit does not end: the capacity is held to 1.3 times the flood, which steers the fair rate up by 0.13 a second, and the liars pull it down by 0.5.

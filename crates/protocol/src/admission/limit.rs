@@ -15,7 +15,7 @@ use std::time::Duration;
 use super::traffic::Shares;
 use crate::Instant;
 
-pub(super) const HEADROOM: f64 = 1.15;
+const HEADROOM: f64 = 1.15;
 /// Peers that lag are believed to admit at least so much, and at most so many times what the node does.
 const CAPACITY_MIN: f64 = 1000.0;
 const CAPACITY_PER_FLOOD_MAX: f64 = 8.0;
@@ -51,8 +51,6 @@ const WHILE_RISING: f64 = -0.1;
 /// Peers pull more weakly than the node can steer, so that liars cannot hold it. What they tell may be so much out of date.
 const PULL_MAX: f64 = 0.5;
 const TOLERANCE: f64 = 1.2;
-/// They hold it down no longer once the network has had time to spare for so many seconds.
-const UNHELD_SECONDS: f64 = 20.0;
 /// With so many seconds to spare, the capacity grows by this share a second, which doubles in so many seconds.
 const SPARE_SECONDS: f64 = 0.5;
 const CREEP: f64 = 0.03;
@@ -148,8 +146,7 @@ impl Limit {
         let speed = if it.excess > 0.0 { self.while_late(it) } else { self.while_in_time(it) };
         let near =
             it.agreed.map_or(self.fair_rate, |[low, high]| self.fair_rate.clamp(low / TOLERANCE, high * TOLERANCE));
-        let pull_min = if self.calm_for > UNHELD_SECONDS { 0.0 } else { -PULL_MAX };
-        let pull = (2.0 * (near / self.fair_rate).ln()).clamp(pull_min, PULL_MAX);
+        let pull = (2.0 * (near / self.fair_rate).ln()).clamp(-PULL_MAX, PULL_MAX);
         let least = self.capacity / (ORIGINS_MAX * it.listeners);
         self.fair_rate = least.max(self.fair_rate * ((speed + pull) * it.elapsed).exp()).min(self.capacity);
         self.proven_rate = self.proven_rate.min(self.fair_rate);

@@ -22,9 +22,8 @@ const NEW_SECONDS: usize = SUSPECT_SECONDS + 3;
 pub(super) struct Traffic {
     flood: Rate,
     mean: Rate,
-    own: Rate,
-    /// The bytes since the last tick: all, and the node's own.
-    fresh: [usize; 2],
+    /// The bytes since the last tick.
+    fresh: usize,
     /// The bytes since this time, and the rates of the seconds before it, the newest first.
     counted: (Instant, Shares),
     seconds: VecDeque<Shares>,
@@ -41,31 +40,20 @@ pub(super) struct Shares {
 impl Default for Traffic {
     fn default() -> Self {
         let (fresh, counted, seconds, usual) = Default::default();
-        Self {
-            flood: Rate::new(FLOOD_MEMORY),
-            mean: Rate::new(MEAN_MEMORY),
-            own: Rate::new(FLOOD_MEMORY),
-            fresh,
-            counted,
-            seconds,
-            usual,
-        }
+        Self { flood: Rate::new(FLOOD_MEMORY), mean: Rate::new(MEAN_MEMORY), fresh, counted, seconds, usual }
     }
 }
 
 impl Traffic {
     pub fn admitted(&mut self, size: u32, is_own: bool) {
-        self.fresh[0] += size as usize;
-        self.fresh[1] += if is_own { size as usize } else { 0 };
+        self.fresh += size as usize;
         self.counted.1.all += f64::from(size);
         self.counted.1.own += if is_own { f64::from(size) } else { 0.0 };
     }
 
     pub fn tick(&mut self, now: Instant, is_limited: bool) {
-        let [all, own] = std::mem::take(&mut self.fresh);
-        self.flood.add(now, all);
-        self.mean.add(now, all);
-        self.own.add(now, own);
+        self.flood.add(now, self.fresh);
+        self.mean.add(now, std::mem::take(&mut self.fresh));
         let length = (now - self.counted.0).as_secs_f64();
         if length >= 1.0 {
             let (_, Shares { all, own }) = std::mem::replace(&mut self.counted, (now, Shares::default()));
@@ -96,11 +84,6 @@ impl Traffic {
 
     pub fn flood(&self, now: Instant) -> f64 {
         self.flood.per_second(now)
-    }
-
-    /// The part of that which the node's own clients submit.
-    pub fn own(&self, now: Instant) -> f64 {
-        self.own.per_second(now)
     }
 
     /// What it has been for some seconds at least.
