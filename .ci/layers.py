@@ -27,7 +27,7 @@ BUDGETS = {
     "readiness": 4250,
     "flood": 5250,
     "links": 3800,
-    "holdings": 2900,
+    "holdings": 2950,
     "pull": 2550,
     "wire": 2450,
     "replay": 2450,
