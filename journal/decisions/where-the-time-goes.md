@@ -59,3 +59,7 @@ All four failed. No OK was lost in 199 restarts, and no answer was wrong.
 - **One slow machine stops half of all 404s,** since it has a sixteenth of the nodes, and 87% of all have a peer there.
 - **The heal is bound by these machines.** Forty nodes must take in 5 GB beside 112 MB/s of live load. The cores were 92 to 95% busy, and the tunnel's thread had 91% of one. What is ours is that new payments then waited 25 s at the median, behind 0.5 to 1 MB that each node had not read.
 - **A wrong lead.** Clearing fresh pages took 15% of that heal, which looked like an allocator that gives memory back too soon. It is the first touch of a growing heap and of a RAM disk, which a virtual machine makes dear.
+
+## 256 machines
+
+**Written beforehand.** The rehearsals did not pass, so this is no attempt at a pass. It is for the table. The rate is 1,000 tx/s, at which run 54 missed only on reads and bytes. One run has kills and a machine's loss of power at 32 links. A second follows only if the first leaves a question.
