@@ -63,3 +63,38 @@ All four failed. No OK was lost in 199 restarts, and no answer was wrong.
 ## 256 machines
 
 **Written beforehand.** The rehearsals did not pass, so this is no attempt at a pass. It is for the table. The rate is 1,000 tx/s, at which run 54 missed only on reads and bytes. One run has kills and a machine's loss of power at 32 links. A second follows only if the first leaves a question.
+
+Both runs are of a draft with the mark, the seats and gaps, built with thin LTO. The machines took 315 core-hours, of which 144 went on starting them and copying the programs.
+
+    part.sh twenty-thousand 55 $HOST $DISK $RESULTS --rate 1000
+
+**Run 55 is the first in which 20,000 nodes with 32 links got everything.** All 35,386 payments reached every node, and 278 restarts lost no OK. **It still fails:** 9.0 s at p99 for a limit of 3, 14.3 B, 0.2% `busy`, and **no read was answered**. Without the 33 starved machines, the p99 is 4.3 s.
+The median machine had 9.5% stolen, and the worst 50%. 2,048 cores are the most that can be rented. They hold 20,000 nodes at a seventh of Kestrel's rate, and not 60,000 at all of it.
+
+### The table
+
+| Phase | Limit, and how it is counted | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| Storing: a request without parents | Under 1 ms, one sync | 11 ms | 60 ms | 516 ms at p99 | 4% of the machines' time is idle for the disk | Not traced. The slowest relays queued for a core for half the time |
+| Spreading a payment, by node | 48 ms to the median node and 76 to that at 90%: one direct link | 0.72 s | 0.94 s | **11.7 s** | Computing 25%, kernel 32%, stolen 12%, idle 32%. A relay runs for 2.7% of the time, queues for 8%, and waits for a packet or a timer for the rest | **A fault:** the machine that had lost power was last for 60% of payments. Starved ones were for 12% |
+| Catching up after 200 kills, by node | About 0.5 s: a start, three round trips, and 1.2 MB at 200 Mbit/s | 3.3 s | 4.9 s | **17.8 s** | Computing 30%, kernel 36%, stolen 12%. Relays queue for 16% | **A slower machine,** with 52% stolen |
+| Catching up after a machine's loss of power | About 1 s: 78 nodes, 4,000 payments each, 7 µs for each, on 8 cores, and the start | | | **26.1 s** | On that machine: computing 38%, kernel 32%, stolen 26%. Its relays queue for 56 to 86% | **More work:** every node compares with, and is pulled from by, 32 to 126 peers at once |
+| Linking and becoming ready, by machine | About 1 s: a dial, a handshake and one comparison | 32 s | **Never** | **Never** | Not measured | **Waiting for others** ([T960](../bugs/closed/T960-common-start-never-ends.md)). The 32 s are a timeout |
+
+What a payment waits for on its way to the node at 90%, as a mean of 48:
+
+| Hops | Travelling | Being asked for | Held in nodes and queues | All | A direct link |
+|---|---|---|---|---|---|
+| 8.1 | 241 ms | 343 ms | 524 ms | 1.11 s | 76 ms |
+
+### What it says
+
+1. **Up to the 90%, nodes mostly wait, and by design.** A payment takes twelve times the limit. Nearly half of that is batches of 60 ms and naps, which buy the few bytes and the low processor time. A third is announcing before sending. [Pushing along a tree](push.md) was faster, and fragile. The promise is 10 s, so this was left alone.
+2. **The long tail is all of the miss,** and it is the nodes that restart on a full machine, 26 times over their limit. That is the place to work. A restarted node has its backlog after half a second in the simulator. The rest is comparisons with every peer, and peers that pull from it in vain.
+3. **Readiness waited for a moment that never comes.** No smaller run had shown that. Once it was understood, 60 simulated nodes did.
+
+**Run 56** had no faults, and was made to see why no read was answered. Twenty nodes on each machine were asked every 4 s. For 24 s all said that they were comparing their pools, which were empty. From 32 s on, 96% were ready only by the timeout, and their logs named nearly all their links as the ones that they waited for.
+The other 2 to 4% had just lapsed again. If one of those never covers its peers, it holds up the whole network even with the fix of T960. **So that fix may not be enough here.** A network that grows from a few nodes has no such start, and has not been run at this size.
+**I fetched only 106 of the 256 results,** since my samples had made the rest too large, and gave the machines back before I noticed. So it has no verdict.
+
+**What stands in the way of a pass:** a node that is catching up on a short processor does as much for each of its peers as a sound one, and each peer's 404s wait for it ([T180](../bugs/open/T180-starved-machines-stop-answers.md)). Run 52 measures both.
