@@ -158,7 +158,16 @@ To rehearse, pack with `5 2 6 3 1`, keep 16, and add `--nodes 640` to a heal, `-
 
 ### Their outcome
 
-The answer to all three questions is no. [The page of results](../../docs/results.md#many-machines) has all six runs, 41 to 46, which are lines 1, 6, 3, 4, 2 and 5 above. They took 895 core-hours, and line 7 was not run.
+The answer to all three questions is no. Runs 41 to 46 are lines 1, 6, 3, 4, 2 and 5 above, each made once at `6eadfde7` on 200 to 256 machines. They took 895 core-hours, and line 7 was not run. No restarted node lost an OK.
+
+| Run | Nodes, links, tx/s | Incomplete at the end | Lag at the median machine | Overhead | `busy` | Absent IDs answered |
+|---|---|---|---|---|---|---|
+| 41. No faults | 20,480, 32, 2,000 | **All** | 5.0 s | 16.4 B | 0.3% | **None** |
+| 42. Surge and outage | 500, 6, 100,000 | **One node** | 0.8 s | 7.7 B | 0.02% | **95%** |
+| 43. Heal | 3,200, 32, 7,000 | **44 nodes** | 1.0 s | 10.6 B | 0.06% | **95%** |
+| 44. Kills and a power loss | 20,000, 8, 2,000 | **39 nodes** | 1.6 s | 8.1 B | 0.06% | **96%** |
+| 45. Heal | 10,000, 32, 2,000 | **All** | 9.1 s | 27.4 B | 18% | **71%** |
+| 46. Kills and a power loss | 20,000, 32, 2,000 | **All** | 21.9 s | 64.2 B | 35% | **None** |
 
 - **The median machine had 12 to 19% stolen, and the worst over half.** In runs 42 to 44 it was under 2 s behind, and starved ones set the result. The surge's median to the last healthy node was 21 s.
 - **At 32 links, 80 nodes a machine collapse.** In runs 41 and 46 the load began after 60 s with machines not yet ready, and 53 and 127 were overloaded. No 404 or digest was given.
