@@ -4,8 +4,8 @@
 
 - **The problem.** Short processors tipped a network with 32 links into a state that it did not leave ([T180](../bugs/open/T180-starved-machines-stop-answers.md)). On four cores, 100 nodes at 2,000 tx/s answered 91% `busy` after half of them had paused for 3 s.
 - **The choice.** Each node tells a *mark*, up to which its flood has finished, and a link compares only below both ends' marks. Links to late peers share two *seats* in each direction. The rest get *terse* probes, whose answers are recorded and not followed up. [The protocol](../../docs/protocol.md#a-late-flood) has the rules.
-- **The number.** SUMMARY
-- **The misses.** [A node that cannot carry its links](#a-slow-node) still stops others' 404s, and [an idle node](#ticks) costs what it did.
+- **The number.** That run now completes, with 3 to 5% `busy` and 5.5 to 8.2 s at p99. The aim of 0.1% `busy` is missed there.
+- **The misses.** [A node that cannot carry its links](#a-slow-node) still stops others' 404s, and [an idle node](#ticks) costs what it did. Where lines and not processors are the limit, [a surge ends later](../bugs/open/T830-mild-surge-resumes-later.md). And [the simulation with a fifth less time](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links) is no better, and mostly worse.
 
 ## Why it tipped
 
@@ -38,7 +38,25 @@ The trial also found that seats for all links break the bound under siege, in 11
 
 ## Real nodes
 
-BENCH
+These are 100 nodes at 2,000 tx/s, built with thin LTO. Each row is one run on a busy machine, and the nodes still answered by debts and had [the lane up to the present](heal-tail.md). Five seeds on a quiet machine are still to be run.
+
+    taskset -c 0-3 tidewire-lab testnet scenarios/peak.toml --nodes 100 --rate 2000 --duration 35s --outbound 32 --seed 31
+        --set 'drain="15s"' --set 'fault=[{kind="pause",at="15s",lasting="3s",share=0.5}]'
+
+| Fault | Cores | Links | Seed | Code | p99, s | `busy`, % | Overhead, B | Not ready at the end |
+|---|---|---|---|---|---|---|---|---|
+| Half pause | 4 | 32 | 1 | `7fa8e656` | Never | 91 | 50.6 | |
+| | 4 | 32 | 1 | The mark's first form | 5.5 | 3.4 | 9.7 | 18 |
+| | 4 | 32 | 31 | `7fa8e656` | Never | 89 | 26.2 | |
+| | 4 | 32 | 31 | The mark | 8.2 | 4.5 | 13.0 | 2 |
+| | 6 | 32 | 1 | `7fa8e656` | 4.0 | 0.02 | 14.0 | |
+| | 6 | 32 | 31 | The mark | 2.3 | 0 | 9.2 | 0 |
+| | 6 | 8 | 31 | The mark | 2.4 | 0.28 | 8.2 | 0 |
+| | 5 | 32 | 4 | The mark, with a third of the nodes on 0.2.1 | 9.5 | 0.89 | 14.7 | |
+| A tenth restart | 6 | 32 | 3 | The mark | 1.2 | 0 | 9.2 | 0 |
+| | 6 | 8 | 3 | The mark | 1.3 | 0 | 7.4 | 0 |
+
+From 8 links to 32, overhead grows by 24% at listeners and by 29% at nodes that only dial amid restarts. Amid the pause it grows by 5% and **33%**. The limit is 30.
 
 ## Each change by itself
 
@@ -48,15 +66,27 @@ BENCH
 | Reports ride on echoes, and outlines beyond the mark start no replay | 14.8 s, 0.82%, 14.1 B | 4.7 s, 0.06%, 9.1 B | The same on five cores, with dev builds. Reports fell from 3,000 a second to 800, and the repair brought 1,400 in place of 41,000. The two were not run apart |
 | They ride only at a node that is short of processor time | Clients resume after 12 s | 9 s | The simulated fivefold surge on 32 links, where lines are the limit. Reports steer admission there, and packets cost nothing |
 | A heavy flood's window is not widened | 55,000, 38,000 and 23,000 announced again | 11,000, 6,000 and 10,000 | `a_heavy_flood_that_is_seconds_late…` on seeds 1 to 3. A wider window only deepened the queues |
-| With 16 outbound links or fewer, only a heavy flood or missed deadlines make a node late | Clients resume after 8, 10 and 16 s, and never. p99 up to 12.8 s | 3 to 7 s, as before the mark. p99 up to 6.5 s | `overload-mild-surge.toml` on 24 nodes with 8 links, at 250 tx/s of 1,600 B, on seeds 21 to 24. Lines are the limit. A node stood 6 s behind and never gave the flood up. No test had shown it, and why 32 links do not suffer alike was not traced |
+| With 16 outbound links or fewer, only a heavy flood or missed deadlines make a node late | Clients resume after 8, 10 and 16 s, and never. p99 up to 12.8 s | 3 to 7 s, as before the mark. p99 up to 6.5 s | `overload-mild-surge.toml` on 24 nodes with 8 links, at 250 tx/s of 1,600 B, on seeds 21 to 24. Lines are the limit. A node stood 6 s behind and never gave the flood up. No test had shown it. [32 links still suffer](../bugs/open/T830-mild-surge-resumes-later.md) |
 | A mark without a cause counts only between two late nodes | A payment is late 7.8 s into the siege | It is not, until 12.7 s | `…the_attackers_stage_a_crowd_by_answering_late`. The attackers were all the honest peer's outbound links |
 | After two pulls of a slice have stalled, only a peer that has delivered holds others up | Late at 12.7 s | Never late | The same. Each of 31 untried attackers had been given half a second in turn |
+| A peer's samples are looked up among the keys that are at hand | 45.5 s at p99 | 9.4 s | `clients_that_keep_trying…` on seed 9, with gaps. One listener spent 84% of its core going through a slice for each sample. Real nodes have an index, and were not measured |
 
 In the simulated fivefold surge on 32 links, overhead fell from 56 and 63 B to 30 and 37, and pulls to a fifth. Delivery at p99 rose from 16.6 and 18.6 s to 17.4 and 19.1, and at the median from 5 s to 8. Those are seeds 1001 and 1002.
 
 ## Where the time goes
 
-TIME
+These are the first and third runs of [the next section](#a-slow-node). In the third, 14 nodes have 1.7% of a core each. Other work shared the cores, which were over 90% busy, so the times are those of a full machine.
+
+| | Calm | With slow nodes |
+|---|---|---|
+| A payment reaches half, 90% and the last node | 145, 211 and 249 ms | 110 ms, 169 ms and 28 s |
+| Hops, to half of them | 3.2 | 3.3 |
+| The cores compute; are in the kernel; wait for the disk | 91%; 8%; 0 | 86%; 8%; 0 |
+| A relay runs; is queued for a core | 2.4%; 8.4% | 3.5%; 25% |
+| That, where the last node is | 2.5%; 3.7% | 2.0%; 73% |
+
+On loopback nothing is spent travelling, so all of a payment's time is spent in nodes and their queues. The limit is the processors: 98 nodes at 2,000 tx/s on seven cores have 36 µs for each admission, and the nodes take 17.5.
+The last were last because they waited for a core. Their machine had 4.6 MB unread in its sockets, where the others had 30 kB. So the cure for them is less to do.
 
 ## A slow node
 
@@ -94,7 +124,7 @@ No function of those has over 0.8%. So even ticks that cost nothing would not br
 
 ## Wrong guesses
 
-- **That a count is enough for a terse answer** (COUNTS). Nothing was recorded of a peer that had fewer, and little of one that had more. With marks forced in the oracle's worlds, a second reader found wrong 404s in 8 of 1,200: the holder had answered, and left. The worlds are too light ever to have a mark, so a green search had said nothing. `LATE=1` now stages marks there.
+- **That a count is enough for a terse answer** (`f8f7b320`). Nothing was recorded of a peer that had fewer, and little of one that had more. With marks forced in the oracle's worlds, a second reader found wrong 404s in 8 of 1,200: the holder had answered, and left. The worlds are too light ever to have a mark, so a green search had said nothing. `LATE=1` now stages marks there.
 - **That a mark which all outbound peers bear out is as good as a firm one.** Those peers may be the attackers, and the besieged node an inbound one.
 - **That the siege's last failure was the mark's.** It was an old weakness of the pulls, which the crowd had hidden by not comparing with slow peers. Three fixes by reading changed nothing, and printing one claim's state showed it.
 - **That packets do not matter,** as the trial concluded. They do not cause the collapse. But once it is gone, reports were a third of what kept a full machine from draining its backlog.

@@ -1,7 +1,7 @@
 # T180: a few starved machines stop four in ten 404s and digests
 
 - **Kind:** `not_ready` without need
-- **Summary:** A crowded network with 32 links can collapse after a fault: about half of all pauses of 50 nodes among 100 on six cores left 40 to 79% of answers `busy`. After a tenfold surge, delivery takes 22 s or more. A few overloaded machines can also stop four in ten of a large network's 404s and digests.
+- **Summary:** A few listeners that cannot keep up with their links can stop most of a network's 404s and digests. After a tenfold surge on short processors, delivery takes 14 to 25 s at p99, and clients may stay `busy`.
 - **State.** Open.
 - **How it showed.** Among [1,360 real nodes on 17 machines](../../decisions/full-size.md), with no fault, two machines were overloaded (run 21). Only 62% of the absent IDs got their 404, and 57% of digests were given.
   With restarts and one overloaded machine of 16, that was 79% and 71% in run 24, and 64% and 59% in run 30, both at 32 links. At 8 links it was 99.9% and 99.8% (run 25).
@@ -11,14 +11,18 @@
 
 No fix can give all of those 404s. A peer that reads 3 or 5 s late cannot say no within the 2.5 s that a question waits, and a 404 without its no may be wrong. Only the lag of 1.5 s could be mended, which was not tried again.
 
+With 14 of 98 real nodes held to 1.7% of a core, the others answered 17% of 404s, and at 2.7% all. [Forwarded questions feed that](../../decisions/the-mark.md#a-slow-node).
+
 ## The collapse at 32 links
 
-- **State.** Fixed where there is no fault. Open after a pause of half the nodes, which collapses in [about half of all runs](../../decisions/crowds.md#crowds-that-may-be-jitter), and after a tenfold surge.
+- **State.** After a pause of half the nodes, it came in [about half of all runs](../../decisions/crowds.md#crowds-that-may-be-jitter), and has not since [the mark](../../decisions/the-mark.md#real-nodes). Open after a tenfold surge: clients were not served again in three runs of nine.
 - **Found by** testing of crowded networks.
 - **How it showed.** A hundred nodes on six cores at 2,000 tx/s answered 63 to 81% `busy`, with no fault. With 8 links they refused nothing.
 - **Cause.** A late node compares with, pulls from and reports to every peer, which makes it later.
 - **Failed attempt.** [One budget](../../decisions/one-budget.md) for all of that let a common start get by with 0 to 0.22% `busy`. A pause of half the nodes still gave 26 to 63%, and it slowed a siege or a sole holder's heal beyond their tests, so it was taken back. That page has every run and the wrong guesses.
-- **Fix.** While its echoes queue, a node [compares on few links](../../decisions/crowds.md), and keeps taking the flood. Three seeds then answered no `busy`, with 1.1 s at p99. That page has every run, the cost and the wrong guesses.
+- **Fix.** [Permits in a crowd](../../decisions/crowds.md) cured it where there is no fault. [The mark](../../decisions/the-mark.md) has replaced them: links compare only what the flood has finished, and few at a time.
 - **Test.** `sim: a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes` was expected to fail, and passes. `the_bound_under_siege_holds_while_the_attackers_stage_a_crowd_by_answering_late` guards the fix.
   The case `crowded_network_turns_clients_away_after_a_pause` is expected to fail. It gives the same simulation a fifth less processor time. The pause then brings 1.6% `busy` and 14.9 s at p99, against none and 0.8 s without it.
   That is a milder form than the collapse of real nodes, and 8 links are late there too. With a third less, 70% are refused even without a pause.
+  The mark has not cured it. On seeds 1 to 4, p99 was 9.5 to 15.4 s at `7fa8e656`, 11.7 to 19.1 s with the mark, and 16.9 to 19.2 s with gaps too. One further run with gaps had 29.8 s and 12% `busy`.
+  On seed 4, four times as many requests stall with the mark, and gaps take control messages from 5.5 B to 21. Neither was traced.

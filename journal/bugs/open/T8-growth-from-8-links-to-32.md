@@ -70,3 +70,7 @@ These are the same networks at `22eb5d76`, where [a late node compares on few li
 |---|---|---|---|
 | A tenth restart | 6.71, 6.59, 6.89 | 11.08, 7.24, 7.80 | **65**, 10, 13 |
 | Half pause for 3 s | 8.77, 8.47, 8.63 | 50.97, 10.67, 13.28 | **481**, 26, **54** |
+
+## With the mark
+
+After a restart of a tenth, it grew by 24% at listeners and by 29% at nodes that only dial. After a pause of half, it grew by 5% and **33%**. Each is [one pair of runs](../../decisions/the-mark.md#real-nodes).
