@@ -31,7 +31,7 @@ The messages were counted by kind in the failing simulations. Each figure is of 
 An ID that is lacking is looked for twice a second, and not at each tick. In the overload of patient clients that saved at most 0.2 µs of 13, which is within the noise. All these figures are from before the mark and the seats.
 
 **That overload still tipped in about one run of seven,** against none of 12 with debts. One listener stayed 50 s behind, and spent 84% of its core on looking samples up, each by a pass through its slice. They are now looked for among the keys that comparisons keep at hand, and seven seeds took 8.4 to 10.2 s at p99.
-Before that was measured, 12 combinations of fewer receipts, claims and caveats were tried, and only drew the seeds anew. `Kept` for pulls alone cut control from 5.7 to 3.8 B a payment, but left the peers of a thin line behind in one world, and is out. Slices of over 1,024 go by the pool's index, or a heavy flood fails its test.
+Before that was measured, 12 combinations of fewer receipts, claims and caveats were tried, and only drew the seeds anew. `Kept` for pulls alone cut control from 5.7 to 3.8 B a payment, but left the peers of a thin line behind in one world. Without it, `comparing_on_32_links…` fails. So it holds for nodes with over 24 links, **a bound that those two tests chose.** Slices of over 1,024 go by the pool's index, or a heavy flood fails its test.
 
 The starved heal is `fleet-partition` on 32 nodes with 0.115 cores each:
 
