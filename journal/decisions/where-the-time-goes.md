@@ -2,6 +2,10 @@
 
 **Status:** current. It continues [full-size](full-size.md) and [a-thousand-on-one-machine](a-thousand-on-one-machine.md).
 
+- **The problem.** Large runs had only ever said that they failed, and on which machines.
+- **The choice.** Every fleet's report gives its phases, what the machines did meanwhile, and the ways that payments took.
+- **The number.** Among 20,000 nodes, a payment reaches 90% in 0.94 s, and **the last in 11.7 s.** [The table](#the-table) has why.
+
 ## The questions, written before any machine was started
 
 32 cores hold a thousand nodes, whose paths are 5 to 7 hops long, and have neither tunnels nor a hypervisor that stops a whole core. So they leave these open:
