@@ -4,14 +4,35 @@
 
 - **The problem.** `surge-outage.toml --rate 250000 --nodes 12` failed with 57 to 59% `busy`, while half of the machine was idle.
 - **The choice.** The test network makes its payments on threads of their own. A node's room for submissions, and their turn, grow with the flood. Two look-ups on the relay's thread are cheaper.
-- **The number.** Twelve nodes carry 250,000 a second until the outage. **They do not carry it through the outage.**
-- **What stands in the way.** The relay's thread of the standby gateway, which is then full.
+- **The number.** Twelve nodes carry **200,000 a second through the outage**, in 2.3 to 3.2 s at p99, where 0.2.1 carries 125,000. **250,000 failed in every run,** and the last build was not run at that rate.
+- **What stands in the way.** The relay's thread of the standby gateway, which was then full.
 
 All real runs are of builds with thin LTO, on 32 hardware threads of an AMD Zen 3, with pools in memory, seeds 1 to 3:
 
     tidewire-lab testnet scenarios/surge-outage.toml --rate RATE --nodes 12 --seed N --data-dir /dev/shm
 
 A script beside them read each thread's `schedstat` and each node's metrics every second.
+
+## Beside 0.2.1
+
+The builds took turns under the new harness, whose own program runs the two nodes that lose power. A build that broke a limit went down by 25,000 for the next seed.
+The new one has all the changes on this page and the flood's mark, but still has debts in place of gaps.
+
+| Seed | 0.2.1: rate; p99 from the first submission | Now | Overhead now, B | Heal now, s |
+|---|---|---|---|---|
+| 1 | 150,000: **never**, with 3.1% `busy` | 200,000: 2.35 s | 7.0 | 13.9 |
+| 2 | 125,000: 1.99 s | 200,000: 2.26 s | 6.9 | 21.7 |
+| 3 | 125,000: 2.54 s | 200,000: 3.15 s | **8.4**, where 8 are allowed | 28.3 |
+
+At 200,000 no node counted any `busy`. The busiest relay thread took 49 to 51% of a core before the outage and 65 to 76% in its first 5 s. Before the last three changes that was 56 to 61% and 69 to 83%, on another host.
+So there is room above 200,000, which was not measured. `ac8c8c6` was not run.
+
+At 100,000 a second with `--set load.hot_keys=0.08`, one run each on seed 3:
+
+| `load.requests` | p99 from the first submission | To an OK, p99 | Limits broken |
+|---|---|---|---|
+| `streams` | 2.17 s | 0.15 s | None |
+| `singles` | 2.12 s | **1.06 s** | That one, of 1 s |
 
 ## Following the bottleneck
 
@@ -61,7 +82,7 @@ These are shares of the relay's thread in one profile before and one after, on a
 | Change | Gain |
 |---|---|
 | Short IDs are prefetched 32 at a time | `seen.rs` and its tags: 19% to 5% at 140,000 a second. With more neighbours and a busier machine it was 20% again |
-| A filter before the trees of waiting children | Those took 12% at a standby. **Not measured after** |
+| A filter before the trees of waiting children | Those took 12% at a standby. Not measured by itself |
 | The whole heap of a heavy flood in huge pages | Page faults were half of the kernel's time. glibc's switch for the same showed **no gain** in two pairs of noisy runs |
 
 ## Wrong guesses
