@@ -1291,3 +1291,7 @@ The second reader wrote none of these changes.
 | Test | What it demanded, and demands now | Why that is as strict |
 |---|---|---|
 | `causes` in `absence/tests.rs` | Its clock stood still. It now goes on by 500 ms with each call, since a lacking ID is looked for only so often | Every assertion is the same |
+
+## The set-up of the damaged folder
+
+`import_of_a_damaged_folder` restarts its source if a kill has left a segment under two names, since removing one of those loses nothing. A second reader found every check unchanged.

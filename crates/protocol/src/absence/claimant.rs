@@ -56,17 +56,17 @@ impl Claimant {
     pub fn review(&mut self, now: Instant, unconfirmed: &Unconfirmed, links: usize) {
         let price = PRICE_MAX.min(links / LINKS_PER_NAME) as f64;
         let (balance, told) = (self.ration.balance(now) - price, &self.claim);
-        if balance < 0.0 && self.spans(unconfirmed.alone_stamps()) && unconfirmed.last_alone().is_some() {
+        let stamps = unconfirmed.alone_stamps();
+        // On few links it is free to take a range back.
+        let must_wait = balance < 0.0 && (price > 0.0 || stamps.is_some());
+        if must_wait && self.spans(stamps) && unconfirmed.last_alone().is_some() {
             return;
         }
         let is_affordable = |alone: &Vec<_>| alone.len() as f64 <= balance;
         let are_told = |names: &Vec<_>| names.iter().all(|id| told.names.contains(id));
         let mut next = match unconfirmed.alone_if_few(ALONE_MAX).filter(|it| are_told(it) || is_affordable(it)) {
             Some(names) => Claim { names, ..Claim::default() },
-            None => {
-                let stamps = unconfirmed.alone_stamps().map(rounded);
-                Claim { stamps, last: unconfirmed.last_alone(), names: Vec::new() }
-            }
+            None => Claim { stamps: stamps.map(rounded), last: unconfirmed.last_alone(), names: Vec::new() },
         };
         let is_due = next.stamps != told.stamps
             || next.last != told.last
