@@ -47,6 +47,8 @@ The figures above are of its first form, which a ramp and a shortage 1 s later w
 That form passes admission's unit tests and that one, and leaves T45's expected failure as it was. The other overload simulations passed in the first form, and **neither they nor the figures were run again.**
 `processors_that_carry_a_surge_get_over_a_shortage` failed with it and without. I changed the rule twice more for that test before I ran it without.
 
+Beside gaps, with receipts for the flood on every link, it took seed 1 of `comparing_on_32_links…` from 29.7 s to 15.8, and seed 3 took 14.8. The limit is 15, so [fewer receipts](sparse-samples.md) were chosen for that test. The two have not been tried together.
+
 ## What it costs
 
 - An origin that grows far faster than the others, in a general surge on a network that seems late, keeps its old share for up to 20 s.
