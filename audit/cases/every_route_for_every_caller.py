@@ -26,7 +26,7 @@ NEEDS = {
     **dict.fromkeys(["/v1/transactions/{id}", "/v1/lookups", "/v1/digest"], "read"),
     **dict.fromkeys(["/v1/admissions", "/v1/admissions/page", "/v1/admissions/events"], "read"),
     **dict.fromkeys(["/v1/imports", "/v1/imports/lacking", "/v1/admin/pins", "/v1/admin/bans"], "admin"),
-    **dict.fromkeys(["/v1/admin/links/{id}", "/v1/admin/traces/{id}"], "admin"),
+    **dict.fromkeys(["/v1/admin/links/{id}", "/v1/admin/traces/{id}", "/v1/admin/gaps", "/v1/admin/missing"], "admin"),
 }
 BLOCK = re.findall(r"(?s)```nginx\n(.*?)```", pathlib.Path("docs/operating.md").read_text())[0]
 
