@@ -2,7 +2,7 @@
 # From the repository's root:
 #
 #   deploy/build-static
-#   docker build --file deploy/Dockerfile --tag tidewire:0.2.0 target/dist
+#   docker build --file deploy/Dockerfile --tag tidewire:0.3.0 target/dist
 
 # There is no shell to make a folder with, and a new volume takes its owner from the image.
 FROM scratch AS folder

@@ -19,7 +19,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: import
-          image: tidewire:0.2.0
+          image: tidewire:0.3.0
           args:
             - import
             - /var/lib/tidewire

@@ -81,7 +81,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: tidewire}
       containers:
         - name: tidewire
-          image: tidewire:0.2.0
+          image: tidewire:0.3.0
           envFrom: [{configMapRef: {name: tidewire}}]
           ports: [{name: api, containerPort: 7401}]
           # The API answers only once the pool has been recovered.

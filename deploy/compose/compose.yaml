@@ -4,7 +4,7 @@ name: tidewire
 
 services:
   tidewire:
-    image: tidewire:0.2.0
+    image: tidewire:0.3.0
     pull_policy: never
     environment:
       TIDEWIRE_API: "[::]:7401"
