@@ -4,6 +4,8 @@
 the other options, the failures and the wrong guesses. [The glossary](glossary.md) has its terms. A cost in B or µs is for each transaction at each node,
 and a bare *p99* is of the time from a client's OK until the last node has the transaction.
 
+This page lists [the current decisions](#current-decisions), then [the superseded ones](#superseded), and then [the bugs](#bugs).
+
 Figures in an entry are from the time of that decision, often single runs on a busy machine. The ones to quote are in
 [the README](../README.md#measured) and [docs/results.md](../docs/results.md). **The first commit that did the job from start to finish is `ac8c8c6`:** it delivered
 7,000 tx/s to 120 processes at 13.0 B of overhead. The rules that decide whom to ask, and for how much, were later replaced. *The first design* is the code before that, and ends at `d40050c`.
@@ -12,33 +14,16 @@ Figures in an entry are from the time of that decision, often single runs on a b
 
 1. [time-in-the-id](decisions/time-in-the-id.md): the idea that the rest follows from.
 2. [baselines](decisions/baselines.md): what flooding and Erlay cost at their best.
-3. [mesh](decisions/mesh.md): how a few links for each node reach the last of 60,000 nodes, and where the time goes.
+3. [mesh](decisions/mesh.md): how a few links for each node reach the last of 60,000 nodes.
 4. [short-ids](decisions/short-ids.md): how 20 bits are enough.
 5. [reconcilers](decisions/reconcilers.md): PinSketch against rateless IBLTs and ranges, and where it loses.
-6. [salts](decisions/salts.md): what can be forged without them.
-7. [slow-nodes](decisions/slow-nodes.md): why timeouts could not be fixed.
-8. [second-design](decisions/second-design.md): what replaced them, and what that did and did not gain.
-9. [windows](decisions/windows.md): the one rule at its centre.
-10. [audit-of-promises](decisions/audit-of-promises.md): what an outsider found by recording real nodes under faults.
+6. [windows](decisions/windows.md): the one rule that replaced timeouts, at the centre of [the second design](decisions/second-design.md).
+7. [replay](decisions/replay.md): how a backlog is fetched.
+8. [the-mark](decisions/the-mark.md): why short processors no longer collapse the repair.
+9. [evidence](decisions/evidence.md): when a node may say 404 after a peer has gone.
+10. [where-the-time-goes](decisions/where-the-time-goes.md): 20,000 real nodes beside the hardware's limits.
 
-## Bugs
-
-Over 900 bugs have a file, and over 350 of them were filed after `16d6c9c3`. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../docs/known-issues.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
-
-[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
-Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
-
-Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
-
-| A name begins with | The bug |
-|---|---|
-| L | A payment is lost, or confirmed falsely |
-| W | A wrong answer |
-| N | A payment does not arrive |
-| H | A crash, a hang or a hole |
-| T | Late, needlessly `busy`, or too many bytes |
-
-## All entries
+## Current decisions
 
 | The protocol | |
 |---|---|
@@ -53,40 +38,29 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [mesh](decisions/mesh.md) | The flood at 60,000 nodes, its variants, and thin and distant listeners |
 | [origins](decisions/origins.md) | What spies learn from the first hop, beside flooding and Erlay |
 | [windows](decisions/windows.md) | How many requests may be open with one peer |
-| [fair-rate](decisions/fair-rate.md), which supersedes [saying-busy](decisions/saying-busy.md); [overloaded-processors](decisions/overloaded-processors.md), [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md); [one-queue](decisions/one-queue.md), which supersedes [arrears](decisions/arrears.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
-| [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair. Superseded |
+| [fair-rate](decisions/fair-rate.md), [overloaded-processors](decisions/overloaded-processors.md), [thin-uplinks](decisions/thin-uplinks.md), [busy](decisions/busy.md), [one-queue](decisions/one-queue.md) | When to refuse clients: for the network's sake, and for the node's own uplink |
 | [circuits](decisions/circuits.md) | Linking round a full node, or through it |
 | [ways-of-circuits](decisions/ways-of-circuits.md) | Knowing a circuit's far end again after a restart |
 | [bursts](decisions/bursts.md) | Why a burst waits at its origin, and is not announced all at once |
-| [replay](decisions/replay.md), which supersedes [stream](decisions/stream.md) | A backlog comes from a peer's log, and comparisons yield to it |
-| [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal |
+| [replay](decisions/replay.md) | A backlog comes from a peer's log, and comparisons yield to it |
 | [beyond-the-ceiling](decisions/beyond-the-ceiling.md) | A pair that is offered more than it carries, and why a surge gets so much in |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
 | [the mark](decisions/the-mark.md) | Why links compare only what the flood has finished, and few at a time |
-| [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few |
-| [late-flood](decisions/late-flood.md) | Why a surge collapsed, and why the repair keeps behind a late flood |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
-| [suppliers](decisions/suppliers.md) | How much of a backlog a comparison lists, and with which peer |
-| [yielding](decisions/yielding.md) | Keeping a catch-up from crowding out the flood |
 | [overtaking](decisions/overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](decisions/ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](decisions/siege.md) | A node with one honest peer among 32 |
 | [orphans](decisions/orphans.md) | Limiting the memory for orphans, so that no one link can fill it |
 | [stuffed-slices](decisions/stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](decisions/unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
-| [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md), [one-record-for-each-peer](decisions/one-record-for-each-peer.md), [where-a-node-runs](decisions/where-a-node-runs.md) | When a node may say that it has caught up |
-| [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not |
-| [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place settles a debt |
+| [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md) | When a node may say that it has caught up |
+| [who-settles-a-debt](decisions/who-settles-a-debt.md) | Why only the same key or place ends a gap |
 | [one-cover](decisions/one-cover.md) | Readiness rebuilt on one proof, and why a heal or a slow peer no longer stops 404s |
 | [fuel](decisions/fuel.md) | Why forwarded questions flooded heals and restarts, and what bounds them |
-| [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without |
-| [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did |
 | [evidence](decisions/evidence.md) | What a departed peer leaves: claims, lists and samples, and why they replaced debts |
 | [sparse-samples](decisions/sparse-samples.md) | What made gaps cheap enough for heals and overloads, change by change |
-| [holding-back-gaps](decisions/holding-back-gaps.md), [evidence-in-shadow](decisions/evidence-in-shadow.md) | Why the first switch was taken out, and the plan before it |
 | [showing-gaps](decisions/showing-gaps.md) | Digests that leave out gaps and can be compared, saving gaps, and ending them on a running node |
 | [covering-a-stopping-peer](decisions/covering-a-stopping-peer.md) | Why a clean stop under load left lasting debts |
-| [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that |
 | [spreading-doubt](decisions/spreading-doubt.md) | Why one unsure node stopped all others, and what `/readyz` says of a backlog |
 | [asking-before-a-denial](decisions/asking-before-a-denial.md) | Why a 404 also takes the peers' "no", whom it waits for, and who forwards the question |
 | [digests-and-names](decisions/digests-and-names.md) | How a digest is checked against peers under load, and why an ID that a peer has named outlives it |
@@ -95,23 +69,7 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [lost-peers](decisions/lost-peers.md) | A lost peer that is back always stays, if need be as one guest beside the slots |
 | [clock-rules](decisions/clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
 | [one-record](decisions/one-record.md) | One checksummed record in place of thirteen files |
-| [small-files](decisions/small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows |
 | [discovery](decisions/discovery.md), [referrals](decisions/referrals.md), [partitions](decisions/partitions.md) | Finding peers, finding the last free slots, and finding peers again |
-
-| Code that is gone | Its lesson |
-|---|---|
-| [slow-nodes](decisions/slow-nodes.md) | What a node learns of its own slowness from peers, they can fake |
-| [hostile-peers](decisions/hostile-peers.md) | Write the attackers first. A score needs a rule for each way of gaming it |
-| [censorship](decisions/censorship.md) | No wait may be one that an attacker can renew |
-| [overload](decisions/overload.md) | A cut, a thin uplink and an attacker all look like lateness |
-| [custody](decisions/custody.md) | Do not infer delivery. Acknowledge it |
-| [flood](decisions/flood.md), [push](decisions/push.md) | Two upstream peers are enough; and a tree that pushes bodies is fast, but fragile |
-| [gaps-in-the-flood](decisions/gaps-in-the-flood.md) | One-way subscriptions fail in a network that grew node by node |
-| [wrong-clocks](decisions/wrong-clocks.md), [stragglers](decisions/stragglers.md) | No waiting time makes a slice final |
-| [healing](decisions/healing.md) | Work that grows with a backlog feeds on itself |
-| [repair](decisions/repair.md) | Which end decodes, and which lists |
-| [refusing-old-peers](decisions/refusing-old-peers.md) | A fallback for a peer that lacks a message cannot be as right as the message |
-| [dropping-0-1-1](decisions/dropping-0-1-1.md) | Requiring questions and checks of every peer, and what that removed |
 
 | The node | |
 |---|---|
@@ -140,7 +98,6 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [api-refusals](decisions/api-refusals.md) | Three cases in which the API refuses rather than mislead |
 | [prompt-receipts](decisions/prompt-receipts.md) | Why receipts for large batches took seconds |
 | [a-quarter-of-a-million](decisions/a-quarter-of-a-million.md) | What bounds the rate through an outage: the harness, the room for a failover, and one thread |
-| [onset](decisions/onset.md) | Held back: holding clients to their share of the flood in the first seconds of a surge |
 | [hot-chains](decisions/hot-chains.md) | A chain of single submissions that never recovered from a late parent |
 | [streams-of-submissions](decisions/streams-of-submissions.md) | A streamed request against HTTP/2, and 100,000 a second on one connection |
 | [gateway-path](decisions/gateway-path.md) | What a submission costs at each stage, beside 0.2.1 and Redis |
@@ -184,9 +141,6 @@ Most bugs belong to a family, whose page says what it taught and which design en
 |---|---|
 | [every-peers-no](decisions/every-peers-no.md), [when-evidence-ends](decisions/when-evidence-ends.md) | What an absence takes, and what that costs in refusals |
 | [which-doubts-bind](decisions/which-doubts-bind.md) | Which of a node's doubts stop its peers' answers |
-| [crowded-heals](decisions/crowded-heals.md) | On crowded processors, a heal's time goes to the backlog |
-| [chains-in-a-heal](decisions/chains-in-a-heal.md) | In a heal with chains, the backlog gets the line and orphans are kept |
-| [one-budget](decisions/one-budget.md) | One budget for notices, comparisons and pulls, and why it was taken back |
 | [import-by-balance](decisions/import-by-balance.md), [own-files](decisions/own-files.md) | When an import has succeeded, and which files are damage |
 | [synced-before-said](decisions/synced-before-said.md) | A peer syncs before it says what a payer relies on |
 | [six-rules-for-clients](decisions/six-rules-for-clients.md), [equal-bytes-from-two-clients](decisions/equal-bytes-from-two-clients.md) | What all three clients do |
@@ -203,16 +157,76 @@ Most bugs belong to a family, whose page says what it taught and which design en
 | [short-manual](decisions/short-manual.md) | What the manual lost when it was cut by half, and where that went |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes after 0.1.0 and after `16d6c9c3` cost together |
 | [measuring-cpu](decisions/measuring-cpu.md) | Why two builds must run at the same time |
-| [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 |
 | [fleet](decisions/fleet.md), [fleet-runs](decisions/fleet-runs.md) | One verdict from many machines, and how many nodes each can carry |
 | [a-thousand-on-one-machine](decisions/a-thousand-on-one-machine.md) | One command for 1,000 nodes, and how 2,000 collapse |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The phases of a run at full size beside their limits, and who is last |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |
-| [final-comparison](decisions/final-comparison.md) | The release beside its two baselines |
+| [final-comparison](decisions/final-comparison.md) | 0.2.0 beside its two baselines |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |
 | [fleet-real-network](decisions/fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |
 | [fuzzing](decisions/fuzzing.md) | Getting past checksums and handshakes, and what lay behind them |
 | [html-report](decisions/html-report.md) | A run's report as one HTML file, for a reader who did not make the run |
 | [sweep](decisions/sweep.md) | Every scenario over many seeds, shrunk; and a simulator in which processors and paths can be slow |
 | [simulator](decisions/simulator.md), [baselines](decisions/baselines.md), [bugs-found-by-search](decisions/bugs-found-by-search.md) | The same protocol in virtual time |
+
+## Superseded
+
+These pages describe designs that are gone in whole or in part, or that never went in.
+
+| Page | Subject | Replaced by |
+|---|---|---|
+| [saying-busy](decisions/saying-busy.md) | Refusing clients for the network's sake | [fair-rate](decisions/fair-rate.md) |
+| [arrears](decisions/arrears.md) | Noticing a thin uplink | [one-queue](decisions/one-queue.md) |
+| [one-record-for-each-peer](decisions/one-record-for-each-peer.md) | What readiness keeps of a peer | In part, [every-difference](decisions/every-difference.md) |
+| [where-a-node-runs](decisions/where-a-node-runs.md) | Recognising a peer that is back | [who-settles-a-debt](decisions/who-settles-a-debt.md) |
+| [full-node-as-carrier](decisions/full-node-as-carrier.md) | Whether a full node could only carry its peers' repair | [circuits](decisions/circuits.md) |
+| [crowds](decisions/crowds.md) | Why 32 links collapsed a crowded network, and why a late node compares on few | [the-mark](decisions/the-mark.md) |
+| [late-flood](decisions/late-flood.md) | Why a surge collapsed, and why the repair keeps behind a late flood | In part, [the-mark](decisions/the-mark.md) |
+| [stream](decisions/stream.md) | How 0.2.1 pulled a backlog | [replay](decisions/replay.md) |
+| [suppliers](decisions/suppliers.md) | How much of a backlog a comparison lists, and with which peer | In part, [replay](decisions/replay.md) |
+| [yielding](decisions/yielding.md) | Keeping a catch-up from crowding out the flood | [replay](decisions/replay.md) |
+| [one-thing-at-a-time](decisions/one-thing-at-a-time.md) | What a node that is short of processor time leaves undone in a heal | In part, [replay](decisions/replay.md) |
+| [crowded-heals](decisions/crowded-heals.md) | On crowded processors, a heal's time goes to the backlog | In part, [replay](decisions/replay.md) |
+| [chains-in-a-heal](decisions/chains-in-a-heal.md) | In a heal with chains, the backlog gets the line and orphans are kept | In part, [replay](decisions/replay.md) |
+| [every-difference](decisions/every-difference.md) | One list of what each peer has shown, the rules that it made needless, and those that it did not | In part, [evidence](decisions/evidence.md) |
+| [snapshots](decisions/snapshots.md) | How 0.2.1 proved that it held all that a dead peer did | [evidence](decisions/evidence.md) |
+| [holding-back-gaps](decisions/holding-back-gaps.md), [evidence-in-shadow](decisions/evidence-in-shadow.md) | Why the first switch was taken out, and the plan before it | [sparse-samples](decisions/sparse-samples.md) |
+| [deaths-in-a-heal](decisions/deaths-in-a-heal.md) | At which moments a death leaves one, and what was tried against that | In part, [evidence](decisions/evidence.md) |
+| [catching-up-sooner](decisions/catching-up-sooner.md) | Where a catch-up's time goes, and what readiness cannot do without | [one-cover](decisions/one-cover.md) |
+| [small-files](decisions/small-files.md) | One sealed record of the time, bans that count down, and what a disk that cannot overwrite still allows | In part, [one-record](decisions/one-record.md) |
+| [one-page-of-results](decisions/one-page-of-results.md) | Why a script wrote the results of 0.1.0 | A short page |
+| [one-budget](decisions/one-budget.md) | One budget for notices, comparisons and pulls, and why it was taken back | Not adopted |
+| [onset](decisions/onset.md) | Holding clients to their share of the flood in the first seconds of a surge | Held back |
+
+| Code that is gone | Its lesson |
+|---|---|
+| [slow-nodes](decisions/slow-nodes.md) | What a node learns of its own slowness from peers, they can fake |
+| [hostile-peers](decisions/hostile-peers.md) | Write the attackers first. A score needs a rule for each way of gaming it |
+| [censorship](decisions/censorship.md) | No wait may be one that an attacker can renew |
+| [overload](decisions/overload.md) | A cut, a thin uplink and an attacker all look like lateness |
+| [custody](decisions/custody.md) | Do not infer delivery. Acknowledge it |
+| [flood](decisions/flood.md), [push](decisions/push.md) | Two upstream peers are enough; and a tree that pushes bodies is fast, but fragile |
+| [gaps-in-the-flood](decisions/gaps-in-the-flood.md) | One-way subscriptions fail in a network that grew node by node |
+| [wrong-clocks](decisions/wrong-clocks.md), [stragglers](decisions/stragglers.md) | No waiting time makes a slice final |
+| [healing](decisions/healing.md) | Work that grows with a backlog feeds on itself |
+| [repair](decisions/repair.md) | Which end decodes, and which lists |
+| [refusing-old-peers](decisions/refusing-old-peers.md) | A fallback for a peer that lacks a message cannot be as right as the message |
+| [dropping-0-1-1](decisions/dropping-0-1-1.md) | Requiring questions and checks of every peer, and what that removed |
+
+## Bugs
+
+About a thousand bugs have a file. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../docs/known-issues.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
+
+[The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
+Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
+
+Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
+
+| A name begins with | The bug |
+|---|---|
+| L | A payment is lost, or confirmed falsely |
+| W | A wrong answer |
+| N | A payment does not arrive |
+| H | A crash, a hang or a hole |
+| T | Late, needlessly `busy`, or too many bytes |

@@ -44,24 +44,25 @@ The journal, and some comments and tests, use these terms. Many name mechanisms 
 | **the repair** | The exact path, by set reconciliation: nodes compare fingerprints of their pools, and pull what they lack |
 | **probe** | The message that opens a comparison of pools. It is also the heartbeat |
 | **parity** | Two bits for each transaction in flight, from which a peer can tell which of them the sender held |
-| **crowd** | The state of a busy node with many links whose echoes queue. It then compares only on links that have a *permit* |
+| **crowd** | Gone, for [the mark](decisions/the-mark.md). The state of a busy node with many links whose echoes queue. It then compares only on links that have a *permit* |
 | **pass** | A listing of every slice in which one peer differs, which leaves nothing out. What it finds is *owed* until it has been pulled |
 | **strained** | Said of a node that is admitting a backlog while its outbound peers' answers queue. It puts off sweeps, and afterwards *spares* peers that are still catching up |
 | **circuit** | A link that leads through full nodes, its *carriers*, which only copy its messages. Its two ends compare and pull along it, and believe nothing else |
-| **claim** | A peer's fingerprint of one slice, noted because the peer may hold something there that this node lacks |
+| **claim** | A peer's fingerprint of one slice, noted because the peer may hold something there that this node lacks. Also the message in which a node names what it holds alone |
 | **pull** | A request for a slice, less what a sketch or a filter says the sender has. It is *speculative* if the peer may have nothing new there |
 | **filter** | A sorted, compressed list of 32-bit salted hashes. Not a Bloom filter |
 | **backlog**, **catch-up** | All that a node has missed in a partition or an absence, and the pulling of it. The peers that send it are its *suppliers* |
 | **replay**, **lane**, **landmark** | Fetching a backlog by following a peer's log. A lane is one cursor in one log, and no relation of the transport's lanes. A landmark is one transaction in 512, by its ID |
+| **the stream** | Gone, for [the replay](decisions/replay.md). The way in which 0.2.1 pulled a backlog, slice by slice |
 | **ready** | Of a node that has caught up after a start or an absence, and says so on `/readyz` |
 | **deny** | To answer as if a transaction did not exist: by a 404, by `clock` for a repeat, or by a digest or a whole listing without it. A 503 denies nothing |
 | **whole** | Of a node that has present proof that it lacks nothing, and so may say that a transaction is absent |
 | **cover** | To see, range by range, that the node has admitted all that a peer held. Until then a range is *open* |
 | **doubt** | What a node tells its peers of how far it is from being whole |
-| **debt** | What a peer had shown, and the node had not got, when that peer left |
-| **call back** | Of a dialler, to visit a listener with which its link has ended, so that the listener can settle its debt |
-| **outline** | The part of a debt that is known only by the fingerprints of wide ranges |
-| **unproven** | Of a stamp at which a peer that has gone may have held more, though its debt has been met. Nothing with it is called absent, or left out of a digest. A node tells its peers of such stamps by its *caveat* |
+| **debt** | Gone, for [gaps](decisions/evidence.md). What a peer had shown, and the node had not got, when that peer left |
+| **call back** | Of a dialler, to visit a listener with which its link has ended, so that the listener can end its gap |
+| **outline** | The answer to a terse probe: one fingerprint for each zone. Formerly, the part of a debt that was known only by such fingerprints |
+| **unproven** | Of a stamp at which a peer that has gone may have held more. Nothing with it is called absent, or left out of a digest. A node tells its peers of such stamps by its *caveat* |
 | **bypass** | To be linked with all other peers of a full one, its *sources*, and so not to depend on it |
 | **unfed** | Of a node whose outbound peers are all behind, or unfed themselves |
 | **pseudonym** | What a dialler calls itself at one listener, whatever its key |

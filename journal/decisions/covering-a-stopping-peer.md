@@ -1,6 +1,6 @@
 # Covering a stopping peer
 
-**Status:** current.
+**Status:** current, but [gaps](evidence.md) have replaced debts.
 
 ## The problem
 

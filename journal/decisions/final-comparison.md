@@ -1,12 +1,12 @@
 # The release beside its two baselines
 
-**Status:** current.
+**Status:** a record of 0.2.0.
 
 - **The problem.** Each change had been measured on its own build and machine, and none beside `ac8c8c6`, the first version that worked.
-- **The choice.** One machine, one harness, and the builds in turn. [The page of results](../../docs/results.md#one-machine) has the main figures, and this file has every other run.
+- **The choice.** One machine, one harness, and the builds in turn. [The archive](../../results/archive/0.2.md#one-machine) has the main figures, and this file has every other run.
 - **The number.** `fc53bb51` heals in 25 to 33 s, where `c1710f9c` took 48 s once and otherwise did not heal. **Wrong clocks with repeats still collapse a crowded network.**
 
-The cases are those of `results/compare.sh`. All but `rate` ran two at a time, on the two halves of 32 cores. Nodes were release builds, and the harness had thin LTO.
+The cases are those of `results/compare.sh` at the tag `v0.2.1`. All but `rate` ran two at a time, on the two halves of 32 cores. Nodes were release builds, and the harness had thin LTO.
 The release differs from `fc53bb51` by the three fixes up to `8b192a38`, which were not measured.
 
 ## Wrong clocks and repeats

@@ -59,7 +59,7 @@ In the story, a node lacks under 900 of the last 90,000 after 12 s, and 1,190 wi
 
 ## Results
 
-These ran in turn, with fresh seeds, and without the trace. [The results](../../docs/results.md#heals) have the command. The build is these changes on `c2289aba`, before gaps replaced debts.
+These ran in turn, with fresh seeds, and without the trace. [The results](../../results/archive/0.2.md#heals) have the command. The build is these changes on `c2289aba`, before gaps replaced debts.
 
 | | 0.2.1 | Now | The replay before, on other seeds |
 |---|---|---|---|

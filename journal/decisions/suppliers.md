@@ -1,6 +1,6 @@
 # How much of a backlog a comparison lists, and with which peer
 
-**Status:** current.
+**Status:** superseded for a large backlog, which now comes by [the replay](replay.md).
 
 - **The problem.** To catch up after a partition, a node compares pools with its peers, which list a fingerprint for each slice that differs, and then it pulls those slices.
   It was told of each slice 75 times, and pulled it once. That took a quarter of its processor time, and made [the second design](second-design.md) heal more slowly than the first.

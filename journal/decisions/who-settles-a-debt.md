@@ -1,6 +1,6 @@
 # Only proof of identity settles a debt
 
-**Status:** current.
+**Status:** its rule of identity is current, and now ends [gaps](evidence.md), which have replaced debts.
 
 ## The problem
 
