@@ -1295,3 +1295,13 @@ The second reader wrote none of these changes.
 ## The set-up of the damaged folder
 
 `import_of_a_damaged_folder` restarts its source if a kill has left a segment under two names, since removing one of those loses nothing. A second reader found every check unchanged.
+
+## The runbook as it is written
+
+`runbook_as_written` is outside CI, and had failed since the admin token came. Each fault was the case's own.
+
+| It did | It does | Why that is as strict |
+|---|---|---|
+| It moved `/var/lib` into the machine's folder only behind a blank, `=` or a quote | Also behind `:-` | The command is still run as written |
+| It gave `import` an invented token, which a node on loopback used to ignore | It gives the successor's own, as the runbook says | The same checks |
+| It ran neither `forget gaps` nor `dead-letters`, and so ended without a verdict | It runs both, and demands that there is no dead letter | Stricter |

@@ -63,7 +63,7 @@ class Machine(Node):
         atexit.register(self.shell, "is_running && kill -KILL $(cat pid); systemctl stop")
 
     def shell(self, script):
-        script = re.sub(r"(?<=[ =\"])(/var/lib|/etc|/usr/local)/", rf"{self.root}\1/", script)
+        script = re.sub(r"(?<=[ =\"-])(/var/lib|/etc|/usr/local)/", rf"{self.root}\1/", script)
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         return subprocess.run(["bash", "-c", SHELL + script], cwd=self.root, timeout=120, **pipes)
 
@@ -110,7 +110,10 @@ settle("going back")
 a.do(block("./tidewire config"))
 a.do(block("export TIDEWIRE_CONFIG"))
 check("Sound" in b.do(block("tidewire verify")), "a folder is not sound")
-settle("a look for damage")
+b.do(block("forget gaps").replace("10.0.0.1:7401,10.0.0.2:7401", f"{a.api},{b.api}"))
+b.do(block("tidewire dead-letters"))
+check(not (b.root / "returned").read_text(), "a payment that has spread is a dead letter")
+settle("a look for damage, gaps and dead letters")
 
 key, segment = c.status()["key"], max(c.segments(), key=lambda it: it.stat().st_size)
 c.do(f"systemctl stop tidewire && mv {segment} . && : > key && tail -n 1 key.tidewire-copy > key && systemctl start tidewire")
@@ -119,7 +122,7 @@ check(c.status()["key"] == key, "the key is another")
 settle("putting a file and a key back")
 
 (a.pool / "witness").touch()
-a.do(f"printf %064d 7 > token; successor={b.api} successor_token=token\n" + block("$successor"))
+a.do(f"cat {b.folder}/admin-token > token; successor={b.api} successor_token=token\n" + block("$successor"))
 check(not a.pool.exists(), "a retired node's pool is kept")
 a.do("systemctl start tidewire")
 settle("retiring a node, and using its machine again")
