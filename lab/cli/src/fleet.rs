@@ -82,6 +82,9 @@ pub struct RunFlags {
     /// Hold each listener to its cap over all its links together, at the price of a second proxy for each link
     #[arg(long, requires = "emulate")]
     gates: bool,
+    /// Start one listener on each machine first, so that the other nodes join a running network
+    #[arg(long)]
+    grown: bool,
     /// Where to write the result, and the notes that outlast a loss of power. Best not on the nodes' disk
     #[arg(long, value_name = "DIR", default_value = ".")]
     results: PathBuf,
@@ -133,7 +136,7 @@ impl TrialFlags {
 
 impl RunFlags {
     fn run(self) -> Result<Option<Outcome>> {
-        let Self { index, leave_out, run, lead, patience, port, shape, emulate, gates, results, .. } = self;
+        let Self { index, leave_out, run, lead, patience, port, shape, emulate, gates, grown, results, .. } = self;
         let hosts = read_hosts(&self.hosts)?;
         let is_listed = leave_out.iter().chain([&index]).all(|&place| place < hosts.len());
         ensure!(is_listed, "there are {} hosts, and their places count from 0", hosts.len());
@@ -143,8 +146,18 @@ impl RunFlags {
         let mut scenario = self.scenario.read(&[])?;
         scenario.seed.get_or_insert(run.into());
         let (fleet, lead, patience) = (Fleet::new(scenario, hosts, 0, !emulate)?, lead.into(), patience.into());
-        let part =
-            Part { fleet, number: run, machine, port, lead, patience, is_shaped: shape, has_gates: gates, results };
+        let part = Part {
+            fleet,
+            number: run,
+            machine,
+            port,
+            lead,
+            patience,
+            is_shaped: shape,
+            has_gates: gates,
+            is_grown: grown,
+            results,
+        };
         let Some(result) = run_part(&part, &self.machine.options()?)? else { return Ok(None) };
         println!("{}", result.display());
         Ok(Some(Outcome::Pass))

@@ -26,6 +26,7 @@ struct Fleet {
     patience: &'static str,
     /// Whether the nodes dial each other directly.
     is_real: bool,
+    flags: &'static [&'static str],
     /// Keeps other runs of these tests off its addresses.
     _claim: UdpSocket,
 }
@@ -42,6 +43,7 @@ impl Fleet {
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(),
             patience: "60s",
             is_real: false,
+            flags: &[],
             _claim: claim,
         }
     }
@@ -74,6 +76,7 @@ impl Fleet {
             .args(["run", "scenario.toml", "--hosts=hosts", "--data-dir=.", "--binary", LAB])
             .args(flags)
             .args(network)
+            .args(self.flags)
             .spawn()
             .unwrap()
     }
@@ -145,6 +148,20 @@ fn everything_arrives_through_a_kill_and_a_partition_and_a_missing_machine_is_no
     assert!(page.contains("<strong>Incomplete") && page.contains("real processes") && !page.contains("Simulated"));
     let mut files = fs::read_dir(fleet.folder.path()).unwrap().map(|file| file.unwrap().path());
     assert!(files.all(|path| path.is_file() && path.extension().is_none_or(|it| it != "notes")));
+}
+
+#[test]
+fn a_grown_network_has_its_founders_linked_before_the_rest_start() {
+    let fleet = Fleet { flags: &["--grown"], ..Fleet::real("[]") };
+    let [first, second, third] = [0, 1, 2].map(|index| fleet.launch(index));
+    let first = first.wait_with_output().unwrap();
+    let progress = String::from_utf8_lossy(&first.stderr);
+    // A founder can link only to the other two, though more listeners come later.
+    let (founding, _) = progress.split_once("All machines are founded").expect(&progress);
+    let links = founding.lines().filter_map(|line| line.split_once("ready, with ")?.1.split(' ').next()?.parse().ok());
+    assert!(links.max().is_some_and(|most: u32| most <= 2), "{progress}");
+    let merged = fleet.merge(&[String::from_utf8_lossy(&first.stdout).trim().into(), finish(second), finish(third)]);
+    merged.expect(true, &["complete", "order", "answers", "alive", "machines"]);
 }
 
 #[test]

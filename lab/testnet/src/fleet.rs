@@ -12,6 +12,7 @@ mod audit;
 mod barrier;
 mod clock;
 mod cores;
+mod founders;
 mod heals;
 mod journal;
 mod member;
@@ -73,6 +74,8 @@ pub struct Part {
     pub is_shaped: bool,
     /// On an emulated one, whether listeners are held to their cap over all machines' links together, which takes a second proxy.
     pub has_gates: bool,
+    /// Whether one listener on each machine starts ahead of the rest.
+    pub is_grown: bool,
     /// The folder for the result, and for the notes from which an interrupted machine goes on.
     pub results: PathBuf,
 }
@@ -162,8 +165,10 @@ impl Setting<'_> {
             Some(epoch_ms) => (epoch_ms, true),
             None => {
                 barrier.pass(Stage::Present, async {}).await;
+                let joining =
+                    if self.part.is_grown { self.found((&plan, &wan), &own, &barrier).await? } else { own.clone() };
                 let started_at = Instant::now();
-                setup::start(&wan, &own).await?;
+                setup::start(&wan, &joining).await?;
                 let linking = async { linked_after = Some(watch::until_linked(&own).await - started_at) };
                 let passage = barrier.pass(Stage::Linked, linking).await;
                 (passage.at_ms + lead.as_millis() as u64, passage.was_ready)

@@ -66,6 +66,7 @@ impl PartFlags {
             patience: PATIENCE,
             is_shaped: false,
             has_gates: false,
+            is_grown: false,
             results: self.fleet.with_file_name(""),
         };
         if let Some(percent) = self.stolen {

@@ -24,11 +24,13 @@ const PORT_OFFSET: u16 = 2;
 pub(super) enum Stage {
     /// It is done with any earlier run, and can start its nodes. Listeners that started early would get most links.
     Present,
+    /// Its [founder](super::founders) is ready, and has its links. Only a network that grows has this stage.
+    Founded,
     /// Its nodes are ready, and have their links.
     Linked,
 }
 
-const STAGES: [&str; 2] = ["present", "linked"];
+const STAGES: [&str; 3] = ["present", "founded", "linked"];
 
 /// The run, the stage, the machine, and then whether it has reached that, or in an answer since when all have.
 type Packet = [[u8; 8]; 4];
