@@ -1305,3 +1305,15 @@ The second reader wrote none of these changes.
 | It moved `/var/lib` into the machine's folder only behind a blank, `=` or a quote | Also behind `:-` | The command is still run as written |
 | It gave `import` an invented token, which a node on loopback used to ignore | It gives the successor's own, as the runbook says | The same checks |
 | It ran neither `forget gaps` nor `dead-letters`, and so ended without a verdict | It runs both, and demands that there is no dead letter | Stricter |
+
+## Two more cases outside CI
+
+| Case | Change | Why that is as strict |
+|---|---|---|
+| `adopt_by_a_reckoning_that_is_ahead` | Its seed accepts the two payments before the node starts. It used to race the node's first link, after which a disputed clock makes it `busy` | The node's history and every check are the same |
+| `all_wait_for_a_peer_that_dials_elsewhere` | It is expected to fail | **It is not:** 0.2.1 passes, and the system got worse ([T648](bugs/open/T648-claimed-range-outlasts-a-restart.md)). The case is unchanged |
+
+## Second reading of `questions.rs`
+
+Its changes are entered with [the end of links to 0.1.1](decisions/dropping-0-1-1.md#tests). The deleted story and half-story had a peer that can no longer link. The four that were renamed keep their steps, limits and answers, and so are as strict about what is promised.
+But they guard less code. With a full node that says no without forwarding, and no doubt of what has not crossed it, only `a_holder_without_circuits…` and the unchanged `a_full_peer_forwards_the_question…` failed. The other three pass by some further guard, which was not traced.

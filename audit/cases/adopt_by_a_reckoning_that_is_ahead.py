@@ -8,13 +8,15 @@ clock, and the node fetches, keeps and serves the network's payments, as the run
 from harness import *
 
 AHEAD_MS, SHORT = 0 if CONTROL else 600_000, ["--ttl", "90s"]
-seed = Node("seed", listens=True)
+seed = Node("seed", listens=True).start()
+parent = make(created=now() - 100_000)
+child = make([parent])
+# Once its only peer disputes its clock, it is busy.
+seed.accept([parent, child])
+seed.stop()
 node = Node("node", seed).set_clock_error(AHEAD_MS).as_if_told().start()
 node.pay(make(created=now() + AHEAD_MS))
 seed.start()
-parent = make(created=now() - 100_000)
-child = make([parent])
-seed.accept([parent, child])
 need(until(lambda: node.holds(child), 40), "the node did not fetch the payments")
 time.sleep(2)
 say("before the change it serves the child, and says:", node.status().get("not_ready"))

@@ -7,4 +7,4 @@
 - **How it showed:** In three runs of three, all nodes held the same, and two of them refused every whole digest for 50 s. Debts were settled in 20 s.
 - **Cause:** The dialler recalls a `held_alone` gap, which no arrival ends. The holder is alive at the gap's address. But with `--no-discovery` a node visits only its seeds, and that address is no longer one.
 - **Remedy:** Give the dialler that listener as a seed, or forget the gap as [the runbook](../../../docs/runbook.md) says.
-- **Test:** The case `all_wait_for_a_peer_that_dials_elsewhere`, which is unchanged and fails.
+- **Test:** The case `all_wait_for_a_peer_that_dials_elsewhere` is unchanged, and expected to fail.
