@@ -18,7 +18,9 @@ source.stop()
 run("ip link set lo mtu 1500")
 run(f"tc qdisc add dev lo root tbf rate {os.environ.get('KBIT', '256')}kbit burst 8kb latency 200ms")
 began = time.time()
-done = subprocess.run([BINARY, "import", source.folder, "--api", successor.api], capture_output=True, text=True, check=False)
+# It takes about four minutes, and beyond that a lone node's clock counts as ahead of the folder's.
+command = [BINARY, "import", source.folder, "--api", successor.api, "--clock-is-right"]
+done = subprocess.run(command, capture_output=True, text=True, check=False)
 run("tc qdisc del dev lo root")
 say(f"status {done.returncode} after {time.time() - began:.0f} s: {(done.stdout + done.stderr).strip()}")
 say(f"the successor holds {successor.status()['transactions']} of {len(paid)}")
