@@ -103,7 +103,7 @@ impl Sealer {
 pub(super) struct Opener {
     keys: Arc<Mutex<Keys>>,
     nonce: u64,
-    has_marks: bool,
+    pub has_marks: bool,
     /// For the owner to take.
     pub lanes_wanted: Option<u16>,
 }
