@@ -134,6 +134,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [cost-before-the-first-payment](decisions/cost-before-the-first-payment.md) | What a lightly loaded node spends its time on, and what each saving would cost |
 | [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
+| [narrow-paths](decisions/narrow-paths.md) | Finding that a path drops large packets |
 | [cold-caches](decisions/cold-caches.md) | Batches into the store, huge pages and fewer look-ups: a quarter less CPU, and why not more |
 | [scale](decisions/scale.md) | A full pool and ten times the peak, on real nodes |
 

@@ -8,3 +8,4 @@
 - **Not built:** `TCP_MAXSEG`, which a listener cannot set for one peer. A step at 1,200 bytes, since each step costs a dead link of 10 s. To watch old links too, since every partition would then pass for this. To close a stuck link early, since a lossy line looks the same for a while.
 - **Cost:** In the case, payments crossed after 20 or 21 s where one direction was narrow, and after up to 31 s where both were. On such a link, a tenth more bytes and a system call for each packet. A cut within a link's first 15 s passes for this fault, and the next link then has that cost for nothing.
 - **Test:** The case `small_mtu_strands_accepted_payments`.
+- **Since then:** [A probe](../../decisions/narrow-paths.md) has replaced the watch.
