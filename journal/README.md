@@ -131,6 +131,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |
 | [cpu](decisions/cpu.md) | Where the time goes, and which savings are worth their price |
 | [allocator](decisions/allocator.md), [profiled-builds](decisions/profiled-builds.md) | What other allocators did not gain, and what the compiler did |
+| [own-code-measured](decisions/own-code-measured.md) | What the free lists and our own SHA-256 each save by themselves |
 | [cost-before-the-first-payment](decisions/cost-before-the-first-payment.md) | What a lightly loaded node spends its time on, and what each saving would cost |
 | [flat-profile](decisions/flat-profile.md), [cache-misses](decisions/cache-misses.md) | Many small cuts in CPU, and an aim that was missed |
 | [lanes](decisions/lanes.md) | BBR, and more than one connection for a link |
