@@ -19,7 +19,9 @@ These are the seconds until a payment had crossed, as least, median and most. Ea
 
 **Where the 26 s go.** Twenty are two links that are silent for 10 s each, and the rest two probes and their dials. The second end sends nothing large until the first end's answers pass, so it has no suspicion before then.
 
-**What it costs.** After a partition, a link may begin with one packet of padding. A path that is narrow from a link's first seconds takes a probe longer than it did. In return, a cut in those seconds no longer passes for this fault.
+**What it costs.** After a partition, a link may begin with one packet of padding. A path that is narrow from a link's first seconds takes a probe longer than it did.
+
+**False alarms.** Nine pairs lost 0 to 15% of their packets at random, and were cut for 14 s of every 20, five times, under payments of 3 kB. In three runs, all 54 nodes were left sending small packets by the watch, and none by the probe.
 
 ## Not built
 
