@@ -1319,3 +1319,16 @@ The second reader wrote none of these changes.
 
 Its changes are entered with [the end of links to 0.1.1](decisions/dropping-0-1-1.md#tests). The deleted story and half-story had a peer that can no longer link. The four that were renamed keep their steps, limits and answers, and so are as strict about what is promised.
 But they guard less code. With a full node that says no without forwarding, and no doubt of what has not crossed it, only `a_holder_without_circuits…` and the unchanged `a_full_peer_forwards_the_question…` failed. The other three pass by some further guard, which was not traced.
+
+## Sparse samples (W601)
+
+| Test | Change | Why |
+|---|---|---|
+| `too_many_to_list_leave_a_lasting_gap_unless_a_second_peer_had_confirmed_them` | Its two cases now have a peer that can stand in, and expect what they did. A third has none, and expects a lasting gap | It demanded that a backlog of 5,000 is denied once its samples have come, though its holder may have been lost with its whole side. That is W601 |
+| Every story that restarts a node | The gaps and the claim must come back from the node's text as they were | Stricter. None passed through that text (T1060) |
+
+## Tests that failed by chance
+
+| Test | Change | Why that is as strict |
+|---|---|---|
+| `a_file_that_is_renamed_over_an_open_one_is_left_alone_and_the_segment_is_written_again` | The disk makes no new file between the rename and the first answer | Every assertion is the same. The store could [finish its repair before it answered](bugs/closed/T1041-test-races-the-repair-of-a-segment.md), and was then right to say yes |

@@ -131,8 +131,11 @@ fn a_file_that_is_renamed_over_an_open_one_is_left_alone_and_the_segment_is_writ
         copy_in(&disk, "incoming", &bytes);
         let inode = disk.inode("incoming");
         disk.change_faults(|faults| faults.forbidden_files.extend(is_forbidden.then_some(inode)));
+        // Or the store could write the segment again before it answers, and would then be right to vouch.
+        disk.change_faults(|faults| faults.has_no_inodes = true);
         disk.rename("incoming", &name).unwrap();
         assert_eq!(store.reader().read_back(&[*held[0].id()]), [false], "it vouches for a file that is not its own");
+        disk.change_faults(|faults| faults.has_no_inodes = false);
         eventually("it is written again", || {
             store.expire_before(floor_at(START_MS));
             store.tidy().is_ok() && store.reader().stats().foreign_files == 1
