@@ -36,7 +36,7 @@ BUDGETS = {
     "denial": 1600,
     "clock": 1550,
     "absence": 2500,
-    "repair": 1250,
+    "repair": 1300,
     "check": 1150,
     "io": 1100,
     "types": 950,

@@ -24,8 +24,10 @@ impl Network {
     pub async fn accept(self, listener: TcpListener) {
         let mut lobby: Vec<(IpAddr, AbortHandle)> = Vec::new();
         let limit = HandshakeLimit::new(MonotonicClock);
+        let mut priorities = self.priorities.subscribe();
         loop {
             let (stream, source) = socket::accept(&listener).await;
+            drop(priorities.wait_for(|it| !it.puts_off_diallers).await);
             let owner = owner_of(source.ip());
             if !limit.allows(owner) {
                 tokio::task::yield_now().await;

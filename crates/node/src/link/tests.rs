@@ -41,6 +41,7 @@ impl Bench {
             inbox,
             turns: relay_turns(),
             leisure: Leisure::default(),
+            priorities: Default::default(),
             pace: Pace::set_on(&mut tokio::runtime::Builder::new_current_thread()),
             black_holes: Default::default(),
             junction: Junction::new(1024, true),

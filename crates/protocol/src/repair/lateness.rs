@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::starting::Stage;
 use super::{Parties, Repair};
 use crate::context::Context;
 use crate::links::Links;
@@ -37,7 +38,12 @@ impl Repair {
 
     fn needs_seat(&self, links: &Links, link: LinkId) -> bool {
         let [own, theirs] = self.lags(links, link);
-        !link.is_circuit() && (theirs.is_some() || own.is_some() && links.get(link).is_some_and(|it| !it.is_outbound()))
+        let is_own_need = match self.stage {
+            Stage::Usual => own.is_some() && links.get(link).is_some_and(|it| !it.is_outbound()),
+            Stage::BacklogFirst => !self.is_urgent(link),
+            Stage::Covering => false,
+        };
+        !link.is_circuit() && (theirs.is_some() || is_own_need)
     }
 
     pub(super) fn seats_of(&mut self, links: &Links, link: LinkId) -> &mut Seats {

@@ -13,6 +13,8 @@ const GROWTH_MAX: f64 = 8.0;
 const QUEUE: Duration = Duration::from_millis(400);
 /// The same where the flood waits behind it.
 const QUEUE_BEFORE_FLOOD: Duration = Duration::from_millis(150);
+/// The same, and the bytes that may be owed in any case, at a node that puts its backlog first.
+pub(super) const WIDE: (Duration, usize) = (Duration::from_secs(1), 1 << 20);
 /// No path is longer. A peer can answer late on purpose.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 

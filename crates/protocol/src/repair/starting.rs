@@ -1,0 +1,38 @@
+//! The order in which a node catches up after its start.
+//!
+//! The nodes of one machine start together, so each may have a few hundredths of a core. Its backlog takes little of that. But all
+//! its peers differ from it, and the work for each of them would leave no time for the backlog, which then grows.
+//!
+//! 1. **A node that is short of processor time puts its backlog first.** It [ticks less often](crate::Relay), and follows differences
+//!    only on links with a [seat](crate::reconcile::Seats). Its replay keeps a wide window, since
+//!    the queue is its own. A listener leaves new diallers waiting, if a peer that it has dialled has caught up.
+//! 2. **Once the backlog is in, any node covers all its peers at once.** They hardly differ by then, and their reads wait for it.
+//!
+//! None of that proves anything, and the node denies nothing meanwhile. It ends when the node is first fit for use, or after 30 s.
+
+use super::Repair;
+use crate::Instant;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Usual,
+    BacklogFirst,
+    Covering,
+}
+
+impl Repair {
+    pub(super) fn review_start(&mut self, now: Instant, is_short_of_time: bool, listens: bool) {
+        self.stage = match self.readiness.is_behind() {
+            _ if !self.readiness.is_starting(now) || self.handover.has_begun() => Stage::Usual,
+            true if is_short_of_time => Stage::BacklogFirst,
+            false if !self.replay.is_on() => Stage::Covering,
+            _ => Stage::Usual,
+        };
+        self.puts_off_diallers = self.puts_backlog_first() && listens && self.readiness.put_off_diallers(now);
+    }
+
+    pub fn puts_backlog_first(&self) -> bool {
+        self.stage == Stage::BacklogFirst
+    }
+}
