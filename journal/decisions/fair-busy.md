@@ -37,3 +37,23 @@ In the story, a listener is offered 400 kB/s while its line carries 250, and the
 **Wrong guesses.** That the slow growth was the cause: it grew from next to nothing, so doubling alone still took 19 s. And that the pacer's limit had to grow faster too: in eight worlds that changed nothing, so it was left out.
 
 **What is left.** With payments so large that one for each peer takes the thinnest line over 3 s, the pause is up to 20 s, and `busy` lasts that much longer.
+
+## Ending, again
+
+The case went on failing now and then ([T961](../bugs/closed/T961-busy-still-outlasts-a-thin-spell-at-times.md)). The story's three worlds had missed two causes. Thirty found both: 2 to 24 diallers, lines of 125 and 250 kB/s, and spells of 30 to 60 s.
+Each row adds to the one above. The real runs are of the case, six or ten side by side on five cores of an overloaded machine.
+
+| | Worlds over 15 s, and the worst | Real nodes: the share accepted from 10 to 15 s, and from 15 to 20 s | Other stories |
+|---|---|---|---|
+| Before | 4, 30 s | 0 to 27% in five of six; 14 to 81% | |
+| A pace whose peer has stopped pulling grows as the ration does | 2, 21 s | Not run | Not run |
+| A line has room once it has been clear for 3 s | 0, 14 s | 52 to 100%; one of six fell back to nothing for 15 s | Strangers fall 46 s behind |
+| **Only if pulls are under half of their most, too. And the spell ends once receipts show four times their average** | 1, 18 s | 70 to 100%; 100% in all ten | All pass |
+
+**Why a clear line is not enough.** Three strangers with small pulls kept a line of 90 kB/s full for minutes, and no receipt was late.
+
+**Why one run fell back.** A spell outlasts its pulls by up to 20 s, and the clients' window lasts as long. Followers that were late by their own fault filled that window. Why they stayed late was not traced.
+
+**Wrong guess.** The last section says that a faster growth of the pacer's limit changes nothing. The failed run showed the cause all along: its shares grew by 1.65 in 5 s, which is the pacer's gain and twice the ration's.
+
+**What is left.** With 24 diallers, one world takes 18 s. They pull their backlog for most of that time.

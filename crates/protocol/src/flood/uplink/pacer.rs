@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewire_transaction::Entry;
 
-use super::{LATE_FROM, MANY_BYTES};
+use super::ration::CLEAR_GAIN;
+use super::{LATE_FROM, MANY_BYTES, STEP_LIFE};
 use crate::measure::Rate;
 use crate::uploads::Served;
 use crate::{Instant, LinkId};
@@ -141,11 +142,12 @@ impl Pacer {
         }
     }
 
-    /// `has_receipts` says whether first hops take most submissions. A peer that `may_be_healing` is at first left to the ration.
+    /// `has_receipts` says whether first hops take most submissions, and `has_room` whether the line is clear.
+    /// A peer that `may_be_healing` is at first left to the ration.
     pub fn tick(
         &mut self,
         now: Instant,
-        has_receipts: bool,
+        (has_receipts, has_room): (bool, bool),
         may_be_healing: impl Fn(LinkId) -> bool,
         bottleneck: impl Fn(LinkId) -> Bottleneck,
     ) {
@@ -180,7 +182,8 @@ impl Pacer {
             }
         }
         let is_used_up = self.is_used_up();
-        self.takers.values_mut().for_each(|taker| taker.tick(now, is_used_up));
+        let clear_for = if has_receipts && has_room { now - last } else { Duration::ZERO };
+        self.takers.values_mut().for_each(|taker| taker.tick(now, is_used_up, clear_for));
         let rate = self.takers.values().filter_map(|taker| taker.limit(now)).reduce(f64::min);
         self.balance = rate.map(|rate| rate.min(self.balance.unwrap_or(0.0) + rate * (now - last).as_secs_f64()));
     }
@@ -232,7 +235,11 @@ impl Taker {
         }
     }
 
-    fn tick(&mut self, now: Instant, is_limit_reached: bool) {
+    fn tick(&mut self, now: Instant, is_limit_reached: bool, clear_for: Duration) {
+        // It takes the flood again. Its pace was its part of a full line, which may have been a hundredth of what it can take.
+        if self.pulled_at.is_none_or(|at| now - at > STEP_LIFE) {
+            self.limit.iter_mut().for_each(|limit| limit.share *= (CLEAR_GAIN * clear_for.as_secs_f64()).exp());
+        }
         self.limit.take_if(|limit| now - limit.used_at >= LIMIT_LIFE || now - limit.set_at >= LIMIT_LIFE_MAX);
         self.limit.iter_mut().filter(|_| is_limit_reached).for_each(|limit| limit.used_at = now);
         if now - self.late.end >= PAUSE_MAX {

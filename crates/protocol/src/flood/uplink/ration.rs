@@ -26,6 +26,10 @@ const PULLED_FROM: f64 = 1000.0;
 const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A longer spell is no mere hiccup.
 const LASTING_FROM: Duration = Duration::from_secs(10);
+/// Small pulls can fill a line with no queue. So a clear one has room only once they take under this share of their most.
+const EBBED_BELOW: f64 = 0.5;
+/// If receipts then show so many times their average, the line is no longer the one that was thin, and the spell is over.
+const GROWN_FROM: f64 = 4.0;
 /// Copies of the clients' usual load may take so much of the line, beyond those for a few strangers.
 const SHARE_FOR_STRANGERS: f64 = 0.5;
 /// Clients pay for each copy that followers take, up to so many.
@@ -33,7 +37,7 @@ const COPIES_MAX: f64 = 8.0;
 /// The line may have been measured while something else held it up. So it is taken to grow by this each second until it is full,
 /// and by this while nothing waits on it at all.
 const GAIN: f64 = 0.05;
-const CLEAR_GAIN: f64 = 1.0;
+pub(super) const CLEAR_GAIN: f64 = 1.0;
 const LINE_MAX: f64 = 1e10;
 
 #[derive(Default)]
@@ -42,8 +46,12 @@ pub(in crate::flood) struct Ration {
     pulled: Rate,
     spell: Option<Range<Instant>>,
     witness_pulled_at: Instant,
-    /// By then a peer that lacks more will have asked for it.
-    pulls_end_at: Instant,
+    /// When some were last pulled late, and within what time a peer that lacks more asks for it.
+    pulled_at: Instant,
+    pulls_within: Duration,
+    /// When something last waited on the line, and whether it is now clear by more than chance.
+    waited_at: Instant,
+    pub has_room: bool,
     /// The bytes of that spell, and the most in a second.
     pulled_in_spell: usize,
     pulled_most: f64,
@@ -82,7 +90,7 @@ impl Ration {
     pub fn pulled_late(&mut self, now: Instant, (bytes, round): (usize, usize), is_witness: bool) {
         self.pulled.add(now, bytes);
         self.pulled_in_spell += bytes;
-        self.pulls_end_at = now + longest_transmission(round).clamp(STEP_LIFE, PAUSE_MAX);
+        (self.pulled_at, self.pulls_within) = (now, longest_transmission(round).clamp(STEP_LIFE, PAUSE_MAX));
         if is_witness {
             self.witness_pulled_at = now;
         }
@@ -94,9 +102,13 @@ impl Ration {
         self.copies = (line.leaving / (1.0 + line.first_copies)).clamp(1.0, COPIES_MAX);
         self.pulled.memory = STEP_LIFE;
         self.pulled.add(now, if self.is_pull_capped { (self.line * elapsed) as usize } else { 0 });
-        let (pulled, have_paused) = (self.pulled.per_second(now), now >= self.pulls_end_at);
-        let gain = if line.is_clear && (have_paused || !self.is_lasting()) { CLEAR_GAIN } else { GAIN };
-        let freed = if have_paused { self.pulled_on_average() } else { 0.0 };
+        let pulled = self.pulled.per_second(now);
+        self.waited_at = if line.is_clear { self.waited_at } else { now };
+        let has_ebbed = pulled < EBBED_BELOW * self.pulled_most && now - self.waited_at >= self.pulls_within;
+        let is_freed = has_ebbed || now - self.pulled_at >= self.pulls_within;
+        self.has_room = line.is_clear && (is_freed || !self.is_lasting());
+        let gain = if self.has_room { CLEAR_GAIN } else { GAIN };
+        let freed = if is_freed { self.pulled_on_average() } else { 0.0 };
         self.line = match line.full {
             full if window_age.is_none() => full.unwrap_or(line.leaving + pulled),
             Some(full) => self.line + (full - self.line) * elapsed,
@@ -105,7 +117,8 @@ impl Ration {
         if pulled > PULLED_FROM.max(PULLED_SHARE_FROM * self.line) {
             self.spell.get_or_insert(now..now).end = now;
         }
-        self.spell.take_if(|spell| now - spell.end > PAUSE_MAX.min(spell.end - spell.start));
+        let has_grown = has_ebbed && self.is_lasting() && line.leaving > GROWN_FROM * self.pulled_on_average();
+        self.spell.take_if(|spell| has_grown || now - spell.end > PAUSE_MAX.min(spell.end - spell.start));
         (self.pulled_in_spell, self.pulled_most) =
             if self.spell.is_some() { (self.pulled_in_spell, self.pulled_most.max(pulled)) } else { (0, 0.0) };
 
