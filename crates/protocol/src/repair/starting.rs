@@ -8,7 +8,8 @@
 //!    the queue is its own. A listener leaves new diallers waiting, if a peer that it has dialled has caught up.
 //! 2. **Once the backlog is in, any node covers all its peers at once.** They hardly differ by then, and their reads wait for it.
 //!
-//! None of that proves anything, and the node denies nothing meanwhile. It ends when the node is first fit for use, or after 30 s.
+//! None of that proves anything, and the node denies nothing meanwhile. It ends when the node is first fit for use, or after 15 s.
+//! So whoever can starve the node and make up a backlog gains that long, once.
 
 use super::Repair;
 use crate::Instant;

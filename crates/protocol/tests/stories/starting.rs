@@ -33,7 +33,7 @@ fn catch_up(network: &mut Network, node: usize, missed: &[Transaction]) -> usize
     }
     assert!(network.holds_all(node, missed));
     assert!(put_off.iter().rev().take(15).all(|it| !it), "its diallers have had no time to come back");
-    assert!(put_off.iter().skip(105).all(|it| !it), "they have waited for over 10 s");
+    assert!(put_off.iter().skip(155).all(|it| !it), "they have waited for over 15 s");
     put_off.iter().filter(|it| **it).count()
 }
 
@@ -69,9 +69,12 @@ fn nor_does_one_that_falls_behind_later() {
 }
 
 #[test]
-fn they_wait_for_ten_seconds_at_most_however_long_the_backlog_takes() {
+fn they_wait_for_fifteen_seconds_at_most_however_long_the_backlog_takes() {
     let (mut network, node, missed) = restarted(200);
     network.limit_downlink(node, missed.iter().map(|it| it.size() as u32).sum::<u32>() / 30);
-    network.run_for(milliseconds(10_700));
-    assert!(network.relay(node).puts_backlog_first() && !network.relay(node).puts_off_diallers());
+    network.run_for(seconds(14));
+    assert!(network.relay(node).puts_backlog_first() && network.relay(node).puts_off_diallers());
+    network.run_for(milliseconds(1700));
+    assert!(!network.relay(node).puts_backlog_first() && !network.relay(node).puts_off_diallers());
+    assert!(!network.holds_all(node, &missed));
 }
