@@ -45,6 +45,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [replay](decisions/replay.md) | A backlog comes from a peer's log, and comparisons yield to it |
 | [beyond-the-ceiling](decisions/beyond-the-ceiling.md) | A pair that is offered more than it carries, and why a surge gets so much in |
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
+| [backlog first](decisions/backlog-first.md) | Why nodes that restart together on a full machine took so long, and in which order they now catch up |
 | [the mark](decisions/the-mark.md) | Why links compare only what the flood has finished, and few at a time |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [overtaking](decisions/overtaking.md) | When a pull gets a transaction before the flood does |

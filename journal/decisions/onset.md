@@ -1,6 +1,6 @@
 # The first seconds of a surge
 
-**Status:** held back. Its code is in the commit "Hold clients to their share of the flood at the onset of a surge", with a cure for half of T920. It never had a run of all tests. It would add to [fair-rate](fair-rate.md), and continues [beyond-the-ceiling](beyond-the-ceiling.md#the-tenfold-surge).
+**Status:** held back. Its code is in the commit "Hold clients to their share of the flood at the onset of a surge", with a cure for half of T920. [It fails two tests](#the-tests) beside the mark and gaps. It would add to [fair-rate](fair-rate.md), and continues [beyond-the-ceiling](beyond-the-ceiling.md#the-tenfold-surge).
 
 - **The problem.** In a tenfold surge the limit comes after 4.5 s. By then the network has accepted over ten seconds of its capacity, and p99 is 14 to 25 s where 15 are allowed.
 - **The choice.** While others surge too and anything seems late, clients get their usual share of what the flood brings, and may be 1.5 s ahead of that.
@@ -47,7 +47,10 @@ The figures above are of its first form, which a ramp and a shortage 1 s later w
 That form passes admission's unit tests and that one, and leaves T45's expected failure as it was. The other overload simulations passed in the first form, and **neither they nor the figures were run again.**
 `processors_that_carry_a_surge_get_over_a_shortage` failed with it and without. I changed the rule twice more for that test before I ran it without.
 
-Beside gaps, with receipts for the flood on every link, it took seed 1 of `comparing_on_32_links…` from 29.7 s to 15.8, and seed 3 took 14.8. The limit is 15, so [fewer receipts](sparse-samples.md) were chosen for that test. The two have not been tried together.
+Beside gaps, with receipts for the flood on every link, it took seed 1 of `comparing_on_32_links…` from 29.7 s to 15.8, and seed 3 took 14.8. The limit is 15, so [fewer receipts](sparse-samples.md) were chosen for that test.
+
+On top of `483dbc6d`, which has both, a run of all tests was stopped after two had failed: `a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes` and `listeners_do_not_turn_away_the_nodes_that_a_surge_has_put_behind`.
+Neither was traced. To see that, revert `61640c0d` there.
 
 ## What it costs
 
