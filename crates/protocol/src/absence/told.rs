@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::claimant::Claimant;
+use super::earlier::Earlier;
 use super::holders::Holders;
 use super::needs::Admitted;
 use super::sampler::Sampler;
@@ -24,7 +25,7 @@ const GRACE: Duration = Duration::from_secs(5);
 const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone. It goes in pieces of this
 /// size, or the peer would hear nothing whole meanwhile, and take the node for silent.
-const PROMPT_MAX: usize = 64;
+pub(super) const PROMPT_MAX: usize = 64;
 /// An echo after the first, or a pull, has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
 const LATER_MAX: usize = 8;
 
@@ -56,6 +57,7 @@ pub(super) struct Told {
     /// Those two, as they were last told, and when.
     told: Vec<SliceRange>,
     told_at: Instant,
+    earlier: Earlier,
     receipts: Vec<HalfId>,
 }
 
@@ -72,16 +74,31 @@ pub(super) struct Sources<'a, P> {
 
 impl<P: Admitted> Sources<'_, P> {
     /// There may be any number while that is not known.
-    fn count_in(&mut self, ranges: &[SliceRange]) -> usize {
+    pub fn count_in(&mut self, ranges: &[SliceRange]) -> usize {
         ranges.iter().map(|&range| self.pool.count_in(range)).sum::<Option<u64>>().map_or(usize::MAX, |it| it as usize)
+    }
+
+    /// All the IDs there in order, if they are so many at most and the uplink has room for them.
+    pub fn list(&mut self, ranges: &[SliceRange], most: usize) -> Option<Vec<HalfId>> {
+        let (count, mut ids) = (self.count_in(ranges), Vec::new());
+        let is_read = count <= most
+            && self.sampler.pays_for(self.now, count)
+            && ranges.iter().all(|&range| self.pool.for_each_in(range, |entry| ids.push(HalfId::of(&entry.id))));
+        ids.sort_unstable();
+        (is_read && ids.len() == count).then_some(ids)
     }
 }
 
 impl Told {
-    /// The flood's slices end at the `present`.
-    pub fn new(now: Instant, present: Slice, (link, key): (LinkId, Option<NodeKey>), holders: &Holders) -> Self {
-        let due = Spans::of(now, holders.alone_for(key));
-        Self { link: Some(link), key, linked_at: now, present_at_link: present, due, ..Self::default() }
+    /// The flood's slices end at the `present`, and the pool's at `held_end`.
+    pub fn new(
+        now: Instant,
+        (present, held_end): (Slice, Slice),
+        (link, key): (LinkId, Option<NodeKey>),
+        holders: &Holders,
+    ) -> Self {
+        let (due, earlier) = (Spans::of(now, holders.alone_for(key)), Earlier::new(now, held_end));
+        Self { link: Some(link), key, linked_at: now, present_at_link: present, due, earlier, ..Self::default() }
     }
 
     pub fn owe_receipt(&mut self, id: &TransactionId) {
@@ -104,8 +121,15 @@ impl Told {
         self.told = intersection(&self.told, &[SliceRange { start: alive_from, ..SliceRange::ALL }]);
     }
 
-    fn spans(&mut self) -> [&mut Spans; 5] {
-        [&mut self.differing, &mut self.due, &mut self.unlisted, &mut self.unsampled, &mut self.deferred]
+    fn spans(&mut self) -> [&mut Spans; 6] {
+        [
+            &mut self.differing,
+            &mut self.earlier.open,
+            &mut self.due,
+            &mut self.unlisted,
+            &mut self.unsampled,
+            &mut self.deferred,
+        ]
     }
 
     /// The claim if that has changed, and the receipts.
@@ -229,8 +253,20 @@ impl Told {
         kept.iter().map(|it| it.id).chain(few_of(later.iter().map(|it| it.id).collect())).collect()
     }
 
-    /// The list that is due, then these samples of some ranges, and any change in what is unlisted.
-    fn take_ids(&mut self, from: &mut Sources<impl Admitted>, mut ids: Vec<HalfId>, of: &[SliceRange]) -> Vec<Holding> {
+    /// All that is due, with these samples of some ranges.
+    fn take_ids(&mut self, from: &mut Sources<impl Admitted>, ids: Vec<HalfId>, of: &[SliceRange]) -> Vec<Holding> {
+        let urgent = self.take_urgent(from, ids, of);
+        let (mark, list) = self.earlier.take(from, &self.differing, self.is_heeded);
+        mark.into_iter().chain(urgent).chain(list).collect()
+    }
+
+    /// The list of what is held alone, then those samples, and any change in what is unlisted.
+    fn take_urgent(
+        &mut self,
+        from: &mut Sources<impl Admitted>,
+        mut ids: Vec<HalfId>,
+        of: &[SliceRange],
+    ) -> Vec<Holding> {
         let (stamps, was_deferred) = (self.due_stamps(from), of.iter().any(|&range| touches(&self.told, range)));
         if !self.is_heeded && from.count_in(&stamps) > PROMPT_MAX {
             return Vec::from_iter(self.take_unlisted(from, &stamps));
@@ -246,9 +282,9 @@ impl Told {
             of.iter().for_each(|&range| self.unsampled.enter(from.now, range.within(from.held)));
             ids.clear();
         }
-        news.extend(list.chunks(PROMPT_MAX).map(|ids| Holding::Inventory(ids.to_vec())));
+        news.extend(pieces(&list, Holding::Inventory));
         let unlisted = Vec::from_iter(self.take_unlisted(from, &[]));
-        let samples = Vec::from_iter(ids.chunks(PROMPT_MAX).map(|ids| Holding::Samples(ids.to_vec())));
+        let samples = Vec::from_iter(pieces(&ids, Holding::Samples));
         // Samples that were told as left out have to come before that is taken back.
         news.extend(if was_deferred { [samples, unlisted] } else { [unlisted, samples] }.into_iter().flatten());
         news
@@ -279,15 +315,11 @@ impl Told {
         let is_first = stamps.iter().any(|&range| !self.due.entered_by(self.linked_at, range).is_empty());
         let most = if is_first || !from.has_many_links { Holding::INVENTORY_MAX } else { PROMPT_MAX };
         stamps.iter().for_each(|&range| self.due.close(from.now, range));
-        let (count, mut ids) = (from.count_in(&stamps), Vec::new());
-        let is_read = count <= most
-            && from.sampler.pays_for(from.now, count)
-            && stamps.iter().all(|&range| from.pool.for_each_in(range, |entry| ids.push(HalfId::of(&entry.id))));
-        if !is_read || ids.len() != count {
+        let Some(ids) = from.list(&stamps, most) else {
             stamps.iter().for_each(|&range| self.unlisted.enter(from.now, range));
             return Default::default();
-        }
-        ids.sort_unstable();
+        };
+        stamps.iter().for_each(|&range| self.earlier.open.close(from.now, range));
         (stamps, ids)
     }
 
@@ -312,6 +344,10 @@ impl Told {
             .for_each(Spans::check_invariants);
         assert!(self.receipts.len() <= RECEIPTS_MAX);
     }
+}
+
+pub(super) fn pieces(ids: &[HalfId], message: fn(Vec<HalfId>) -> Holding) -> impl Iterator<Item = Holding> {
+    ids.chunks(PROMPT_MAX).map(move |ids| message(ids.to_vec()))
 }
 
 /// At even steps, from the first.

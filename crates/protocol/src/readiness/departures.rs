@@ -10,7 +10,7 @@ use super::ahead::Weight;
 use super::record::OVERDUE;
 use super::witness::Witness;
 use super::{Readiness, TIMEOUT};
-use crate::absence::Departure;
+use crate::absence::{Departure, StandIn};
 use crate::holdings::Holdings;
 use crate::types::range::{FLOOD_TIME, without};
 use crate::{Address, Gap, GapEnd, Identity, Instant, LinkId, Pool, SavedGap, SliceRange};
@@ -46,7 +46,8 @@ impl Readiness {
         if least == Weight::Any || it.is_firm {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
-            let departure = Departure { peer: &it.identity, awaited_to, is_compared, flooded, ids_max };
+            let stand_in = self.stand_in_for(it);
+            let departure = Departure { peer: &it.identity, awaited_to, is_compared, stand_in, flooded, ids_max };
             gaps.extend(self.tracker.would_leave(link, &departure));
         }
         if !it.has_handed_over {
@@ -68,6 +69,16 @@ impl Readiness {
         let is_borne_out = it.deliveries.is_delivering(now) || self.absence.as_ref().is_some_and(|it| it.has_fetched);
         gaps.iter_mut().filter(|gap| gap.is_awaited && !gap.is_wait()).for_each(|gap| gap.is_borne_out = is_borne_out);
         gaps
+    }
+
+    fn stand_in_for(&self, peer: &Witness) -> StandIn {
+        let is_whole =
+            |it: &&Witness| it.is_outbound && it.word.heard.doubt == 0 && it.identity.key != peer.identity.key;
+        let whole = self.witnesses.values().filter(is_whole).take_while(|_| peer.began_in_absence);
+        whole
+            .map(|it| self.vouches(it))
+            .max()
+            .map_or(StandIn::None, |it| if it { StandIn::Covered } else { StandIn::Awaited })
     }
 
     fn credit_of(&self, now: Instant, link: LinkId, it: &Witness) -> Credit {

@@ -33,6 +33,8 @@ const FRANK: usize = 5;
 const TWISTS_FROM: u64 = 1_000_000;
 /// From this one on, Alice does not know in time that she is the last holder. Every second world has a twist too.
 const SIDES_FROM: u64 = 2_000_000;
+/// From this one on, those worlds come again with a site: further peers of Alice's that die with her. So her samples are sparse.
+const SITES_FROM: u64 = 3_000_000;
 
 /// How Dave loses what he has.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -139,10 +141,14 @@ struct World {
     carol_crashes: Crash,
     twist: Option<Twist>,
     daves_exit: Exit,
+    site: usize,
 }
 
 impl World {
     fn draw(seed: u64) -> Self {
+        if seed >= SITES_FROM {
+            return Self { site: if seed % 8 < 6 { 4 } else { 9 }, ..Self::draw(seed - SITES_FROM + SIDES_FROM) };
+        }
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let run = |fate, counts: &[u64], random: &mut ChaCha8Rng| {
             let stamps =
@@ -201,6 +207,7 @@ impl World {
             } else {
                 *[Exit::WithHer, Exit::WithHer, Exit::Silent, Exit::Wiped].choose(random).unwrap()
             },
+            site: 0,
         }
     }
 
@@ -257,7 +264,8 @@ impl World {
     fn play(&self) -> (usize, usize, Option<u64>) {
         let mut network = Network::watched(self.seed);
         let franks = matches!(self.twist, Some(Twist::Follower | Twist::Carrier { .. })).then_some(&[CAROL][..]);
-        for (node, seeds) in [&[][..], &[], &[BOB], &[ALICE], &[]].into_iter().chain(franks).enumerate() {
+        let others = franks.into_iter().chain(self.site().map(|_| &[ALICE][..]));
+        for (node, seeds) in [&[][..], &[], &[BOB], &[ALICE], &[]].into_iter().chain(others).enumerate() {
             let (place, lifetime) = (machine_of(node), self.lifetime());
             let mut config = Config { listens: true, discovers: false, place, lifetime, ..Config::default() };
             if let (ALICE, Some(Twist::OlderHolder)) | (CAROL, Some(Twist::OlderWitness)) = (node, self.twist) {
@@ -308,6 +316,11 @@ impl World {
             first = first.or((!denied.is_empty()).then_some(second));
         }
         (asked.len(), denied.len(), first)
+    }
+
+    fn site(&self) -> std::ops::Range<usize> {
+        let first = FRANK + usize::from(matches!(self.twist, Some(Twist::Follower | Twist::Carrier { .. })));
+        first..first + self.site
     }
 
     fn pass(&self, network: &mut Network, duration_ms: u64) {
@@ -365,6 +378,7 @@ impl World {
             network.cut_off([ALICE]);
         }
         network.kill(ALICE);
+        self.site().for_each(|node| network.kill(node));
         (self.daves_exit != Exit::Early).then(|| network.kill(DAVE));
         (self.twist == Some(Twist::Carrier { dies: true })).then(|| network.kill(FRANK));
         network.set_clock_error(CAROL, 0);

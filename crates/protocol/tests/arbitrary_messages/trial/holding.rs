@@ -16,7 +16,10 @@ impl Trial {
             }
             1 => Holding::Samples(self.some_halves(Holding::SAMPLES_MAX)),
             2 => Holding::Inventory(self.some_halves(Holding::INVENTORY_MAX)),
-            3 => Holding::Unlisted((0..3).filter_map(|_| self.any_range()).filter(|it| it.start < it.end).collect()),
+            3 => {
+                let ranges = (0..3).filter_map(|_| self.any_range()).filter(|it| it.start < it.end).collect();
+                if self.random.random() { Holding::Unlisted(ranges) } else { Holding::Earlier(ranges) }
+            }
             _ => Holding::Kept(self.some_halves(Holding::KEPT_MAX)),
         }))
     }
