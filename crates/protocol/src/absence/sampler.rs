@@ -127,13 +127,17 @@ impl Sampler {
         all.filter(move |it| it.source != link).map(|it| (it.id, it.admitted_at))
     }
 
-    /// Whether the uplink has room for so many now. If so, they are paid for.
+    /// Whether the uplink has room for so many now.
+    pub fn has_room_for(&mut self, now: Instant, count: usize) -> bool {
+        count <= FREE_MAX
+            || !self.is_uplink_thin && self.budget.as_mut().is_none_or(|it| it.balance(now) >= count as f64)
+    }
+
+    /// The same. If so, they are paid for.
     pub fn pays_for(&mut self, now: Instant, count: usize) -> bool {
-        if count <= FREE_MAX || self.is_uplink_thin {
-            return count <= FREE_MAX;
-        }
-        let Some(budget) = &mut self.budget else { return true };
-        (budget.balance(now) >= count as f64).then(|| budget.spend(count as f64)).is_some()
+        let has_room = self.has_room_for(now, count);
+        self.budget.iter_mut().filter(|_| has_room && count > FREE_MAX).for_each(|it| it.spend(count as f64));
+        has_room
     }
 
     pub fn check_invariants(&self) {

@@ -1,14 +1,13 @@
 //! What one peer has been told, and the receipts that it is owed.
 //!
 //! **Invariant:** ahead of the first echo that differs in some stamps go their samples, and all the IDs there if the node
-//! [holds them alone](super::holders). Whatever is left out of either is told as *unlisted*. The receipts are bounded, and one that
-//! does not fit is left to the peer's comparisons.
+//! [holds them alone](super::holders). Whatever is left out of either is told as *unlisted*. The first samples are all that the node held
+//! there before the link, or are told to be *sparse*. The receipts are bounded, and one that does not fit is left to comparisons.
 
 use std::time::Duration;
 use tidewire_transaction::{Slice, TransactionId};
 
 use super::claimant::Claimant;
-use super::earlier::Earlier;
 use super::holders::Holders;
 use super::needs::Admitted;
 use super::sampler::Sampler;
@@ -25,9 +24,11 @@ const GRACE: Duration = Duration::from_secs(5);
 const SHRINKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A longer list may be cut off on a thin line, so its stamps are told as unlisted until it has gone. It goes in pieces of this
 /// size, or the peer would hear nothing whole meanwhile, and take the node for silent.
-pub(super) const PROMPT_MAX: usize = 64;
+const PROMPT_MAX: usize = 64;
 /// An echo after the first, or a pull, has so many samples at most. If it had all that was pulled, a heal would flood every link with IDs.
 const LATER_MAX: usize = 8;
+/// If the node held no more before the link, its first samples are all of those. A peer that returns gets 10 kB on each of its links.
+const COMPLETE_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Told {
@@ -37,6 +38,10 @@ pub(super) struct Told {
     linked_at: Instant,
     /// Where the flood's slices ended then.
     present_at_link: Slice,
+    /// Where the pool's stamps did.
+    held_at_link: Slice,
+    /// Where its first samples have left something out, and it has yet to be told so.
+    sparse: Vec<SliceRange>,
     /// The version of the claim, or 0.
     claim: u64,
     /// When an echo last answered for each slice.
@@ -57,7 +62,6 @@ pub(super) struct Told {
     /// Those two, as they were last told, and when.
     told: Vec<SliceRange>,
     told_at: Instant,
-    earlier: Earlier,
     receipts: Vec<HalfId>,
 }
 
@@ -74,15 +78,15 @@ pub(super) struct Sources<'a, P> {
 
 impl<P: Admitted> Sources<'_, P> {
     /// There may be any number while that is not known.
-    pub fn count_in(&mut self, ranges: &[SliceRange]) -> usize {
+    fn count_in(&mut self, ranges: &[SliceRange]) -> usize {
         ranges.iter().map(|&range| self.pool.count_in(range)).sum::<Option<u64>>().map_or(usize::MAX, |it| it as usize)
     }
 
     /// All the IDs there in order, if they are so many at most and the uplink has room for them.
-    pub fn list(&mut self, ranges: &[SliceRange], most: usize) -> Option<Vec<HalfId>> {
+    fn list(&mut self, ranges: &[SliceRange], most: usize) -> Option<Vec<HalfId>> {
         let (count, mut ids) = (self.count_in(ranges), Vec::new());
         let is_read = count <= most
-            && self.sampler.pays_for(self.now, count)
+            && self.sampler.has_room_for(self.now, count)
             && ranges.iter().all(|&range| self.pool.for_each_in(range, |entry| ids.push(HalfId::of(&entry.id))));
         ids.sort_unstable();
         (is_read && ids.len() == count).then_some(ids)
@@ -90,15 +94,15 @@ impl<P: Admitted> Sources<'_, P> {
 }
 
 impl Told {
-    /// The flood's slices end at the `present`, and the pool's at `held_end`.
+    /// The flood's slices end at the first of these, and the pool's at the second.
     pub fn new(
         now: Instant,
-        (present, held_end): (Slice, Slice),
+        (present_at_link, held_at_link): (Slice, Slice),
         (link, key): (LinkId, Option<NodeKey>),
         holders: &Holders,
     ) -> Self {
-        let (due, earlier) = (Spans::of(now, holders.alone_for(key)), Earlier::new(now, held_end));
-        Self { link: Some(link), key, linked_at: now, present_at_link: present, due, earlier, ..Self::default() }
+        let due = Spans::of(now, holders.alone_for(key));
+        Self { link: Some(link), key, linked_at: now, present_at_link, held_at_link, due, ..Self::default() }
     }
 
     pub fn owe_receipt(&mut self, id: &TransactionId) {
@@ -121,15 +125,8 @@ impl Told {
         self.told = intersection(&self.told, &[SliceRange { start: alive_from, ..SliceRange::ALL }]);
     }
 
-    fn spans(&mut self) -> [&mut Spans; 6] {
-        [
-            &mut self.differing,
-            &mut self.earlier.open,
-            &mut self.due,
-            &mut self.unlisted,
-            &mut self.unsampled,
-            &mut self.deferred,
-        ]
+    fn spans(&mut self) -> [&mut Spans; 5] {
+        [&mut self.differing, &mut self.due, &mut self.unlisted, &mut self.unsampled, &mut self.deferred]
     }
 
     /// The claim if that has changed, and the receipts.
@@ -159,7 +156,7 @@ impl Told {
             }
             return self.take_ids(from, Vec::new(), &[]);
         }
-        let mut ids = self.first_samples(from.sampler, differing);
+        let mut ids = self.first_samples(from, differing);
         if let Some(since) = differing.iter().filter_map(|&range| self.echoed.earliest_in(range)).min() {
             let is_new = |(id, at): &(HalfId, Instant)| {
                 touches(differing, SliceRange::of_slice(id.slice)) && Some(*at) >= self.echoed.time_of(id.slice)
@@ -202,7 +199,7 @@ impl Told {
     /// What has come due since the last call.
     pub fn take_due(&mut self, from: &mut Sources<impl Admitted>) -> Vec<Holding> {
         let stamps = if self.is_heeded { std::mem::take(&mut self.deferred).to_vec() } else { Vec::new() };
-        let ids = self.first_samples(from.sampler, &stamps);
+        let ids = self.first_samples(from, &stamps);
         stamps.iter().for_each(|&range| self.unsampled.close(from.now, range));
         without(&stamps, &self.echoed.to_vec()).into_iter().for_each(|range| self.echoed.enter(from.now, range));
         self.take_ids(from, ids, &stamps)
@@ -214,7 +211,7 @@ impl Told {
         if !self.is_heeded {
             return self.after_echo(from, &[stamps], SliceRange { end: stamps.start, ..stamps });
         }
-        let (mut ids, new) = (self.first_samples(from.sampler, &[stamps]), without(&[stamps], &self.echoed.to_vec()));
+        let (mut ids, new) = (self.first_samples(from, &[stamps]), without(&[stamps], &self.echoed.to_vec()));
         ids.push(last);
         for &range in &new {
             [&mut self.echoed, &mut self.differing].into_iter().for_each(|it| it.enter(from.now, range));
@@ -240,38 +237,37 @@ impl Told {
         self.take_ids(from, few_of(all), &[])
     }
 
-    /// For the stamps in these ranges of which the peer has not been told before.
-    fn first_samples(&self, sampler: &Sampler, ranges: &[SliceRange]) -> Vec<HalfId> {
+    /// For the stamps in these ranges of which the peer has not been told before. They are in order.
+    fn first_samples(&mut self, from: &mut Sources<impl Admitted>, ranges: &[SliceRange]) -> Vec<HalfId> {
         if ranges.iter().all(|&range| self.echoed.includes(range)) {
             return Vec::new();
         }
+        // The two may be of different sides, and a side can be lost as a whole, however many hold a transaction there.
+        let mut earlier = intersection(
+            &without(ranges, &self.echoed.to_vec()),
+            &[SliceRange { start: Slice(0), end: self.held_at_link }],
+        );
+        earlier.retain(|&range| from.pool.count_in(range) != Some(0));
+        let complete = from.list(&earlier, COMPLETE_MAX).unwrap_or_else(|| {
+            self.sparse.extend(earlier);
+            Vec::new()
+        });
         let is_new =
             |slice: Slice| touches(ranges, SliceRange::of_slice(slice)) && self.echoed.time_of(slice).is_none();
         // What has come since the link began is mostly on its way to the peer too, and every link differs while the flood is late.
-        let all = sampler.first_samples(self.link).filter(|it| is_new(it.id.slice));
+        let all = from.sampler.first_samples(self.link).filter(|it| is_new(it.id.slice));
         let (kept, later): (Vec<_>, Vec<_>) = all.partition(|it| it.is_exposed || it.admitted_at <= self.linked_at);
-        kept.iter().map(|it| it.id).chain(few_of(later.iter().map(|it| it.id).collect())).collect()
+        kept.iter().map(|it| it.id).chain(few_of(later.iter().map(|it| it.id).collect())).chain(complete).collect()
     }
 
-    /// All that is due, with these samples of some ranges.
-    fn take_ids(&mut self, from: &mut Sources<impl Admitted>, ids: Vec<HalfId>, of: &[SliceRange]) -> Vec<Holding> {
-        let urgent = self.take_urgent(from, ids, of);
-        let (mark, list) = self.earlier.take(from, &self.differing, self.is_heeded);
-        mark.into_iter().chain(urgent).chain(list).collect()
-    }
-
-    /// The list of what is held alone, then those samples, and any change in what is unlisted.
-    fn take_urgent(
-        &mut self,
-        from: &mut Sources<impl Admitted>,
-        mut ids: Vec<HalfId>,
-        of: &[SliceRange],
-    ) -> Vec<Holding> {
+    /// The list that is due, then these samples of some ranges, and any change in what is unlisted.
+    fn take_ids(&mut self, from: &mut Sources<impl Admitted>, mut ids: Vec<HalfId>, of: &[SliceRange]) -> Vec<Holding> {
         let (stamps, was_deferred) = (self.due_stamps(from), of.iter().any(|&range| touches(&self.told, range)));
         if !self.is_heeded && from.count_in(&stamps) > PROMPT_MAX {
             return Vec::from_iter(self.take_unlisted(from, &stamps));
         }
-        let (mut news, (stamps, list)) = (Vec::new(), self.take_list(from, stamps));
+        let (stamps, list) = self.take_list(from, stamps);
+        let mut news = Vec::from_iter(self.take_sparse(&stamps));
         if list.len() > PROMPT_MAX {
             news.extend(self.take_unlisted(from, &stamps));
         }
@@ -282,12 +278,20 @@ impl Told {
             of.iter().for_each(|&range| self.unsampled.enter(from.now, range.within(from.held)));
             ids.clear();
         }
-        news.extend(pieces(&list, Holding::Inventory));
+        news.extend(list.chunks(PROMPT_MAX).map(|ids| Holding::Inventory(ids.to_vec())));
         let unlisted = Vec::from_iter(self.take_unlisted(from, &[]));
-        let samples = Vec::from_iter(pieces(&ids, Holding::Samples));
+        let samples = Vec::from_iter(ids.chunks(PROMPT_MAX).map(|ids| Holding::Samples(ids.to_vec())));
         // Samples that were told as left out have to come before that is taken back.
         news.extend(if was_deferred { [samples, unlisted] } else { [unlisted, samples] }.into_iter().flatten());
         news
+    }
+
+    /// Where the first samples have left something out that is not among the `listed` stamps either.
+    fn take_sparse(&mut self, listed: &[SliceRange]) -> Option<Holding> {
+        join(&mut self.sparse);
+        let mut sparse = without(&std::mem::take(&mut self.sparse), listed);
+        coarsen(&mut sparse, Holding::UNLISTED_MAX);
+        (!sparse.is_empty()).then_some(Holding::Sparse(sparse))
     }
 
     /// Those in which the node holds something alone, the peer may lack that, and it has had no word of it. They are in order.
@@ -315,11 +319,10 @@ impl Told {
         let is_first = stamps.iter().any(|&range| !self.due.entered_by(self.linked_at, range).is_empty());
         let most = if is_first || !from.has_many_links { Holding::INVENTORY_MAX } else { PROMPT_MAX };
         stamps.iter().for_each(|&range| self.due.close(from.now, range));
-        let Some(ids) = from.list(&stamps, most) else {
+        let Some(ids) = from.list(&stamps, most).filter(|ids| from.sampler.pays_for(from.now, ids.len())) else {
             stamps.iter().for_each(|&range| self.unlisted.enter(from.now, range));
             return Default::default();
         };
-        stamps.iter().for_each(|&range| self.earlier.open.close(from.now, range));
         (stamps, ids)
     }
 
@@ -344,10 +347,6 @@ impl Told {
             .for_each(Spans::check_invariants);
         assert!(self.receipts.len() <= RECEIPTS_MAX);
     }
-}
-
-pub(super) fn pieces(ids: &[HalfId], message: fn(Vec<HalfId>) -> Holding) -> impl Iterator<Item = Holding> {
-    ids.chunks(PROMPT_MAX).map(move |ids| message(ids.to_vec()))
 }
 
 /// At even steps, from the first.

@@ -10,7 +10,7 @@ use super::ahead::Weight;
 use super::record::OVERDUE;
 use super::witness::Witness;
 use super::{Readiness, TIMEOUT};
-use crate::absence::{Departure, StandIn};
+use crate::absence::Departure;
 use crate::holdings::Holdings;
 use crate::types::range::{FLOOD_TIME, without};
 use crate::{Address, Gap, GapEnd, Identity, Instant, LinkId, Pool, SavedGap, SliceRange};
@@ -46,8 +46,8 @@ impl Readiness {
         if least == Weight::Any || it.is_firm {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
-            let stand_in = self.stand_in_for(it);
-            let departure = Departure { peer: &it.identity, awaited_to, is_compared, stand_in, flooded, ids_max };
+            let has_stand_in = self.has_stand_in(link, it);
+            let departure = Departure { peer: &it.identity, awaited_to, is_compared, has_stand_in, flooded, ids_max };
             gaps.extend(self.tracker.would_leave(link, &departure));
         }
         if !it.has_handed_over {
@@ -71,14 +71,11 @@ impl Readiness {
         gaps
     }
 
-    fn stand_in_for(&self, peer: &Witness) -> StandIn {
-        let is_whole =
-            |it: &&Witness| it.is_outbound && it.word.heard.doubt == 0 && it.identity.key != peer.identity.key;
-        let whole = self.witnesses.values().filter(is_whole).take_while(|_| peer.began_in_absence);
-        whole
-            .map(|it| self.vouches(it))
-            .max()
-            .map_or(StandIn::None, |it| if it { StandIn::Covered } else { StandIn::Awaited })
+    fn has_stand_in(&self, link: LinkId, peer: &Witness) -> bool {
+        let has_backlog = |link| self.tracker.has_backlog(link, self.flooded_slices().start);
+        let mut others =
+            self.witnesses.iter().filter(|(_, it)| it.identity.key != peer.identity.key && !it.record.is_silent);
+        has_backlog(link) && others.any(|(&other, _)| has_backlog(other))
     }
 
     fn credit_of(&self, now: Instant, link: LinkId, it: &Witness) -> Credit {

@@ -146,7 +146,7 @@ impl Readiness {
 
     pub fn receive_holding(&mut self, now: Instant, holdings: &Holdings<impl Pool>, link: LinkId, it: Holding) {
         // Each is sent once on most links, and may be all that a crash would leave to go by.
-        let is_weighty = matches!(it, Holding::Inventory(_) | Holding::Unlisted(_) | Holding::Earlier(_));
+        let is_weighty = matches!(it, Holding::Inventory(_) | Holding::Unlisted(_) | Holding::Sparse(_));
         self.tracker.receive(now, holdings.span(), link, it);
         self.with(link, |it| {
             if is_weighty && it.lists_recorded < LISTS_RECORDED_MAX {

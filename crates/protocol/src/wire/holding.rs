@@ -22,8 +22,8 @@ pub enum Holding {
     /// In these stamps I may hold something that you lack, and have given you no IDs that would show it. They are in order, and
     /// replace the last.
     Unlisted(Vec<SliceRange>),
-    /// In these stamps we have differed, and I have not listed what I held before this link. They are in order, and replace the last.
-    Earlier(Vec<SliceRange>),
+    /// In these stamps my samples leave out some of what I held before this link. They are in order.
+    Sparse(Vec<SliceRange>),
 }
 
 /// What a node has accepted or imported, and has not seen two peers get.
@@ -44,7 +44,7 @@ impl Holding {
     pub const SAMPLES_MAX: usize = 8192;
     /// The most IDs in one `Inventory`.
     pub const INVENTORY_MAX: usize = 4096;
-    /// The most ranges in one `Unlisted` or `Earlier`.
+    /// The most ranges in one `Unlisted` or `Sparse`.
     pub const UNLISTED_MAX: usize = 16;
     /// The most transactions in one `Kept`.
     pub const KEPT_MAX: usize = 2048;
@@ -57,7 +57,7 @@ layout! { Holding, "type":
     [123] => [Self::Kept(ids)] ids: Rest(Holding::KEPT_MAX, Usual);
     [124] => [Self::Inventory(ids)] ids: Rest(Holding::INVENTORY_MAX, Usual);
     [125] => [Self::Unlisted(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
-    [126] => [Self::Earlier(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
+    [126] => [Self::Sparse(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
 }
 
 pub(super) fn is_holding(message: &[u8]) -> bool {

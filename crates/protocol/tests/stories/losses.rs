@@ -459,6 +459,17 @@ fn a_dialler_that_marks_stamps_beside_a_wrong_clock_leaves_more_than_a_wait() {
     assert_undenied_in(&[2_003_729]);
 }
 
+/// W601. All samples come from Erin, who has most of the same log.
+#[test]
+fn a_site_that_is_lost_as_a_whole_hides_nothing_in_its_backlog() {
+    assert_undenied_in(&[3_000_018, 3_000_101, 3_000_130, 3_000_201, 3_000_216, 3_000_663, 3_001_428, 3_001_772]);
+}
+
+#[test]
+fn a_wiped_node_does_not_deny_what_a_holder_that_only_dials_has_shown() {
+    assert_undenied_in(&[2_001_425, 2_001_941, 3_001_425, 3_001_941]);
+}
+
 /// On a thin line, a peer that waited for the IDs would stay ready for seconds, however far behind it was.
 #[test]
 fn a_holders_first_echo_goes_behind_its_mark_and_ahead_of_its_ids() {

@@ -18,7 +18,7 @@ impl Trial {
             2 => Holding::Inventory(self.some_halves(Holding::INVENTORY_MAX)),
             3 => {
                 let ranges = (0..3).filter_map(|_| self.any_range()).filter(|it| it.start < it.end).collect();
-                if self.random.random() { Holding::Unlisted(ranges) } else { Holding::Earlier(ranges) }
+                if self.random.random() { Holding::Unlisted(ranges) } else { Holding::Sparse(ranges) }
             }
             _ => Holding::Kept(self.some_halves(Holding::KEPT_MAX)),
         }))
