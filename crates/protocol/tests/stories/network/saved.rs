@@ -6,6 +6,10 @@ use tidewire_protocol::{Relay, Saved, SavedGap};
 
 use super::Network;
 
+/// The node's own format.
+#[path = "../../../../node/src/state/gap_lines.rs"]
+mod gap_lines;
+
 impl Network {
     /// The stamps of which a node would give no digest, if it were killed now and started again. The node itself runs on.
     pub fn recalled_stamps(&self, node: usize) -> Range<u64> {
@@ -43,6 +47,15 @@ impl Network {
 
     fn recorded(&self, node: usize) -> &[SavedGap] {
         &self.nodes[node].relay.pool().saved.gaps
+    }
+
+    /// Each start finds them and the claim as the node's file would give them back, which must be as they were (T1060).
+    pub(super) fn reread_gaps(&mut self, node: usize) {
+        let Saved { gaps, claim, .. } = &mut self.pool(node).saved;
+        for gap in gaps.iter() {
+            assert_eq!(gap_lines::read_gap(&gap_lines::write_gap(gap)).as_ref(), Some(gap));
+        }
+        assert_eq!(gap_lines::read_claim(&gap_lines::write_claim(claim)).as_ref(), Some(&*claim));
     }
 
     /// The next start finds those of an earlier save, beside all else of the last one.
