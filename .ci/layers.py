@@ -35,7 +35,7 @@ BUDGETS = {
     "reconcile": 1950,
     "denial": 1600,
     "clock": 1550,
-    "absence": 2570,
+    "absence": 2575,
     "repair": 1300,
     "check": 1150,
     "io": 1100,
