@@ -6,7 +6,8 @@
 //! 1. **A node that is short of processor time puts its backlog first.** It [ticks less often](crate::Relay), and follows differences
 //!    only on links with a [seat](crate::reconcile::Seats). Its replay keeps a wide window, since
 //!    the queue is its own. A listener leaves new diallers waiting, if a peer that it has dialled has caught up.
-//! 2. **Once the backlog is in, any node covers all its peers at once.** They hardly differ by then, and their reads wait for it.
+//! 2. **Once the backlog is in, a node in a busy flood covers all its peers at once.** They hardly differ by then, and their reads
+//!    wait for it. A light flood makes no node late, so little holds those proofs up.
 //!
 //! None of that proves anything, and the node denies nothing meanwhile. It ends when the node is first fit for use, or after 15 s.
 //! So whoever can starve the node and make up a backlog gains that long, once.
@@ -27,7 +28,7 @@ impl Repair {
         self.stage = match self.readiness.is_behind() {
             _ if !self.readiness.is_starting(now) || self.handover.has_begun() => Stage::Usual,
             true if is_short_of_time => Stage::BacklogFirst,
-            false if !self.replay.is_on() => Stage::Covering,
+            false if !self.replay.is_on() && self.mark.is_busy() => Stage::Covering,
             _ => Stage::Usual,
         };
         self.puts_off_diallers = self.puts_backlog_first() && listens && self.readiness.put_off_diallers(now);
