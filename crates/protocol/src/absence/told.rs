@@ -222,13 +222,6 @@ impl Told {
     /// What goes with the answer to a pull that begins at a slice. A backlog comes from several peers and in no strict order, so all
     /// its first samples may come before the rest. So each pull of one gets a few more, of what it has yet to reach.
     pub fn with_pull(&mut self, from: &mut Sources<impl Admitted>, start: Slice) -> Vec<Holding> {
-        // A dialler that has given any samples passes for having given the first.
-        let mut news = if self.deferred.is_empty() { Vec::new() } else { self.take_due(from) };
-        news.extend(self.ahead_of_pull(from, start));
-        news
-    }
-
-    fn ahead_of_pull(&mut self, from: &mut Sources<impl Admitted>, start: Slice) -> Vec<Holding> {
         if start >= self.present_at_link {
             return Vec::new();
         }
