@@ -13,3 +13,63 @@ A size is tried only once the one before has said yes. A machine counts as starv
 | `fleet-heal` | 30 s, new payments in 10 s, no `busy` | **No:** 28 to 31 s on a fifth of a core, with nothing stolen | No 10,000 nodes |
 
 The same 16 machines are to show what one cannot, since it has no tunnels and loses no power: does a network that has grown answer reads, and at which packing do the other two scenarios pass?
+
+## One machine
+
+These are single runs of `483dbc6d` on 32 quiet AMD cores, with thin LTO. Each is `fleet local --emulate --stolen 33,33,33,55`, on seeds 8400 to 8402.
+
+| Scenario | Nodes, tx/s | p99 | Overhead | 404s; digests | % of a core for each node |
+|---|---|---|---|---|---|
+| `fleet-twenty-thousand` | 320, 2,000 | 1.10 s | **7.5 B** | **97.3%; 93.8%** | 3.65 |
+| The same, at its own rate. The machine was overloaded | 320, 3,500 | 2.71 s | **6.3 B** | **58%; 84%** | 4.91 |
+| `fleet-surge` | 8, 100,000 | 2.34 s | 6.9 B | **79%; 71%** | 41 |
+
+**The first is worse than [with debts](where-the-time-goes.md#one-machine),** which gave 100% and 98.9% for 3.29% of a core. A timeline of the refusals among 50 nodes showed two causes:
+
+- **A peer is killed while a digest is being confirmed.** That is about 0.4 s of reads at each of its peers. A second round inside the node would do what the client's retry does, and was not built.
+- **From 3 to 6 s after its return, a node refused its peers' digests at first hand.** I read that as peers that it had not yet covered. It was not: it took every peer for slow, because their first echoes showed its own backlog. That has been mended.
+
+My first guess had been that the killed nodes left gaps. No node logged one.
+
+## Sixteen machines
+
+Each has 8 AMD cores. All runs are single, and of a draft that has [the order of a catch-up after a start](#the-start). All but the surge's network [grew from founders](#the-start). They took 24 core-hours.
+In runs 61 to 64, 1% of the nodes are killed and one machine loses power for 4 s.
+
+| Run | Scenario | Nodes, links, tx/s | p99 | Overhead | 404s; digests | Back after the fault |
+|---|---|---|---|---|---|---|
+| 60 | Surge | 32, 6, 100,000 | 3.26 s | 5.8 B | **78%; 73%** | 15.2 s |
+| 61 | Kills. Overloaded | 1,280, 32, 2,000 | **21.8 s** | **9.5 B** | **21%; 38%** | 11.8 s for the machine, 15.7 for the kills |
+| 62 | Kills | 640, 32, 2,000 | 1.43 s | **8.7 B** | **95%; 94%** | 2.9 s |
+| 63 | Kills. Overloaded | 1,280, 32, 1,000 | 1.72 s | **12.5 B** | **86%; 89%** | 6.6 s |
+| 64 | Kills | 640, 8, 2,000 | 2.08 s | **7.1 B** | **98%; 97%** | 3.4 s |
+| 65 | Heal. Overloaded | 256, 32, 7,000 | 4.42 s, no `busy` | **1.13 B for each gained** | **90%; 89%** | 26.0 s |
+
+Every payment reached every node, no OK was lost in 281 restarts, and no answer was wrong. **No run kept every limit of its scenario,** since each also asks for 99% of reads.
+
+- **The surge says yes.** Its reads cannot pass: a peer that loses power is silent for 10 s, and no 404 may be given beside a silent peer.
+- **The heal says yes for 16 nodes a machine,** which would be 4,096 on all that can be rented. Forty [do not fit](where-the-time-goes.md#sixteen-machines).
+- **A machine that loses power is back in half the time:** 11.8 s, for 22.8 in run 52.
+- **But run 61 was far later than run 52,** by a machine that had no fault. It had 21% stolen and was 93% busy, its relays queued for half the time, and it fell 21 s behind. Eighty nodes at 2,000 tx/s leave no slack.
+- **From 8 links to 32,** overhead grew by 24% over all nodes: 18% at listeners, and **38% at nodes that only dial** (runs 64 and 62). Questions for reads were 0.3 B of run 61's 9.5.
+
+## The start
+
+[Run 55](where-the-time-goes.md#256-machines) answered no read, since its common start never ended. I had feared that the fix of T960 was not enough, and [it is not](../bugs/open/T1110-starved-node-holds-up-a-common-start.md): one node that lags by 3 s holds up all.
+
+| Option | Verdict |
+|---|---|
+| Ignore hearsay after a time | It can deny what a holder behind the starved node has |
+| Pass on less of a peer's first-hand doubt once it has fallen | Safe, but the starved node's doubt never falls |
+| **Start one listener on each machine first** (`--grown`) | Chosen, for the runs alone. It is how a real network comes about, and 1,280 nodes were ready in 5 s, for 25 |
+
+That changes the test, and not the product, so the common start stays the default, and its fault stays listed. The founders link only to each other at first, which shortens some paths.
+
+## 256 machines
+
+**Written beforehand.** Two runs, of the final protocol.
+
+1. **The surge, on 500 nodes.** Both smaller sizes said yes.
+2. **20,000 nodes at 1,000 tx/s, grown, through kills and a machine's loss of power.** Its rehearsals said no, on reads and bytes, so this is no attempt at a pass. The catch-up after a start has changed since [the last table](where-the-time-goes.md#the-table), and was all of its long tail. Where does the time go now, and does a network of that size answer reads at all?
+
+There is no run at 8 links and no heal. Neither could pass, and neither has had a big change.
