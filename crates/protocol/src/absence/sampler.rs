@@ -114,12 +114,6 @@ impl Sampler {
         all.filter(move |it| it.source != link)
     }
 
-    /// Those that were stamped ahead and admitted by then, and lie in the flood's slices now.
-    pub fn early_samples(&self, by: Instant) -> impl Iterator<Item = HalfId> {
-        let flooded = self.present.0.saturating_sub(FLOODED_SLICES)..=self.present.0;
-        self.ahead.iter().filter(move |it| it.admitted_at <= by && flooded.contains(&it.id.slice.0)).map(|it| it.id)
-    }
-
     /// All that were admitted by then, but for the exposed ones, which are among the first samples.
     pub fn dense_samples(&self, by: Instant) -> impl Iterator<Item = HalfId> {
         let all = [&self.flooded, &self.pulled, &self.ahead].into_iter().flat_map(Reservoir::iter);

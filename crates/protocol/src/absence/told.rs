@@ -248,14 +248,10 @@ impl Told {
             &[SliceRange { start: Slice(0), end: self.held_at_link }],
         );
         earlier.retain(|&range| from.pool.count_in(range) != Some(0));
-        let mut complete = from.list(&earlier, COMPLETE_MAX).unwrap_or_else(|| {
+        let complete = from.list(&earlier, COMPLETE_MAX).unwrap_or_else(|| {
             self.sparse.extend(earlier);
             Vec::new()
         });
-        // No probe shows what was stamped ahead into the flood's slices, and the flood does not bring what came before the link.
-        if self.echoed.is_empty() {
-            complete.extend(from.sampler.early_samples(self.linked_at));
-        }
         let is_new =
             |slice: Slice| touches(ranges, SliceRange::of_slice(slice)) && self.echoed.time_of(slice).is_none();
         // What has come since the link began is mostly on its way to the peer too, and every link differs while the flood is late.

@@ -47,16 +47,7 @@ impl Readiness {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
             let has_stand_in = self.has_stand_in(link, it);
-            let departure = Departure {
-                peer: &it.identity,
-                awaited_to,
-                is_compared,
-                has_described: it.record.has_answered,
-                is_open: self.is_open(it) && it.is_outbound,
-                has_stand_in,
-                flooded,
-                ids_max,
-            };
+            let departure = Departure { peer: &it.identity, awaited_to, is_compared, has_stand_in, flooded, ids_max };
             gaps.extend(self.tracker.would_leave(link, &departure));
         }
         if !it.has_handed_over {
@@ -81,10 +72,10 @@ impl Readiness {
     }
 
     fn has_stand_in(&self, link: LinkId, peer: &Witness) -> bool {
-        let flooded_from = self.flooded_slices().start;
+        let has_backlog = |link| self.tracker.has_backlog(link, self.flooded_slices().start);
         let mut others =
             self.witnesses.iter().filter(|(_, it)| it.identity.key != peer.identity.key && !it.record.is_silent);
-        self.tracker.is_sparse(link) && others.any(|(&other, _)| self.tracker.has_backlog(other, flooded_from))
+        has_backlog(link) && others.any(|(&other, _)| has_backlog(other))
     }
 
     fn credit_of(&self, now: Instant, link: LinkId, it: &Witness) -> Credit {
