@@ -10,6 +10,7 @@
   | The peer | Story that is expected to fail |
   |---|---|
   | Was supplying its log, and all its samples had come | |
+  | Was the last to supply a backlog, and [its samples were sparse](../../decisions/lost-sites.md) | |
   | Had marked stamps whose IDs it had yet to send, or of which it held over 4,096 alone | `a_listener_that_dies_just_after_an_answer_in_a_heal_should_leave_no_gap` |
   | Had claimed a range, and the node was killed within half a second of covering it | `nor_should_it_be_if_that_comes_at_once` |
   | Is back, but cannot be told from a clone or from another listener behind a balancer | `and_should_settle_its_debt`, and two in `balanced_debts.rs` |

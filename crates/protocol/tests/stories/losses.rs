@@ -469,7 +469,7 @@ fn a_site_that_is_lost_as_a_whole_hides_nothing_in_its_backlog() {
 #[test]
 #[should_panic(expected = "a lost payment is denied")]
 fn nor_should_it_in_any_world_that_debts_got_right() {
-    assert_undenied_in(&[3_000_130, 3_001_389, 3_001_444, 3_001_473, 3_001_612, 3_001_620]);
+    assert_undenied_in(&[3_000_130, 3_000_148, 3_001_389, 3_001_444, 3_001_473, 3_001_612, 3_001_620]);
 }
 
 #[test]
