@@ -16,7 +16,7 @@ If such a peer goes while a sample is unmet, and no other live peer has a backlo
 |---|---|---|---|
 | Sparse samples alone | 5 | 6.1% | |
 | All that was held before a link counts as held alone | 0 | 26.0% | 9, 12 and 26% on three more seeds, against 3 to 7 |
-| A list of up to 8,192, or else a mark, which a node ignores while it catches up beside a whole peer ("Try listing or marking all that a node held before a link") | 0 | 18.3% | Six more stories fail. A new node on a slow line takes 2.7 s for a payment, limit 1.9 |
+| A list of up to 8,192, or else a mark, which a node ignores while it catches up beside a whole peer ("Try listing or marking all that a node held before a link") | 0 | 18.3% | Six of the first 600 stories fail. A new node on a slow line takes 2.7 s for a payment, limit 1.9 |
 | That, without stamps in which something is in flight | Not run | 18.3% | |
 | **Complete samples up to 1,024, and a gap for the last peer with a backlog** | 1, and 2 beside later changes of timing | 6.1% | |
 | And for any sparse peer that a catch-up has yet to cover ("Try a gap for any sparse peer…") | Mends one world of six | Within the limit | A death in a heal leaves a gap, where a story allows none |
