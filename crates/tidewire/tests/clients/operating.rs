@@ -54,17 +54,19 @@ fn damage_is_found_by_verify_and_mended_from_a_peer() {
 fn a_gap_is_found_in_the_table_worked_round_and_ended_while_its_node_runs() {
     let (mut node, peer) = Node::pair();
     let ids = succeed(&peer, &format!("{UNTIL_READY}; seq 3 | tidewire submit -f lines | sort"));
+    let both = format!("{},{}", node.api(), peer.api());
+    let digest = format!("tidewire digest --to {}", SystemClock.unix_ms() + 600_000);
+    // What a node may still lack when it stops counts at its peer for some seconds more, and would be a second gap.
+    succeed(&node, &format!("until {digest} --api {both}; do :; done"));
     node.stop();
     let slice = SystemClock.unix_ms() / 64 - 10_000;
     let debt = format!("{} 127.0.0.1:1 claimed {1} {slice}?{1}\n", "ab".repeat(32), slice + 1);
     std::fs::write(node.folder().join("debts.txt"), debt).unwrap();
     node.restart();
-    let both = format!("{},{}", node.api(), peer.api());
     let (_, table, _) =
         shell(&both, "until tidewire status >table && [ $(grep -c PARTIAL table) = 2 ]; do :; done; cat table");
     assert!(table.lines().any(|it| it.starts_with("abababab 127.0.0.1:1") && it.ends_with(&node.api())), "{table}");
 
-    let digest = format!("tidewire digest --to {}", SystemClock.unix_ms() + 600_000);
     assert_eq!(shell(&both, &format!("{digest} --patience 0s")).0, 3);
     let (status, digests, said) = shell(&both, &format!("{digest} --gaps"));
     assert!(status == 0 && digests.matches(" 3 ").count() == 2 && said.contains("but for"), "{digests}{said}");
