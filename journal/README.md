@@ -166,6 +166,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The phases of a run at full size beside their limits, and who is last |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |
+| [figures-of-0-3-0](decisions/figures-of-0-3-0.md) | 0.3.0 beside 0.2.1, the first version, flooding and GossipSub; and the simulator beside a real run |
 | [final-comparison](decisions/final-comparison.md) | 0.2.0 beside its two baselines |
 | [ten-thousand](decisions/ten-thousand.md) | 10,000 real nodes at the peak, a heal that took too long, and how one machine sets every figure |
 | [fleet-real-network](decisions/fleet-real-network.md) | A fleet with no proxy: the kernel counts and caps, and probes find out when the network was cut |

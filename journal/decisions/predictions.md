@@ -1,6 +1,6 @@
 # What the simulator predicts at full size
 
-**Status:** current.
+**Status:** its method is current. [Later runs](figures-of-0-3-0.md#simulated) are of 0.3.0.
 
 - **The problem.** Kestrel has 60,000 nodes, and [the largest real runs](full-size.md) can have a third of that.
 - **The choice.** Simulate as much as fits in 128 GB. Where the full rate does not fit, lower it, and charge each transaction more by the same factor.
