@@ -4,7 +4,7 @@
 - **Summary:** If a peer goes for good in the first seconds of a heal, or is of 0.2.1 and differs, healthy nodes can refuse 404s and digests of its stamps until they expire. Their linked peers then refuse too.
 - **State:** open. It is what [gaps](../../decisions/evidence.md) have left of [T33](../closed/T33-unproven-for-a-lifetime.md).
 - **What you may still see:** The status names a gap whose peer never comes back, though all nodes hold the same. [The runbook](../../../docs/runbook.md) says how to end that.
-- **How it showed:** In 16 of 600 of the oracle's worlds that aim at it, where debts left about 70. The aim is 6.
+- **How it showed:** In 6.5% of 1,750 of the oracle's worlds that aim at it, where debts left about 12%. The aim is 1%. It was 3.2% before [the gap for a lost side](../../decisions/lost-sites.md).
 - **Cause:** Each of these leaves a range and no IDs, so only the peer's return ends it.
 
   | The peer | Story that is expected to fail |
