@@ -1333,3 +1333,7 @@ But they guard less code. With a full node that says no without forwarding, and 
 |---|---|---|
 | `a_file_that_is_renamed_over_an_open_one_is_left_alone_and_the_segment_is_written_again` | The disk makes no new file between the rename and the first answer | Every assertion is the same. The store could [finish its repair before it answered](bugs/closed/T1041-test-races-the-repair-of-a-segment.md), and was then right to say yes |
 | `a_gap_is_found_in_the_table_worked_round_and_ended_while_its_node_runs` | It waits for equal digests before it stops the node | Every assertion is the same, and none is tried again. A stop before that [could leave a second gap for 10 s](bugs/closed/T1043-test-of-a-gap-stops-its-node-too-soon.md), which the node rightly listed |
+
+## The fix of T960 is out (W1000)
+
+No line of either story's body has changed. `a_long_catch_up_waits_for_a_second_holder_that_comes_late` was expected to fail, and now has to pass. `a_common_start_ends_though_some_node_is_always_restarting` came with that fix, and is now expected to fail.

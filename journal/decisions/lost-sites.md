@@ -81,6 +81,6 @@ Most of that run's refusals were earlier, and over all stamps. Two listeners eac
 
 | Fix | Can it give a wrong answer? |
 |---|---|
-| T960, the least doubt after 30 s | **Yes:** [W1000](../bugs/open/W1000-late-holder-in-a-long-catch-up.md), by a story |
+| T960, the least doubt after 30 s | **Yes:** [W1000](../bugs/closed/W1000-late-holder-in-a-long-catch-up.md), by a story |
 | Receipts for the flood only on up to 24 links | No, by reading. A receipt only shrinks a claim, so fewer can only prolong a gap |
 | T962, a range is taken back at once | No, by reading. That happens only when nothing past its grace is unconfirmed, and the invariant of claims is checked at each tick |

@@ -49,10 +49,8 @@ impl Readiness {
     pub(super) fn review_hearsay(&mut self, now: Instant, alive_from: Slice) {
         let is_catching_up = self.absence.is_some() && !self.hearsay.is_vouched;
         let goes_by_hearsay = self.is_fit && (self.hearsay.unfed > 0 || !self.hearsay.caveat.is_empty());
-        let has_waited_long = is_catching_up && now - self.returned.0 >= TIMEOUT;
         for Witness { word, cover, is_trusted, .. } in self.witnesses.values_mut() {
             word.review(now, |at| cover.is_as_of(at), is_catching_up, goes_by_hearsay && *is_trusted);
-            word.keep_least_doubt(has_waited_long && cover.is_as_of(self.returned.0));
         }
         let has_sure_peer = self.witnesses.values().any(Witness::is_sure);
         let catching_up_to = self.absence.as_ref().map(|it| it.end).or(self.was_full().then(|| self.latest_stamp()));

@@ -87,8 +87,6 @@ pub(super) struct Exchange {
     pub heeded: Word,
     /// One that waits for a cover, and when it was said.
     milder: Option<(Word, Instant)>,
-    /// The least doubt that has counted since the node's catch-up became a long one.
-    least_doubt: Option<u8>,
     pub told: Word,
     faint_since: Option<Instant>,
     taken_back_at: Instant,
@@ -128,16 +126,6 @@ impl Exchange {
         self.heeded = self.milder.take_if(|(_, at)| is_due(*at)).map_or(self.heeded, |(word, _)| word);
         self.heed(catching_up, goes_by_hearsay);
         self.milder = self.milder.or(Some((self.heard, now))).filter(|_| self.heeded != self.heard);
-    }
-
-    /// Remembers how far the peer's doubt has fallen, or else forgets that.
-    pub fn keep_least_doubt(&mut self, keeps: bool) {
-        self.least_doubt = keeps.then(|| self.least_doubt.unwrap_or(DOUBT_MAX).min(self.heeded.doubt));
-    }
-
-    /// The doubt that the node has to wait out. One that the peer has at first hand always counts.
-    pub fn awaited_doubt(&self) -> u8 {
-        self.least_doubt.filter(|_| self.heeded.doubt < DOUBT_MAX).unwrap_or(self.heeded.doubt)
     }
 
     fn heed(&mut self, keeps_doubt: bool, keeps_rest: bool) {
