@@ -21,7 +21,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 7. [replay](decisions/replay.md): how a backlog is fetched.
 8. [the-mark](decisions/the-mark.md): why short processors no longer collapse the repair.
 9. [evidence](decisions/evidence.md): when a node may say 404 after a peer has gone.
-10. [where-the-time-goes](decisions/where-the-time-goes.md): 20,000 real nodes beside the hardware's limits.
+10. [the-full-runs](decisions/the-full-runs.md) and [where-the-time-goes](decisions/where-the-time-goes.md): 20,000 real nodes beside the hardware's limits.
 
 ## Current decisions
 
@@ -165,6 +165,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [a-thousand-on-one-machine](decisions/a-thousand-on-one-machine.md) | One command for 1,000 nodes, and how 2,000 collapse |
 | [full-size](decisions/full-size.md) | Three questions that only 250 machines can answer |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The phases of a run at full size beside their limits, and who is last |
+| [the-full-runs](decisions/the-full-runs.md) | The rehearsals and full runs of 0.3.0, and why none passes |
 | [predictions](decisions/predictions.md) | What the simulator predicts at full size |
 | [figures-of-0-3-0](decisions/figures-of-0-3-0.md) | 0.3.0 beside 0.2.1, the first version, flooding and GossipSub; and the simulator beside a real run |
 | [final-comparison](decisions/final-comparison.md) | 0.2.0 beside its two baselines |

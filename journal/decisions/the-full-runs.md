@@ -2,6 +2,10 @@
 
 **Status:** current. It continues [where-the-time-goes](where-the-time-goes.md).
 
+- **The problem.** No run at full size had passed, and the last had answered no read.
+- **The choice.** Rehearse each scenario on one machine and on 16, and grow the large network from a few nodes.
+- **The number.** **[None of the three passes](#the-answers).** Among 20,000 nodes a payment reaches 90% in 1.07 s, and 239 nodes on overloaded machines had not caught up at the end.
+
 ## The questions, written before any machine was started
 
 A size is tried only once the one before has said yes. A machine counts as starved if over **25%** of its time is stolen, as a mean under load.
@@ -33,7 +37,7 @@ My first guess had been that the killed nodes left gaps. No node logged one.
 
 ## Sixteen machines
 
-Each has 8 AMD cores. All runs are single, and of a draft that has [the order of a catch-up after a start](#the-start). All but the surge's network [grew from founders](#the-start). They took 24 core-hours.
+Each has 8 AMD cores. All runs are single, and of a draft in which a node that starts fetches its backlog first. All but the surge's network [grew from founders](#the-start). They took 24 core-hours.
 In runs 61 to 64, 1% of the nodes are killed and one machine loses power for 4 s.
 
 | Run | Scenario | Nodes, links, tx/s | p99 | Overhead | 404s; digests | Back after the fault |
@@ -73,3 +77,55 @@ That changes the test, and not the product, so the common start stays the defaul
 2. **20,000 nodes at 1,000 tx/s, grown, through kills and a machine's loss of power.** Its rehearsals said no, on reads and bytes, so this is no attempt at a pass. The catch-up after a start has changed since [the last table](where-the-time-goes.md#the-table), and was all of its long tail. Where does the time go now, and does a network of that size answer reads at all?
 
 There is no run at 8 links and no heal. Neither could pass, and neither has had a big change.
+
+Both are single runs of `0904830f`, built with thin LTO, which still had the [failed fix of T960](../bugs/open/T960-common-start-never-ends.md). The machines took 268 core-hours, of which 136 went on starting them and copying the programs.
+
+    part.sh twenty-thousand 66 $HOST $DISK $RESULTS --rate 1000 --grown
+    part.sh surge 67 $HOST ram $RESULTS --grown
+
+**Both say no.** No OK was lost in 304 restarts, and no answer was wrong.
+
+| Run | Machines that count | Incomplete at the end | p99 | Overhead | 404s; digests |
+|---|---|---|---|---|---|
+| 66: 20,000 nodes | All 256 | **239 nodes** | **Never** | **14.1 B** | **24%; 40%** |
+| | Without the 12 starved | **118** | **Never** | | **25%; 40%** |
+| | Without the 3 others that were overloaded too, a choice made afterwards | None | **18.0 s** | | **25%; 40%** |
+| 67: the surge on 500 | All 256 | None | **27.6 s** from the first submission | 6.3 B | **82%; 80%** |
+| | Without the 2 starved | None | **16.6 s** | | **82%; 80%** |
+
+I started the surge without looking at run 66, to keep the machines from idling. That was a mistake: the surge's two starved machines had been starved in run 66 too, and could have been left out.
+
+### Where the time goes
+
+The limits are counted as in [the first table](where-the-time-goes.md#the-table).
+
+| Phase | Limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| **20,000:** storing a request without parents | Under 1 ms | 11 ms | 35 ms | 284 ms at p99 | 3% of the machines' time is idle for the disk | Not traced |
+| Linking and becoming ready, by machine | About 1 s | 5.0 s | 5.9 s | 7.2 s | Not measured | Not traced. Run 55 never got there |
+| Spreading a payment, by node | 42 ms and 87 ms | 0.87 s | 1.07 s | **54.7 s** | Computing 28%, kernel 34%, stolen 5%, idle 33%. A relay runs for 3% of the time, and queues for 9% | **Four machines that tipped over.** Two had a third of their time stolen, and two only 9 and 20% |
+| Catching up after 200 kills, by node | About 0.5 s | 7.7 s | 7.9 s | **50.5 s** | Computing 26%, kernel 34%, stolen 6% | One of those machines. Without them the last took 8.4 s |
+| Catching up after a machine's loss of power | About 1 s | | | **30.8 s** | That machine was 99% busy | More work |
+| **The surge:** spreading a payment, by node | 47 ms and 78 ms | 0.69 s | 1.17 s | **11.7 s,** and 26.1 for the slowest of 40 | Computing 13%, kernel 20%, stolen 3%, idle 63%. A relay runs for 36% of the time | **Slower machines,** two with over half their time stolen. Next came two in South America with idle cores, which was not traced |
+| Catching up after the outage, by node | 4.2 s: the 520 MB of 13 s, if a line carries 1 Gbit/s | 8.4 s | 17.6 s | 26.7 s | The mean machine is 7% busy | A starved machine |
+
+### What it says
+
+1. **Run 66 is worse than run 55,** in which every node got everything and the p99 was 9 s, though less time was stolen: 4% at the median, for 9.5. Each is one run, on other machines.
+   The likeliest cause is that this network answered reads. In run 55 every node refused them at once, and asked nobody.
+2. **A machine that falls behind is given more work.** One was 94% busy from its second second. Against a sound one, its nodes forwarded 20 times the questions, and received 5.7 times their bytes, 49 times the sketches and 15 times the duplicates. Its round trips grew by 3 s, so its tunnel was full too.
+   That is [T180](../bugs/open/T180-starved-machines-stop-answers.md), and nothing sheds it.
+3. **A dozen slow machines stop three quarters of all 404s,** since nearly every node has a peer on one of them, and waits for its no. Nodes also logged 9,427 times that a peer may have held more, and 4,167 times that this had ended.
+4. **The restart was not the only long tail.** It is better on 16 machines, and was no better here.
+5. **Killed nodes took 7.7 s at the median, for 3.3 in run 55.** Half and 90% are so close that it looks like one wait, and not like work. It was not traced.
+
+**What stands in the way of a pass:** a slow node keeps all its links, and so both its own work and its peers' refusals grow with its slowness. It should lose its links to others, as a slow upstream peer does. That was not built.
+And the limit of 6 B cannot be met at the rate that fits, since a link costs bytes by the second: at this packing, 3,500 tx/s overloaded even one quiet machine.
+
+## The answers
+
+| Question | Answer | The largest that said yes |
+|---|---|---|
+| Do 10,000 nodes heal a cut of 90 s? | **No,** already on one machine | 256 nodes on 16 machines, in 26 s |
+| Do 20,000 keep the promises through kills and a loss of power? | **No** | None with that loss of power. 640 nodes at 2,000 tx/s missed only on reads and bytes. [A thousand](a-thousand-on-one-machine.md) at 300 tx/s passed with kills alone, on an earlier build |
+| Do 500 carry the surge? | **No** | 32 nodes on 16 machines, in 3.3 s |

@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**Status:** current. It continues [full-size](full-size.md) and [a-thousand-on-one-machine](a-thousand-on-one-machine.md).
+**Status:** current, with later runs in [the-full-runs](the-full-runs.md). It continues [full-size](full-size.md) and [a-thousand-on-one-machine](a-thousand-on-one-machine.md).
 
 - **The problem.** Large runs had only ever said that they failed, and on which machines.
 - **The choice.** Every fleet's report gives its phases, what the machines did meanwhile, and the ways that payments took.
