@@ -59,7 +59,7 @@ Every payment reached every node, no OK was lost in 281 restarts, and no answer 
 
 ## The start
 
-[Run 55](where-the-time-goes.md#256-machines) answered no read, since its common start never ended. I had feared that the fix of T960 was not enough, and [it is not](../bugs/open/T1110-starved-node-holds-up-a-common-start.md): one node that lags by 3 s holds up all.
+[Run 55](where-the-time-goes.md#256-machines) answered no read, since its common start never ended. I had feared that the fix of T960, which has since been taken out, was not enough. [It was not](../bugs/open/T1110-starved-node-holds-up-a-common-start.md): one node that lags by 3 s holds up all.
 
 | Option | Verdict |
 |---|---|
