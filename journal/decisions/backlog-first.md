@@ -4,7 +4,7 @@
 
 - **The problem.** Among 20,000 nodes, the 78 of a machine that had lost power took 26 s to catch up, where the limit is about 1 s. That was all of the miss in delivery, and every peer's reads waited for them.
 - **The choice.** For up to 15 s after its start, a node that is behind and short of processor time does nothing for each of its peers that can wait. Above all, a listener leaves new diallers in the kernel's queue. Once the backlog is in, it covers all its peers at once.
-- **The number.** On 16 rented machines, a draft had a machine's 80 nodes back in 11.8 s at 2,000 tx/s, where that had taken 22.8. In [a rehearsal](#the-rehearsal) they now have their backlog after 6 to 7 s, and had not after 19.
+- **The number.** On 16 rented machines, a draft had a machine's 80 nodes back in 11.8 s at 2,000 tx/s, where that had taken 22.8. In [a rehearsal](#the-rehearsal) they now have their backlog after 6 to 7 s, and had not after 19. On slower cores [it is 19 to 27 s](#the-final-code), where 0.2.1 takes 33 s or more.
 - **The misses.** The limit is about 1 s. The rehearsal's nodes are ready only after 10 to 12 s, and their peers still refuse up to a fifth of the run's 404s. [What is left](#what-stands-in-the-way) is processor time.
 
 ## The rehearsal
@@ -63,6 +63,21 @@ These are single runs of the rehearsal on a busy machine, with each change behin
 | The form with those | 2 | 7.0 s | 12 s | 75%; 78% | 15.5 B |
 
 So putting diallers off is most of the gain. Each of the others gains a second or two, which single runs cannot tell from chance, and the wide window showed no gain in the time to the backlog. Writing each gap once was not timed alone.
+
+## The final code
+
+This is the rehearsal with `--duration 30s` and a drain of 8 s, on a quiet machine's hardware threads whose siblings ran other networks. The builds have thin LTO, and took turns. The seeds are 7401 to 7403.
+
+| | 0.2.1 | `86e6b931` |
+|---|---|---|
+| Half have caught up, s | 15.5, 17.9, 19.8 | 20.7, 17.3, 18.7 |
+| The last has, s | Never, 38.0, 33.2 | 26.9, 19.8, 18.8 |
+| All payments reached all nodes | In no run | In all |
+| Delivery among the others at p99, s | 0.44, 1.9, 0.91 | **5.4**, 1.3, 0.67 |
+| 404s, % | 39, 39, 40 | 39, 41, 66 |
+| Overhead, B | 23.6, 22.8, 24.0 | 17.5, 17.2, 16.1 |
+
+So the tail is shorter, and the median no better. These times are beyond the 15 s for which the order holds. Why they are three times those above was not traced. The threads are slower, and the harness shares the restarted nodes' one.
 
 ## What stands in the way
 

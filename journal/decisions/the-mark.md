@@ -5,7 +5,7 @@
 - **The problem.** Short processors tipped a network with 32 links into a state that it did not leave ([T180](../bugs/open/T180-starved-machines-stop-answers.md)). On four cores, 100 nodes at 2,000 tx/s answered 91% `busy` after half of them had paused for 3 s.
 - **The choice.** Each node tells a *mark*, up to which its flood has finished, and a link compares only below both ends' marks. Links to late peers share two *seats* in each direction. The rest get *terse* probes, whose answers are recorded and not followed up. [The protocol](../../docs/protocol.md#a-late-flood) has the rules.
 - **The number.** That run now completes, with 3 to 5% `busy` and 5.5 to 8.2 s at p99. The aim of 0.1% `busy` is missed there.
-- **The misses.** [A node that cannot carry its links](#a-slow-node) still stops others' 404s, and [an idle node](#ticks) costs what it did. Where lines and not processors are the limit, [a surge ends later](../bugs/open/T830-mild-surge-resumes-later.md). And [the simulation with a fifth less time](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links) is no better, and mostly worse.
+- **The misses.** [The final code collapses again on weaker cores](../bugs/open/T1021-full-cores-collapse-after-a-restart.md). [A node that cannot carry its links](#a-slow-node) still stops others' 404s, and [an idle node](#ticks) costs what it did. Where lines and not processors are the limit, [a surge ends later](../bugs/open/T830-mild-surge-resumes-later.md). And [the simulation with a fifth less time](../bugs/open/T180-starved-machines-stop-answers.md#the-collapse-at-32-links) is no better, and mostly worse.
 
 ## Why it tipped
 

@@ -14,9 +14,11 @@ No fix can give all of those 404s. A peer that reads 3 or 5 s late cannot say no
 
 With 14 of 98 real nodes held to 1.7% of a core, the others answered 17% of 404s, and at 2.7% all. [Forwarded questions feed that](../../decisions/the-mark.md#a-slow-node).
 
+Where 12 of 96 nodes restart on half a core, the others answered 39 to 66% of 404s, and 39 to 40% with 0.2.1. [Fetching the backlog first](../../decisions/backlog-first.md#the-final-code) shortens that time, and does not end it.
+
 ## The collapse at 32 links
 
-- **State.** After a pause of half the nodes, it came in [about half of all runs](../../decisions/crowds.md#crowds-that-may-be-jitter), and has not since [the mark](../../decisions/the-mark.md#real-nodes). Open after a tenfold surge: clients were not served again in three runs of nine.
+- **State.** After a pause of half the nodes, it came in [about half of all runs](../../decisions/crowds.md#crowds-that-may-be-jitter), and more seldom since [the mark](../../decisions/the-mark.md#real-nodes). [It still does on weaker cores](T1021-full-cores-collapse-after-a-restart.md). Open after a tenfold surge: clients were not served again in three runs of nine.
 - **Found by** testing of crowded networks.
 - **How it showed.** A hundred nodes on six cores at 2,000 tx/s answered 63 to 81% `busy`, with no fault. With 8 links they refused nothing.
 - **Cause.** A late node compares with, pulls from and reports to every peer, which makes it later.
