@@ -19,7 +19,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 5. [reconcilers](decisions/reconcilers.md): PinSketch against rateless IBLTs and ranges, and where it loses.
 6. [windows](decisions/windows.md): the one rule that replaced timeouts, at the centre of [the second design](decisions/second-design.md).
 7. [replay](decisions/replay.md): how a backlog is fetched.
-8. [the-mark](decisions/the-mark.md): why short processors no longer collapse the repair.
+8. [the-mark](decisions/the-mark.md): why short processors collapsed the repair, and what holds that off.
 9. [evidence](decisions/evidence.md): when a node may say 404 after a peer has gone.
 10. [the-full-runs](decisions/the-full-runs.md) and [where-the-time-goes](decisions/where-the-time-goes.md): 20,000 real nodes beside the hardware's limits.
 
