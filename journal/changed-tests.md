@@ -1337,3 +1337,16 @@ But they guard less code. With a full node that says no without forwarding, and 
 ## The fix of T960 is out (W1000)
 
 No line of either story's body has changed. `a_long_catch_up_waits_for_a_second_holder_that_comes_late` was expected to fail, and now has to pass. `a_common_start_ends_though_some_node_is_always_restarting` came with that fix, and is now expected to fail.
+
+## Second reading of the last changes
+
+No reader wrote what they read, and all was by reading.
+
+| Change | Verdict |
+|---|---|
+| `too_many_to_list…`, and gaps through their text at each restart | As strict, and stricter |
+| `a_listener_accepts_everything_within_15_s_of_a_thin_spell`, whose body became a function | The same steps, lines and limits. Two tests were added |
+| The tests of T1041 and T1043 | As strict: only the set-up has changed |
+| The two stories of T960 and W1000 | The same bodies. One that passed is now expected to fail, since its fix has gone |
+| `nor_should_it_in_any_world_that_debts_got_right` | It is expected to fail, and does so while any one of its worlds is denied. So it will not notice a cure of some |
+| `runbook_as_written`, `adopt_by_a_reckoning_that_is_ahead` and `import_fails_below_400_kbit` | Each keeps its fault, load and checks |

@@ -1089,3 +1089,7 @@ These were tried once or twice by hand, and gave no wrong answer:
 | `34ecef8f` | `voids_on_record.py`, seed 27, 90 s with cuts | All 17 checks held, with 23,569 sound payments and 13,362 void ones. 314 of 1,080 digests were refused |
 
 All had development builds. `a_fixed_set_of_seeds…` failed before [T770](bugs/closed/T770-small-origin-is-busy-by-chance.md) was fixed, on the switch's parent too.
+
+## 0.3.0
+
+Its checks have [a page of their own](checking-0-3-0.md).

@@ -19,3 +19,4 @@
   From its sending, the median answer takes only 0.25 s. The slow ones are probably new connections, of which a turn accepts 16. `8db8ae57` let that grow to 768: p99 went from 9.9 to 9.3 s, and a follower's from 0.5 to 4.5 s, in one run each. It was taken back.
   To refuse by the wait was not built: a refusal costs over half of what an OK does, so one core cannot answer 60,000 a second in any way. Without that change, the clients also counted 807 and 1,843 connections that were closed unanswered. That is not traced.
 - **Failed attempt.** With [one budget](../../decisions/one-budget.md) for notices, comparisons and pulls, three such common starts accepted everything. A restart of a tenth still collapsed once in three, and the budget was taken back. The stop, the gateway and the forwarded questions were not tried with it.
+- **The checks of 0.3.0** had [more failures on an overloaded machine](../../checking-0-3-0.md#the-final-code): late heals, needless `busy`, unanswered requests, and refusals in T111's case. They were not traced, and did not repeat on a quieter machine. Nor did world 4200032, or the late payments in W298's case.

@@ -8,3 +8,4 @@
 - **Cause.** It is the cost of the fixes of [L10](L10-one-wrong-clock.md) and L85: a machine that wakes from a freeze sees just the same, and what it accepts would be lost. The promises were first given an exception for it.
 - **Fix.** None. The loss is worse, so those fixes stay.
 - **Test.** The case `node_is_busy_after_a_cut_resets_its_link` is expected to fail.
+- **In the audit.** `pairs` had 0.1 to 2.1% of `busy` in its last three runs, where 0.1% is allowed. That it is this bug was not checked.

@@ -97,3 +97,4 @@ A hundred real nodes on six cores, offered ten times their 2,000 tx/s for 20 s, 
 ## A failed attempt: comparing on few links
 
 With [permits in a crowd](../../decisions/crowds.md), the fivefold surge on 32 links still takes 16.9 s. A hundred real nodes with an earlier form of that took 34 s, 22 s and longer than the run after a tenfold surge. Small origins have 8 links in their test, where the rule is off.
+- **In the checks of 0.3.0,** eight real nodes under a quota took 5.5 to 8.2 s at p99 in four runs, and **30.9 s** in one, in which 92% were `busy`. [That](../../checking-0-3-0.md#the-other-failures) was not traced. The case passed in both of its runs.
