@@ -1,7 +1,7 @@
 # T1021: on cores that are already full, a restart of a tenth can collapse a network that 0.2.1 carries
 
 - **Kind:** Late payments
-- **Summary:** With 32 links and no processor time to spare, a restart, a pause or a surge can still collapse a network. After a restart of a tenth that happened in two runs of three, and in none with 0.2.1.
+- **Summary:** With 32 links and no processor time to spare, a restart, a pause or a surge can still collapse a network. After a restart of a tenth that happened in two runs of three on one machine, where 0.2.1 got by, and in none of 15 on another.
 - **State.** Open, and not traced. It is [T180's collapse](T180-starved-machines-stop-answers.md#the-collapse-at-32-links), which [the mark](../../decisions/the-mark.md) had seemed to end.
 - **How it shows.** Five networks ran side by side on 30 of a quiet machine's 32 hardware threads. So each thread had a busy sibling, and carried less than in earlier runs. The builds have thin LTO, and took turns. The seeds are 7401 to 7403.
 
@@ -18,3 +18,13 @@
   Neither build served all clients again after the surge. No OK was lost, and no answer was wrong. Only the two runs of `86e6b931` without `busy` kept `ready`; none of 0.2.1's pauses and restarts did.
   Where `86e6b931` collapsed, overhead was 30 to 500 B, and where 0.2.1 did, 27 to 110.
 - **Cause.** Not known. A node takes 11 to 16% more processor time in calm than 0.2.1, which may be all that these cores had to spare.
+- **It did not come again** in a second sitting, on another machine of that kind. Five networks of six threads each had only the restart, at 3 s of 18, after a warm-up of 7 s. Those are seeds 7411 to 7425.
+
+  | 15 runs each | `483dbc6d` | `86e6b931` |
+  |---|---|---|
+  | Collapsed, or any `busy` | None | None |
+  | p99, s | 0.96 to 2.5 | 0.98 to 2.7 |
+  | Heal, s: the median, and the range | 5.4; 4.2 to 6.4 | 3.6; 2.7 to 5.1 |
+  | Overhead, B | 9.4 to 15.0 | 9.7 to 11.7 |
+
+  So it takes a slower machine, or neighbours that are collapsing themselves. Those runs do not say which change since 0.2.1 has brought it. They do show what [fetching the backlog first](../../decisions/backlog-first.md) and the changes beside it gain in a heal.
