@@ -153,14 +153,31 @@ impl Driver {
             }
         }
         self.batches.reply(self.relay.pool_mut());
-        self.batches.make_room().into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
+        self.batches.review();
+        let mut last = None;
+        // An interceptor may keep a verdict back.
+        while let Some(heaviest) = self.batches.next_to_cut().filter(|&it| last.replace(it) != Some(it)) {
+            self.cut_short(now, vec![heaviest]);
+        }
     }
 
     /// Children stop waiting if a reload has taken their sender's right to submit.
     pub(super) fn heed_reload(&mut self) {
-        let now = self.clocks.now();
-        let withdrawals = self.batches.cut_short_if(|sender| !sender.are_good_under(&self.tokens.borrow()));
-        withdrawals.into_iter().for_each(|withdrawal| self.handle(now, withdrawal));
+        let unwanted = self.batches.waiting_from(|sender| !sender.are_good_under(&self.tokens.borrow()));
+        self.cut_short(self.clocks.now(), unwanted);
+    }
+
+    /// All do, as the node is stopping.
+    pub(super) fn stop_waiting(&mut self) {
+        self.cut_short(self.clocks.now(), self.batches.waiting_from(|_| true));
+    }
+
+    /// Takes the early children of these batches out of the protocol, which answers each. One may just have been admitted.
+    fn cut_short(&mut self, now: Now, batches: Vec<Ticket>) {
+        for (ticket, id) in Vec::from_iter(batches.into_iter().flat_map(|first| self.batches.unjudged(first))) {
+            self.give(now, Input::Withdrawn { ticket, id });
+        }
+        self.carry_out(now);
     }
 
     /// Returns the ticket of its first member, if it has any, and the members.

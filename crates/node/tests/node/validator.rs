@@ -1,6 +1,7 @@
 //! Nodes with a validity rule. The example in `crates/payments` has the tests on whole processes.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
 use std::thread;
@@ -9,7 +10,7 @@ use tidewire_protocol::wire::{Cell, Reason, Step};
 use tidewire_protocol::{Input, Message, Now, Output};
 use tidewire_transaction::Transaction;
 
-use crate::harness::{TestNode, eventually, payment};
+use crate::harness::{TestNode, answer, eventually, payment, request};
 
 /// Refuses payloads that begin with `bad`.
 #[derive(Debug, Default)]
@@ -50,6 +51,28 @@ fn wrap(payload: &str) -> Transaction {
 
 fn batch<'a>(members: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
     members.into_iter().flat_map(|member| [&(member.len() as u32).to_be_bytes(), member].concat()).collect()
+}
+
+/// W1350. The rule holds the parent up until the stop has answered the child.
+#[test]
+fn a_child_that_a_stop_has_called_not_stored_is_not_admitted_behind_its_parent() {
+    let (rule, parent) = (Arc::<Rule>::default(), wrap("parent"));
+    let child = Transaction::new(parent.id().created_ms, &[*parent.id()], b"child").unwrap();
+    let node = TestNode::start_alone(|config| config.validator = Some(rule.clone()));
+    let (mut waiting, api) = (node.begin("POST", "/v1/transactions", child.size()), node.node.api_address());
+    waiting.write_all(child.bytes()).unwrap();
+    eventually("the child is checked", || rule.begun.load(SeqCst) == 1);
+    node.accept(&wrap("behind the child"));
+    let node = thread::scope(|scope| {
+        let (gate, begun) = (rule.gate.write(), rule.begun.load(SeqCst));
+        scope.spawn(|| request(api, "POST", "/v1/transactions", parent.bytes()));
+        eventually("the parent is under way", || rule.begun.load(SeqCst) > begun);
+        let restart = scope.spawn(|| node.restart(|_| {}));
+        assert!(String::from_utf8(answer(waiting).unwrap().1).unwrap().contains("not_stored"));
+        drop(gate);
+        restart.join().unwrap()
+    });
+    assert!(!node.holds(&child));
 }
 
 #[test]
