@@ -112,6 +112,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [reachability](decisions/reachability.md) | Asking to be dialled back, since a sound listener may wait long for its first caller |
 | [live-page](decisions/live-page.md) | A read-only status page on every node, and measuring delivery time for 4 ns |
 | [client](decisions/client.md) | When to stamp a payment anew, and how a follower first moved from node to node |
+| [counting-copies](decisions/counting-copies.md) | Telling two nodes from one behind balancers, through restarts and among clones |
 | [packages](decisions/packages.md) | Why the Python and TypeScript clients never wrap a payment anew |
 | [submit-in-batches](decisions/submit-in-batches.md) | One batch at a time in place of lanes, and sending a chain again |
 | [failover](decisions/failover.md) | A cursor that is good at any node, and what starting at a time would skip |

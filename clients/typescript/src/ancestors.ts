@@ -64,7 +64,7 @@ export class Resending {
   async *#send(chain: Kept[], untilRelayed: boolean): AsyncGenerator<[Kept, Verdict]> {
     for (let rest = chain; rest.length > 0;) {
       let judged = 0;
-      for (const [kept, verdict] of await this.uplink.send(this.node, this.uplink.firstBatch(rest), untilRelayed)) {
+      for (const [kept, verdict] of await this.uplink.send(this.node, this.uplink.firstBatch(rest), { untilRelayed })) {
         if (verdict.limit) {
           if (performance.now() - this.#acceptedAt >= this.patienceMs) return;
           await sleep(REST_AT_A_LIMIT_MS);

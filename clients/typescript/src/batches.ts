@@ -1,7 +1,8 @@
 /** How a batch gets to a node: how much it may carry, and whether it goes on a stream or in a request of its own. */
 
 import { NodeError } from "./errors.js";
-import { BATCH_MAX, type Node, TIMEOUT_MS, uploadMs, type Verdict } from "./node.js";
+import { type Holder, holderNamed, Moment } from "./holders.js";
+import { BATCH_MAX, type Node, type Terms, TIMEOUT_MS, uploadMs, type Verdict } from "./node.js";
 import { Stream } from "./stream.js";
 import { SIZE_MAX, type Transaction } from "./transaction.js";
 
@@ -49,7 +50,7 @@ export class Uplink {
     { untilRelayed, tag, isFirst }: { untilRelayed: boolean; tag: string; isFirst: boolean },
   ): () => Promise<[Item, Verdict][]> {
     const stream = isFirst ? this.#streamFor(node, untilRelayed, tag) : this.#stream;
-    if (!stream?.isOpen) return () => this.send(node, batch, untilRelayed, tag);
+    if (!stream?.isOpen) return () => this.send(node, batch, { untilRelayed, tag });
     const [began, transactions] = [performance.now(), batch.map((it) => it.transaction)];
     const size = transactions.reduce((sum, it) => sum + it.raw.length, 0);
     const answers = stream.send(transactions, TIMEOUT_MS + uploadMs(size));
@@ -60,6 +61,22 @@ export class Uplink {
       const isSettled = verdicts.every(([, { code, relayed = true }]) => code === "accepted" && relayed);
       this.#last.at = performance.now();
       if (isSettled && this.#last.at - began < PROMPT_WITHIN_MS) this.#window = Math.min(window + 1, WINDOW_MAX);
+      return verdicts;
+    };
+  }
+
+  /** The same where one node is not enough, and so batches go from node to node. It notes who has accepted each. */
+  beginCopy<Item extends { transaction: Transaction; holders: Map<string, Holder> }>(
+    node: Node,
+    batch: Item[],
+    tag: string,
+  ): () => Promise<[Item, Verdict][]> {
+    return async () => {
+      const [asked, names] = [new Moment(), [] as (string | null)[]];
+      const verdicts = await this.send(node, batch, { tag, onName: (name) => names.push(name) });
+      const accepted = verdicts.filter(([, { code }]) => code === "accepted");
+      const holder = accepted.length > 0 && (await holderNamed(names[0] ?? null, node, asked));
+      if (holder) for (const [{ holders }] of accepted) holders.set(holder.key, holder);
       return verdicts;
     };
   }
@@ -81,14 +98,9 @@ export class Uplink {
   }
 
   /** In a request of its own. */
-  send<Item extends { transaction: Transaction }>(
-    node: Node,
-    batch: Item[],
-    untilRelayed: boolean,
-    tag = "",
-  ): Promise<[Item, Verdict][]> {
+  send<Item extends { transaction: Transaction }>(node: Node, batch: Item[], terms: Terms): Promise<[Item, Verdict][]> {
     const transactions = batch.map((it) => it.transaction);
-    return this.#timed(node, batch, performance.now(), () => node.submit(transactions, { untilRelayed, tag }));
+    return this.#timed(node, batch, performance.now(), () => node.submit(transactions, terms));
   }
 
   /** A limit that refuses the whole batch is the answer to each member. */

@@ -16,6 +16,8 @@ const SLOWEST_BYTES_PER_MS = 16;
 
 /** The members of `/v1/status` that clients need. */
 export interface Status {
+  key?: string;
+  uptime_ms?: number;
   time_ms: number;
   clock_ahead_ms: number | null;
   max_clock_error_ms: number;
@@ -68,7 +70,13 @@ interface Request {
   /** The first lines will do. */
   inPart?: boolean;
   tag?: string;
+  /** It is given the answer's header `Tidewire-Node`. */
+  onName?: ((name: string | null) => void) | undefined;
   signal?: AbortSignal | undefined;
+}
+
+export interface Terms extends Pick<Request, "tag" | "onName"> {
+  untilRelayed?: boolean;
 }
 
 /** One node's API: one request for each call, and no retries. */
@@ -120,10 +128,13 @@ export class Node {
   }
 
   /** It waits for no parent. */
-  async submit(batch: readonly Transaction[], { untilRelayed = false, tag = "" } = {}): Promise<Verdict[]> {
-    const body = framed(batch);
+  async submit(
+    batch: readonly Transaction[],
+    { untilRelayed = false, tag = "", onName }: Terms = {},
+  ): Promise<Verdict[]> {
     const query = { wait_for_parents: false, until: untilRelayed ? "relayed" : undefined };
-    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", { query, body, tag })).results;
+    const request = { query, body: framed(batch), tag, onName };
+    return (await this.request<{ results: Verdict[] }>("/v1/batches", "results", request)).results;
   }
 
   /** The answer to a stream of submissions, on the terms of `submit`. A browser cannot read it while it sends. */
@@ -170,6 +181,7 @@ export class Node {
       const either = signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal;
       const response = await fetch(url, { method: body ? "POST" : "GET", headers, body: body ?? null, signal: either });
       if (!response.ok) throw await this.#refusal(response);
+      request.onName?.(response.headers.get("Tidewire-Node"));
       const [reader, decoder, began] = [response.body?.getReader(), new TextDecoder(), performance.now()];
       for (let text = ""; text.length <= ANSWER_BYTES_MAX;) {
         clearTimeout(timer);

@@ -2,6 +2,7 @@
 
 import { REST_AT_A_LIMIT_MS } from "./ancestors.js";
 import { Outdated, Rejected, Unconfirmed } from "./errors.js";
+import type { Holder } from "./holders.js";
 import type { Node } from "./node.js";
 import type { Transaction } from "./transaction.js";
 import { nameAtExit, noteFinished, noteUnderWay, spareAtExit } from "./unheeded.js";
@@ -41,7 +42,8 @@ export class Pending {
   missing: string[] = [];
   dueAt = 0;
   restamps = 0;
-  readonly holders = new Set<string>();
+  /** By their keys, if one is not enough. */
+  readonly holders = new Map<string, Holder>();
   #tries = 0;
   /** The rests grow only with the tries since. */
   #triesUntilALimit = 0;
@@ -82,12 +84,17 @@ export class Pending {
   restamp(transaction: Transaction): void {
     noteFinished(this);
     this.transaction = transaction;
+    this.holders.clear();
     Object.assign(this.submission, { id: transaction.id, transaction });
     noteUnderWay(this);
   }
 
   get isUntried(): boolean {
     return this.#tries === 0;
+  }
+
+  wasTriedAt(node: Node): boolean {
+    return this.#lastObstacles.has(node);
   }
 
   get isLimited(): boolean {

@@ -8,6 +8,7 @@ import { Resending } from "./ancestors.js";
 import { Uplink } from "./batches.js";
 import { Clock, STATUS_TIMEOUT_MS, sleep } from "./clock.js";
 import { NodeError, Outdated, Rejected, Voided } from "./errors.js";
+import { countHolders } from "./holders.js";
 import type { Node, Verdict } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { Paces } from "./paces.js";
@@ -60,6 +61,8 @@ export class Submitter {
   readonly #paces = new Paces();
   #answering: Node | undefined;
   #serving: Node | undefined;
+  /** Those that have not answered their last try. */
+  readonly #silent = new Set<Node>();
   /** The last to have accepted something. */
   #taker: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
@@ -130,15 +133,28 @@ export class Submitter {
       const [node, batch] = [this.#nodes.current, this.#nextBatch()];
       if (batch.length === 0) {
         await sleep(POLL_MS);
-      } else if (
-        !((await this.#attempt(node, batch, () => this.#isThere(node, batch))) && (await this.#send(node, batch)))
-      ) {
+      } else if (this.#mayWaitItsTurn(node, batch) || !(await this.#offer(node, batch))) {
         this.#uplink.hangUp();
         this.#nodes.advance();
       }
     }
     this.#uplink.hangUp();
     this.#isSending = false;
+  }
+
+  /** For several copies, every batch goes beyond one node. So those that have been silent come last. */
+  #mayWaitItsTurn(node: Node, [first]: Pending[]): boolean {
+    const isBetter = (other: Node) => !this.#silent.has(other) && !first?.wasTriedAt(other);
+    return this.#copies > 1 && this.#silent.has(node) && this.#nodes.others.some(isBetter);
+  }
+
+  /** Returns whether to stay with this node. */
+  async #offer(node: Node, batch: Pending[]): Promise<boolean> {
+    const isThere = await this.#attempt(node, batch, () => this.#isThere(node, batch));
+    const isSound = isThere && (await this.#send(node, batch));
+    if (isThere && this.#answering === node) this.#silent.delete(node);
+    else this.#silent.add(node);
+    return isSound;
   }
 
   async #attempt(node: Node, batch: Pending[], step: () => Promise<boolean>): Promise<boolean> {
@@ -166,7 +182,10 @@ export class Submitter {
       const [batch, unjudged] = [next, new Set(next.filter((it) => !it.wasJudged))];
       for (const pending of batch) [pending.wasJudged, pending.isUnderWay] = [true, true];
       if (batch.length > 0) {
-        const answers = this.#uplink.begin(node, batch, { untilRelayed, tag, isFirst: flights.length === 0 });
+        const answers =
+          this.#copies > 1
+            ? this.#uplink.beginCopy(node, batch, tag)
+            : this.#uplink.begin(node, batch, { untilRelayed, tag, isFirst: flights.length === 0 });
         flights.push(() => this.#attempt(node, batch, () => this.#takeAnswers(node, batch, unjudged, answers)));
       } else if (!(await flights.shift()?.())) {
         isSound = false;
@@ -296,7 +315,6 @@ export class Submitter {
         continue;
       }
       own.push([pending, verdict]);
-      if (verdict.code === "accepted") pending.holders.add(node.url);
     }
     const answered = this.#settle(own);
     const resending = new Resending(node, this.#uplink, this.#outbox, this.#patienceMs);
@@ -362,7 +380,8 @@ export class Submitter {
   #settle(answered: [Pending, Verdict][]): [Pending, Verdict][] {
     let isFirst = true;
     return answered.filter(([pending, { code, detail, relayed = true }]) => {
-      const isStored = code === "accepted" && pending.holders.size >= this.#copies;
+      const isStored =
+        code === "accepted" && (this.#copies === 1 || countHolders(pending.holders.values()) >= this.#copies);
       if (isStored && relayed && this.#areConfirmed(pending.parents)) {
         if (isFirst) this.#renewPatienceBehind(pending);
         isFirst = false;

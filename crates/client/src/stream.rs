@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use crate::client::require_ok;
+use crate::holders::Run;
 use crate::replies::Reply;
 use crate::{Answer, Client, Error, SubmitOptions};
 
@@ -36,6 +37,7 @@ pub struct SubmissionStream {
     calls: mpsc::Sender<Call>,
     ledger: SharedLedger,
     reader: Arc<JoinSet<()>>,
+    pub(crate) run: Option<Run>,
 }
 
 type Outcome = Result<Vec<Reply>, Error>;
@@ -71,7 +73,8 @@ impl Client {
         let request = request.body(Writer { unsent, ledger: ledger.clone(), count: 0 });
         let http = legacy::Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(self.connector());
         let response = http.request(request.map_err(|error| Error::Connection(error.into()))?).await;
-        let mut lines = require_ok(response.map_err(|error| Error::Connection(error.into()))?).await?.into_body();
+        let response = require_ok(response.map_err(|error| Error::Connection(error.into()))?).await?;
+        let (run, mut lines) = (Run::named_in(response.headers()), response.into_body());
         let (outcome, _awaited) = oneshot::channel();
         calls.try_send(Call { transactions: Vec::new(), outcome }).map_err(|_| ended())?;
         if next_piece(&mut lines).await?.is_none_or(|piece| piece != "\n") {
@@ -79,7 +82,7 @@ impl Client {
         }
         let mut reader = JoinSet::new();
         reader.spawn(ledger.clone().read(lines));
-        Ok(SubmissionStream { calls, ledger, reader: reader.into() })
+        Ok(SubmissionStream { calls, ledger, reader: reader.into(), run })
     }
 }
 

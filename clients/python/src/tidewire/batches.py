@@ -7,9 +7,11 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from .errors import NodeError
-from .node import BATCH_MAX, TIMEOUT, Json, Node, upload_time
+from .holders import Holder, moment
+from .node import BATCH_MAX, TIMEOUT, Json, Node, OnName, upload_time
 from .stream import OPEN_TIMEOUT, Stream
 from .transaction import SIZE_MAX, Transaction
 
@@ -61,6 +63,20 @@ class Uplink:
 
         return finish
 
+    def begin_copy(self, terms: Terms, batch: list[Transaction]) -> Callable[[], list[Json]]:
+        """The same where one node is not enough, and so batches go from node to node. Each OK has its `holder`, if that is known."""
+
+        def finish() -> list[Json]:
+            names: list[str | None] = []
+            asked, results = moment(), self.send(terms[0], batch, terms[1], terms[2], names.append)
+            oks = [it for it in results if it["code"] == "accepted"]
+            holder = Holder.named(names[0], terms[0], asked) if oks else None
+            for result in oks:
+                result["holder"] = holder
+            return results
+
+        return finish
+
     def hang_up(self) -> None:
         """The next request may then reach another node behind the same address."""
         if self._stream:
@@ -99,10 +115,13 @@ class Uplink:
             batch.append(transaction)
         return batch
 
-    def send(self, node: Node, batch: list[Transaction], until_relayed: bool, tag: str | None = None) -> list[Json]:
+    def send(
+        self, node: Node, batch: list[Transaction], until_relayed: bool, tag: str | None = None, on_name: OnName = None
+    ) -> list[Json]:
         """In a request of its own. A limit that refuses the whole batch is the answer to each member."""
+        answers = partial(node.submit, batch, until_relayed=until_relayed, tag=tag, on_name=on_name)
         try:
-            return self._timed(time.monotonic(), lambda: node.submit(batch, until_relayed=until_relayed, tag=tag))
+            return self._timed(time.monotonic(), answers)
         except NodeError as error:
             if error.status != 429:
                 raise

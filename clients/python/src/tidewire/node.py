@@ -10,7 +10,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -32,6 +32,8 @@ PART_BYTES, PART_TIME = 16 << 20, 2.0
 SLOWEST_BYTES_PER_SECOND = 16_000
 
 Json = dict[str, Any]
+# It is given the answer's header `Tidewire-Node`.
+OnName = Callable[[str | None], object] | None
 
 
 @dataclass(frozen=True)
@@ -108,11 +110,12 @@ class Node:
         answer = self.request("/v1/digest", "sha256", query, timeout=DIGEST_TIMEOUT)
         return Digest(answer["count"], answer["sha256"], as_gaps(answer.get("gaps", ())))
 
-    def submit(self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None) -> list[Json]:
+    def submit(
+        self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None, on_name: OnName = None
+    ) -> list[Json]:
         """The node's answer to each, with its `code`. It waits for no parent. An OK that another `tag` has had says `taken`."""
         query = {"wait_for_parents": False, "until": "relayed" if until_relayed else None}
-        results: list[Json] = self.request("/v1/batches", "results", query, framed(batch), tag=tag)["results"]
-        return results
+        return list(self.request("/v1/batches", "results", query, framed(batch), tag=tag, on_name=on_name)["results"])
 
     def begin_stream(self, until_relayed: bool, tag: str | None, timeout: float) -> http.client.HTTPConnection:
         """Sends the head of a request for a stream of submissions, on the terms of `submit`."""
@@ -140,9 +143,10 @@ class Node:
         timeout: float = TIMEOUT,
         *,
         tag: str | None = None,
+        on_name: OnName = None,
     ) -> Json:
         """An answer without the member `expected` is not a node's, but that of a proxy or a wrong address."""
-        text = self.download(path, query, body, timeout, tag=tag)
+        text = self.download(path, query, body, timeout, tag=tag, on_name=on_name)
         with contextlib.suppress(ValueError):
             if isinstance(answer := json.loads(text), dict) and expected in answer:
                 return answer
@@ -157,6 +161,7 @@ class Node:
         *,
         in_part: bool = False,
         tag: str | None = None,
+        on_name: OnName = None,
     ) -> bytes:
         """The whole answer, or `in_part` its first lines. The timeout is of silence."""
         pairs = {
@@ -172,6 +177,8 @@ class Node:
         timeout += upload_time(len(data or b""))
         try:
             with self._opener.open(request, timeout=timeout) as response:
+                if on_name:
+                    on_name(response.headers["Tidewire-Node"])
                 return read(response, in_part)
         except urllib.error.HTTPError as error:
             if error.code >= 500:

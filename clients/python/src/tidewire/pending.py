@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from .ancestors import REST_AT_A_LIMIT
 from .errors import Outdated, Rejected, TidewireError, Unconfirmed
+from .holders import Holder
 from .locks import Condition
 from .node import Node
 from .transaction import Transaction
@@ -81,7 +82,8 @@ class Pending:
     tries_until_a_limit: int = 0
     refusals: int = 0
     restamps: int = 0
-    holders: set[str] = field(default_factory=set)
+    # By their keys, if one is not enough.
+    holders: dict[str, Holder] = field(default_factory=dict)
     last_obstacles: dict[Node, Obstacle] = field(default_factory=dict)
 
     @property

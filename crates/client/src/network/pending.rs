@@ -16,6 +16,7 @@ use tidewire_transaction::{Transaction, TransactionId};
 use super::stamps::weigh_verdict;
 use super::tries::{Setback, Tries};
 use super::{Network, Node, Receipt, Submission, SubmitError};
+use crate::holders::Holders;
 use crate::replies::{Cause, Reply};
 use crate::{Answer, Moment, Status, SubmitOptions};
 
@@ -28,8 +29,8 @@ pub(super) struct Pending {
     pub outdated: Option<(u64, Moment)>,
     /// The stamp of an envelope that has turned out to be another client's, until it has a new one.
     taken_ms: Option<u64>,
-    /// The addresses of the nodes that have accepted it, if one is not enough.
-    holders: Vec<String>,
+    /// The nodes that have accepted it, if one is not enough.
+    holders: Holders,
     round: Round,
     outcome: Option<Result<Receipt, SubmitError>>,
     pub tries: Tries,
@@ -85,17 +86,13 @@ impl Pending {
             self.tries.record(node, Setback::Busy("other clients have made the same bytes".into()));
             return false;
         }
-        let address = node.client.address();
-        if copies > 1 && !self.holders.iter().any(|it| it == address) {
-            self.holders.push(address.into());
-        }
-        let is_enough = copies == 1 || self.holders.len() >= copies;
-        if !is_enough {
+        reply.holder.iter().for_each(|holder| self.holders.add(**holder));
+        let count = if copies == 1 { 1 } else { self.holders.count().max(1) };
+        if count < copies {
             self.note_accepted();
-            self.tries
-                .record(node, Setback::NotReady(format!("only {} of {copies} nodes have it", self.holders.len())));
+            self.tries.record(node, Setback::NotReady(format!("only {count} of {copies} nodes are known to have it")));
         }
-        is_enough
+        count >= copies
     }
 
     /// Whether a node has turned it down for its stamp or its parents, and so may take others.

@@ -1,16 +1,18 @@
 //! One request that submits: how much it may carry, and how long it may take.
 
 use std::pin::pin;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_transaction::Transaction;
 use tokio::time::{Instant, timeout};
 
-use super::tries::{ANSWER_TIMEOUT, Setback};
+use super::tries::{ANSWER_TIMEOUT, Setback, within};
 use super::{Network, Node};
+use crate::client::Replies;
+use crate::holders::Holder;
 use crate::replies::Reply;
-use crate::{Answer, BATCH_LENGTH_MAX, SubmitOptions};
+use crate::{Answer, BATCH_LENGTH_MAX, Moment, SubmitOptions};
 
 /// The longest that a node may wait for a parent before it answers, and then for a peer's receipt.
 pub(super) const PARENT_WAIT: Duration = Duration::from_secs(10);
@@ -122,22 +124,35 @@ impl Network {
         parent_wait: Duration,
     ) -> Result<Vec<Reply>, Setback> {
         let (began, size) = (Instant::now(), batch.iter().map(Transaction::size).sum());
-        let limit = answer_time(options, parent_wait);
-        let answers = match node.outlets.take(&node.client, options, tag) {
-            Some(stream) => node.upload(size, limit, stream.send(batch.into())).await,
+        let (asked, limit) = (Moment::now(), answer_time(options, parent_wait));
+        // A stream may have stayed with another node than the one whose status is now to be had at its address.
+        let stream = node.outlets.take(&node.client, options, tag).filter(|it| self.copies == 1 || it.run.is_some());
+        let answers = match stream {
+            Some(stream) => node.upload(size, limit, stream.send(batch.into())).await.map(|it| (it, stream.run)),
             None => node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await,
         };
         let lacks_a_parent = |reply: &Reply| !reply.missing().is_empty();
         // That wait says nothing of the line.
-        let has_waited = answers.as_ref().is_ok_and(|answers| answers.iter().any(lacks_a_parent));
+        let has_waited = answers.as_ref().is_ok_and(|(replies, _)| replies.iter().any(lacks_a_parent));
         let took = began.elapsed().saturating_sub(if has_waited { parent_wait } else { Duration::ZERO });
         self.shared.batch_size.note(size, took, answers.is_ok());
-        answers.iter().for_each(|replies| self.shared.batch_size.note_limit(replies));
-        answers
+        let answers = answers?;
+        self.shared.batch_size.note_limit(&answers.0);
+        Ok(if self.copies == 1 { answers.0 } else { node.with_holder(answers, asked).await })
     }
 }
 
 impl Node {
+    /// If the answer does not say which node has given it, the status has to.
+    async fn with_holder(&self, (mut replies, mut run): Replies, asked: Moment) -> Vec<Reply> {
+        if run.is_none() && replies.iter().any(Reply::is_ok) {
+            run = within(ANSWER_TIMEOUT, self.client.run()).await.inspect_err(|it| self.note_setback(it)).ok();
+        }
+        let holder = run.map(|run| Arc::new(Holder(run, asked)));
+        replies.iter_mut().for_each(|reply| reply.holder.clone_from(&holder));
+        replies
+    }
+
     /// Waits for the answer to a request that sends so many bytes.
     async fn upload<T>(
         &self,

@@ -258,6 +258,9 @@ impl Connection<'_> {
         };
         // Nearly any answer can change: a 404 with the next admission, and a 200 with an expiry or a revoked token.
         response.headers_mut().insert(header::CACHE_CONTROL, const { HeaderValue::from_static("no-store") });
+        if submits {
+            response.headers_mut().insert(super::name::HEADER, self.api.name());
+        }
         let may_be_pipelined = self.exchange.lock().end();
         if self.is_last(may_be_pipelined, submits) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -59,7 +59,7 @@ impl Origins {
             .allow_origin(AllowOrigin::predicate(move |origin, request| origins.allow(origin, &request.uri)))
             .allow_methods([Method::GET, Method::POST])
             .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, HeaderName::from_static("last-event-id")])
-            .expose_headers([header::RETRY_AFTER])
+            .expose_headers([header::RETRY_AFTER, super::name::HEADER])
             .allow_private_network(true)
             .max_age(PREFLIGHT_LIFE);
         (!self.0.is_empty()).then_some(layer)
