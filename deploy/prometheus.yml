@@ -6,6 +6,8 @@ global:
 
 rule_files:
   - alerts.yml
+  # With sponsors:
+  # - sponsor-alerts.yml
 
 scrape_configs:
   - job_name: tidewire
@@ -14,3 +16,7 @@ scrape_configs:
     # For nodes that have a token:
     # authorization:
     #   credentials_file: /etc/prometheus/tidewire-token
+  # With sponsors, each at the address of its --metrics:
+  # - job_name: tidewire-sponsor
+  #   static_configs:
+  #     - targets: ["127.0.0.1:7411"]

@@ -3,6 +3,20 @@
 groups:
   - name: tidewire-sponsor
     rules:
+      - alert: TidewireSponsorDown
+        expr: up{job="tidewire-sponsor"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: TidewireSponsorNotReady
+        expr: tidewire_sponsor_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready, and its /readyz says why"
+
       - alert: TidewireSponsorHalted
         expr: tidewire_sponsor_halted == 1
         labels: {severity: critical}

@@ -129,6 +129,8 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [spam](decisions/spam.md) | A limit for each payer on which all nodes agree: a sponsor counts, and nodes check its signature |
 | [grants](decisions/grants.md) | Adding and revoking sponsors while a network runs: the formats, and a book that no accident makes reuse a voucher |
 | [voids](decisions/voids.md) | How a node puts a void in force without a stall, and what the search of thefts found |
+| [keeping-evidence](decisions/keeping-evidence.md) | Voids that have no room, or have lapsed by a wrong clock |
+| [opening-a-book](decisions/opening-a-book.md) | Which node a sponsor believes at its start, and when it is ready |
 | [sponsor](decisions/sponsor.md) | The owner's commands, a sponsor that two clocks and the feed keep from voiding itself, and the wallets' speed |
 | [signatures](decisions/signatures.md) | Checking a payment in 15 µs, in eight lanes: the roofline, three libraries, and the price |
 | [gossipsub](decisions/gossipsub.md) | Beside libp2p's GossipSub: fewer bytes and less CPU, but slower |

@@ -1,4 +1,4 @@
-"""H923. One node accepts a revocation, and then links to one that has no room for another void. That must come to heed it."""
+"""W1467. One node accepts a revocation, and then links to one that has no room for another void. That must come to heed it."""
 
 import sys
 

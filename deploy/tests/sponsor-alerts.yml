@@ -6,6 +6,10 @@ tests:
   - name: an ailing sponsor raises each alert, and a sound one none
     interval: 1m
     input_series:
+      - {series: 'up{job="tidewire-sponsor", instance="ailing"}', values: 0x20}
+      - {series: 'up{job="tidewire-sponsor", instance="sound"}', values: 1x20}
+      - {series: 'tidewire_sponsor_ready{instance="ailing"}', values: 0x20}
+      - {series: 'tidewire_sponsor_ready{instance="sound"}', values: 1x20}
       - {series: 'tidewire_sponsor_halted{instance="ailing"}', values: 1x20}
       - {series: 'tidewire_sponsor_halted{instance="sound"}', values: 0x20}
       - {series: 'tidewire_sponsor_granted_seconds{instance="ailing"}', values: 86400x20}
@@ -20,4 +24,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{instance="ailing"}', value: 4}]
+        exp_samples: [{labels: '{instance="ailing"}', value: 6}]

@@ -1,6 +1,6 @@
 //! Proof of a void, which any node can check without a pool or a clock.
 
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::Transaction;
 
 use crate::endorsement::Endorsement;
 use crate::{Invalid, Period, Rule, Void, field, parse, require, revocation};
@@ -52,11 +52,6 @@ impl Evidence {
     /// Whether it is the owner's word, and not an overlap.
     pub fn is_revocation(&self) -> bool {
         self.bytes[0] == REVOCATION
-    }
-
-    /// The ID of that revocation, if it is one.
-    pub fn revocation_id(&self) -> Option<TransactionId> {
-        Some(*parse(self.bytes.strip_prefix(&[REVOCATION])?).ok()?.id())
     }
 
     /// For a peer or a file.

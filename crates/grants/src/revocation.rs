@@ -22,13 +22,18 @@ pub fn revocation(network: &Network, created_ms: u64, void: Void, owner: &Signin
     check(network, &parse(&bytes)?).map(|_| bytes)
 }
 
-pub(crate) fn check(network: &Network, transaction: &Transaction) -> Result<Void, Invalid> {
-    let (bytes, payload) = (transaction.bytes(), transaction.payload());
+/// What a revocation would void, whoever has signed it. That costs far less than to check it.
+pub fn revoked_by(transaction: &Transaction) -> Result<Void, Invalid> {
+    let payload = transaction.payload();
     require(voucher_of(transaction)? == Voucher::OWNERS, Invalid::NoEvidence)?;
-    require(bytes.len() == SIZE && payload.len() == PAYLOAD_SIZE, Invalid::Length("revocation"))?;
+    require(transaction.bytes().len() == SIZE && payload.len() == PAYLOAD_SIZE, Invalid::Length("revocation"))?;
     let account = u16::from_be_bytes(field(payload, 0));
     require(account != Voucher::OWNERS.account, Invalid::OwnersAccount)?;
-    let period = Period::parse(field(payload, 2))?;
+    Ok(Void { account, period: Period::parse(field(payload, 2))? })
+}
+
+pub(crate) fn check(network: &Network, transaction: &Transaction) -> Result<Void, Invalid> {
+    let (void, bytes) = (revoked_by(transaction)?, transaction.bytes());
     network.check_owners(Purpose::Revocation, &bytes[..SIGNED_SIZE], &field(bytes, SIGNED_SIZE))?;
-    Ok(Void { account, period })
+    Ok(void)
 }

@@ -1,7 +1,7 @@
 //! The voids that a node knows, each with its evidence.
 //!
-//! **Invariant:** the set holds exactly those voids that it has taken, that have not expired, and that lie within no
-//! other such void. So it does not depend on the order in which evidence came, and nodes that pass on what is news to
+//! **Invariant:** the set holds exactly those voids that it has taken, that have not been taken out, and that lie
+//! within no other such void. So it does not depend on the order in which evidence came, and nodes that pass on what is news to
 //! them end up with the same set. An account's voids, sorted by their starts, are then sorted by their ends too.
 
 use std::collections::BTreeMap;
@@ -24,7 +24,6 @@ pub struct Voids {
     /// By account and first slice.
     known: BTreeMap<(u16, Slice), Evidence>,
     count_max: usize,
-    floor: Slice,
 }
 
 /// The set has no room for a new void. Its node now disagrees with its peers, and must not vouch for that period.
@@ -35,13 +34,13 @@ pub struct Full;
 impl Voids {
     /// Each void costs about 550 B. Only the owner can fill the set, since each takes a revocation or grants of its own.
     pub fn new(count_max: usize) -> Self {
-        Self { known: BTreeMap::new(), count_max, floor: Slice(0) }
+        Self { known: BTreeMap::new(), count_max }
     }
 
     /// Returns whether it is news, which is to be saved and passed on. It never forgets one void to make room for another.
     pub fn add(&mut self, evidence: Evidence) -> Result<bool, Full> {
         let (account, slices) = (evidence.void().account, evidence.void().period.slices());
-        if slices.end <= self.floor || self.includes(evidence.void()) {
+        if self.includes(evidence.void()) {
             return Ok(false);
         }
         let later = self.known.range((account, slices.start)..(account, slices.end));
@@ -80,11 +79,14 @@ impl Voids {
         self.known.values()
     }
 
-    /// The pool has deleted the slices before this one. Voids that end there are dropped, and are not taken again unless
-    /// a later call names an earlier slice.
-    pub fn expire_before(&mut self, floor: Slice) {
-        self.floor = floor;
-        self.known.retain(|_, evidence| end_of(evidence) > floor);
+    /// Whether only a void that includes another has room.
+    pub fn is_full(&self) -> bool {
+        self.known.len() >= self.count_max
+    }
+
+    /// Takes out those that are chosen, such as the expired.
+    pub fn take_if(&mut self, mut is_chosen: impl FnMut(Void) -> bool) -> Vec<Evidence> {
+        self.known.extract_if(.., |_, evidence| is_chosen(evidence.void())).map(|(_, evidence)| evidence).collect()
     }
 
     /// The latest end of the account's voids that start at this slice or before.
@@ -133,16 +135,16 @@ mod tests {
         for seed in 0..300 {
             let mut random = StdRng::seed_from_u64(seed);
             let count_max = random.gen_range(1..16);
-            let (mut set, mut taken, mut floor) = (Voids::new(count_max), Vec::<Void>::new(), Slice(0));
+            let (mut set, mut taken) = (Voids::new(count_max), Vec::<Void>::new());
             for _ in 0..40 {
                 if random.gen_ratio(1, 10) {
-                    floor = Slice(8 * random.gen_range(0..u64::from(STEPS)));
-                    set.expire_before(floor);
+                    let floor = Slice(8 * random.gen_range(0..u64::from(STEPS)));
+                    set.take_if(|void| void.period.slices().end <= floor);
                     taken.retain(|void| void.period.slices().end > floor);
                 }
                 let evidence = all[random.gen_range(0..all.len())].clone();
                 let void = evidence.void();
-                let is_news = void.period.slices().end > floor && !taken.iter().any(|known| includes(known, &void));
+                let is_news = !taken.iter().any(|known| includes(known, &void));
                 let is_full = is_news && outermost(&[&taken[..], &[void]].concat()).len() > count_max;
                 assert_eq!(set.add(evidence), if is_full { Err(Full) } else { Ok(is_news) }, "seed {seed}");
                 taken.extend((is_news && !is_full).then_some(void));

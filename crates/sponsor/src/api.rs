@@ -11,7 +11,6 @@ use serde_json::json;
 use std::sync::Arc;
 use std::time::Instant;
 use tidewire_grants::{Draft, request};
-use tidewire_transaction::Slice;
 
 use crate::desk::{Granted, Refusal};
 use crate::{Customer, Halt, Sponsor, server};
@@ -46,7 +45,7 @@ impl IntoResponse for Problem {
 
 fn reply(kind: &'static str, body: &impl Serialize) -> Response {
     let body = serde_json::to_vec(body).expect("it has only text and numbers");
-    ([(header::CONTENT_TYPE, kind), (header::CACHE_CONTROL, "no-store")], body).into_response()
+    ([(header::CONTENT_TYPE, kind)], body).into_response()
 }
 
 async fn describe(State(sponsor): Shared) -> Response {
@@ -56,9 +55,7 @@ async fn describe(State(sponsor): Shared) -> Response {
 }
 
 async fn readiness(State(sponsor): Shared) -> Result<&'static str, Problem> {
-    let has_a_grant = sponsor.budgets.read().live(Slice::containing(sponsor.now_ms())).next().is_some();
-    let obstacle = sponsor.obstacle().or_else(|| (!has_a_grant).then(|| "the sponsor has no live grant".into()));
-    obstacle.map_or(Ok("ready\n"), |why| Err(unavailable(why)))
+    sponsor.why_unready().map_or(Ok("ready\n"), |why| Err(unavailable(why)))
 }
 
 #[derive(Deserialize)]
@@ -148,10 +145,10 @@ fn by_signature(
 
 /// Signatures are checked before the desk is locked, and made after that, so all cores share the work.
 async fn answer(sponsor: &Sponsor, customer: &Customer, drafts: &[&[u8]]) -> Result<Vec<Answer>, Problem> {
-    let is_serving = || sponsor.obstacle().map_or(Ok(()), |why| Err(unavailable(why)));
-    is_serving()?;
+    let is_serving = || sponsor.run().map_err(unavailable);
+    let run = is_serving()?;
     let drafts = Draft::check_all(&sponsor.network, drafts);
-    let mut desk = sponsor.desk.lock().await;
+    let mut desk = run.desk.lock().await;
     is_serving()?;
     let (budgets, now_ms) = (sponsor.budgets.read().clone(), sponsor.now_ms());
     let decisions = drafts.iter().map(|draft| match draft {

@@ -6,11 +6,12 @@
 
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant};
-use tidewire_client::{ClockCheck, ClockVerdict, Moment, Status};
+use tidewire_client::Moment;
 
 /// Clocks that differ by more confirm nothing. A start waits for about as long as they differ.
-const DIFFERENCE_MS_MAX: u64 = 10_000;
+pub(crate) const DIFFERENCE_MS_MAX: u64 = 10_000;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Clock {
     earliest_ms: u64,
     /// What that would have been, had the node's answer taken no time on its way back.
@@ -20,11 +21,9 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// From a status that was asked for at that moment, and has just come.
-    pub fn read(status: &Status, asked: Moment) -> Result<Self> {
-        let is_disputed = ClockCheck::default().judge(status, asked) == ClockVerdict::Disputed;
-        ensure!(!is_disputed, "its peers or its folder contradict its clock");
-        Self::between(Moment::now().unix_ms(), status.time_ms, asked.age().as_millis() as u64)
+    /// From a node's time that was asked for at that moment, and has just come.
+    pub fn read(nodes_ms: u64, asked: Moment) -> Result<Self> {
+        Self::between(Moment::now().unix_ms(), nodes_ms, asked.age().as_millis() as u64)
     }
 
     fn between(own_ms: u64, nodes_ms: u64, round_trip_ms: u64) -> Result<Self> {
@@ -54,7 +53,7 @@ impl Clock {
         self.latest_ms + self.age().as_millis() as u64
     }
 
-    pub fn age(&self) -> Duration {
+    fn age(&self) -> Duration {
         self.read_at.elapsed()
     }
 }

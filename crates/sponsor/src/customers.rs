@@ -53,7 +53,8 @@ impl Customers {
         Ok(())
     }
 
-    pub(crate) fn count(&self) -> usize {
+    /// How many there are.
+    pub fn count(&self) -> usize {
         self.count
     }
 

@@ -15,30 +15,30 @@ mod customers;
 mod desk;
 mod lookout;
 mod metrics;
+mod run;
 mod server;
+mod sighting;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Mutex, RwLock};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewire_client::Client;
 use tidewire_grants::keys::{PublicKey, hex_lines};
-use tidewire_grants::{Book, BookFile, Grant, Invalid, LEAD_MS_MAX, Network};
+use tidewire_grants::{Book, BookFile, Grant, Invalid, Network};
 use tidewire_transaction::Slice;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tracing::{info, warn};
 
 use clock::Clock;
 pub use customers::{Customer, Customers};
-use desk::{Budgets, Desk};
-use lookout::Sighting;
+use desk::Budgets;
+use lookout::Contact;
 use metrics::Metrics;
+use run::Run;
+use sighting::Sighting;
 
-/// How long a book that was behind the network watches for the run that got ahead of it, from its first slice on.
-const WATCH_MS: u64 = 3_000;
-
-/// A sponsor with an open book.
+/// A sponsor that knows its network.
 pub struct Sponsor {
     network: Network,
     network_name: String,
@@ -47,10 +47,10 @@ pub struct Sponsor {
     clock: Mutex<Clock>,
     customers: RwLock<Arc<Customers>>,
     budgets: RwLock<Arc<Budgets>>,
-    /// Its holder may wait for the disk, and the others then leave their threads free.
-    desk: tokio::sync::Mutex<Desk<BookFile>>,
-    /// It endorses nothing before this time.
-    serves_from_ms: u64,
+    contact: Mutex<Contact>,
+    /// The book is in the first until a node has given what it takes to open it.
+    unopened: Mutex<Option<BookFile>>,
+    run: OnceLock<Run>,
     /// Once set, it stays.
     halt: watch::Sender<Option<Halt>>,
     metrics: Metrics,
@@ -65,33 +65,26 @@ enum Halt {
 }
 
 impl Sponsor {
-    /// Opens the book once one of these nodes has confirmed the time. It has no grant and no customer yet.
+    /// Waits until one of these nodes has confirmed the time. It has no grant and no customer yet.
     pub async fn open(mut file: BookFile, nodes: Vec<Client>, patience: Duration) -> Result<Arc<Self>> {
-        let (key, bound) = Book::inspect(&mut file)?;
-        let (sighting, clock) = lookout::first(&nodes, patience).await?;
-        let newest_ms = sighting.newest_ms_of(&key);
-        // A run may use stamps up to that lead, so the new one starts beyond the newest payment.
-        let book = Book::open(file, clock.latest_ms().max(newest_ms.saturating_sub(LEAD_MS_MAX)))?;
-        let is_behind = newest_ms > 0 && Slice::containing(newest_ms) >= bound;
-        if is_behind {
-            warn!(
-                "a node has payments that are newer than this book knows; watching first for another sponsor with its key"
-            );
-        }
+        let (key, _) = Book::inspect(&mut file)?;
+        let (sighting, clock) = lookout::first(&nodes, &key, patience).await?;
         let sponsor = Self {
             network: sighting.network()?,
             network_name: sighting.owner.network.clone(),
             key,
+            contact: Contact::with(nodes.len()).into(),
             nodes,
             clock: Mutex::new(clock),
             customers: RwLock::default(),
             budgets: RwLock::default(),
-            serves_from_ms: if is_behind { book.floor().start_ms() + WATCH_MS } else { 0 },
-            desk: Desk::new(book).into(),
+            unopened: Some(file).into(),
+            run: OnceLock::new(),
             halt: watch::Sender::new(None),
             metrics: Metrics::new(),
         };
         sponsor.note_voids(&sighting);
+        sponsor.begin_if_shown(&sighting, &clock)?;
         Ok(Arc::new(sponsor))
     }
 
@@ -102,6 +95,17 @@ impl Sponsor {
 
     /// Reads grants in hex, one a line, as `tidewire grant` prints them. Each must be for this key and the nodes' network.
     pub fn parse_grants(&self, text: &str) -> Result<Vec<Grant>> {
+        // `>>` puts it there if the file has no final line end.
+        let is_a_grant = |word: &str| word.len() >= 2 * Grant::SIZE;
+        let hides_one = |line: &str| match line.split_once('#') {
+            Some((before, comment)) if !before.trim().is_empty() => {
+                comment.split(|it: char| !it.is_ascii_hexdigit()).any(is_a_grant)
+            }
+            _ => false,
+        };
+        if let Some(at) = text.lines().flat_map(|line| line.split('\r')).position(hides_one) {
+            bail!("line {}: its comment has a further grant; put that on a line of its own", at + 1);
+        }
         let check = |bytes: Vec<u8>| match Grant::check(&self.network, &bytes) {
             Ok(grant) => {
                 let key = const_hex::encode(self.key);
@@ -124,7 +128,6 @@ impl Sponsor {
 
     /// Replaces its grants and customers. What has been counted against a customer of the same name stays.
     pub fn configure(&self, grants: Vec<Grant>, customers: Customers) {
-        info!(grants = grants.len(), customers = customers.count(), "the grants and customers are in force");
         let mut budgets = self.budgets.write();
         *budgets = Arc::new(budgets.with_grants(grants));
         *self.customers.write() = Arc::new(customers);
@@ -154,11 +157,35 @@ impl Sponsor {
         self.clock.lock().earliest_ms()
     }
 
-    /// Why it endorses nothing at present, whatever the draft.
-    fn obstacle(&self) -> Option<String> {
-        let watching = || "the sponsor is making sure that no other uses its key".into();
-        let halt = self.halt.borrow().as_ref().map(|halt| halt.words().to_owned());
-        halt.or_else(|| (self.now_ms() < self.serves_from_ms).then(watching))
+    /// Opens the book, unless it is open or this node cannot show yet what the network has of its key.
+    fn begin_if_shown(&self, sighting: &Sighting, clock: &Clock) -> Result<()> {
+        let may_begin = sighting.shows_the_network(self.contact.lock().age());
+        if let Some(file) = self.unopened.lock().take_if(|_| may_begin) {
+            _ = self.run.set(Run::begin(file, sighting, clock)?);
+        }
+        Ok(())
+    }
+
+    /// Or else why it endorses nothing at present, whatever the draft.
+    fn run(&self) -> Result<&Run, String> {
+        self.halt.borrow().as_ref().map_or(Ok(()), |halt| Err(halt.words().to_owned()))?;
+        let run = self.run.get().ok_or("the sponsor is waiting for one of its nodes to reach the network")?;
+        if self.contact.lock().is_time_contradicted() {
+            return Err("the sponsor's time is so far from its nodes' that they would refuse its payments".into());
+        }
+        run.obstacle(self.now_ms()).map_or(Ok(run), Err)
+    }
+
+    /// A sponsor that can endorse is still unready if it could not notice a clone or a void.
+    fn why_unready(&self) -> Option<String> {
+        let has_a_grant = self.budgets.read().live(Slice::containing(self.now_ms())).next().is_some();
+        let is_blind = self.silence() > self.contact.lock().silence_max();
+        let lacks = [(!has_a_grant, "has no live grant"), (is_blind, "has no node that shows it clones and voids")];
+        self.run().err().or_else(|| lacks.iter().find(|it| it.0).map(|it| format!("the sponsor {}", it.1)))
+    }
+
+    fn silence(&self) -> Duration {
+        self.contact.lock().silence()
     }
 
     fn stop_endorsing(&self, halt: Halt) {

@@ -68,12 +68,17 @@ impl Metrics {
         let (budgets, now) = (sponsor.budgets.read().clone(), Slice::containing(sponsor.now_ms()));
         let budget = budgets.units(now) * u64::from(Voucher::UNIT) * 1000 / Slice::MS;
         let left = (budgets.end(now).start_ms() - now.start_ms()) / 1000;
-        let (is_halted, silence) = (sponsor.halt.borrow().is_some(), sponsor.clock.lock().age());
+        let (is_halted, silence) = (sponsor.halt.borrow().is_some(), sponsor.silence());
         for (name, help, value) in [
             ("budget_bytes_per_second", "The live grants' budget", budget),
             ("granted_seconds", "How long it has a live grant without a break", left),
             ("halted", "1 if it has seen a payment under its grant that it did not make", is_halted.into()),
-            ("node_silence_seconds", "Since a node last confirmed the time and named the voids", silence.as_secs()),
+            ("ready", "1 while /readyz is 200", sponsor.why_unready().is_none().into()),
+            (
+                "node_silence_seconds",
+                "How long it has had no news of the time, of voids or of clones",
+                silence.as_secs(),
+            ),
         ] {
             all.register(name, help, ConstGauge::new(value));
         }

@@ -5,10 +5,12 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use super::{Disk, OpenError};
 
-/// A locked file. Its place is its machine, its path and its inode, so a copy has another even at the same path.
+/// A locked file. Its place is its machine, its path and its inode, so a copy has another even at the same path, unless
+/// it is given the inode that its original has left.
 pub struct BookFile {
     file: File,
     place: [u8; 32],
@@ -44,6 +46,11 @@ impl BookFile {
 impl Disk for BookFile {
     fn place(&self) -> [u8; 32] {
         self.place
+    }
+
+    fn birth(&self) -> Option<[u8; 16]> {
+        let age = self.file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(age.as_nanos().to_be_bytes())
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {

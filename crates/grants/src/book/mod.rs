@@ -66,8 +66,9 @@ pub enum OpenError {
     #[error("the voucher book is damaged, or is none; make a new one, and ask the owner for a grant for its key")]
     Damaged,
     #[error(
-        "the voucher book was copied or moved, and its original may be in use; make a new one, and ask the owner for a \
-         grant for its key"
+        "the voucher book was copied or moved, or this machine is not known as the one that made it. If only the host's \
+         name or --machine-id-file has changed since `init`, put that back. Otherwise the original may be in use, so make \
+         a new book, and ask the owner for a grant for its key"
     )]
     Copied,
 }

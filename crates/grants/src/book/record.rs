@@ -14,6 +14,10 @@ use crate::field;
 pub trait Disk {
     /// Names this place, and differs for any copy of it.
     fn place(&self) -> [u8; 32];
+    /// When it was made, if the system says. A copy that has got its original's place still differs in that.
+    fn birth(&self) -> Option<[u8; 16]> {
+        None
+    }
     /// All that it holds.
     fn read(&mut self) -> io::Result<Vec<u8>>;
     /// Until the next sync, a power loss may keep any part of this.
@@ -24,6 +28,8 @@ pub trait Disk {
 
 const MAGIC: &[u8; 16] = b"tidewire book 1\0";
 const CHECKED_SIZE: usize = 16 + 32 + 32 + 8;
+/// Behind each copy lies the disk's birth, with a checksum of its own, since a book may lack it.
+const BIRTH_AT: usize = CHECKED_SIZE + 32;
 /// The copies are in different blocks.
 pub(super) const COPIES_AT: [usize; 2] = [0, 4096];
 
@@ -53,7 +59,9 @@ impl Record {
         let bytes = disk.read()?;
         let copies = COPIES_AT.into_iter().filter_map(|at| Some((at, Self::parse(bytes.get(at..)?)?)));
         let (at, record) = copies.max_by_key(|(_, record)| record.bound).ok_or(OpenError::Damaged)?;
-        if record.place == disk.place() { Ok((at, record)) } else { Err(OpenError::Copied) }
+        let mut births = COPIES_AT.into_iter().filter_map(|at| record.parse_birth(bytes.get(at + BIRTH_AT..)?));
+        let is_reborn = disk.birth().is_some_and(|own| births.any(|recorded| recorded != own));
+        if record.place == disk.place() && !is_reborn { Ok((at, record)) } else { Err(OpenError::Copied) }
     }
 
     pub fn save_first(&self, disk: &mut impl Disk) -> io::Result<()> {
@@ -67,7 +75,16 @@ impl Record {
     fn write(&self, disk: &mut impl Disk, order: [usize; 2]) -> io::Result<()> {
         let mut bytes = [&MAGIC[..], &self.place, &self.secret, &self.bound.0.to_be_bytes()].concat();
         bytes.extend(Sha256::digest(&bytes));
+        bytes.extend(disk.birth().iter().flat_map(|birth| self.with_checksum(birth)));
         order.into_iter().try_for_each(|at| disk.write(at, &bytes).and_then(|()| disk.sync()))
+    }
+
+    fn with_checksum(&self, birth: &[u8; 16]) -> Vec<u8> {
+        [&birth[..], &Sha256::new().chain_update(self.place).chain_update(birth).finalize()].concat()
+    }
+
+    fn parse_birth(&self, bytes: &[u8]) -> Option<[u8; 16]> {
+        bytes.first_chunk().copied().filter(|birth| bytes.starts_with(&self.with_checksum(birth)))
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {

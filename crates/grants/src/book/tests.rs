@@ -17,6 +17,7 @@ struct Machine {
     cached: Vec<u8>,
     durable: Vec<u8>,
     steps_left: Option<u32>,
+    birth: Option<[u8; 16]>,
 }
 
 impl Machine {
@@ -45,6 +46,10 @@ impl Machine {
 impl Disk for &RefCell<Machine> {
     fn place(&self) -> [u8; 32] {
         [0; 32]
+    }
+
+    fn birth(&self) -> Option<[u8; 16]> {
+        self.borrow().birth
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {
@@ -247,4 +252,17 @@ fn a_file_opens_for_one_process_and_no_copy_of_it_opens_at_all() {
     fs::write(&path, "something else").unwrap();
     assert!(matches!(open(&path, b"here"), Err(OpenError::Damaged)));
     assert_eq!(fs::read(&path).unwrap(), b"something else");
+}
+
+#[test]
+fn a_backup_with_the_place_of_its_original_does_not_open_and_a_book_without_a_birth_does() {
+    let (machine, _) = sponsor();
+    let open = |birth| {
+        machine.borrow_mut().birth = birth;
+        Book::open(&machine, NOON_MS).map(drop)
+    };
+    for birth in [Some([1; 16]), None, Some([1; 16])] {
+        open(birth).unwrap();
+    }
+    assert!(matches!(open(Some([2; 16])), Err(OpenError::Copied)));
 }

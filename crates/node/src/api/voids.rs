@@ -54,7 +54,7 @@ impl Api {
         let Some(known) = self.known_voids() else { return };
         for answer in answers {
             if let Answer::Accepted(accepted) = answer
-                && known.voids.covers(&accepted.id())
+                && known.covers(&accepted.id())
             {
                 *answer = Problem::void(accepted.id()).into();
             }

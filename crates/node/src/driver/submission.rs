@@ -184,7 +184,6 @@ impl Driver {
     fn submit(&mut self, now: Now, submission: Submission) -> Option<(Ticket, Terms, Vec<Transaction>)> {
         let Submission { transactions, terms, for_bodies: _for_bodies, for_answers, reply, sender } = submission;
         self.relay.pool().store.prefetch(&transactions);
-        self.relay.pool_mut().warden.iter_mut().for_each(|warden| warden.submitted(&transactions));
         // A reload may have come while it was queued.
         let terms = Terms {
             waits_for_parents: terms.waits_for_parents && sender.are_good_under(&self.tokens.borrow()),
@@ -193,6 +192,7 @@ impl Driver {
         let log_end = self.relay.pool().store.next_position();
         let (first, admitted_if_all_new) =
             (self.batches.next_ticket(), self.relay.pool().admitted + transactions.len() as u64);
+        self.relay.pool_mut().warden.iter_mut().for_each(|warden| warden.submitted(first, &transactions));
         let mut admitted = Vec::new();
         if terms.is_import || self.interceptor.is_some() {
             for (ticket, transaction) in (first.0..).map(Ticket).zip(transactions.iter().cloned()) {

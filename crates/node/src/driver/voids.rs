@@ -14,7 +14,7 @@ use tidewire_transaction::Transaction;
 use tracing::{info, warn};
 
 use super::Driver;
-use crate::owner::{Finished, VOIDS_MAX};
+use crate::owner::{Filed, Finished, VOIDS_MAX};
 
 /// What the peer of a greeted link knows of the voids.
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl Driver {
         let has_void = |bodies: &[Transaction], voids: &Voids| bodies.iter().any(|it| voids.covers(it.id()));
         let told = self.links.get_mut(link).and_then(|open| open.told.as_mut());
         match (message, told) {
-            (Message::Void(bytes), _) if warden.voids().evidence().any(|known| known.bytes() == bytes) => {}
+            (Message::Void(bytes), _) if warden.has(bytes) => {}
             (Message::Void(bytes), _) => match warden.owner().evidence(bytes) {
                 Some(evidence) => self.take_evidence(self.clocks.now(), vec![evidence]),
                 None => return Err(*link),
@@ -101,16 +101,15 @@ impl Driver {
     }
 
     fn take_evidence(&mut self, now: Now, found: Vec<Evidence>) {
-        for evidence in found {
-            let pool = self.relay.pool_mut();
-            if !pool.warden.as_mut().is_some_and(|warden| warden.take(&evidence, pool.store.flush())) {
-                continue;
-            }
+        let pool = self.relay.pool_mut();
+        for (evidence, filed) in pool.warden.as_mut().map(|it| it.take(found, pool.store.flush())).unwrap_or_default() {
             let (account, slices) = (evidence.void().account, evidence.void().period.slices());
             let why =
                 if evidence.is_revocation() { "the owner has revoked it" } else { "a voucher has been used twice" };
             warn!(account, from_ms = slices.start.start_ms(), to_ms = slices.end.start_ms(), "a grant is void: {why}");
-            self.relay.note_void(SliceRange { start: slices.start, end: slices.end });
+            if filed == Filed::InForce {
+                self.relay.note_void(SliceRange { start: slices.start, end: slices.end });
+            }
             for link in Vec::from_iter(self.links.iter().filter(|(_, it)| it.told.is_some()).map(|(&link, _)| link)) {
                 self.send(now, link, message_of(&evidence).into());
             }

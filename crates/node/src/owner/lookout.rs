@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tidewire_grants::{Evidence, Voids, Voucher, Watch};
+use tidewire_grants::{Evidence, Void, Voids, Voucher, Watch, revoked_by};
 use tidewire_store::{BufferedStore, Kept, ReadError, Reader};
 use tidewire_transaction::{Entry, Slice, Transaction};
 
-use super::{Owner, is_revocation};
+use super::{Known, Owner, is_revocation};
 
 /// Minutes of slices for tens of sponsors, in 7 MB at most.
 const RUNS_MAX: usize = 1 << 15;
@@ -24,19 +24,24 @@ pub(super) struct Lookout {
     watch: Watch,
     /// Since the last call for them. One for each account is enough, since its grant is about to be void.
     overlaps: BTreeMap<u16, [Entry; 2]>,
-    pub revocations: Vec<Transaction>,
+    revocations: Vec<Transaction>,
     /// The slices to be audited, each with the bytes that it has gained, in both orders.
     gains: BTreeMap<Slice, u64>,
     by_gain: BTreeSet<(u64, Slice)>,
+    /// Those that an audit could not read. They wait for a [retry](Self::retry).
+    unread: BTreeSet<Slice>,
 }
 
 /// Work for a reader.
 pub(super) struct Audit(Vec<Slice>);
 
+/// What it has found, and the slices that it could not read.
+pub(super) struct Audited(Vec<Evidence>, Vec<Slice>);
+
 impl Lookout {
     pub fn new() -> Self {
-        let (overlaps, revocations, gains, by_gain) = Default::default();
-        Self { watch: Watch::new(RUNS_MAX), overlaps, revocations, gains, by_gain }
+        let (overlaps, revocations, gains, by_gain, unread) = Default::default();
+        Self { watch: Watch::new(RUNS_MAX), overlaps, revocations, gains, by_gain, unread }
     }
 
     pub fn admitted(&mut self, store: &mut BufferedStore, voids: &Voids, transaction: &Transaction, entry: &Entry) {
@@ -61,10 +66,20 @@ impl Lookout {
         }
     }
 
-    /// Of what has been admitted since the last call. The store must have been flushed.
-    pub fn take_evidence(&mut self, owner: &Owner, pool: &Reader) -> Vec<Evidence> {
-        let revoked = self.revocations.drain(..).filter_map(|it| Evidence::of_revocation(&owner.rule, &it).ok());
-        let mut found = Vec::from_iter(revoked);
+    /// Of what has been admitted since the last call, and of the revocations that clients have submitted. The store must have
+    /// been flushed.
+    ///
+    /// Revocations are public, and a repeat costs its sender nothing. So each void has its signature checked once.
+    pub fn take_evidence(
+        &mut self,
+        submitted: impl Iterator<Item = Transaction>,
+        (owner, known): (&Owner, &Known),
+        pool: &Reader,
+    ) -> Vec<Evidence> {
+        let mut seen = BTreeSet::new();
+        let mut is_news = |it: Void| known.is_news(it) && seen.insert((it.account, it.period.start, it.period.end));
+        let news = self.revocations.drain(..).chain(submitted).filter(|it| revoked_by(it).is_ok_and(&mut is_news));
+        let mut found = Vec::from_iter(news.filter_map(|it| Evidence::of_revocation(&owner.rule, &it).ok()));
         for pair in std::mem::take(&mut self.overlaps).into_values() {
             match evidence_of(owner, pool, &pair) {
                 Some(evidence) => found.push(evidence),
@@ -98,6 +113,20 @@ impl Lookout {
         (!slices.is_empty()).then_some(Audit(slices))
     }
 
+    pub fn conclude(&mut self, Audited(found, unread): Audited) -> Vec<Evidence> {
+        self.unread.extend(unread);
+        found
+    }
+
+    pub fn retry(&mut self) {
+        std::mem::take(&mut self.unread).into_iter().for_each(|slice| self.put_off(slice, 0));
+    }
+
+    /// Whether no slice waits for an audit.
+    pub fn is_idle(&self) -> bool {
+        self.gains.is_empty() && self.unread.is_empty()
+    }
+
     pub fn expire_before(&mut self, floor: Slice) {
         self.watch.expire_before(floor);
     }
@@ -111,18 +140,22 @@ impl Lookout {
 }
 
 impl Audit {
-    /// A slice that cannot be read is left to its next admission, or to the other nodes.
-    pub fn run(self, owner: &Owner, pool: &Reader) -> Vec<Evidence> {
-        let (mut voids, mut found) = (Voids::clone(&owner.known().voids), Vec::new());
+    pub fn run(self, owner: &Owner, pool: &Reader) -> Audited {
+        let (mut known, mut found, mut unread) = (owner.known(), Vec::new(), Vec::new());
         for slice in self.0 {
-            let entries = sound_entries(pool.kept(), &voids, slice).unwrap_or_default();
+            let entries = sound_entries(pool.kept(), &known.voids, slice).inspect_err(|_| unread.push(slice));
+            let entries = entries.unwrap_or_default();
             let revocations = entries.iter().filter(|it| is_revocation(&it.id)).map(|&it| vec![it]);
-            let suspects =
-                Vec::from_iter(revocations).into_iter().chain(Watch::overlaps(entries).into_iter().map(Vec::from));
-            let evidence = suspects.filter_map(|entries| evidence_of(owner, pool, &entries));
-            found.extend(evidence.filter(|it| voids.add(it.clone()) != Ok(false)));
+            for suspect in
+                Vec::from_iter(revocations).into_iter().chain(Watch::overlaps(entries).into_iter().map(Vec::from))
+            {
+                match evidence_of(owner, pool, &suspect) {
+                    Some(evidence) => found.extend(known.file(&evidence).map(|_| evidence)),
+                    None => unread.push(slice),
+                }
+            }
         }
-        found
+        Audited(found, unread)
     }
 }
 

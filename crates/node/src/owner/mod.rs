@@ -7,29 +7,28 @@
 //! | Part       | Thread | Job                                                        |
 //! |------------|--------|------------------------------------------------------------|
 //! | [`Owner`]  | any    | the validity rule, and the voids that the node knows       |
+//! | [`Known`]  | any    | all evidence, and which of it is in force                  |
 //! | [`Warden`] | relay  | takes evidence, saves it, and hands out work to readers    |
 //! | `lookout`  | relay  | finds vouchers that are used twice, and revocations        |
 //! | `view`     | relay  | the pool without what is void                              |
 //! | `usage`    | relay  | how much of its budget each sponsor uses                   |
 
+mod known;
 mod lookout;
 mod usage;
 mod view;
 mod warden;
 
 use data_encoding::HEXLOWER;
-use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::borrow::Cow;
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
-use tidewire_grants::{Evidence, Network, Rule, Voids, Voucher};
+use tidewire_grants::{Evidence, Network, Rule, Void, Voucher};
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::sync::watch;
 
-use crate::status::{Void, VoidCause};
 use crate::{Config, Refusal, StartError, Validator};
+pub(crate) use known::{Filed, Known};
 pub(crate) use usage::Budgets;
 pub(crate) use warden::{Finished, Warden};
 
@@ -49,16 +48,6 @@ pub(crate) struct Owner {
     known: watch::Sender<Known>,
     /// The last edition that is on the disk.
     saved: watch::Sender<u64>,
-    /// The revocations for whose voids there was no room when they last came.
-    unheeded: Mutex<BTreeSet<TransactionId>>,
-}
-
-/// The voids at one moment.
-#[derive(Debug, Clone)]
-pub(crate) struct Known {
-    pub voids: Arc<Voids>,
-    /// It rises with each change, and is 0 until there is a void.
-    pub edition: u64,
 }
 
 impl Owner {
@@ -71,9 +60,8 @@ impl Owner {
         let named =
             terms.as_ref().map_or(key, |it| Sha256::new().chain_update(key).chain_update(it.name()).finalize().into());
         let rule_name = format!("owner-{}", HEXLOWER.encode(&named[..4]));
-        let known = watch::Sender::new(Known { voids: Voids::new(VOIDS_MAX).into(), edition: 0 });
-        let (saved, unheeded) = (watch::Sender::new(0), Mutex::default());
-        let owner = Arc::new(Self { key, network, rule, rule_name, terms, known, saved, unheeded });
+        let (known, saved) = (watch::Sender::new(Known::new()), watch::Sender::new(0));
+        let owner = Arc::new(Self { key, network, rule, rule_name, terms, known, saved });
         config.validator = Some(owner.clone());
         Ok(Some(owner))
     }
@@ -92,17 +80,17 @@ impl Owner {
     }
 
     pub fn is_void(&self, id: &TransactionId) -> bool {
-        self.known.borrow().voids.covers(id)
+        self.known.borrow().covers(id)
     }
 
-    /// Whether it is a revocation that this node has had no room to put in force.
-    pub fn is_unheeded(&self, id: &TransactionId) -> bool {
-        is_revocation(id) && self.unheeded.lock().contains(id)
+    /// Whether this node has had no room to put that void in force.
+    pub fn is_unheeded(&self, void: Void) -> bool {
+        self.known.borrow().is_unheeded(void)
     }
 
     /// Ends once that transaction is void.
     pub async fn until_void(&self, id: &TransactionId) {
-        _ = self.known.subscribe().wait_for(|known| known.voids.covers(id)).await;
+        _ = self.known.subscribe().wait_for(|known| known.covers(id)).await;
     }
 
     /// Ends once the disk has every void that is known now.
@@ -114,22 +102,6 @@ impl Owner {
     /// The network's own rule, if it is to see this transaction. A revocation has no terms.
     fn rule_for_terms_of(&self, transaction: &Transaction) -> Option<&dyn Validator> {
         self.terms.as_deref().filter(|_| !is_revocation(transaction.id()))
-    }
-}
-
-impl Known {
-    /// Those that touch these stamps, as clients are told of them.
-    pub fn within(&self, stamps: Range<u64>) -> Vec<Void> {
-        let describe = |evidence: &Evidence| {
-            let (void, slices) = (evidence.void(), evidence.void().period.slices());
-            let cause = if evidence.is_revocation() { VoidCause::Revoked } else { VoidCause::Overlap };
-            Void { account: void.account, from_ms: slices.start.start_ms(), to_ms: slices.end.start_ms(), cause }
-        };
-        self.voids
-            .evidence()
-            .map(describe)
-            .filter(|it| it.from_ms.max(stamps.start) < it.to_ms.min(stamps.end))
-            .collect()
     }
 }
 

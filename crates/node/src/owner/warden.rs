@@ -1,22 +1,24 @@
 //! The relay's end of all that concerns grants. Whatever takes a disk or more than a few milliseconds is done by readers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewire_grants::{Evidence, Full, Voids};
+use tidewire_protocol::Ticket;
 use tidewire_store::{BufferedStore, Reader, Store};
 use tidewire_transaction::{Entry, Lifetime, Slice, Transaction};
 use tokio::sync::mpsc;
 use tracing::{error, info, warn};
 
-use super::lookout::Lookout;
+use super::lookout::{Audited, Lookout};
 use super::usage::{Budgets, Usage};
 use super::view::{Reading, View};
-use super::{Known, Owner, is_revocation};
+use super::{Filed, Known, Owner, is_revocation};
 use crate::Config;
 use crate::pace::Pace;
-use crate::state::{hull, void_file};
+use crate::state::void_file;
 
 /// After so long, what the disk has failed is tried again, and the budgets are looked at.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,8 +34,10 @@ pub(crate) struct Warden {
     pub view: View,
     lookout: Lookout,
     usage: Usage,
-    /// The slices of the voids for which there was no room. Peers leave out what this node does not.
-    pub unheeded: Range<Slice>,
+    /// The revocations that clients have submitted in this turn.
+    submitted: BTreeMap<Ticket, Transaction>,
+    /// Until the audits that a start has begun have ended.
+    unsearched_from_ms: Option<u64>,
     floor: Slice,
     pool: Reader,
     data_dir: PathBuf,
@@ -60,7 +64,7 @@ pub(crate) struct Finished(Outcome);
 
 enum Outcome {
     Read(Reading),
-    Audited(Vec<Evidence>),
+    Audited(Audited),
     Saved(std::io::Result<()>),
 }
 
@@ -75,7 +79,8 @@ impl Warden {
             known,
             lookout: Lookout::new(),
             usage: Usage::default(),
-            unheeded: Slice(0)..Slice(0),
+            submitted: BTreeMap::new(),
+            unsearched_from_ms: None,
             floor: Slice(0),
             pool: store.reader(),
             data_dir: config.data_dir.clone(),
@@ -88,12 +93,13 @@ impl Warden {
         };
         let saved = void_file::load(&config.data_dir, &owner);
         // Peers bring back the evidence of what they have sent. A client's has a stamp of the time at which it came.
-        let doubted_from_ms = last_ms
-            .filter(|_| saved.is_some())
-            .map_or(0, |it| it.saturating_sub(lifetime.max_clock_error_ms + UNSAVED_MS));
-        warden.lookout.review(store.kept(), Slice::containing(doubted_from_ms)..Slice(u64::MAX));
-        saved.iter().flatten().for_each(|evidence| _ = warden.take(evidence, store));
-        warden.is_saved = saved.is_some();
+        let unsaved_from_ms = last_ms.map_or(0, |it| it.saturating_sub(lifetime.max_clock_error_ms + UNSAVED_MS));
+        let from_ms = unsaved_from_ms.min(saved.unsearched_from_ms.unwrap_or(u64::MAX));
+        warden.lookout.review(store.kept(), Slice::containing(from_ms)..Slice(u64::MAX));
+        warden.unsearched_from_ms = Some(from_ms);
+        // What had lapsed in the last run takes no room now. The first tick brings the true floor.
+        warden.known.set_floor(Slice::containing(lifetime.oldest_alive_ms(unsaved_from_ms)));
+        warden.take(saved.evidence, store);
         owner.saved.send_replace(warden.known.edition);
         warden
     }
@@ -110,9 +116,25 @@ impl Warden {
         self.usage.budgets(self.voids(), self.limits.0, now_ms)
     }
 
-    /// A revocation takes effect whatever its verdict, so that the owner can still act when pools are full.
-    pub fn submitted(&mut self, transactions: &[Transaction]) {
-        self.lookout.revocations.extend(transactions.iter().filter(|it| is_revocation(it.id())).cloned());
+    /// The slices of the voids that have no room.
+    pub fn unheeded(&self) -> Range<Slice> {
+        self.known.unheeded()
+    }
+
+    /// Whether it keeps that very evidence, in force or not.
+    pub fn has(&self, bytes: &[u8]) -> bool {
+        self.known.evidence().any(|known| known.bytes() == bytes)
+    }
+
+    /// A revocation takes effect even if it gets `busy`, so that the owner can still act when pools are full.
+    pub fn submitted(&mut self, first: Ticket, transactions: &[Transaction]) {
+        let revocations = (first.0..).map(Ticket).zip(transactions).filter(|(_, it)| is_revocation(it.id()));
+        self.submitted.extend(revocations.map(|(ticket, it)| (ticket, it.clone())));
+    }
+
+    /// But not if its client is told that it has been refused for good.
+    pub fn refused(&mut self, ticket: Ticket) {
+        self.submitted.remove(&ticket);
     }
 
     pub fn admitted(&mut self, store: &mut BufferedStore, transaction: &Transaction, entry: &Entry, now_ms: u64) {
@@ -122,35 +144,37 @@ impl Warden {
         self.lookout.admitted(store, &self.known.voids, transaction, entry);
     }
 
-    /// Of what has been admitted since the last call. The store must have been flushed.
+    /// Of what has been admitted or submitted since the last call, and what the time has moved. It must be [taken](Self::take)
+    /// at once. The store must have been flushed.
     pub fn find_evidence(&mut self) -> Vec<Evidence> {
-        self.lookout.take_evidence(&self.owner, &self.pool)
+        let mut found = if self.known.floor() == self.floor { Vec::new() } else { self.known.set_floor(self.floor) };
+        let submitted = std::mem::take(&mut self.submitted).into_values();
+        found.extend(self.lookout.take_evidence(submitted, (&self.owner, &self.known), &self.pool));
+        found
     }
 
-    /// Puts a void in force. Returns whether it is news. The store must have been flushed.
-    pub fn take(&mut self, evidence: &Evidence, store: &Store) -> bool {
-        let (slices, revocation) = (evidence.void().period.slices(), evidence.revocation_id());
-        let heed = |owner: &Owner| revocation.iter().for_each(|id| _ = owner.unheeded.lock().remove(id));
-        if slices.end <= self.floor || self.voids().includes(evidence.void()) {
-            heed(&self.owner);
-            return false;
+    /// Files evidence, and returns that of the living voids which is news. The store must have been flushed.
+    pub fn take(&mut self, found: Vec<Evidence>, store: &Store) -> Vec<(Evidence, Filed)> {
+        if found.is_empty() {
+            return Vec::new();
         }
-        let mut voids = Voids::clone(self.voids());
-        voids.expire_before(self.floor);
-        if let Err(Full) = voids.add(evidence.clone()) {
-            if self.unheeded.is_empty() {
-                error!("{Full}; this node calls nothing absent in the periods of those that it has no room for");
-            }
-            self.unheeded = hull(self.unheeded.clone(), slices);
-            self.owner.unheeded.lock().extend(revocation);
-            return false;
+        let had_room = self.unheeded().is_empty();
+        let mut news = Vec::from_iter(found.into_iter().filter_map(|it| self.known.file(&it).map(|filed| (it, filed))));
+        if had_room && !self.unheeded().is_empty() {
+            error!("{Full}; this node calls nothing absent in the periods of those that it has no room for");
         }
-        self.publish(voids);
-        heed(&self.owner);
+        // Clients' threads hear of it first, so that none takes the protocol's word that a void payment is held.
+        self.owner.known.send_replace(self.known.clone());
         let voids = self.known.voids.clone();
-        store.set_void(Arc::new(move |id| voids.covers(id)));
-        self.view.unsettle(store.kept(), slices);
-        true
+        self.view.set_voids(voids.clone());
+        self.is_saved &= news.is_empty();
+        let mut in_force = news.iter().filter(|(_, filed)| *filed == Filed::InForce).peekable();
+        if in_force.peek().is_some() {
+            store.set_void(Arc::new(move |id| voids.covers(id)));
+        }
+        in_force.for_each(|(it, _)| self.view.unsettle(store.kept(), it.void().period.slices()));
+        news.retain(|(_, filed)| *filed != Filed::Lapsed);
+        news
     }
 
     pub fn damaged(&mut self, store: &Store, slices: &[Slice]) {
@@ -165,32 +189,17 @@ impl Warden {
 
     /// The pool has deleted the slices before this one.
     pub fn expire_before(&mut self, floor: Slice) {
-        if std::mem::replace(&mut self.floor, floor) == floor {
-            return;
+        if std::mem::replace(&mut self.floor, floor) != floor {
+            self.view.expire_before(floor);
+            self.lookout.expire_before(floor);
         }
-        if self.voids().evidence().any(|it| it.void().period.slices().end <= floor) {
-            let mut voids = Voids::clone(self.voids());
-            voids.expire_before(floor);
-            self.publish(voids);
-        }
-        self.view.expire_before(floor);
-        self.lookout.expire_before(floor);
-        self.unheeded.start = self.unheeded.start.max(floor);
-        self.owner.unheeded.lock().retain(|id| id.slice() >= floor);
-    }
-
-    /// Clients' threads hear of it first, so that none takes the protocol's word that a void payment is held.
-    fn publish(&mut self, voids: Voids) {
-        self.known = Known { voids: voids.into(), edition: self.known.edition + 1 };
-        self.owner.known.send_replace(self.known.clone());
-        self.view.set_voids(self.known.voids.clone());
-        self.is_saved = false;
     }
 
     pub fn tick(&mut self, now_ms: u64) {
         if self.reviewed_at.elapsed() >= REVIEW_INTERVAL {
             self.reviewed_at = Instant::now();
             self.view.retry();
+            self.lookout.retry();
             self.is_saved &= !self.has_save_failed;
             self.usage.expire_before(self.floor);
             self.check_budgets(now_ms);
@@ -210,11 +219,15 @@ impl Warden {
 
     /// Begins whatever work waits, as far as there are readers for it.
     pub fn hand_out(&mut self, now_ms: u64) {
+        if !self.readers.is_auditing && self.lookout.is_idle() && self.unsearched_from_ms.take().is_some() {
+            self.is_saved = false;
+        }
         if !self.is_saved && !std::mem::replace(&mut self.readers.is_saving, true) {
             let (owner, known, data_dir) = (self.owner.clone(), self.known.clone(), self.data_dir.clone());
+            let unsearched_from_ms = self.unsearched_from_ms;
             self.is_saved = true;
             self.readers.begin(move || {
-                let outcome = void_file::save(&data_dir, &known.voids);
+                let outcome = void_file::save(&data_dir, &known, unsearched_from_ms);
                 Outcome::Saved(outcome.inspect(|()| _ = owner.saved.send_replace(known.edition)))
             });
         }
@@ -245,9 +258,9 @@ impl Warden {
                 self.readers.free += 1;
                 return (Vec::new(), self.view.settle(self.pool.kept(), reading));
             }
-            Outcome::Audited(evidence) => {
+            Outcome::Audited(audited) => {
                 self.readers.is_auditing = false;
-                return (evidence, Vec::new());
+                return (self.lookout.conclude(audited), Vec::new());
             }
             Outcome::Saved(outcome) => {
                 self.readers.is_saving = false;

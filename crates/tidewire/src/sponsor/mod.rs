@@ -10,12 +10,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 use tidewire_grants::{Book, BookFile};
-use tidewire_sponsor::Sponsor;
+use tidewire_sponsor::{Customers, Sponsor};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
+use crate::reload::LOG_TARGET;
 use crate::{connect, logs, process, read_text, systemd};
+
+/// Files that take longer are worth a warning.
+const READING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -106,13 +110,11 @@ async fn serve(flags: &Flags) -> Result<ExitCode> {
     let mut hang_up = signal(SignalKind::hangup()).context("cannot listen for signals")?;
     let [book, grants, customers] =
         [&flags.book, &flags.grants, &flags.customers].map(|path| path.as_deref().expect("it is required"));
-    let read_customers = || parse_file(customers, "customers", customers::parse);
     let in_book = || format!("cannot open the book {}", book.display());
     let mut file = BookFile::open(book, &flags.machine.identity()?).with_context(in_book)?;
     // Whatever can be found wrong without a node is found at once.
     Book::inspect(&mut file).with_context(in_book)?;
-    parse_file(grants, "grants", |_| Ok(()))?;
-    read_customers()?;
+    let first_reading = read(grants, customers).await?;
     let bind = async |address| TcpListener::bind(address).await.with_context(|| format!("cannot listen at {address}"));
     let wallets = bind(flags.serve).await?;
     let scraper = match flags.metrics {
@@ -121,23 +123,46 @@ async fn serve(flags: &Flags) -> Result<ExitCode> {
     };
 
     let sponsor = Sponsor::open(file, flags.nodes.clients()?, flags.patience).await?;
-    let load = || {
-        sponsor.configure(parse_file(grants, "grants", |text| sponsor.parse_grants(text))?, read_customers()?);
+    let apply = |(text, customers): (String, Customers)| {
+        let grants = sponsor.parse_grants(&text).with_context(|| cannot_use("grants", grants))?;
+        let (grant_count, customer_count) = (grants.len(), customers.count());
+        sponsor.configure(grants, customers);
+        info!(target: LOG_TARGET, grants = grant_count, customers = customer_count, "the grants and customers are in force");
         anyhow::Ok(())
     };
-    load()?;
+    apply(first_reading)?;
     info!(address = %wallets.local_addr()?, key = HEX.encode(&sponsor.key()), "the sponsor is serving");
     systemd::report_ready();
-    let mut serving = tokio::spawn(sponsor.clone().serve(wallets, scraper));
-    loop {
-        tokio::select! {
-            failure = &mut serving => return Err(failure?),
-            _ = hang_up.recv() => load().unwrap_or_else(|flaw| error!("the reload has changed nothing: {flaw:#}")),
+    let serving = tokio::spawn(sponsor.clone().serve(wallets, scraper));
+    let reloading = async {
+        while hang_up.recv().await.is_some() {
+            if let Err(flaw) = read(grants, customers).await.and_then(apply) {
+                error!(target: LOG_TARGET, "the reload has changed nothing: {flaw:#}");
+            }
         }
+        std::future::pending().await
+    };
+    tokio::select! {
+        failure = serving => Err(failure?),
+        never = reloading => never,
     }
 }
 
-fn parse_file<T>(path: &Path, what: &str, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
-    let parsed = read_text(path).map_err(Into::into).and_then(|text| parse(&text));
-    parsed.with_context(|| format!("cannot use the {what} in {}", path.display()))
+/// Reads each file once, since it may be a pipe. That may never answer, and a stop must not wait.
+async fn read(grants: &Path, customers: &Path) -> Result<(String, Customers)> {
+    let (grants, customers) = (grants.to_owned(), customers.to_owned());
+    let mut reading = tokio::task::spawn_blocking(move || {
+        let text = read_text(&grants).with_context(|| cannot_use("grants", &grants))?;
+        let parsed = read_text(&customers).map_err(Into::into).and_then(|text| customers::parse(&text));
+        Ok((text, parsed.with_context(|| cannot_use("customers", &customers))?))
+    });
+    if let Ok(outcome) = tokio::time::timeout(READING_TIME, &mut reading).await {
+        return outcome?;
+    }
+    warn!(target: LOG_TARGET, "still reading the grants and customers; if that lasts, one is a pipe or on a disk that hangs");
+    reading.await?
+}
+
+fn cannot_use(what: &str, path: &Path) -> String {
+    format!("cannot use the {what} in {}", path.display())
 }

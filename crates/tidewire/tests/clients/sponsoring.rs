@@ -2,6 +2,8 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -177,6 +179,27 @@ async fn a_wallet_whose_sponsor_has_not_heard_of_its_revocation_pays_again_throu
     while follower.next().await.unwrap().is_some() {}
     let is_void = |id| follower.voids().iter().any(|void| void.covers(id));
     assert_eq!([&first.id, &second.superseded[0], &second.id].map(is_void), [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_sponsor_is_unready_while_no_node_shows_it_the_network_and_endorses_all_the_same() {
+    let owner = Owner::new();
+    let mut node = Node::start(&format!("--owner {}", owner.key));
+    owner.add_sponsor("bank");
+    let bank = owner.start_sponsor("bank", &node);
+    let readiness = || {
+        let mut stream = TcpStream::connect(&bank.1).unwrap();
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    until("it is ready", || readiness().ends_with("\nready\n"));
+    assert!(readiness().contains("cache-control: no-store"));
+
+    node.kill();
+    until("it is unready", || readiness().contains("no node that shows it clones"));
+    owner.wallet(&[&bank]).endorse(payment(b"1")).await.unwrap();
+    node.restart();
+    until("it is ready again", || readiness().ends_with("\nready\n"));
 }
 
 #[tokio::test]
