@@ -87,6 +87,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [parents-after-damage](decisions/parents-after-damage.md) | Listing a lost parent ahead of its children again; and a scrub |
 | [only-the-node-writes](decisions/only-the-node-writes.md) | Why the store stopped taking in files that are copied into its folder, and how they are kept off its own |
 | [import](decisions/import.md) | Restoring and retiring by a command: what it sends, in what order, and what its exit status rests on |
+| [leave-to-remove](decisions/leave-to-remove.md) | What an import must have read before a folder may go, and which import ends a gap |
 | [trying-the-last-fixes](decisions/trying-the-last-fixes.md) | What a user found in imports, upgrades, the rules of time and the clients |
 | [store-time-bomb](decisions/store-time-bomb.md) | An attack that makes every look-up read every file of the store |
 | [audit-of-durability](decisions/audit-of-durability.md) | Never delete data because of a fault that may be temporary |

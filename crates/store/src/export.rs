@@ -15,14 +15,15 @@ use std::{fs, io};
 use tidewire_transaction::Transaction;
 
 use self::read_only::ReadOnly;
+use crate::expired::Cleared;
 use crate::folder::{self, SegmentName};
 use crate::prepared::Filler;
-use crate::record::{Checksum, Record, Scanner};
+use crate::record::{Checksum, Position, Record, Scanner};
 use crate::survey::Visitor;
 use crate::table::Table;
 use crate::unreadable::Unreadable;
 use crate::verify::Inspection;
-use crate::{Disk, File, Flaw, OpenError};
+use crate::{Disk, File, Flaw, OpenError, Unread};
 
 /// The files that an import reads.
 pub struct Export {
@@ -40,6 +41,8 @@ pub struct Export {
 pub struct Exported {
     /// It may have expired.
     pub transaction: Transaction,
+    /// Where it lies in the log of its own pool.
+    pub position: u64,
     /// By the clock of the node that wrote it.
     pub admitted_at_ms: u64,
     /// It lies behind a torn write. So it was never acknowledged, and its parent may never have reached the disk.
@@ -59,6 +62,11 @@ impl Export {
             }
             _ => Self::on(Box::new(ReadOnly::locked(&path)?), None),
         }
+    }
+
+    /// The same for a folder that the caller has locked.
+    pub fn unlocked(path: &Path) -> Result<Self, OpenError> {
+        Self::on(Box::new(ReadOnly::unlocked(path)), None)
     }
 
     /// The same for all of any disk, or for `only` one file on it.
@@ -103,6 +111,22 @@ impl Export {
         self.tag
     }
 
+    /// As [`Reader::has_cleared_away`](crate::Reader::has_cleared_away).
+    pub fn has_cleared_away(&self, unread: Unread) -> bool {
+        Cleared::among(&self.names()).reaches(unread)
+    }
+
+    /// Earlier runs have found no damage from this position on.
+    pub fn damaged_before(&self) -> u64 {
+        let gaps =
+            self.files.iter().filter_map(|(name, _)| folder::gap_number(name).or(folder::closed_gap_number(name)));
+        gaps.max().map_or(0, |segment| Position::new(segment + 1, 0).0)
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.files.iter().map(|(name, _)| name.clone()).collect()
+    }
+
     /// Whether a file has records that are not known to be that pool's, so that nothing around it speaks for them.
     pub fn has_foreign_records(&self) -> bool {
         let is_foreign = |name: &str| {
@@ -132,9 +156,9 @@ impl Export {
         }
         for (name, size) in &self.files {
             let mut flow = ControlFlow::Continue(());
-            let visitor = &mut |Record { transaction, admitted_at_ms, .. }, offset, is_torn_off| {
+            let visitor = &mut |Record { transaction, admitted_at_ms, position }, offset, is_torn_off| {
                 let bytes_read = done + u64::from(offset);
-                flow = visit(Exported { transaction, admitted_at_ms, is_torn_off, bytes_read });
+                flow = visit(Exported { transaction, position: position.0, admitted_at_ms, is_torn_off, bytes_read });
                 flow
             };
             flaws.extend(self.read_file(name, pool.as_mut(), visitor).map(|flaw| (name.clone(), flaw)));

@@ -37,6 +37,10 @@ pub enum Flaw {
     Unchecked,
     /// It is the mark of a data folder whose node has had another pool, which has gone.
     Vanished,
+    /// It is a pledge that speaks of more than the pool has, and no start has noticed that yet.
+    Unkept,
+    /// It is a pledge that lists what damage has taken, and what no peer is known to hold.
+    Missed,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
 }
@@ -44,7 +48,7 @@ pub enum Flaw {
 impl Flaw {
     /// Whether the pool is the worse for it. A crash in the middle of a write explains a torn end.
     pub fn is_damage(self) -> bool {
-        !matches!(self, Self::TornEnd(_) | Self::Foreign | Self::Spare | Self::Vanished)
+        !matches!(self, Self::TornEnd(_) | Self::Foreign | Self::Spare | Self::Vanished | Self::Missed)
     }
 }
 
@@ -76,6 +80,16 @@ impl fmt::Display for Flaw {
                 out,
                 "the node has had another pool, which may hold payments that no other has; import that one, or wait until all in \
                  it has expired, and then remove this file"
+            ),
+            Self::Unkept => write!(
+                out,
+                "the node has accepted transactions that this pool lacks, so it has been replaced or has gone back to a \
+                 snapshot; import the later pool. A start of the node records the loss, as `pool-has-vanished`"
+            ),
+            Self::Missed => write!(
+                out,
+                "damage has taken accepted transactions that no peer is known to hold; import a backup, or give them up \
+                 with `tidewire forget missing`"
             ),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),
         }

@@ -17,7 +17,9 @@ use std::sync::{Arc, Mutex};
 pub(crate) use self::identity::Identity;
 use self::identity::{FORMAT, found_pool, read_format, write_whole};
 use self::marks::{KeptRoll, KeptWatermark};
-pub(crate) use self::names::{SegmentName, is_own_name, is_quarantined_in_place, tell_of_loss};
+pub(crate) use self::names::{
+    SegmentName, closed_gap_number, gap_number, is_own_name, is_quarantined_in_place, tell_of_loss,
+};
 use self::names::{quarantine_name, quarantined_number};
 use crate::disk::naming;
 use crate::limits::FORMAT_VERSION;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tidewire_transaction::Slice;
+use tidewire_transaction::{Slice, TransactionId};
 
 use crate::disk::reach_of;
 use crate::folder::{self, Identity, SegmentName};
@@ -40,13 +40,26 @@ pub struct Verification {
 }
 
 /// Reads every segment, and meanwhile tells `progress` how many bytes are done, and of how many.
-pub fn verify(disk: &dyn Disk, mut progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
+pub fn verify(disk: &dyn Disk, progress: impl FnMut(u64, u64)) -> Result<Verification, OpenError> {
+    verify_each(disk, progress, |_, _| ())
+}
+
+/// [`verify`], which also shows `visit` the ID and the position of each transaction that a start would keep.
+pub fn verify_each(
+    disk: &dyn Disk,
+    mut progress: impl FnMut(u64, u64),
+    mut visit: impl FnMut(&TransactionId, u64),
+) -> Result<Verification, OpenError> {
+    let visitor = &mut |record: Record, _, is_torn_off: bool| {
+        (!is_torn_off).then(|| visit(record.transaction.id(), record.position.0));
+        ControlFlow::Continue(())
+    };
     let (mut pool, mut holders) = (Inspection::begin(disk)?, Holders::new());
     let names = Vec::from_iter(pool.manifest.present.values().copied());
     let total = names.iter().filter_map(|name| Some(folder::open_with_size(disk, &name.to_string()).ok()?.1)).sum();
     progress(0, total);
     for name in names {
-        if let Some((segment, listings)) = pool.read_segment(name, &mut |_, _, _| ControlFlow::Continue(())) {
+        if let Some((segment, listings)) = pool.read_segment(name, visitor) {
             segment.is_sealed().then(|| pool.check_entry(segment.entry(), listings.len()));
             let segment = Arc::new(segment);
             listings.iter().for_each(|listing| holders.entry(listing.slice).or_default().push(segment.clone()));

@@ -1,31 +1,36 @@
 //! `tidewire import`: gives a running node what a data folder, a backup or a single segment holds.
 //!
 //! Success lets the operator remove the only copy, so it takes a balance that adds up. The reading accounts for every byte
-//! of the files, the [`Tally`] for every transaction that it yields, and the [`Terms`] for the network and the clock.
+//! of the files, the [`Tally`] for every transaction that it yields, and the [`Terms`] for the network and the clock. The
+//! [`Source`] holds the pool against its folder's pledge and marks, and the [`Letters`] are what no node takes any more.
 //!
 //! It keeps no record of its own. The node says what it lacks, so an import that was cut short is simply run again. For
 //! the same reason a child that came before its parent is not remembered: the files are read once more.
 
 mod delivery;
+mod letters;
+mod source;
 mod tally;
 mod terms;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::BATCH_LENGTH_MAX;
-use tidewire_node::{Export, Exported, Flaw, OpenError, POOL_FOLDER, Provenance, SystemClock, WallClock};
+use tidewire_node::{Exported, Flaw};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::{connect, print, tell};
 use delivery::Destination;
+use letters::Letters;
+use source::Source;
 use tally::Tally;
 use terms::{Terms, time_of_peers};
 
@@ -43,9 +48,9 @@ const DAMAGED: u8 = 3;
 #[command(after_help = "\
 Exit status:
   0  All in PATH that has not expired is synced at the node, so PATH may be removed
-  1  Not all of it is. It is safe to run the command again
+  1  Not all of it is, or PATH holds dead letters that have not been saved. It is safe to run the command again
   2  The command line is wrong
-  3  PATH is damaged. What is intact has been sent, and the rest is listed")]
+  3  PATH is damaged, or lacks something that its node has accepted. What is intact has been sent, and the rest is listed")]
 pub struct Flags {
     /// A stopped node's data folder, its `pool`, a copy of either, or one file from it. Nothing there is changed
     path: PathBuf,
@@ -60,76 +65,89 @@ pub struct Flags {
     /// Give up what has expired by the node's clock, even if nothing else bears that out
     #[arg(long)]
     clock_is_right: bool,
+    /// Add what has expired in PATH with no sign that a peer has it to this file, as `tidewire dead-letters --json` prints it
+    #[arg(long, value_name = "FILE")]
+    dead_letters: Option<PathBuf>,
 }
 
+/// The flaws of the source, each with its file's name.
+type Flaws = Vec<(String, Flaw)>;
+
 pub fn run(flags: Flags) -> Result<ExitCode> {
-    let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right } = flags;
+    let Flags { path, mut node, admin_token_file, source_ttl, clock_is_right, dead_letters } = flags;
     ensure!(node.addresses().len() == 1, "an import goes to one node, which passes it on; name just one with --api");
     node.act_as_operator(admin_token_file);
-    let (export, data_dir) = open(&path).with_context(|| format!("cannot import {}", path.display()))?;
-    let labels = export.labels()?;
-    let has_foreign_records = export.has_foreign_records();
-    let read_source = || match has_foreign_records && !path.is_dir() {
-        true => Provenance::default(),
-        false => Provenance::read(&labels, data_dir.as_deref(), SystemClock.unix_ms()),
+    let source = Arc::new(Source::open(&path).with_context(|| format!("cannot import {}", path.display()))?);
+    dead_letters.iter().try_for_each(|copy| letters::check_place(copy, &path))?;
+    let mut terms = Terms {
+        source: source.provenance(),
+        has_foreign_records: source.has_foreign_records,
+        given_ttl: source_ttl,
+        is_clock_right: clock_is_right,
     };
-    // So it is when the node starts afresh.
-    let is_state_in_use =
-        data_dir.iter().any(|it| matches!(Export::open(&it.join(POOL_FOLDER)), Err(OpenError::Locked)));
-    let source = read_source();
-    let terms = Terms { source, has_foreign_records, given_ttl: source_ttl, is_clock_right: clock_is_right };
 
     let (client, runtime) = (node.clients()?.remove(0), tokio::runtime::Runtime::new()?);
     let address = client.address().to_owned();
     let outcome = runtime.block_on(async {
-        let node = Destination::open(client, &terms).await?;
-        let (tally, flaws) = import(&Arc::new(export), &node).await?;
-        anyhow::Ok((objections(terms, is_state_in_use.then_some(read_source), &tally, &node).await?, tally, flaws))
+        let node = Destination::open(client, source.clone(), &terms).await?;
+        let (tally, flaws) = import(&source, &node).await?;
+        let mut objections = objections(&mut terms, &source, &tally, &node).await?;
+        let letters = Letters::of(&source, &tally, terms.was_alone(&node.status))?;
+        match &dead_letters {
+            None => objections.extend(letters.objections()),
+            // By a clock that is in doubt they may be alive.
+            Some(_) if !objections.is_empty() => {}
+            Some(copy) => save(&letters, copy)?,
+        }
+        if flaws.is_empty() && tally.orphans + tally.refused == 0 && objections.is_empty() {
+            end_gaps(&source, &node).await?;
+        }
+        anyhow::Ok((tally, flaws, objections))
     });
-    let (objections, tally, mut flaws) =
-        outcome.with_context(|| format!("the import into {address} is not complete"))?;
-    flaws.extend(tidewire_node::vanished_pool(&path));
+    let (tally, flaws, objections) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
+    if let Some(home) = source.home_with_other_letters() {
+        tell(format_args!("warning: {} holds dead letters; see `tidewire dead-letters`", home.display()));
+    }
+    if source.is_bare() && tally.expired > 0 {
+        tell(
+            "warning: these files lie apart from their node's folder, so nothing shows whether a peer had the expired",
+        );
+    }
     report(&tally, &flaws, &objections)
 }
 
-/// Success lets the operator remove all of `path`, so no part of it may hold a pool that is not read. Gives its data folder too.
-fn open(path: &Path) -> Result<(Export, Option<PathBuf>)> {
-    let pool = Some(path.join(POOL_FOLDER)).filter(|pool| pool.is_dir()).unwrap_or_else(|| path.to_owned());
-    let export = Export::open(&pool)?;
-    if let Some(other) = path.is_dir().then(|| other_pool(path, &pool)).transpose()?.flatten() {
-        let (pool, other) = (pool.display(), other.display());
-        bail!("it holds a pool in {pool}, and another in {other}; move them apart, and import each");
+fn save(letters: &Letters, copy: &Path) -> Result<()> {
+    let count = letters.save(copy).with_context(|| format!("cannot save the dead letters in {}", copy.display()))?;
+    if count > 0 {
+        tell(format_args!(
+            "warning: {count} dead letters are in {}; ask the ledger before paying again",
+            copy.display()
+        ));
     }
-    let whole_path = std::path::absolute(&pool)?;
-    let folder = whole_path.ancestors().find(|it| it.is_dir()).unwrap_or(&whole_path);
-    let data_dir = Provenance::data_dir_of(folder, export.tag()).map(Path::to_owned);
-    Ok((export, data_dir))
+    Ok(())
 }
 
-/// A folder other than `pool`, at or below `folder`, that has a segment in it.
-fn other_pool(folder: &Path, pool: &Path) -> Result<Option<PathBuf>> {
-    let entries = match std::fs::read_dir(folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>) {
-        // Only root may look into that of a volume.
-        Err(_) if folder.ends_with("lost+found") => return Ok(None),
-        entries => entries.with_context(|| format!("cannot see whether {} holds a pool", folder.display()))?,
-    };
-    for entry in entries {
-        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            if let Some(other) = other_pool(&entry.path(), pool)? {
-                return Ok(Some(other));
-            }
-        } else if folder != pool && Export::is_named_as_segment(&entry.file_name().to_string_lossy()) {
-            return Ok(Some(folder.to_owned()));
-        }
+/// Ends those that the source's node has left there. Each names an ID, which a snapshot from before its end may lack.
+async fn end_gaps(source: &Source, node: &Destination) -> Result<()> {
+    let runs = source.runs();
+    let (awaited, mut found) = (node.complete(&runs, &[]).await?, BTreeSet::new());
+    if awaited.is_empty() {
+        return Ok(());
     }
-    Ok(None)
+    source.export.read(|transaction, _| {
+        found.extend(awaited.iter().filter(|id| *id == transaction.id()).copied());
+        if awaited.iter().all(|id| found.contains(id)) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    // Another run may have another pool.
+    node.status_again().await?;
+    node.complete(&runs, &Vec::from_iter(found)).await.map(drop)
 }
 
 /// Reads the files again for as long as that brings parents that some child was refused for.
-async fn import(export: &Arc<Export>, node: &Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {
+async fn import(source: &Arc<Source>, node: &Destination) -> Result<(Tally, Flaws)> {
     let (mut imported, mut orphans) = (0, u64::MAX);
     loop {
-        let (tally, flaws) = read_through(export.clone(), node).await?;
+        let (tally, flaws) = read_through(source.clone(), node).await?;
         let synced = tally.imported + tally.held;
         imported = synced.min(imported + tally.imported);
         if tally.orphans == 0 || tally.imported == 0 || tally.orphans >= orphans {
@@ -139,32 +157,30 @@ async fn import(export: &Arc<Export>, node: &Destination) -> Result<(Tally, Vec<
     }
 }
 
-/// Those of the [`Terms`], by the node's status at the end. `read_source` is given if what the source says may still change.
-async fn objections(
-    mut terms: Terms,
-    read_source: Option<impl Fn() -> Provenance>,
-    tally: &Tally,
-    node: &Destination,
-) -> Result<Vec<String>> {
-    let deadline = Instant::now() + if read_source.is_some() { WAIT_FOR_RECORD } else { WAIT_FOR_PEERS };
+/// Those of the [`Terms`], by the node's status at the end.
+async fn objections(terms: &mut Terms, source: &Source, tally: &Tally, node: &Destination) -> Result<Vec<String>> {
+    let may_change = source.is_state_in_use();
+    let deadline = Instant::now() + if may_change { WAIT_FOR_RECORD } else { WAIT_FOR_PEERS };
     loop {
         let status = node.status_again().await?;
-        let may_learn = read_source.is_some() || time_of_peers(&status).is_none();
+        let may_learn = may_change || time_of_peers(&status).is_none();
         let knows_of_peers = status.known_addresses + status.links.len() > 0;
         let objections = terms.objections(tally, &status);
         if objections.is_empty() || !may_learn || !knows_of_peers || Instant::now() >= deadline {
             return Ok(objections);
         }
         sleep(Duration::from_millis(200)).await;
-        terms.source = read_source.as_ref().map_or(terms.source, |read| read());
+        if may_change {
+            terms.source = source.provenance();
+        }
     }
 }
 
-async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally, Vec<(String, Flaw)>)> {
+async fn read_through(source: Arc<Source>, node: &Destination) -> Result<(Tally, Flaws)> {
     let style = ProgressStyle::with_template("{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left")?;
-    let bar = ProgressBar::new(export.size()).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar = ProgressBar::new(source.export.size()).with_style(style).with_finish(ProgressFinish::AndClear);
     let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
-    let reader = std::thread::spawn(move || read_batches(&export, &sender));
+    let reader = std::thread::spawn(move || read_batches(&source, &sender));
 
     let (mut tally, mut in_flight, mut waits) = (Tally::default(), VecDeque::new(), true);
     loop {
@@ -172,23 +188,23 @@ async fn read_through(export: Arc<Export>, node: &Destination) -> Result<(Tally,
         // wait would be in vain, so batches go one at a time.
         let has_room = in_flight.len() < if waits { BATCHES_IN_FLIGHT } else { 1 };
         if has_room && let Some((batch, bytes_read)) = batches.recv().await {
-            in_flight.push_back((node.begin(batch, waits).await, bytes_read));
+            in_flight.push_back((tokio::spawn(node.clone().deliver(batch, waits)), bytes_read));
         } else if let Some((delivery, bytes_read)) = in_flight.pop_front() {
             let delivered = delivery.await??;
             waits &= delivered.orphans + delivered.torn_off == 0;
             tally += delivered;
             bar.set_position(bytes_read);
         } else {
-            node.end().await?;
-            return Ok((tally, reader.join().expect("reading does not panic")));
+            return Ok((tally, reader.join().expect("reading does not panic")?));
         }
     }
 }
 
 /// Sends each batch with the bytes read so far, until nobody listens.
-fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Exported>, u64)>) -> Vec<(String, Flaw)> {
-    let (mut batch, mut size) = (Vec::new(), 0);
-    let flaws = export.read_in_detail(|found| {
+fn read_batches(source: &Source, batches: &mpsc::Sender<(Vec<Exported>, u64)>) -> Result<Flaws> {
+    let (mut batch, mut size, mut pledged) = (Vec::new(), 0, source.pledged.clone());
+    let mut flaws = source.export.read_in_detail(|found| {
+        pledged.meet(found.transaction.id(), found.position);
         let bytes_read = found.bytes_read;
         size += found.transaction.size();
         batch.push(found);
@@ -200,8 +216,11 @@ fn read_batches(export: &Export, batches: &mpsc::Sender<(Vec<Exported>, u64)>) -
         }
         ControlFlow::Continue(())
     });
-    let _ = batches.blocking_send((batch, export.size()));
-    flaws
+    if !batch.is_empty() {
+        let _ = batches.blocking_send((batch, source.export.size()));
+    }
+    flaws.extend(source.flaws_of_folder(&pledged, !flaws.is_empty())?);
+    Ok(flaws)
 }
 
 fn report(tally: &Tally, flaws: &[(String, Flaw)], objections: &[String]) -> Result<ExitCode> {

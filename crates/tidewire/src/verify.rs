@@ -16,6 +16,7 @@ Nothing has been changed. A node never serves what is damaged, and fetches it fr
 It mends an index within half a `ttl`. To mend all records at once, start the node and have it read its pool:
     tidewire watch --no-follow --partial > /dev/null
 If the node has only its customers' tokens, add `--api-token-file` with its admin token.
+No peer has dead letters: `tidewire dead-letters` prints those that are intact.
 If a file that holds no transactions keeps the node from starting, the error says what to do.
 ";
 

@@ -4,15 +4,17 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use serde::Serialize;
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use tidewire_protocol::wire::Source;
 use tidewire_transaction::TransactionId;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{Binary, JSON, Problem, respond, to_json};
 use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
-use super::{Shared, unless_stalled};
+use super::{Query, Shared, unless_stalled};
 use crate::driver::Request;
 use crate::limiter::{Client, Purpose};
 
@@ -41,21 +43,37 @@ pub(super) async fn batch(
     Ok(respond_with(&from.client, api.conclude(&from, judged).await))
 }
 
+/// What the importer knows of the pool that has these IDs.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Knowledge {
+    /// A bit for each ID, from the lowest of the first byte, in hex. It is set if a peer is known to have had that transaction.
+    #[param(pattern = "^([0-9a-f]{2})*$")]
+    delivered: Option<String>,
+    /// Says that all of that pool is synced here, and that these runs of its node have written it. Each name has 16 hex digits.
+    #[param(pattern = "^([0-9a-f]{16})*$")]
+    complete: Option<String>,
+}
+
 #[derive(Serialize, ToSchema)]
 struct Lacking {
     /// The places, from 0, of the IDs that are worth importing. All others are synced here, and have just been read back.
     lacking: Vec<usize>,
+    /// With `complete`: a gap that one of those runs has left ends once such a request lists its ID.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    awaited: Vec<String>,
 }
 
 /// Ask what an import need not send
 ///
 /// The body is up to 1,000 IDs of 40 bytes each, end to end. This denies nothing: the node may hold one that it lists,
 /// and only have yet to sync it.
-#[utoipa::path(post, path = "/v1/imports/lacking", operation_id = "import_lacking", tag = "Operating",
+#[utoipa::path(post, path = "/v1/imports/lacking", operation_id = "import_lacking", tag = "Operating", params(Knowledge),
     request_body(content = inline(Binary), content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "Those that are not safely on this node's disk", body = Lacking),
-        (status = 400, description = "`invalid`: the body ends within an ID"),
+        (status = 400, description = "`invalid`: the body ends within an ID, or a parameter is wrong"),
         (status = 413, description = "`invalid`: too many"),
         (status = 503, description = "`busy`: ask again later"),
     )
@@ -64,6 +82,7 @@ pub(super) async fn lacking(
     operator: Operator,
     State(api): Shared,
     Extension(client): Extension<Client>,
+    Query(knowledge): Query<Knowledge>,
     body: Body,
 ) -> Result<Response, Problem> {
     let size_max = BATCH_MEMBERS_MAX * TransactionId::SIZE;
@@ -74,8 +93,23 @@ pub(super) async fn lacking(
     };
     let (ids, pool) = (Vec::from_iter(ids.iter().map(TransactionId::from_bytes)), api.pool.clone());
     drop(bytes);
-    unless_stalled(api.tell(Request::List(ids.clone()))).await?;
+    let (delivered, complete) = (from_hex(knowledge.delivered)?, from_hex(knowledge.complete)?);
+    let (runs, []) = complete.as_chunks() else { return Err(Problem::invalid("a run's name has 16 hex digits")) };
+    let runs = Vec::from_iter(runs.iter().map(|name| Source(u64::from_be_bytes(*name))));
+    let is_delivered = |place: usize| delivered.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1);
+    let mut awaited = Vec::new();
+    if runs.is_empty() {
+        let listed = ids.iter().enumerate().map(|(place, id)| (*id, is_delivered(place))).collect();
+        unless_stalled(api.tell(Request::List(listed))).await?;
+    } else {
+        awaited = api.ask(|reply| Request::Imported(runs, ids.clone(), reply)).await?;
+    }
+    let awaited = awaited.iter().map(TransactionId::to_string).collect();
     let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
     let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
-    Ok(respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Lacking { lacking }))))
+    Ok(respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Lacking { lacking, awaited }))))
+}
+
+fn from_hex(text: Option<String>) -> Result<Vec<u8>, Problem> {
+    HEXLOWER.decode(text.unwrap_or_default().as_bytes()).or(Err(Problem::invalid("a parameter is not hex")))
 }

@@ -161,7 +161,11 @@ fn time(data_dir: &Path, lifetime: &Lifetime) -> Option<Record> {
     let has_had_peers = data_dir.join("has-had-peers").exists() || !text(data_dir, "addresses.txt").is_empty();
     let at_least = if has_had_peers { Told::BeforeBoot } else { Told::Never };
     evidence.told = evidence.testimonies.iter().map(told).fold(at_least, Told::max);
-    Some(Record { saved: Saved { time_ms: reckoned_ms, evidence, ..Saved::default() }, has_had_peers })
+    Some(Record {
+        saved: Saved { time_ms: reckoned_ms, evidence, ..Saved::default() },
+        has_had_peers,
+        ..Record::default()
+    })
 }
 
 /// The number in `time`, or else its copy in `uptime`, and how long ago it was saved. Its checksum, if it has one, is a

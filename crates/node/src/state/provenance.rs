@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 use tidewire_protocol::TimeSource;
 
+use super::runs::{self, Run};
 use super::{Record, copies, network_file, time};
 use crate::POOL_FOLDER;
 
@@ -22,6 +23,10 @@ pub struct Provenance {
     pub reckoned_ms: Option<u64>,
     /// The time by its node's wall clock, had nobody set that since.
     pub wall_ms: Option<u64>,
+    /// Whether its node was a network of one, which has no dead letters. `None` if an earlier release has left that open.
+    pub is_alone: Option<bool>,
+    /// See [`Self::runs_on`].
+    pub runs: Vec<Run>,
 }
 
 impl Provenance {
@@ -44,7 +49,7 @@ impl Provenance {
             lifetime.map(|it| Duration::from_millis(it.expires_at_ms(0))),
         );
         let Some(data_dir) = data_dir else { return Self { networks, life, ..Self::default() } };
-        let (Record { saved, .. }, _) = Record::load(data_dir, &lifetime.unwrap_or_default(), wall_ms);
+        let (Record { saved, has_had_peers, runs }, _) = Record::load(data_dir, &lifetime.unwrap_or_default(), wall_ms);
         let words = saved.evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
         let since = |then_ms: u64| Some(then_ms.saturating_add(saved.evidence.age_ms?));
         let passed_ms = saved.evidence.age_ms.unwrap_or(wall_ms.saturating_sub(saved.evidence.wall_ms));
@@ -57,7 +62,15 @@ impl Provenance {
             earliest_ms: time::earliest_ms(&saved),
             reckoned_ms: promises.map(|it| it.time_ms.saturating_add(passed_ms)).chain(reckoned_ms).min(),
             wall_ms,
+            is_alone: if has_had_peers { Some(false) } else { runs.last().map(|run| run.is_alone) },
+            runs,
         }
+    }
+
+    /// The names of the node's last runs that have written the very files in this folder.
+    pub fn runs_on(&self, pool: &Path) -> Vec<u64> {
+        let files = runs::identity_of(pool);
+        self.runs.iter().filter(|run| Some(run.files) == files).map(|run| run.name).collect()
     }
 }
 

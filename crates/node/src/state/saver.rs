@@ -11,6 +11,7 @@ use tracing::warn;
 use super::copies::Copies;
 use super::downtime::Uptime;
 use super::record::Record;
+use super::runs::{self, RUNS_MAX, Run};
 use super::superseded::{self, SyncPool};
 use super::unsaved::Pending;
 use super::{migrate, time};
@@ -86,6 +87,14 @@ impl Saver {
             pending,
             saves,
         }
+    }
+
+    /// Call it before [`Self::begin`].
+    pub fn note_run(&mut self, name: u64, is_alone: bool) {
+        let files = runs::identity_of(&self.writer.lock().expect("panics abort").data_dir.join(crate::POOL_FOLDER));
+        let runs = &mut self.latest.0.runs;
+        runs.push(Run { name, files: files.unwrap_or(0), is_alone });
+        runs.drain(..runs.len().saturating_sub(RUNS_MAX));
     }
 
     /// Saves a run's first state, and waits for that. The clock may be set ahead, or the node killed, before the next save.

@@ -1,12 +1,13 @@
-//! Checking a stopped node's folder: its pool, and each small file that has a checksum or a form.
+//! Checking a stopped node's folder: its pool, that against the pledge, the dead letters, and each small file that has a checksum or a form.
 
 use std::io;
 use std::path::Path;
 use tidewire_protocol::Remembered;
-use tidewire_store::{Directory, Flaw, OpenError, Verification};
+use tidewire_store::{Directory, Export, Flaw, OpenError, Verification};
 
 use super::copies::{self, Copies};
-use super::{address_file, ban_file, migrate, network_file, pledge, second_copy, secret_file, set_aside, small_file};
+use super::{LetterFile, Pledged, dead_letters};
+use super::{address_file, ban_file, migrate, network_file, second_copy, secret_file, set_aside, small_file};
 use crate::POOL_FOLDER;
 
 /// Reads all that is in a stopped node's folder and changes nothing, telling `progress` how many bytes of how many.
@@ -17,7 +18,11 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
         return Err(io::Error::new(io::ErrorKind::NotFound, "there is no pool in it").into());
     }
     let disk = Directory::lock(&pool)?;
-    let mut found = tidewire_store::verify(&disk, progress)?;
+    let export = Export::unlocked(&pool);
+    let mut pledged = Pledged::read(data_dir, export.as_ref().ok().and_then(Export::tag), false);
+    let mut found = tidewire_store::verify_each(&disk, progress, |id, position| pledged.meet(id, position))?;
+    found.flaws.extend(pledged.flaw(&export?, found.flaws.iter().any(|(_, flaw)| flaw.is_damage())));
+    found.flaws.extend(flaws_of_letters(data_dir)?);
     found.flaws.extend(damaged_files(data_dir).into_iter().map(|name| (name, Flaw::Record)));
     found.flaws.extend(flaws_of_state(data_dir).into_iter().map(|(name, flaw)| (name.into(), flaw)));
     found.flaws.extend(vanished_pool(data_dir));
@@ -27,6 +32,18 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
 /// The flaw of a data folder that has lost a whole pool. What it has now may be sound, but is not all that its node accepted.
 pub fn vanished_pool(data_dir: &Path) -> Option<(String, Flaw)> {
     data_dir.join(set_aside::MARK).exists().then(|| (set_aside::MARK.into(), Flaw::Vanished))
+}
+
+/// Reads every file of dead letters in a folder.
+pub fn flaws_of_letters(data_dir: &Path) -> io::Result<Vec<(String, Flaw)>> {
+    let flaw_of = |file: LetterFile| {
+        let flaw = match file.read() {
+            Ok(found) => Flaw::LostTransactions(found.map(|(_, lost)| lost).filter(|&lost| lost > 0)?),
+            Err(_) => Flaw::Unreadable,
+        };
+        Some((file.path().file_name()?.to_string_lossy().into_owned(), flaw))
+    };
+    Ok(dead_letters(data_dir)?.into_iter().filter_map(flaw_of).collect())
 }
 
 /// What a start finds of the two copies and their mark.
@@ -61,7 +78,6 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
     };
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
     let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
-    verdicts.push((pledge::NAME.into(), !pledge::is_damaged(data_dir)));
     verdicts.push((super::void_file::NAME.into(), passes(super::void_file::NAME, &second_copy::is_sealed)));
     verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
     for name in [network_file::NAME, ban_file::NAME] {

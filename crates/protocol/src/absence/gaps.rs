@@ -92,10 +92,10 @@ impl Gaps {
         self.index();
     }
 
-    /// Takes the next IDs of an import, or none once the pool holds them all.
-    pub fn imported(&mut self, ids: &[TransactionId]) {
-        self.open.retain_mut(|it| !it.is_imported(ids));
-        self.index();
+    /// See [`Relay::note_import`](crate::Relay::note_import).
+    pub fn imported(&mut self, runs: &[crate::wire::Source], ids: &[TransactionId]) -> Vec<TransactionId> {
+        self.remove(|gap| gap.last_of(runs).is_some_and(|last| ids.contains(&last)));
+        self.iter().filter_map(|gap| gap.last_of(runs)).collect()
     }
 
     /// No wait lasts beyond the `latest` slice. Diallers may have `had_their_time`.

@@ -40,7 +40,7 @@ pub enum GapEnd {
         /// It holds so many in each range.
         counts: Vec<(SliceRange, u64)>,
     },
-    /// An import has listed this ID, and has ended.
+    /// The pool of the peer's very run has been imported whole, and had this ID.
     Import(TransactionId),
     /// The present has reached this slice. The peer had shown nothing, so this is no evidence but a *wait*.
     Time(Slice),
@@ -61,6 +61,12 @@ pub struct Lead {
 }
 
 impl SavedGap {
+    /// The ID that the pool of these runs must have, if its import would end the gap.
+    pub(crate) fn last_of(&self, runs: &[crate::wire::Source]) -> Option<TransactionId> {
+        let GapEnd::Import(last) = self.end else { return None };
+        runs.contains(&self.peer.as_ref()?.run_name?).then_some(last)
+    }
+
     /// A peer, or nobody in particular, may have held anything with these stamps.
     pub fn undescribed(peer: Option<Identity>, stamps: SliceRange) -> Self {
         Self {

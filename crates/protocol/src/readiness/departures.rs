@@ -189,9 +189,9 @@ impl Readiness {
         });
     }
 
-    /// Takes the next IDs of an import. None at all mean that it has ended, and that the pool holds them.
-    pub fn listed(&mut self, ids: &[TransactionId]) {
-        self.tracker.gaps.imported(ids);
+    /// See [`Relay::note_import`](crate::Relay::note_import).
+    pub fn imported(&mut self, runs: &[crate::wire::Source], ids: &[TransactionId]) -> Vec<TransactionId> {
+        self.tracker.gaps.imported(runs, ids)
     }
 
     // What the operator sees.

@@ -1,6 +1,9 @@
-//! The operator's word that what has not come is lost, and need not be waited for.
+//! The operator's word that what has not come is lost, or has been imported, and need not be waited for.
+
+use tidewire_transaction::TransactionId;
 
 use super::Relay;
+use crate::wire::Source;
 use crate::{Gap, NodeKey, Pool};
 
 impl<P: Pool> Relay<P> {
@@ -11,6 +14,16 @@ impl<P: Pool> Relay<P> {
         let is_meant = |created_ms| peer.is_none() || gaps.iter().any(|gap| gap.created_ms.contains(&created_ms));
         let count = self.holdings.named.write_off_overdue(self.context.now, is_meant);
         (gaps, count)
+    }
+
+    /// What peers know [this run](crate::Identity::run_name) by.
+    pub fn run_name(&self) -> Source {
+        self.links.run_name()
+    }
+
+    /// The pool of these runs, which has these IDs, has been imported whole. Returns the IDs that would end further gaps if it has them.
+    pub fn note_import(&mut self, runs: &[Source], ids: &[TransactionId]) -> Vec<TransactionId> {
+        self.repair.readiness.imported(runs, ids)
     }
 
     /// Forgets the IDs that peers have named, and that should have come by now. Returns how many.

@@ -31,7 +31,7 @@ pub enum Holding {
 pub struct Claim {
     /// The stamps of those that no peer has confirmed, if they are too many to name.
     pub stamps: Option<SliceRange>,
-    /// The last in its log that has such a stamp. An import that lists it has brought them all.
+    /// The last in its log that has such a stamp. A copy of its pool that lacks it is too old.
     pub last: Option<TransactionId>,
     /// All others that no peer has confirmed, and some that only one has. On the wire they are in ascending order.
     pub names: Vec<HalfId>,

@@ -15,7 +15,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tidewire_protocol::wire::Holding;
-use tidewire_protocol::{Config, Input, MemoryPool, Message, Room};
+use tidewire_protocol::wire::Source;
+use tidewire_protocol::{Config, MemoryPool, Message, Room};
 use tidewire_transaction::{Lifetime, Transaction};
 
 use crate::interceptors::{is_delivery, never_announce};
@@ -496,46 +497,61 @@ fn a_holders_first_echo_goes_behind_its_mark_and_ahead_of_its_ids() {
 
 /// Alice accepts 120 payments over 6 s, which she alone holds and claims as a range. Carol is told so, and Alice dies.
 /// Returns how many of them Carol denies, once `import` has been given them in the order of the log.
-fn denied_after_an_import(import: impl Fn(&mut Network, &[Transaction])) -> usize {
+fn denied_after_an_import(import: impl Fn(&mut Network, Source, &[Transaction])) -> usize {
     let mut network = Network::new(&[&[], &[], &[BOB, ALICE]], |_, _| {});
     network.excuse_the_status();
     network.run_for(milliseconds(16_384 - network.now_ms() % 16_384));
     network.intercept(ALICE, |to, it| never_announce(to, it).filter(|it| !is_delivery(it)));
     let hers = network.load(&[ALICE], 20, seconds(6));
     network.run_for(seconds(3));
+    let run = network.relay(ALICE).run_name();
     network.restart(ALICE);
     network.cut_off([ALICE]);
     network.run_for(seconds(40));
     assert!(network.is_partial(CAROL));
-    import(&mut network, &hers);
+    import(&mut network, run, &hers);
     network.run_for(seconds(40));
     network.look_for(CAROL, hers.iter().map(|it| *it.id()));
     network.await_answers();
     network.take_denials().len()
 }
 
-/// As `tidewire import` does it. One that is interrupted never says that it has ended.
-fn import(network: &mut Network, payments: &[Transaction], is_interrupted: bool) {
-    network.tell(CAROL, Input::Listed(payments.iter().map(|it| *it.id()).collect()));
+/// As `tidewire import` does it, for the pool of this run. One that is interrupted never says that it is complete.
+fn import(network: &mut Network, run: Source, payments: &[Transaction], is_interrupted: bool) {
     if !is_interrupted {
         payments.iter().for_each(|it| network.accept(CAROL, it));
-        network.tell(CAROL, Input::Listed(Vec::new()));
+        network.relay(CAROL).note_import(&[run], &Vec::from_iter(payments.iter().map(|it| *it.id())));
     }
+}
+
+/// W1257.
+#[test]
+fn the_import_of_another_pool_that_has_the_last_id_does_not_end_a_gap() {
+    let denied = denied_after_an_import(|network, run, hers| {
+        let (other, ids) = (network.relay(BOB).run_name(), Vec::from_iter(hers.iter().map(|it| *it.id())));
+        assert_eq!(network.relay(CAROL).note_import(&[other], &ids), []);
+        assert_eq!(network.relay(CAROL).note_import(&[run], &[]).len(), 1);
+    });
+    assert_eq!(denied, 0);
 }
 
 #[test]
 fn an_import_of_a_backup_from_seconds_before_the_death_does_not_end_the_gap_for_the_rest() {
     for kept in [10, 20, 40, 80, 119] {
-        assert_eq!(denied_after_an_import(|network, hers| import(network, &hers[..kept], false)), 0, "{kept}");
+        assert_eq!(
+            denied_after_an_import(|network, run, hers| import(network, run, &hers[..kept], false)),
+            0,
+            "{kept}"
+        );
     }
 }
 
 #[test]
 fn an_interrupted_import_and_a_whole_one_of_another_folder_do_not_end_a_gap() {
-    let denied = denied_after_an_import(|network, hers| {
-        import(network, hers, true);
+    let denied = denied_after_an_import(|network, run, hers| {
+        import(network, run, hers, true);
         let other = [network.transaction()];
-        import(network, &other, false);
+        import(network, run, &other, false);
     });
     assert_eq!(denied, 0);
 }
@@ -543,6 +559,10 @@ fn an_interrupted_import_and_a_whole_one_of_another_folder_do_not_end_a_gap() {
 #[test]
 fn an_import_of_a_folder_that_has_only_some_of_the_holders_payments_does_not_end_its_gap() {
     for first in [10, 30] {
-        assert_eq!(denied_after_an_import(|network, hers| import(network, &hers[first..], false)), 0, "{first}");
+        assert_eq!(
+            denied_after_an_import(|network, run, hers| import(network, run, &hers[first..], false)),
+            0,
+            "{first}"
+        );
     }
 }

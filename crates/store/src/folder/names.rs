@@ -85,7 +85,7 @@ pub(super) fn gap_name(number: u64) -> String {
     format!("{number:012}{GAP_SUFFIX}")
 }
 
-pub(super) fn gap_number(name: &str) -> Option<u64> {
+pub(crate) fn gap_number(name: &str) -> Option<u64> {
     untagged_number(name.strip_suffix(GAP_SUFFIX)?)
 }
 
@@ -94,7 +94,7 @@ pub(super) fn closed_gap_name(number: u64) -> String {
 }
 
 /// Earlier releases left the number out.
-pub(super) fn closed_gap_number(name: &str) -> Option<u64> {
+pub(crate) fn closed_gap_number(name: &str) -> Option<u64> {
     match name.strip_suffix(CLOSED_GAP)? {
         "" => Some(0),
         stem => untagged_number(stem.strip_suffix('.')?),

@@ -4,13 +4,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewire_client::{Answer, Client, Error, Transaction};
+use tidewire_client::{Answer, Client, Error, Transaction, TransactionId};
 use tidewire_node::status::Report;
 use tidewire_node::{Exported, SystemClock, WallClock};
-use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::source::Source;
 use super::tally::Tally;
 use super::terms::Terms;
 
@@ -27,6 +26,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Destination {
     client: Client,
+    source: Arc<Source>,
+    /// Releases up to 0.3.0 take nothing but IDs and transactions.
+    takes_knowledge: bool,
     /// As the import began, and when that had come.
     pub status: Arc<Report>,
     told_at: Instant,
@@ -39,19 +41,23 @@ pub struct Destination {
 
 impl Destination {
     /// Fails at once if the node cannot be reached, will not take an import from here, or is of another network.
-    pub async fn open(client: Client, terms: &Terms) -> Result<Self> {
+    pub async fn open(client: Client, source: Arc<Source>, terms: &Terms) -> Result<Self> {
         let (status, told_at) = (status_of(&client).await?, Instant::now());
         let node = status
             .network
             .as_ref()
             .context("the node's release is too old, so nothing has been sent; upgrade it first")?;
-        patiently(&client, || client.lacking(&[])).await?;
-        if let Some(source) = terms.other_network(node) {
-            bail!("these files are of the network {source}, and the node is of {node}, so nothing has been sent");
+        let takes_knowledge = match patiently(&client, || client.lacking_of(&[], &[])).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 400, .. })) => false,
+            outcome => outcome.map(|_| true)?,
+        };
+        if let Some(other) = terms.other_network(node) {
+            bail!("these files are of the network {other}, and the node is of {node}, so nothing has been sent");
         }
         let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
         let (oldest_alive_ms, life_ms) = (status.time_ms.saturating_sub(life_ms), life_ms.max(terms.life_ms(&status)));
-        Ok(Self { client, status: status.into(), told_at, oldest_alive_ms, life_ms, is_line_thin: Arc::default() })
+        let (status, is_line_thin) = (status.into(), Arc::default());
+        Ok(Self { client, source, takes_knowledge, status, told_at, oldest_alive_ms, life_ms, is_line_thin })
     }
 
     /// Its status now. It fails if the node has been restarted, since it may have come back with another pool.
@@ -73,30 +79,17 @@ impl Destination {
         transaction.id().created_ms.saturating_add(self.life_ms) <= time_ms
     }
 
-    /// Begins to send what the node lacks of a batch. With `waits`, its children wait there for parents from another.
-    ///
-    /// A node that is `partial` may be owed something by the source's, and can prove that by the order of the IDs. So it is asked
-    /// about one batch at a time.
-    pub async fn begin(&self, batch: Vec<Exported>, waits: bool) -> JoinHandle<Result<Tally>> {
-        let (asking, asked) = oneshot::channel::<()>();
-        let (node, count) = (self.clone(), batch.len() as u64);
-        let delivery = tokio::spawn(async move {
-            let lacking = node.lacking_of(batch).await?;
-            drop(asking);
-            node.deliver(lacking, count, waits).await
-        });
-        if self.status.partial {
-            let _ = asked.await;
+    /// Says that the node has all of the pool of these runs, which has these IDs. Returns those that would end further gaps.
+    pub async fn complete(&self, runs: &[u64], ids: &[TransactionId]) -> Result<Vec<TransactionId>> {
+        match self.takes_knowledge && !runs.is_empty() {
+            true => patiently(&self.client, || self.client.complete_import(runs, ids)).await,
+            false => Ok(Vec::new()),
         }
-        delivery
     }
 
-    /// Tells the node that it has been asked about all, and has been sent what it lacked.
-    pub async fn end(&self) -> Result<()> {
-        self.lacking_of(Vec::new()).await.map(drop)
-    }
-
-    async fn deliver(self, mut lacking: Vec<Exported>, count: u64, waits: bool) -> Result<Tally> {
+    /// Sends what the node lacks of a batch. With `waits`, its children wait there for parents from another.
+    pub async fn deliver(self, batch: Vec<Exported>, waits: bool) -> Result<Tally> {
+        let (count, mut lacking) = (batch.len() as u64, self.lacking_of(batch).await?);
         let mut tally = Tally { held: count - lacking.len() as u64, ..Tally::default() };
 
         // It takes the node to say what has expired, but the verdict on the newest holds for all that are older.
@@ -104,7 +97,7 @@ impl Destination {
             lacking.iter().filter(|it| self.is_old(it)).max_by_key(|it| it.transaction.id().created_ms)
             && self.send(vec![newest.clone()], false).await?.expired > 0
         {
-            lacking.extract_if(.., |it| self.is_old(it)).for_each(|it| tally.expire(&it));
+            lacking.extract_if(.., |it| self.is_old(it)).for_each(|it| tally.expire(&it, &self.source.pledged));
         }
         tally += self.send(lacking, waits).await?;
         ensure!(tally.total() == count, "the node has answered for {} of a batch of {count}", tally.total());
@@ -113,12 +106,16 @@ impl Destination {
 
     async fn lacking_of(&self, batch: Vec<Exported>) -> Result<Vec<Exported>> {
         let ids = Vec::from_iter(batch.iter().map(|found| *found.transaction.id()));
+        let Source { pledged, has_foreign_records, .. } = &*self.source;
+        let is_delivered =
+            |it: &Exported| !has_foreign_records && pledged.is_delivered(it.transaction.id(), it.position);
+        let are_delivered = Vec::from_iter(batch.iter().map(is_delivered));
+        let places = match self.takes_knowledge {
+            true => patiently(&self.client, || self.client.lacking_of(&ids, &are_delivered)).await?,
+            false => patiently(&self.client, || self.client.lacking(&ids)).await?,
+        };
         let mut batch = Vec::from_iter(batch.into_iter().map(Some));
-        Ok(patiently(&self.client, || self.client.lacking(&ids))
-            .await?
-            .into_iter()
-            .filter_map(|place| batch[place].take())
-            .collect())
+        Ok(places.into_iter().filter_map(|place| batch[place].take()).collect())
     }
 
     /// Goes on until each has an answer other than `busy`.
@@ -132,7 +129,7 @@ impl Destination {
                     Answer::MissingParents { .. } if found.is_torn_off => tally.torn_off += 1,
                     Answer::MissingParents { .. } => tally.orphans += 1,
                     Answer::Clock { time_ms } if self.has_expired(&found.transaction, time_ms) => {
-                        tally.expire(&found);
+                        tally.expire(&found, &self.source.pledged);
                     }
                     Answer::Clock { time_ms } => tally.refuse(&found, why_untimely(&found.transaction, time_ms)),
                     Answer::Void { .. } => tally.void += 1,

@@ -1,7 +1,8 @@
 //! What became of the transactions that an import has read.
 
 use std::ops::AddAssign;
-use tidewire_node::Exported;
+use tidewire_node::{Exported, Pledged};
+use tidewire_transaction::TransactionId;
 
 #[derive(Default)]
 pub struct Tally {
@@ -12,6 +13,9 @@ pub struct Tally {
     pub expired: u64,
     /// The latest stamp among those.
     pub newest_expired_ms: Option<u64>,
+    /// Those of the expired that no peer is known to hold, and the newest of them.
+    pub undelivered: u64,
+    pub newest_undelivered: Option<TransactionId>,
     /// Those that no node takes any more, since their grant is void.
     pub void: u64,
     /// Those whose parents the node lacks.
@@ -28,7 +32,11 @@ impl Tally {
         self.imported + self.held + self.expired + self.void + self.orphans + self.torn_off + self.refused
     }
 
-    pub fn expire(&mut self, found: &Exported) {
+    pub fn expire(&mut self, found: &Exported, pledged: &Pledged) {
+        if pledged.covers(found.transaction.id(), found.position) {
+            self.undelivered += 1;
+            self.newest_undelivered = self.newest_undelivered.max(Some(*found.transaction.id()));
+        }
         self.expired += 1;
         self.newest_expired_ms = self.newest_expired_ms.max(Some(found.transaction.id().created_ms));
     }
@@ -45,6 +53,8 @@ impl AddAssign for Tally {
         self.held += other.held;
         self.expired += other.expired;
         self.newest_expired_ms = self.newest_expired_ms.max(other.newest_expired_ms);
+        self.undelivered += other.undelivered;
+        self.newest_undelivered = self.newest_undelivered.max(other.newest_undelivered);
         self.void += other.void;
         self.orphans += other.orphans;
         self.torn_off += other.torn_off;

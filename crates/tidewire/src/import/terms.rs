@@ -35,6 +35,11 @@ impl Terms {
         known.unwrap_or(life_of(Lifetime::default().ttl_ms))
     }
 
+    /// Whether the source was a network of one. If it does not record that, it passes for one only beside another.
+    pub fn was_alone(&self, node: &Report) -> bool {
+        self.source.is_alone.unwrap_or(node.address.is_none() && node.known_addresses + node.links.len() == 0)
+    }
+
     /// Why the source must be kept, though the node has answered for these transactions.
     pub fn objections(&self, tally: &Tally, node: &Report) -> Vec<String> {
         let of_living = self.doubt_about_life(node).filter(|_| tally.imported + tally.held > 0);

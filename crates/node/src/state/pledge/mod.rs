@@ -15,6 +15,7 @@ mod book;
 mod expiring;
 mod file;
 mod losses;
+mod stopped;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -41,6 +42,7 @@ pub(crate) use book::hull;
 use book::{Agreement, Book, NO_SLICE, NO_SLICES, ROWS_MAX, Row};
 pub(super) use file::NAME;
 use file::{Found, Head, PledgeFile};
+pub use stopped::Pledged;
 use upkeep::Upkeep;
 
 /// The relay's handle. No method waits for a disk, but for [`Pledge::open`] and dropping it.
@@ -420,10 +422,6 @@ impl Writer {
         self.is_synced = true;
         Ok(())
     }
-}
-
-pub(super) fn is_damaged(data_dir: &Path) -> bool {
-    matches!(file::read(data_dir, Instant::now()), Found::Damaged)
 }
 
 /// Takes all that the pool lacks out of a stopped node's pledge.

@@ -221,7 +221,7 @@ fn no_flipped_bit_or_cut_of_the_file_makes_the_pledge_cover_less_unnoticed() {
 fn the_note_that_release_0_2_1_left_in_its_place_is_no_damage() {
     let note = |folder: &Path| {
         fs::write(folder.join(NAME), "0badcafe 000000070000000000000900\n").unwrap();
-        assert!(!is_damaged(folder));
+        assert!(!matches!(file::read(folder, Instant::now()), Found::Damaged));
     };
     let mut run = Run::new().restart(note);
     run.accept(&payments(0..1));

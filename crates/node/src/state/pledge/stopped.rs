@@ -1,0 +1,148 @@
+//! The pledge as a command reads it, beside a pool that no node has open. It changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+use std::time::Instant;
+use tidewire_protocol::Stray;
+use tidewire_store::{Cursor, Export, Flaw, Unread};
+use tidewire_transaction::{Entry, Slice, TransactionId};
+
+use super::audit;
+use super::book::{Book, Loss, NO_SLICE};
+use super::file::{self, Found, Head, NAME};
+use crate::state::{Record, network_file, set_aside};
+
+/// What a folder says of one of its pools: which transactions no peer is known to hold, and which the pool must have.
+///
+/// The default is that of a pool without a folder, and says nothing.
+#[derive(Clone, Default)]
+pub struct Pledged {
+    listed: BTreeSet<TransactionId>,
+    /// So is all that one of these has, by position and by stamp.
+    ranges: Vec<(std::ops::Range<u64>, std::ops::Range<Slice>)>,
+    /// Whatever else lies before this position is known to have reached a peer.
+    complete_before: u64,
+    /// What the pool must have, and has not been [seen](Self::meet) to, each with its position.
+    unmet: BTreeMap<TransactionId, (u64, Need)>,
+    /// Where a clean stop of 0.2.1 has said that the log ends, until that is met.
+    unmet_end: Option<u64>,
+    flaw: Option<Flaw>,
+}
+
+/// Why the pool must have a transaction.
+#[derive(Clone, Copy)]
+enum Need {
+    /// It shows how far the log has reached. A peer may hold it.
+    Last,
+    Pledged,
+    /// The node knows that damage has taken it.
+    Missed,
+}
+
+impl Pledged {
+    /// For the pool with this tag, which may have been set aside for another. One whose tag is lost passes for the folder's own.
+    pub fn read(data_dir: &Path, tag: Option<u32>, is_set_aside: bool) -> Self {
+        match file::read(data_dir, Instant::now()) {
+            Found::Damaged => Self { flaw: Some(Flaw::Record), ..Self::all_from(Slice(0)) },
+            Found::Nothing => Self::of_earlier_release(data_dir, tag.filter(|_| !is_set_aside)),
+            Found::Intact(_, book) if is_set_aside => Self::of_former_pool(data_dir, &book),
+            Found::Intact(head, _) if tag.is_some_and(|tag| tag != head.pool_tag) => {
+                Self { flaw: Some(Flaw::Unkept), ..Self::all_from(Slice(0)) }
+            }
+            Found::Intact(head, book) => Self::of_present_pool(data_dir, &head, &book),
+        }
+    }
+
+    fn all_from(first: Slice) -> Self {
+        Self { ranges: vec![(0..u64::MAX, first..NO_SLICE)], ..Self::default() }
+    }
+
+    fn of_earlier_release(data_dir: &Path, tag: Option<u32>) -> Self {
+        let (Record { saved, .. }, _) = Record::load(data_dir, &Default::default(), 0);
+        let note = fs::read_to_string(data_dir.join(NAME)).unwrap_or_default();
+        let end = tag.and_then(|tag| note.strip_prefix(&network_file::text_of_tag(tag))?.trim().parse::<Cursor>().ok());
+        let pledged = Stray::first_slice_of(&saved.strays).map(Self::all_from).unwrap_or_default();
+        Self { unmet_end: end.map(Cursor::position).filter(|&it| it > 0), ..pledged }
+    }
+
+    fn of_present_pool(data_dir: &Path, head: &Head, book: &Book) -> Self {
+        let identities = audit::identities(data_dir);
+        let is_same_file = head.identities[0] == identities[0];
+        let may_lag = head.unsynced_in.is_some_and(|boot| Some(boot) != audit::this_boot() || !is_same_file);
+        let spans = book.spans.iter().map(|span| (span.positions.clone(), span.slices.clone()));
+        let doubts = [&book.vanished, &book.damaged].map(|slices| (0..u64::MAX, slices.clone()));
+        let unwritten = may_lag.then_some((head.complete_before..u64::MAX, Slice(0)..NO_SLICE));
+        // The mark stands for what has vanished, and removing that gives it up.
+        let rows = book.rows.iter().filter(|row| row.loss != Some(Loss::Vanished));
+        let rows = rows.map(|row| (row.entry, if row.loss.is_some() { Need::Missed } else { Need::Pledged }));
+        let is_copy = may_lag && is_same_file && head.identities[1] != identities[1];
+        Self {
+            listed: book.rows.iter().map(|row| row.entry.id).collect(),
+            ranges: spans.chain(doubts).chain(unwritten).collect(),
+            complete_before: head.complete_before,
+            unmet: needs(head.last.map(|last| (last, Need::Last)).into_iter().chain(rows)),
+            unmet_end: None,
+            flaw: is_copy.then_some(Flaw::Unkept).or((!book.damaged.is_empty()).then_some(Flaw::Missed)),
+        }
+    }
+
+    /// The positions in the book are another pool's, but for those of what has vanished.
+    fn of_former_pool(data_dir: &Path, book: &Book) -> Self {
+        let slices = book.spans.iter().map(|span| &span.slices).chain([&book.vanished, &book.damaged]);
+        let is_marked = data_dir.join(set_aside::MARK).exists();
+        let vanished = book.rows.iter().filter(|row| row.loss == Some(Loss::Vanished) && !is_marked);
+        Self {
+            listed: book.rows.iter().map(|row| row.entry.id).collect(),
+            ranges: slices.map(|slices| (0..u64::MAX, slices.clone())).collect(),
+            complete_before: u64::MAX,
+            unmet: needs(vanished.map(|row| (row.entry, Need::Pledged))),
+            ..Self::default()
+        }
+    }
+
+    /// Whether the node has answered for what lies at this position, and knows of no peer that holds it.
+    pub fn covers(&self, id: &TransactionId, position: u64) -> bool {
+        self.listed.contains(id) || self.ranges.iter().any(|it| it.0.contains(&position) && it.1.contains(&id.slice()))
+    }
+
+    /// Whether it has come from a peer, or a peer has been seen to hold it.
+    pub fn is_delivered(&self, id: &TransactionId, position: u64) -> bool {
+        position < self.complete_before && !self.covers(id, position)
+    }
+
+    /// The earliest stamp that it may cover.
+    pub fn oldest_ms(&self) -> Option<u64> {
+        let ranges = self.ranges.iter().filter(|(positions, slices)| positions.end < u64::MAX && !slices.is_empty());
+        ranges.map(|(_, slices)| slices.start.start_ms()).chain(self.listed.first().map(|id| id.created_ms)).min()
+    }
+
+    /// The pool has this.
+    pub fn meet(&mut self, id: &TransactionId, position: u64) {
+        self.unmet.remove(id);
+        self.unmet_end.take_if(|end| *end <= position);
+    }
+
+    /// What is wrong, once all of the pool has been [met](Self::meet). Damage that the reading has found explains any loss.
+    pub fn flaw(&self, pool: &Export, has_met_damage: bool) -> Option<(String, Flaw)> {
+        let has_expired = |position: u64, stamped_from| {
+            pool.has_cleared_away(Unread { after: position.saturating_sub(1), admitted_from_ms: 0, stamped_from })
+        };
+        let damaged_before = pool.damaged_before();
+        let end = self.unmet_end.map(|position| (Slice(0), (position, Need::Last)));
+        let unmet = self.unmet.iter().map(|(id, need)| (id.slice(), *need)).chain(end);
+        let flaws = unmet.filter_map(|(slice, (position, need))| match need {
+            Need::Missed => Some(Flaw::Missed),
+            _ if has_met_damage || has_expired(position, slice) => None,
+            Need::Last if position < damaged_before => None,
+            // The node may have stopped before its pledge had heard of that.
+            Need::Pledged if position < damaged_before => Some(Flaw::Missed),
+            _ => Some(Flaw::Unkept),
+        });
+        flaws.chain(self.flaw).max_by_key(|flaw| flaw.is_damage()).map(|flaw| (NAME.into(), flaw))
+    }
+}
+
+fn needs(entries: impl Iterator<Item = (Entry, Need)>) -> BTreeMap<TransactionId, (u64, Need)> {
+    entries.map(|(entry, need)| (entry.id, (entry.position, need))).collect()
+}
