@@ -48,7 +48,8 @@ import_all([revocation, *(endorsed(began_ms + 64 * it) for it in range(SLICES))]
 need(knows_the_void())
 node.stop()
 
-(node.folder / "voids").unlink()
+for it in node.folder.glob("voids*"):
+    it.unlink()
 node.launch()
 if CONTROL:
     need(until(lambda: node.ask("/healthz")[0] == 200 and knows_the_void()))

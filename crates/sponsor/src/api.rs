@@ -51,7 +51,14 @@ fn reply(kind: &'static str, body: &impl Serialize) -> Response {
 async fn describe(State(sponsor): Shared) -> Response {
     let [key, network_id] = [&sponsor.key, sponsor.network.id()].map(const_hex::encode);
     let (network, time_ms) = (&sponsor.network_name, sponsor.now_ms());
-    reply("application/json", &json!({"key": key, "network": network, "network_id": network_id, "time_ms": time_ms}))
+    let description = json!({
+        "key": key,
+        "network": network,
+        "network_id": network_id,
+        "time_ms": time_ms,
+        "max_clock_error_ms": sponsor.max_clock_error_ms,
+    });
+    reply("application/json", &description)
 }
 
 async fn readiness(State(sponsor): Shared) -> Result<&'static str, Problem> {

@@ -42,6 +42,7 @@ use sighting::Sighting;
 pub struct Sponsor {
     network: Network,
     network_name: String,
+    max_clock_error_ms: u64,
     key: PublicKey,
     nodes: Vec<Client>,
     clock: Mutex<Clock>,
@@ -72,6 +73,7 @@ impl Sponsor {
         let sponsor = Self {
             network: sighting.network()?,
             network_name: sighting.owner.network.clone(),
+            max_clock_error_ms: sighting.max_clock_error_ms(),
             key,
             contact: Contact::with(nodes.len()).into(),
             nodes,

@@ -66,8 +66,11 @@ impl Sighting {
 
     /// Whether it would take a payment with that stamp. A node whose own clock is in dispute has no say.
     pub fn takes_stamp(&self, stamp_ms: u64) -> Option<bool> {
-        let error_max_ms = self.status.max_clock_error_ms.unwrap_or(Lifetime::default().max_clock_error_ms);
-        (!self.is_time_disputed).then(|| stamp_ms.abs_diff(self.status.time_ms) <= error_max_ms)
+        (!self.is_time_disputed).then(|| stamp_ms.abs_diff(self.status.time_ms) <= self.max_clock_error_ms())
+    }
+
+    pub fn max_clock_error_ms(&self) -> u64 {
+        self.status.max_clock_error_ms.unwrap_or(Lifetime::default().max_clock_error_ms)
     }
 
     /// The stamp of that sponsor's newest payment, or 0.

@@ -1,4 +1,4 @@
-//! A second copy, with a checksum, of each small file that a node needs: its bans, its network and its key.
+//! A second copy, with a checksum, of each small file that a node needs: its bans, its voids, its network and its key.
 //!
 //! The files that only the node writes have a checksum too. A key file is the operator's, and is taken at its word unless
 //! it is plainly damaged.

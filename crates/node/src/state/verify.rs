@@ -78,9 +78,8 @@ fn damaged_files(data_dir: &Path) -> Vec<String> {
     };
     let is_book = |text: &str| text.lines().all(|line| line.parse::<Remembered>().is_ok());
     let mut verdicts = vec![(address_file::NAME.into(), passes(address_file::NAME, &is_book))];
-    verdicts.push((super::void_file::NAME.into(), passes(super::void_file::NAME, &second_copy::is_sealed)));
     verdicts.extend(migrate::damaged_files(data_dir).map(|name| (name.into(), false)));
-    for name in [network_file::NAME, ban_file::NAME] {
+    for name in [network_file::NAME, ban_file::NAME, super::void_file::NAME] {
         let copy = format!("{name}{}", second_copy::SUFFIX);
         // The copy is made after the file, so it is never there alone.
         let is_gone = !data_dir.join(name).exists() && data_dir.join(&copy).exists();
