@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
+use std::convert::Infallible;
 use std::time::Duration;
 use tidewire_protocol::{BanTarget, LinkId, PeerAddress};
 use tracing::info;
@@ -99,8 +100,9 @@ pub(super) async fn bans(_: Operator, State(api): Shared, Extension(client): Ext
     let until_ms = |left: Duration| now_ms.saturating_add(left.as_millis() as u64);
     let ban = |(target, left): (BanTarget, _)| Ban { target: target.to_string(), until_ms: until_ms(left) };
     let bans: Vec<_> = api.peering.bans().into_iter().map(ban).collect();
-    client.make_room(Purpose::Reading);
-    respond(JSON, client.lend_until_sent(Purpose::Reading, to_json(&bans)))
+    let Ok(answer) =
+        client.answer_within_budget(Purpose::Watching, || async { Ok::<_, Infallible>(to_json(&bans)) }).await;
+    respond(JSON, answer)
 }
 
 #[derive(Deserialize, IntoParams)]

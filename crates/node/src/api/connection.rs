@@ -31,7 +31,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::customer::Customer;
 use super::parting::Exchange;
@@ -39,7 +39,7 @@ use super::patience::HalfClosed;
 use super::submit::{BATCHES, Options, Submitter};
 use super::threads::{self, Place};
 use super::token::{is_open, scope_of};
-use super::{Api, Scope};
+use super::{Api, Scope, stream, unparsed};
 use crate::limiter::{Client, Purpose};
 use crate::socket;
 
@@ -49,7 +49,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const BUFFER_SIZE: usize = 16 << 10;
 /// A read in a crowd. Hyper doubles a buffer that a read has filled, and keeps it for as long as the connection lasts.
 const READ_IN_A_CROWD_MAX: usize = 2 << 10;
-/// How long the unread rest of a refused request is swallowed.
+/// How long the unread rest of a refused request is swallowed, and a submitter may then acknowledge none of its answers.
 const LINGER: Duration = Duration::from_secs(2);
 /// After the last call, how long a request or its rest may take to come.
 const LAST_CALL_GRACE: Duration = Duration::from_millis(50);
@@ -81,6 +81,11 @@ struct Connection<'a> {
     is_known: AtomicBool,
     /// Whether the client would take an orderly close for the end of its answer.
     ends_by_close: AtomicBool,
+    /// Whether its last request submits, and whether that is a stream, which is read while it waits.
+    submits: AtomicBool,
+    is_stream: AtomicBool,
+    /// The answer to a request that could not be [parsed](unparsed).
+    last_word: Mutex<Option<Vec<u8>>>,
 }
 
 /// A connection that has just been accepted, and how many were before it.
@@ -91,6 +96,7 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
     // A waiter's machine may vanish, and nothing else would tell. Some sandboxes lack the option.
     let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
     let (is_half_closed, has_asked, has_waited, is_known, ends_by_close) = Default::default();
+    let (submits, is_stream, last_word) = Default::default();
     let connection = Connection {
         api: &api,
         number,
@@ -105,6 +111,9 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
         has_waited,
         is_known,
         ends_by_close,
+        submits,
+        is_stream,
+        last_word,
     };
     let Some(is_whole) = connection.serve_until_reset().await else { return };
     let stream = connection.stream();
@@ -112,12 +121,35 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
     if connection.ends_by_close.into_inner() && !(is_whole && socket.set_linger(None).is_ok()) {
         return;
     }
+    if let Some(answer) = connection.last_word.into_inner() {
+        let _ = timeout(LINGER, stream.async_io(Interest::WRITABLE, || socket.send(&answer))).await;
+    }
     // Closing with bytes unread resets the connection, and a client that is still sending would lose the answer.
     let _ = socket.shutdown(Shutdown::Write);
+    let lingering = async {
+        let _ = timeout(LINGER, after_last_call(&api)).await;
+        if connection.submits.into_inner() {
+            delivery(&connection.client, &stream).await;
+        }
+    };
     tokio::select! {
         _ = swallow(&api, &stream) => {}
-        () = sleep(LINGER) => {}
-        () = after_last_call(&api) => {}
+        () = lingering => {}
+    }
+}
+
+/// Waits until the other machine has acknowledged all that was written, for as long as that gets anywhere. A reset would drop the rest.
+async fn delivery(client: &Client, stream: &TcpStream) {
+    let mut progress = (0, Instant::now());
+    while let Some(flight) = socket::flight(stream).filter(|it| it.acked < it.written) {
+        if flight.acked > progress.0 {
+            progress = (flight.acked, Instant::now());
+        } else if progress.1.elapsed() > LINGER {
+            return;
+        }
+        // A stop ends once nothing happens any more.
+        client.note_activity();
+        sleep(LAST_CALL_GRACE).await;
     }
 }
 
@@ -177,7 +209,7 @@ impl Connection<'_> {
     async fn serve(&self) -> hyper::Result<()> {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_SIZE).half_close(true);
-        let socket = TokioIo::new(Borrowed { connection: self, blank_reads: 0, was_full: false });
+        let socket = TokioIo::new(Borrowed { connection: self, blank_reads: 0, was_full: false, is_flushed: true });
         let mut serving = pin!(http.serve_connection(socket, service_fn(|request| self.answer(request))));
         // In there it is polled only when it is woken. Each poll takes a lock that all connections share.
         let mut last_call = FuturesUnordered::from_iter([self.quiet_after_last_call()]);
@@ -236,6 +268,8 @@ impl Connection<'_> {
         let scope = scope_of(request.uri().path());
         *self.reader.lock() = customer.as_ref().filter(|_| has_token && scope == Some(Scope::Read)).cloned();
         let submits = !is_stranger && scope == Some(Scope::Submit);
+        self.submits.store(submits, Relaxed);
+        self.is_stream.store(request.uri().path() == stream::PATH, Relaxed);
         let place = submits.then(|| self.api.threads.place_for(self.number)).flatten();
         if place != self.stream.lock().1 {
             self.move_to(place).await;
@@ -303,7 +337,9 @@ impl Connection<'_> {
     /// If nothing is unread, this also makes the socket wait for more before it says again that it is readable.
     fn could_leave_unseen(&self, stream: &TcpStream) -> bool {
         let peek = || SockRef::from(stream).peek(&mut [MaybeUninit::uninit(); UNREAD_MAX]);
-        stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX) && self.client.is_waiter()
+        stream.try_io(Interest::READABLE, peek).is_ok_and(|unread| unread == UNREAD_MAX)
+            && !self.is_stream.load(Relaxed)
+            && self.client.is_waiter()
     }
 }
 
@@ -314,6 +350,8 @@ struct Borrowed<'a> {
     blank_reads: usize,
     /// Whether the last write had to wait for the client.
     was_full: bool,
+    /// Whether hyper has written nothing since it last had all sent.
+    is_flushed: bool,
 }
 
 impl Borrowed<'_> {
@@ -361,6 +399,12 @@ impl AsyncWrite for Borrowed<'_> {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        if let (true, [head]) = (std::mem::take(&mut self.is_flushed), parts)
+            && let Some(answer) = unparsed::replacement(head)
+        {
+            *self.connection.last_word.lock() = Some(answer);
+            return Poll::Ready(Ok(head.len()));
+        }
         let stream = self.connection.stream();
         loop {
             ready!(stream.poll_write_ready(context))?;
@@ -381,7 +425,8 @@ impl AsyncWrite for Borrowed<'_> {
         true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_flush(mut self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.is_flushed = true;
         Poll::Ready(Ok(()))
     }
 

@@ -88,6 +88,8 @@ impl Limit {
 
 /// What a refusal and the metrics call the rule that needs no setting.
 const FAIR_SHARE: &str = "fair-share";
+/// Of a rate, a customer may use so much at once.
+const BURST: Duration = Duration::from_secs(1);
 /// What a customer is told to wait if it has too much under way.
 const CROWDED_WAIT: Duration = Duration::from_secs(1);
 
@@ -186,13 +188,19 @@ impl Customer {
         Ok(())
     }
 
-    /// Charges a request that has been let in for so many further reads. They are paid off before the next.
-    pub(super) fn add_reads(&self, count: usize) {
-        self.reads.fetch_add(count as u64, Relaxed);
+    /// Charges a request that has been let in for so many further reads, which are paid off before the next. Others may have
+    /// been charged since it was let in.
+    pub(super) fn add_reads(&self, count: usize) -> Result<(), Problem> {
         if let Some(rate) = self.limit(Limit::ReadsPerSecond) {
-            let paid_at = &mut self.paid_at.lock()[Limit::ReadsPerSecond as usize];
-            *paid_at = (*paid_at).max(Some(Instant::now())).map(|at| at + cost(count, rate));
+            let (paid_at, now) = (&mut self.paid_at.lock()[Limit::ReadsPerSecond as usize], Instant::now());
+            let owed = paid_at.map_or(Duration::ZERO, |at| at - now);
+            if owed > BURST {
+                return Err(self.refuse(Some(Limit::ReadsPerSecond), owed + cost(1, rate) - BURST));
+            }
+            *paid_at = Some(now + owed + cost(count, rate));
         }
+        self.reads.fetch_add(count as u64, Relaxed);
+        Ok(())
     }
 
     /// Charges for the transactions that found no room on the uplink or in the network.
@@ -216,7 +224,6 @@ impl Customer {
 
     /// All or none. An amount of over a second's worth passes once nothing is owed, and has to be paid off afterwards.
     fn spend(&self, amounts: &[(Limit, usize)]) -> Result<(), Problem> {
-        const BURST: Duration = Duration::from_secs(1);
         let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
         let mut later = *paid_at;
         for &(limit, amount) in amounts {
@@ -237,7 +244,12 @@ impl Customer {
         self.hold(Resource::Submissions, bytes as u64, Some(room))
     }
 
-    /// The same for a read, with room for so many if it has anybody to share with.
+    /// The answers to one that has begun, until they are sent.
+    pub(super) fn keep_answers(self: &Arc<Self>, bytes: usize) -> Holding {
+        self.add(Resource::Submissions, bytes as u64)
+    }
+
+    /// For a read, with room for so many if it has anybody to share with.
     pub(super) fn begin_read(self: &Arc<Self>, room: Option<usize>) -> Result<Holding, Problem> {
         if self.crowding(room) == Some(Crowding::Own) {
             return Err(self.refuse(Some(Limit::OpenReads), CROWDED_WAIT));
@@ -274,12 +286,15 @@ impl Customer {
     }
 
     fn hold(self: &Arc<Self>, resource: Resource, amount: u64, room: Option<usize>) -> Result<Holding, Problem> {
-        let (own, all) = (&self.held[resource as usize], &self.held_by_all[resource as usize]);
         if self.is_beyond_share(resource, amount, room) {
             return Err(self.refuse(None, CROWDED_WAIT));
         }
-        [own, all].iter().for_each(|held| _ = held.fetch_add(amount, Relaxed));
-        Ok(Holding(self.clone(), resource, amount))
+        Ok(self.add(resource, amount))
+    }
+
+    fn add(self: &Arc<Self>, resource: Resource, amount: u64) -> Holding {
+        [&self.held, &self.held_by_all].iter().for_each(|held| _ = held[resource as usize].fetch_add(amount, Relaxed));
+        Holding(self.clone(), resource, amount)
     }
 
     fn limit(&self, limit: Limit) -> Option<NonZeroU64> {
@@ -372,6 +387,16 @@ mod tests {
             assert_eq!(customer.spend_on(repeat_n(5000, 1)).is_ok(), second % 5 == 0, "after {second} s");
             tokio::time::advance(Duration::from_secs(1)).await;
         }
+    }
+
+    /// T1355.
+    #[tokio::test(start_paused = true)]
+    async fn of_lookups_that_were_let_in_together_only_the_first_passes_the_limit() {
+        let customer = Arc::new(limited(&[(Limit::ReadsPerSecond, 50)]));
+        assert!((0..40).all(|_| customer.begin_read(None).is_ok()));
+        assert_eq!((0..40).filter(|_| customer.add_reads(999).is_ok()).count(), 1);
+        tokio::time::advance(Duration::from_secs(20)).await;
+        assert!(customer.begin_read(None).is_ok() && customer.add_reads(999).is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -40,7 +40,7 @@ pub(super) async fn batch(
 ) -> Result<Response, Problem> {
     let from = from.importing_as(operator);
     let judged = api.submit_batch(&from, body).await?;
-    Ok(respond_with(&from.client, api.conclude(&from, judged).await))
+    Ok(respond_with(&from, api.conclude(&from, judged).await))
 }
 
 /// What the importer knows of the pool that has these IDs.

@@ -109,9 +109,9 @@ pub(super) async fn look_up(
     body: Body,
 ) -> Result<Response, Problem> {
     let (ids, share) = (read_ids(&client, body).await?, api.turns.lookups.of(asker));
-    customer.add_reads(ids.len().saturating_sub(1));
     let under_way = share.ids.try_acquire_many(ids.len() as u32).ok().filter(|_| api.turns.lookups.is_fair(&share));
     let _under_way = under_way.ok_or_else(|| Problem::busy("this client has too many lookups under way"))?;
+    customer.add_reads(ids.len().saturating_sub(1))?;
     let _seat = client.reserve_seat(Purpose::Reading);
     // They are counted first, so that the states are the last to be settled.
     let counted = ids.iter().filter(|_| options.peers == Some(true));
@@ -119,9 +119,9 @@ pub(super) async fn look_up(
     let fetch = |pool: &Reader, ids: &[_]| pool.serves(ids).into_iter().map(|it| Ok(it?.then_some(()))).collect();
     let outcomes = Finder { api: &api, asker, permits: Some(&share.reads), fetch }.find(&ids).await;
     let results = ids.into_iter().zip(outcomes).map(|(id, outcome)| Lookup::new(id, &outcome, counts.next()));
-    let answer = to_json(&Lookups { results: results.collect() });
-    client.make_room(Purpose::Reading);
-    Ok(respond(JSON, client.lend_until_sent(Purpose::Reading, answer)))
+    let lookups = Lookups { results: results.collect() };
+    let answer = client.answer_within_budget(Purpose::Reading, || async { Ok::<_, Problem>(to_json(&lookups)) });
+    Ok(respond(JSON, answer.await?))
 }
 
 async fn read_ids(client: &Client, body: Body) -> Result<Vec<TransactionId>, Problem> {

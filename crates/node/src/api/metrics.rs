@@ -1,5 +1,6 @@
 //! `GET /metrics`. The protocol and the store count in plain integers, which become metrics only when someone asks.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use super::exposition::{CONTENT_TYPE, Histogram, Metrics};
 use super::{Api, Shared};
 use crate::ages;
 use crate::driver::{Request, Snapshot};
+use crate::limiter::{Client, Purpose};
 use crate::state::hull;
 use crate::status::{Gap, PeerCounts, Pin};
 
@@ -57,21 +59,25 @@ impl Drop for Timer<'_> {
     (status = 200, description = "Each has its help text", body = String),
     (status = 503, description = "`busy`: the node is stopping, or is held up"),
 ))]
-pub(super) async fn scrape(State(api): Shared) -> Result<Response, Problem> {
+pub(super) async fn scrape(State(api): Shared, Extension(client): Extension<Client>) -> Result<Response, Problem> {
+    Ok(respond(CONTENT_TYPE, client.answer_within_budget(Purpose::Watching, || write(&api)).await?))
+}
+
+async fn write(api: &Api) -> Result<Vec<u8>, Problem> {
     let snapshot = api.ask(Request::Inspect).await?;
     let mut metrics = Metrics { text: String::new(), prefix: "tidewire" };
     metrics.add_health(&snapshot);
-    metrics.add_traffic(&api, &snapshot);
-    metrics.add_relay(&api, &snapshot);
-    metrics.add_peering(&api, &snapshot);
-    metrics.add_gaps(&api, &snapshot);
-    metrics.add_validator(&api);
-    metrics.add_grants(&api, &snapshot.budgets);
+    metrics.add_traffic(api, &snapshot);
+    metrics.add_relay(api, &snapshot);
+    metrics.add_peering(api, &snapshot);
+    metrics.add_gaps(api, &snapshot);
+    metrics.add_validator(api);
+    metrics.add_grants(api, &snapshot.budgets);
     Some(api.tokens.get()).filter(|tokens| tokens.are_shared()).inspect(|it| metrics.add_customers(&it.customers));
-    metrics.add_pool(&api, api.pool.stats());
+    metrics.add_pool(api, api.pool.stats());
     metrics.prefix = "process";
     metrics.add_process();
-    Ok(respond(CONTENT_TYPE, metrics.text))
+    Ok(metrics.text.into_bytes())
 }
 
 impl Metrics {

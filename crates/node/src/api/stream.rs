@@ -3,10 +3,11 @@
 //! What has come is cut into *parts*, and each goes the way of a batch. Several are under way, and reach the driver in order.
 //!
 //! - A task of its own reads the request, so that a client that reads no answers leaves no part unfinished, with its memory.
-//!   Such a client is read no further, and the answers that it has not taken are a loan that can be called in.
+//!   Such a client is read no further, and the answers that it has not taken wait in the [outlet].
 //! - Early children do not count against the window, since their parent may be further down the stream. The driver bounds them.
 
 mod frames;
+mod outlet;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -16,30 +17,32 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use http_body_util::BodyExt;
 use std::convert::Infallible;
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::answer::{Answer, Binary, Cause, Code, Problem, to_json};
-use super::submit::{Early, MEMBER_COST, Options, Submitter, too_many};
+use super::submit::{Batch, Early, Judged, MEMBER_COST, Options, Submitter, too_many};
 use super::{Api, Shared, stopping};
-use crate::limiter::{Client, Loan, Purpose, Reservation, SEAT_BYTES, Upload};
+use crate::limiter::{Purpose, Reservation, SEAT_BYTES, Upload};
 use frames::Frames;
+use outlet::{Outlet, write_lines};
 
+pub(super) const PATH: &str = "/v1/submissions";
 const LINES: &str = "application/x-ndjson";
 /// The weight of the parts under way beyond which a stream is read no further: 120 ms of 100,000 a second.
 const WINDOW: usize = 8 << 20;
 /// What a part takes beside its members.
-const PART_COST: usize = 4 << 10;
+pub(super) const PART_COST: usize = 4 << 10;
 /// While a part is under way, the next gathers for so long.
 const PART_INTERVAL: Duration = Duration::from_millis(1);
-/// Nor is it read while so many bytes of answers wait for its client, each write counting for a line at least.
-const UNREAD_MAX: usize = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A line of the answer.
@@ -63,19 +66,13 @@ struct Line {
     responses((status = 200, description = "A line for each, in any order", body = Line, content_type = LINES))
 )]
 pub(super) async fn open(State(api): Shared, from: Submitter, body: Body) -> Response {
-    let ((lines, mut queue), unread) = (mpsc::unbounded_channel(), watch::Sender::new(0));
-    let outlet = Outlet { client: from.client.clone(), lines, unread: unread.clone() };
+    let (outlet, lines) = Outlet::open(from.client.clone());
     let shared = Arc::new(Stream { api, from: from.streaming(), outlet, number: rand::random::<u32>() as usize });
     let (frames, partial, tasks, weight, count, seat, last_turn, end) = Default::default();
     let reader =
         Reader { stream: shared, frames, partial, tasks, weight, count, seat, last_turn, end, cut_at: Instant::now() };
     tokio::spawn(reader.run(body));
-    let note_read = move |text: Bytes| {
-        unread.send_modify(|unread| *unread -= text.len().max(Answer::USUAL_SIZE));
-        Ok::<_, Infallible>(text)
-    };
-    let lines = futures_util::stream::poll_fn(move |context| queue.poll_recv(context).map(|it| it.map(&note_read)));
-    let mut response = Response::new(Body::from_stream(lines));
+    let mut response = Response::new(lines);
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(LINES));
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     response
@@ -108,20 +105,12 @@ struct Stream {
     number: usize,
 }
 
-struct Outlet {
-    client: Client,
-    /// Bounded by `unread`, and by what was under way when that filled.
-    lines: mpsc::UnboundedSender<Bytes>,
-    unread: watch::Sender<usize>,
-}
-
-/// What a part, or an early child, leaves when it has been answered.
+/// What a part leaves when it has been answered.
 #[derive(Default)]
 struct Done {
     weight: usize,
-    early: Vec<(u64, Early)>,
-    /// Why the stream cannot go on.
-    end: Option<Problem>,
+    /// The tasks of its early children, if it has any.
+    children: Option<JoinSet<()>>,
 }
 
 struct Reader {
@@ -129,13 +118,13 @@ struct Reader {
     frames: Frames,
     /// The memory for a large frame that is still coming, and how much that is.
     partial: Option<(Upload, usize)>,
-    tasks: JoinSet<Done>,
+    tasks: JoinSet<Option<Done>>,
     /// Of the parts under way.
     weight: usize,
     /// The transactions in all parts so far.
     count: u64,
-    /// While parts are under way.
-    seat: Option<Reservation>,
+    /// While any answer is due.
+    seat: Option<(Purpose, Reservation)>,
     last_turn: Option<oneshot::Receiver<Infallible>>,
     cut_at: Instant,
     /// Set once nothing more is read: to the reason, unless the request has simply ended.
@@ -145,21 +134,25 @@ struct Reader {
 impl Reader {
     async fn run(mut self, mut body: Body) {
         let (stream, mut active_at) = (self.stream.clone(), Instant::now());
-        let (mut last_call, mut gone) = (pin!(stream.api.last_call()), pin!(stream.outlet.lines.closed()));
+        let (mut last_call, mut gone) = (pin!(stream.api.last_call()), pin!(stream.outlet.closed()));
+        let mut revocation = pin!(stream.api.tokens.refusal(|tokens| stream.from.credentials.confirm(tokens)));
         let (mut gathering, mut idleness) = (pin!(sleep(PART_INTERVAL)), pin!(sleep(IDLE_TIMEOUT)));
-        let mut unread = stream.outlet.unread.subscribe();
         while self.end.is_none() || !self.tasks.is_empty() {
             if self.frames.has_whole() && gathering.deadline() != self.cut_at + PART_INTERVAL {
                 gathering.as_mut().reset(self.cut_at + PART_INTERVAL);
             }
             let read = async {
-                drop(unread.wait_for(|&unread| unread < UNREAD_MAX).await);
+                stream.outlet.room().await;
                 body.frame().await
             };
             let recall = OptionFuture::from(self.partial.as_ref().map(|(upload, _)| upload.recall()));
             tokio::select! {
                 biased;
-                Some(Ok(done)) = self.tasks.join_next() => self.finish(done),
+                Some(done) = self.tasks.join_next() => match done {
+                    Ok(Some(done)) => self.finish(done),
+                    // Its thread has been stopped. It may have stored something, so no last line may say otherwise.
+                    _ => return,
+                },
                 frame = read, if self.end.is_none() && self.weight < WINDOW => {
                     active_at = Instant::now();
                     match frame {
@@ -171,6 +164,7 @@ impl Reader {
                 () = &mut gathering, if self.frames.has_whole() => self.cut(),
                 Some(()) = recall => self.stop(Some(too_many())),
                 () = &mut last_call, if self.end.is_none() => self.stop(Some(stopping().because(Cause::NotStored))),
+                problem = &mut revocation, if self.end.is_none() => self.stop(Some(problem)),
                 () = &mut idleness, if self.end.is_none() => match active_at.elapsed() < IDLE_TIMEOUT {
                     true => idleness.as_mut().reset(active_at + IDLE_TIMEOUT),
                     false => self.stop(Some(Problem::not_stored("the stream has been idle"))),
@@ -181,7 +175,7 @@ impl Reader {
                 self.cut();
             }
         }
-        self.end.flatten().inspect(|problem| stream.outlet.send(to_json(problem)));
+        self.end.flatten().inspect(|problem| stream.send(to_json(problem)));
     }
 
     fn take(&mut self, bytes: &[u8]) {
@@ -206,108 +200,146 @@ impl Reader {
     /// What has come whole is still answered.
     fn stop(&mut self, reason: Option<Problem>) {
         self.cut();
+        self.read_no_more(reason);
+    }
+
+    fn read_no_more(&mut self, reason: Option<Problem>) {
         (self.frames, self.partial) = Default::default();
         self.end = Some(self.end.take().flatten().or(reason));
     }
 
     /// Sets what has come whole on its way.
     fn cut(&mut self) {
-        let (mut members, stream) = (self.frames.take_whole(), self.stream.clone());
+        let mut members = self.frames.take_whole();
         if let pings @ 1.. = members.extract_if(.., |it| it.is_empty()).count() {
-            stream.outlet.send(vec![b'\n'; pings]);
+            self.stream.outlet.answer_pings(pings);
         }
         if members.is_empty() {
             return;
         }
-        let (Stream { api, from: Submitter { client, .. }, number, .. }, first) = (&*stream, self.count);
-        (self.count, self.cut_at) = (first + members.len() as u64, Instant::now());
-        self.seat = self.seat.take().or_else(|| client.reserve_seat(Purpose::Submitting));
-        if self.seat.is_none() || !client.make_room(Purpose::Submitting) {
-            self.seat.take_if(|_| self.weight == 0);
-            return stream.refuse(first, members.len(), too_many());
+        let indices = self.count..self.count + members.len() as u64;
+        (self.count, self.cut_at) = (indices.end, Instant::now());
+        match self.begin_part(indices.clone(), members) {
+            Ok(()) => return,
+            Err(problem) if problem.code() != Code::Busy => self.read_no_more(Some(problem)),
+            Err(problem) => self.stream.refuse(indices, problem),
         }
-        let size = members.iter().map(Bytes::len).sum::<usize>();
-        let weight = PART_COST + size + members.len() * MEMBER_COST;
+        if self.stream.api.milestones.stops_by().is_some() {
+            self.read_no_more(Some(stopping().because(Cause::NotStored)));
+        }
+        self.review_seat();
+    }
+
+    fn begin_part(&mut self, indices: Range<u64>, members: Vec<Bytes>) -> Result<(), Problem> {
+        self.take_seat(Purpose::Submitting).ok_or_else(too_many)?;
+        let (stream, size) = (self.stream.clone(), members.iter().map(Bytes::len).sum::<usize>());
+        let (Stream { api, from, number, .. }, weight) = (&*stream, PART_COST + size + members.len() * MEMBER_COST);
+        let batch = api.let_in(from, members, from.client.lend_for_submission(size))?;
         self.weight += weight;
         let (next, last_turn) = oneshot::channel();
         let turn = Turn { after: self.last_turn.replace(last_turn), next: Some(next) };
-        let loans = [size, PART_COST].map(|bytes| client.lend_for_submission(bytes));
         let runtime =
             api.threads.runtime_at(api.threads.place_for(*number)).map_or_else(Handle::current, Handle::clone);
-        let part = async move { Done { weight, ..stream.answer_part(first, members, loans, turn).await } };
+        let part = async move { Some(Done { weight, children: stream.answer_part(indices, batch, turn).await }) };
         self.tasks.spawn_on(part, &runtime);
+        Ok(())
     }
 
-    fn finish(&mut self, Done { weight, early, end }: Done) {
+    fn finish(&mut self, Done { weight, children }: Done) {
         self.weight -= weight;
-        self.seat.take_if(|_| self.weight == 0);
-        for (index, child) in early {
-            let stream = self.stream.clone();
+        if let Some(mut children) = children {
             self.tasks.spawn(async move {
-                let answer = stream.api.answer_early(&stream.from, child).await;
-                stream.send([(index, &answer)].into_iter());
-                Done::default()
+                while let Some(outcome) = children.join_next().await {
+                    outcome.ok()?;
+                }
+                Some(Done::default())
             });
         }
-        if end.is_some() {
-            self.stop(end);
+        self.review_seat();
+    }
+
+    /// While only early children wait, it has a waiter's seat if one is free, so that it keeps no submitter out.
+    fn review_seat(&mut self) {
+        if self.tasks.is_empty() {
+            self.seat = None;
+        } else if self.weight == 0 {
+            self.take_seat(Purpose::Waiting);
         }
+    }
+
+    /// If there is none for that, it keeps the one that it has.
+    fn take_seat(&mut self, purpose: Purpose) -> Option<()> {
+        if self.seat.as_ref().is_none_or(|(taken, _)| *taken != purpose) {
+            self.seat = Some((purpose, self.stream.from.client.reserve_seat(purpose)?));
+        }
+        Some(())
     }
 }
 
 impl Stream {
-    /// The first loan is for the bodies.
-    async fn answer_part(&self, first: u64, members: Vec<Bytes>, loans: [Loan; 2], mut turn: Turn) -> Done {
-        let (Self { api, from, .. }, [for_bodies, for_task], count) = (self, loans, members.len());
+    /// Each answer goes out as soon as it can. Returns the tasks of the early children.
+    async fn answer_part(self: Arc<Self>, indices: Range<u64>, batch: Batch, turn: Turn) -> Option<JoinSet<()>> {
+        let (Self { api, from, .. }, mut children) = (&*self, None);
+        // Thousands may wait for receipts, so all that comes before is boxed.
+        let (judged, mut is_due) = Box::pin(self.judge_part(indices.clone(), batch, turn, &mut children)).await?;
+        if from.terms.awaits_receipts {
+            let is_refusal = |at: usize| is_due[at] && judged.answers[at].code() != Code::Accepted;
+            self.send_answers(indices.start, &judged.answers, is_refusal);
+            is_due.iter_mut().zip(&judged.answers).for_each(|(is_due, it)| *is_due &= it.code() == Code::Accepted);
+        }
+        self.send_answers(indices.start, &api.conclude(from, judged).await, |at| is_due[at]);
+        children
+    }
+
+    /// Unless it is refused as a whole, also says of each answer whether it is the part's to give, and not an early child's.
+    async fn judge_part(
+        self: &Arc<Self>,
+        indices: Range<u64>,
+        batch: Batch,
+        mut turn: Turn,
+        children: &mut Option<JoinSet<()>>,
+    ) -> Option<(Judged, Vec<bool>)> {
+        let (Self { api, from, .. }, mut is_due) = (&**self, vec![true; indices.clone().count()]);
         // That also measures this thread's load.
         api.threads.place_for(self.number);
-        let timer = api.submissions.time();
-        let judged = api.submit(from, members, for_bodies, &mut turn).await;
-        drop((timer, for_task));
-        match judged {
-            Ok(mut judged) => {
-                let early = Vec::from_iter(judged.early.drain(..).map(|(at, child)| (first + at as u64, child)));
-                let answers = api.conclude(from, judged).await;
-                let is_answered = |(index, _): &(u64, _)| early.binary_search_by_key(index, |it| it.0).is_err();
-                self.send((first..).zip(&answers).filter(is_answered));
-                Done { early, ..Done::default() }
-            }
-            Err(problem) if problem.code() != Code::Busy => Done { end: Some(problem), ..Done::default() },
+        let _timer = api.submissions.time();
+        let mut heard = match api.submit(from, batch, &mut turn).await {
+            Ok(heard) => heard,
             Err(problem) => {
-                self.refuse(first, count, problem);
+                self.refuse(indices, problem);
                 turn.wait().await;
-                let end = api.milestones.stops_by().map(|_| stopping().because(Cause::NotStored));
-                Done { end, ..Done::default() }
+                return None;
             }
+        };
+        for (at, child) in std::mem::take(&mut heard.early) {
+            is_due[at] = false;
+            children.get_or_insert_default().spawn(self.clone().answer_child(indices.start + at as u64, child));
         }
+        Some((api.read(from, heard).await, is_due))
     }
 
-    fn refuse(&self, first: u64, count: usize, problem: Problem) {
-        self.send((first..).zip(std::iter::repeat_n(&problem.into(), count)));
+    async fn answer_child(self: Arc<Self>, index: u64, child: Early) {
+        let answer = self.api.answer_early(&self.from, child).await;
+        self.send_answers(index, &[answer], |_| true);
     }
 
-    fn send<'a>(&self, answers: impl Iterator<Item = (u64, &'a Answer)> + Clone) {
-        self.api.submissions.count(&self.from.customer, answers.clone().map(|(_, answer)| answer.code()));
-        let mut text = Vec::with_capacity(Answer::USUAL_SIZE * answers.size_hint().1.unwrap_or(0));
-        let mut last = None;
-        for (index, answer) in answers {
-            text.extend_from_slice(br#"{"index":"#);
-            text.extend_from_slice(itoa::Buffer::new().format(index).as_bytes());
-            let opening_brace = text.len();
-            answer.write(&mut text, &mut last);
-            text[opening_brace] = b',';
-            text.push(b'\n');
-        }
-        self.outlet.send(text);
+    fn refuse(&self, indices: Range<u64>, problem: Problem) {
+        self.api.submissions.count(&self.from.customer, repeat_n(problem.code(), indices.clone().count()));
+        self.outlet.refuse(indices, problem.into());
     }
-}
 
-impl Outlet {
+    /// Those at the places that are due, among the answers from this index on.
+    fn send_answers(&self, first: u64, answers: &[Answer], is_due: impl Fn(usize) -> bool) {
+        let due = || (first..).zip(answers).filter(|(index, _)| is_due((index - first) as usize));
+        self.api.submissions.count(&self.from.customer, due().map(|(_, answer)| answer.code()));
+        let mut text = Vec::with_capacity(Answer::USUAL_SIZE * due().count());
+        write_lines(&mut text, due());
+        self.send(text);
+    }
+
     fn send(&self, text: Vec<u8>) {
         if !text.is_empty() {
-            self.unread.send_modify(|unread| *unread += text.len().max(Answer::USUAL_SIZE));
-            // A client that has hung up is owed nothing.
-            drop(self.lines.send(self.client.lend_until_sent(Purpose::Submitting, text)));
+            self.outlet.send(self.from.lend_until_sent(text));
         }
     }
 }

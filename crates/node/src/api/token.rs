@@ -126,13 +126,18 @@ impl SharedTokens {
 
     /// Waits until this one, which a read was let in by, is in force no longer or has lost its scope. Gives the answer to that.
     pub(super) async fn revocation(&self, shown: ApiToken, scope: Option<Scope>) -> Response {
+        refuse(self.refusal(|tokens| allow(tokens.owners.get(&shown), scope)).await)
+    }
+
+    /// Waits until those in force fail a check.
+    pub(super) async fn refusal(&self, check: impl Fn(&Tokens) -> Result<(), Problem>) -> Problem {
         let mut refusal = None;
-        let is_revoked = |tokens: &Tokens| {
-            refusal = allow(tokens.owners.get(&shown), scope).err();
+        let fails = |tokens: &Tokens| {
+            refusal = check(tokens).err();
             refusal.is_some()
         };
-        let _ = self.0.subscribe().wait_for(is_revoked).await;
-        refuse(refusal.expect("the sender is still there"))
+        let _ = self.0.subscribe().wait_for(fails).await;
+        refusal.expect("the sender is still there")
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Tokens> {

@@ -7,8 +7,10 @@ use tokio::time::timeout;
 
 use super::Api;
 use super::answer::{Answer, Problem};
+use super::chunk::{Chunk, Key};
 use super::exposition::Metrics;
 use crate::driver::SYNC_TIMEOUT;
+use crate::limiter::Client;
 use crate::owner::{Budgets, Known};
 use crate::status::{Ownership, Void};
 
@@ -38,15 +40,22 @@ impl Api {
         self.known_voids().map(|known| known.within(stamps)).unwrap_or_default()
     }
 
-    /// All of them as a further member of an object in JSON, unless there are none.
-    pub(super) fn voids_as_member(&self) -> String {
-        let voids = Some(self.voids_within(0..u64::MAX)).filter(|voids| !voids.is_empty());
-        voids.map(|voids| format!(r#","voids":{}"#, serde_json::json!(voids))).unwrap_or_default()
+    /// Adds all of them as a further member of an object in JSON, unless there are none.
+    pub(super) fn write_voids(&self, client: &Client, chunk: &mut Chunk) {
+        let Some(known) = self.known_voids().filter(|known| known.edition > 0) else { return };
+        let write = || {
+            let voids = Some(known.within(0..u64::MAX)).filter(|voids| !voids.is_empty());
+            voids.map(|voids| format!(r#","voids":{}"#, serde_json::json!(voids))).unwrap_or_default().into_bytes()
+        };
+        // All who ask from now on get this edition, so it needs no room.
+        let member = self.turns.texts.get(client, Key::Voids(known.edition), |_| true, write);
+        chunk.insert(member.expect("it has room"));
     }
 
-    /// What a valid submission gets in place of the protocol's verdict, if anything.
+    /// What a submission gets in place of the protocol's verdict, if anything. That is left to say `invalid`, which goes first.
     pub(super) fn refusal_as_void(&self, transaction: &Transaction) -> Option<Answer> {
-        self.is_void(transaction.id()).then(|| Problem::void(*transaction.id()).into())
+        let is_void = self.is_void(transaction.id()) && self.relay.lifetime.check(transaction).is_ok();
+        is_void.then(|| Problem::void(*transaction.id()).into())
     }
 
     /// A void may have come since then. To the protocol, such a payment is held.

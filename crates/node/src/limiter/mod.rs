@@ -12,22 +12,21 @@
 //!   too, and a seat that is in addition to the others, so that waiters never keep anyone else out. Those that no waiter
 //!   has are lent to other clients, but not to strangers. Newcomers get them only in a *surge* of submissions, when clients
 //!   open connections by the thousand, and may be slow to send on them.
-//! - Memory for bodies, in either direction, is a [`Loan`]. One that depends on the client's pace may be called in
-//!   after a short grace. If that frees too little, streams slow down, and [uploads](upload) hear `busy`.
-//! - A chunk of admissions takes only a part of the memory that is free, and a reader's grace runs from when it last took
-//!   something. So readers on slow lines get smaller chunks, and do not have each other hung up on.
+//! - Memory for bodies, in either direction, is a [`Loan`] from one [budget](memory).
 
+mod memory;
 #[cfg(test)]
 mod tests;
 mod upload;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
+use memory::Budget;
+pub(crate) use memory::{LastChunk, Loan, SEAT_BYTES, SMALL_ANSWER, until_sent};
 pub(crate) use upload::Upload;
 
 /// Each costs 15 to 40 kB. 7,000 single requests a second, answered in 50 ms, need 350.
@@ -36,49 +35,40 @@ const CONNECTIONS_MAX: usize = 2048;
 const WAITERS_MAX: usize = 16_000;
 /// Submissions under way: 50,000 a second for a sixth of a second. More would only wait longer, where `busy` comes at once.
 const SUBMISSIONS_MAX: usize = 8192;
-/// The least memory for them is a hundred of the usual batches of 1,000 x 400 B. A gateway that fails over sends its last second
-/// all at once, and it may be any node's. So there is room for a second of the whole flood, with its answers, up to a limit.
-const SUBMITTING_BYTES: [usize; 2] = [64 << 20, 256 << 20];
-const SUBMITTING_PER_RATE: usize = 660;
 /// A surge begins with so many under way, and ends so long after that last was.
 const SURGE_FROM: usize = CONNECTIONS_MAX / 2;
 const SURGE_FOR: Duration = Duration::from_secs(10);
-/// A submission's body or answers of up to so many bytes count as part of what its seat costs.
-pub(crate) const SEAT_BYTES: usize = 1024;
 /// Files that waiters must leave for other clients, links and the pool's segments.
 const OTHER_FILES_MAX: u64 = 4096;
 /// Files that clients must leave for links and the pool's segments, if there are enough, even while those need fewer.
 const NODES_FILES_MIN: u64 = 512;
 /// Files that clients get in any case.
 const CLIENTS_FILES_MIN: u64 = 32;
-/// How long a client may stall over a body before others can have its memory.
-const GRACE: Duration = Duration::from_secs(1);
-/// How long a reader may stall while over half of the memory for answers is lent, and others get small chunks for it.
-const LONG_GRACE: Duration = Duration::from_secs(30);
-/// A chunk may take one in so many of the free bytes. Some forty readers then fill them.
-const CHUNK_SHARE: usize = 8;
 
-/// What memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
+/// What a seat is reserved or memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Submitting,
     Reading,
     Waiting,
+    /// The status and the metrics, which are needed most when all else is short.
+    Watching,
 }
 
 impl Purpose {
-    /// Under a flood of so many transactions a second.
-    pub fn memory_max(self, flood_rate: usize) -> usize {
-        match self {
-            Self::Submitting => (SUBMITTING_PER_RATE * flood_rate).clamp(SUBMITTING_BYTES[0], SUBMITTING_BYTES[1]),
-            Self::Reading | Self::Waiting => 8 << 20,
-        }
-    }
+    const COUNT: usize = 4;
 }
 
 /// Everyone who is connected.
 #[derive(Clone)]
-pub(crate) struct Limiter(Arc<Mutex<Ledger>>);
+pub(crate) struct Limiter(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    ledger: Mutex<Ledger>,
+    /// By purpose. Those who wait for memory hold it in turn.
+    lines: [tokio::sync::Mutex<()>; Purpose::COUNT],
+}
 
 #[derive(Default)]
 struct Ledger {
@@ -90,11 +80,9 @@ struct Ledger {
     /// How many are of [newcomers](Standing::Newcomer).
     newcomers: usize,
     surged_at: Option<Instant>,
-    loans: BTreeMap<u64, Debt>,
+    budget: Budget,
     /// By purpose.
-    lent: [usize; 3],
-    /// By purpose.
-    reserved: [usize; 3],
+    reserved: [usize; Purpose::COUNT],
     /// How many [`EarlySeat`]s there are.
     early: usize,
     /// Seats, but for those of waiters.
@@ -102,7 +90,6 @@ struct Ledger {
     waiters_max: usize,
     /// How many the process may have open.
     files_max: u64,
-    flood_rate: usize,
 }
 
 struct Seat {
@@ -125,28 +112,11 @@ enum Standing {
     HalfClosed,
 }
 
-struct Debt {
-    seat: u64,
-    purpose: Purpose,
-    bytes: usize,
-    /// `None` while it is the node that the memory waits for.
-    callable_at: Option<Instant>,
-    /// If it is for a request's body that is still coming.
-    arrival: Option<upload::Arrival>,
-}
-
 /// One connection, as the handlers of its requests see it.
 #[derive(Clone)]
 pub(crate) struct Client {
     limiter: Limiter,
     seat: u64,
-}
-
-/// Memory in use for a client, until this is dropped.
-pub(crate) struct Loan {
-    limiter: Limiter,
-    number: u64,
-    size: usize,
 }
 
 /// Keeps a client's seat while it waits for the node, until this is dropped.
@@ -173,7 +143,8 @@ impl Default for Limiter {
 impl Limiter {
     /// For a process that may have so many files open.
     pub fn with_files_max(files_max: u64) -> Self {
-        let limiter = Self(Arc::new(Mutex::new(Ledger { files_max, ..Ledger::default() })));
+        let limiter = Self(Arc::default());
+        limiter.lock().files_max = files_max;
         limiter.leave_files(0);
         limiter
     }
@@ -222,11 +193,11 @@ impl Limiter {
 
     /// The node admits so many transactions a second.
     pub fn note_flood(&self, rate: usize) {
-        self.lock().flood_rate = rate;
+        self.lock().budget.flood_rate = rate;
     }
 
     pub fn memory_max(&self, purpose: Purpose) -> usize {
-        purpose.memory_max(self.lock().flood_rate)
+        purpose.memory_max(self.lock().budget.flood_rate)
     }
 
     pub fn files_max(&self) -> u64 {
@@ -245,7 +216,7 @@ impl Limiter {
         self.lock().reserved[Purpose::Submitting as usize] > 0
     }
 
-    /// Changes whenever a connection comes, asks, is answered or goes.
+    /// Changes whenever a connection comes, asks, is answered, takes more of an answer or goes.
     pub fn activity(&self) -> u64 {
         self.lock().sequence
     }
@@ -260,7 +231,7 @@ impl Limiter {
     }
 
     fn lock(&self) -> MutexGuard<'_, Ledger> {
-        self.0.lock()
+        self.0.ledger.lock()
     }
 }
 
@@ -296,7 +267,7 @@ impl Ledger {
     fn reservations_max(&self, purpose: Purpose) -> usize {
         match purpose {
             Purpose::Submitting => self.submitters_max().min(SUBMISSIONS_MAX + self.early),
-            Purpose::Reading => self.connections_max / 8,
+            Purpose::Reading | Purpose::Watching => self.connections_max / 8,
             Purpose::Waiting => self.waiters_max,
         }
     }
@@ -344,55 +315,9 @@ impl Ledger {
             seat.hang_up.notify_one();
         }
     }
-
-    fn make_room(&mut self, purpose: Purpose, now: Instant) -> bool {
-        self.lend_no_more_than(purpose.memory_max(self.flood_rate), purpose, Duration::ZERO, now)
-    }
-
-    fn room_for_a_chunk(&mut self, now: Instant) -> usize {
-        let (purpose, memory_max) = (Purpose::Reading, Purpose::Reading.memory_max(self.flood_rate));
-        self.lend_no_more_than(memory_max / 2, purpose, LONG_GRACE - GRACE, now);
-        self.make_room(purpose, now);
-        memory_max.saturating_sub(self.lent[purpose as usize]) / CHUNK_SHARE
-    }
-
-    /// Calls in loans that have been overdue for so long. Returns whether that was enough.
-    fn lend_no_more_than(&mut self, bytes: usize, purpose: Purpose, overdue_for: Duration, now: Instant) -> bool {
-        while self.lent[purpose as usize] > bytes {
-            let is_overdue = |debt: &Debt| {
-                let read_at = || self.seats.get(&debt.seat)?.read_at.filter(|_| purpose == Purpose::Reading);
-                debt.callable_at.is_some_and(|at| at + overdue_for <= now)
-                    && read_at().is_none_or(|at| at + GRACE + overdue_for <= now)
-            };
-            let mut loans = self.loans.iter().filter(|(_, debt)| debt.purpose == purpose && debt.bytes > 0);
-            let Some((&number, _)) = loans.find(|(_, debt)| is_overdue(debt)) else { return false };
-            self.call_in(number);
-        }
-        true
-    }
-
-    /// An upload can still be told `busy`. An answer that has begun can only be broken off.
-    fn call_in(&mut self, number: u64) {
-        let Some(debt) = self.loans.remove(&number) else { return };
-        self.lent[debt.purpose as usize] -= debt.bytes;
-        match debt.arrival {
-            Some(arrival) => arrival.recall.notify_one(),
-            None => self.hang_up(debt.seat),
-        }
-    }
 }
 
 impl Client {
-    /// Whether there is memory for more work, if need be after hanging up on those who have been sitting on it.
-    pub fn make_room(&self, purpose: Purpose) -> bool {
-        self.limiter.lock().make_room(purpose, Instant::now())
-    }
-
-    /// The same for a chunk of an answer, whose size can be chosen. Returns how large it may be.
-    pub fn room_for_a_chunk(&self) -> usize {
-        self.limiter.lock().room_for_a_chunk(Instant::now())
-    }
-
     /// Whether connections have taken seats of waiters, and so must cost no more than those.
     pub fn is_in_a_crowd(&self) -> bool {
         self.limiter.lock().connections() > CONNECTIONS_MAX
@@ -400,7 +325,9 @@ impl Client {
 
     /// The socket was full, and has taken more.
     pub fn note_reading(&self) {
-        self.limiter.lock().seats.entry(self.seat).and_modify(|seat| seat.read_at = Some(Instant::now()));
+        let mut ledger = self.limiter.lock();
+        ledger.next_number();
+        ledger.seats.entry(self.seat).and_modify(|seat| seat.read_at = Some(Instant::now()));
     }
 
     /// A request's head has come.
@@ -450,28 +377,6 @@ impl Client {
         }
         Some(Reservation { client: self.clone(), purpose })
     }
-
-    /// Accounts for memory that is held until the client has sent, or read, something more.
-    pub fn lend(&self, purpose: Purpose, bytes: usize) -> Loan {
-        let mut ledger = self.limiter.lock();
-        let (number, callable_at) = (ledger.next_number(), Some(Instant::now() + GRACE));
-        ledger.loans.insert(number, Debt { seat: self.seat, purpose, bytes, callable_at, arrival: None });
-        ledger.lent[purpose as usize] += bytes;
-        Loan { limiter: self.limiter.clone(), number, size: bytes }
-    }
-
-    /// Accounts for memory that is held until the node has done its part.
-    pub fn lend_for_submission(&self, bytes: usize) -> Loan {
-        match bytes {
-            ..=SEAT_BYTES => Loan { limiter: self.limiter.clone(), number: Loan::UNLISTED, size: bytes },
-            _ => self.lend(Purpose::Submitting, bytes).secure(),
-        }
-    }
-
-    /// Accounts for part of an answer, until it has been written to the socket.
-    pub fn lend_until_sent(&self, purpose: Purpose, body: Vec<u8>) -> Bytes {
-        Bytes::from_owner(Unsent { _loan: self.lend(purpose, body.capacity()), body })
-    }
 }
 
 impl Drop for Reservation {
@@ -486,18 +391,6 @@ impl Drop for Reservation {
 }
 
 impl Loan {
-    /// The number of one that is too small for the ledger.
-    const UNLISTED: u64 = 0;
-
-    pub fn size(&self) -> usize {
-        self.size
-    }
-
-    /// From the same lender.
-    pub fn of_nothing(&self) -> Self {
-        Self { limiter: self.limiter.clone(), number: Self::UNLISTED, size: 0 }
-    }
-
     /// Its submission has begun to wait for a parent.
     pub fn early_seat(&self) -> EarlySeat {
         self.limiter.lock().early += 1;
@@ -507,34 +400,5 @@ impl Loan {
     /// How many may. Under overload they wait in vain, so they leave a third of the seats to what can be accepted.
     pub fn early_seats_max(&self) -> usize {
         self.limiter.lock().submitters_max() * 2 / 3
-    }
-
-    /// The client has done its part. However long the node takes from here, the loan will not be called in.
-    pub fn secure(self) -> Self {
-        self.limiter.lock().loans.entry(self.number).and_modify(|debt| debt.callable_at = None);
-        self
-    }
-}
-
-impl Drop for Loan {
-    fn drop(&mut self) {
-        if self.number == Self::UNLISTED {
-            return;
-        }
-        let mut ledger = self.limiter.lock();
-        if let Some(debt) = ledger.loans.remove(&self.number) {
-            ledger.lent[debt.purpose as usize] -= debt.bytes;
-        }
-    }
-}
-
-struct Unsent {
-    body: Vec<u8>,
-    _loan: Loan,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
     }
 }

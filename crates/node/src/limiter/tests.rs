@@ -1,4 +1,5 @@
 use super::Purpose::{Reading, Submitting, Waiting};
+use super::memory::{GRACE, LONG_GRACE};
 use super::*;
 use futures_util::FutureExt;
 
@@ -42,7 +43,7 @@ fn reservations_run_out_for_each_purpose_apart_and_come_back() {
     let submitter = last.reserve_seat(Submitting).unwrap();
     assert!(limiter.is_submitter_waiting());
     drop((readers, submitter));
-    assert_eq!(limiter.lock().reserved, [0; 3]);
+    assert_eq!(limiter.lock().reserved, [0; Purpose::COUNT]);
     assert!(limiter.lock().seats.values().all(|seat| seat.reserved_for.is_none()));
 }
 
@@ -56,7 +57,7 @@ fn waiters_have_seats_of_their_own_as_far_as_there_are_files_for_them() {
         let _until_the_answer_begins = client.reserve_seat(Reading);
         waiting.extend(client.reserve_seat(Waiting));
     }
-    assert_eq!(limiter.lock().reserved, [0, 0, 3000]);
+    assert_eq!(limiter.lock().reserved, [0, 0, 3000, 0]);
     connections.push(connect(&limiter));
     assert_eq!(hung_up_on(connections), [3000]);
 }
@@ -71,7 +72,7 @@ fn memory_is_taken_from_a_stalled_client_but_not_from_one_that_waits_for_the_nod
     assert!(limiter.lock().make_room(Submitting, Instant::now() + GRACE));
     assert_eq!((waiting_is_gone(), stalled_is_gone()), (false, true));
     drop(loans);
-    assert_eq!(limiter.lock().lent, [0; 3]);
+    assert_eq!(limiter.lock().budget.lent, [0; Purpose::COUNT]);
 }
 
 #[test]
@@ -178,7 +179,7 @@ fn in_a_crowd_only_so_many_uploads_are_under_way_however_little_each_has_sent() 
         Vec::from_iter(clients.iter().map(|client| client.begin_upload(100)).filter(|upload| upload.grow(10)));
     let loans = Vec::from_iter(uploads.into_iter().filter_map(|upload| upload.finish()));
     assert!((4000..=4100).contains(&loans.len()), "{}", loans.len());
-    assert_eq!(limiter.lock().lent[Submitting as usize], 10 * loans.len());
+    assert_eq!(limiter.lock().budget.lent[Submitting as usize], 10 * loans.len());
 }
 
 /// T733.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
-use super::{Client, Debt, GRACE, Ledger, Loan, Purpose};
+use super::memory::GRACE;
+use super::{Client, Ledger, Loan, Purpose};
 
 /// An upload that is slower than this uses up its grace, so a trickle is as good as a stall.
 const BYTES_PER_SECOND_MIN: u32 = 64_000;
@@ -34,7 +35,10 @@ impl Client {
         let (loan, recall) = (self.lend(Purpose::Submitting, 0), Arc::new(Notify::new()));
         let overhead = if self.is_in_a_crowd() { OVERHEAD_BYTES } else { 0 };
         let arrival = Arrival { bytes_to_come: promised + overhead, recall: recall.clone() };
-        self.limiter.lock().loans.entry(loan.number).and_modify(|debt| debt.arrival = Some(arrival));
+        let mut ledger = self.limiter.lock();
+        ledger.budget.loans.entry(loan.number).and_modify(|debt| debt.arrival = Some(arrival));
+        ledger.budget.uploads.insert(loan.number);
+        drop(ledger);
         let upload = Upload { loan, recall, overhead };
         (overhead > 0).then(|| upload.grow(overhead));
         upload
@@ -49,16 +53,14 @@ impl Upload {
 
     pub(super) fn grow_at(&self, bytes: usize, now: Instant) -> bool {
         let ledger = &mut *self.loan.limiter.lock();
-        let Some(debt) = ledger.loans.get_mut(&self.loan.number) else { return false };
+        let Some(debt) = ledger.budget.loans.get_mut(&self.loan.number) else { return false };
         let earned = Duration::from_secs(bytes as u64) / BYTES_PER_SECOND_MIN;
         debt.callable_at = debt.callable_at.map(|at| (at.max(now) + earned).min(now + GRACE));
         debt.arrival.iter_mut().for_each(|it| it.bytes_to_come = it.bytes_to_come.saturating_sub(bytes));
-        while !ledger.make_room(Purpose::Submitting, now) && ledger.loans.contains_key(&self.loan.number) {
-            ledger.call_in(ledger.furthest_from_its_end(self.loan.number));
-        }
-        let Some(debt) = ledger.loans.get_mut(&self.loan.number) else { return false };
+        ledger.make_room_among_uploads(Some(self.loan.number), now);
+        let Some(debt) = ledger.budget.loans.get_mut(&self.loan.number) else { return false };
         debt.bytes += bytes;
-        ledger.lent[Purpose::Submitting as usize] += bytes;
+        ledger.budget.lent[Purpose::Submitting as usize] += bytes;
         true
     }
 
@@ -71,20 +73,33 @@ impl Upload {
     pub fn finish(self) -> Option<Loan> {
         let mut loan = self.loan.secure();
         let mut ledger = loan.limiter.lock();
-        let debt = ledger.loans.get_mut(&loan.number)?;
+        let debt = ledger.budget.loans.get_mut(&loan.number)?;
         (debt.arrival, debt.bytes) = (None, debt.bytes - self.overhead);
         loan.size = debt.bytes;
-        ledger.lent[Purpose::Submitting as usize] -= self.overhead;
+        ledger.budget.lent[Purpose::Submitting as usize] -= self.overhead;
+        ledger.budget.uploads.remove(&loan.number);
         drop(ledger);
         Some(loan)
     }
 }
 
 impl Ledger {
+    /// Has uploads give way until there is room, or the one that is `asking` has. Otherwise it is for a body that has come whole.
+    pub(super) fn make_room_among_uploads(&mut self, asking: Option<u64>, now: Instant) -> bool {
+        while !self.make_room(Purpose::Submitting, now) {
+            let is_asking = asking.is_none_or(|number| self.budget.uploads.contains(&number));
+            let Some(furthest) = self.furthest_from_its_end(asking).filter(|_| is_asking) else { return false };
+            self.call_in(furthest);
+        }
+        true
+    }
+
     /// Among the uploads that have memory, and the one that asks for some. Of equals, it is the latest.
-    fn furthest_from_its_end(&self, asking: u64) -> u64 {
-        let rivals = self.loans.iter().filter(|&(&number, debt)| debt.bytes > 0 || number == asking);
-        let rank = |(&number, debt): (&u64, &Debt)| Some((debt.arrival.as_ref()?.bytes_to_come, number));
-        rivals.filter_map(rank).max().map_or(asking, |(_, number)| number)
+    fn furthest_from_its_end(&self, asking: Option<u64>) -> Option<u64> {
+        let rank = |&number| {
+            let debt = self.budget.loans.get(&number).filter(|debt| debt.bytes > 0 || Some(number) == asking)?;
+            Some((debt.arrival.as_ref()?.bytes_to_come, number))
+        };
+        self.budget.uploads.iter().filter_map(rank).max().map(|(_, number)| number)
     }
 }

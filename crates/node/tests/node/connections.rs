@@ -290,3 +290,21 @@ fn nor_do_those_that_go_on_sending_after_a_refusal() {
     let drained = sockets.unwrap().lines().filter(is_drained).count();
     assert!(drained < STRANGERS / 2, "all that {drained} strangers sent was read first");
 }
+
+/// W1359.
+#[test]
+fn a_head_that_cannot_be_parsed_gets_a_problem_document_even_behind_another_request() {
+    let node = TestNode::start_alone(|_| {});
+    let (long, many) = (format!("a: {}\r\n", "b".repeat(20_000)), "a: b\r\n".repeat(200));
+    for (headers, status) in [(long.as_str(), 431), (&many, 431), ("no colon\r\n", 400)] {
+        for before in ["", "GET /v1/nothing HTTP/1.1\r\n\r\n"] {
+            let (mut client, mut text) = (TcpStream::connect(node.node.api_address()).unwrap(), String::new());
+            client.write_all(format!("{before}GET /healthz HTTP/1.1\r\n{headers}\r\n").as_bytes()).unwrap();
+            client.read_to_string(&mut text).unwrap();
+            let (head, body) = text[text.rfind("HTTP/1.1 4").unwrap()..].split_once("\r\n\r\n").unwrap();
+            assert!(head.starts_with(&format!("HTTP/1.1 {status}")) && head.contains("no-store"), "{text}");
+            assert!(head.contains("application/problem+json") && body.contains(&format!(r#""status":{status}"#)));
+            assert_eq!(text.starts_with("HTTP/1.1 404"), !before.is_empty());
+        }
+    }
+}

@@ -15,6 +15,7 @@ mod gaps;
 mod grants;
 mod harness;
 mod lookups;
+mod memory;
 mod operating;
 mod overload;
 mod pauses;
