@@ -44,10 +44,11 @@ async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_target(false).with_writer(stderr).init();
     match Command::parse() {
         Command::Run { api, api_token_file, legacy, limits } => {
-            let mut node = Client::new(&api)?;
-            if let Some(path) = api_token_file {
-                node = node.with_token(&tidewire::read_text(&path).context("cannot read the token")?)?;
-            }
+            let node = Client::new(&api)?;
+            let node = match api_token_file {
+                Some(path) => node.with_token(&tidewire::read_text(&path).context("cannot read the token")?)?,
+                None => node.as_operator(),
+            };
             match tidewire_bridge::run(node, &legacy, limits).await? {}
         }
         Command::StandIn { listen, peer } => {
