@@ -15,12 +15,15 @@ import sys
 import sponsored
 import tidewire
 
+# On a network with an owner: a transaction's version, and its payload without the payer's signature and the sponsor's tail.
+WITH_AN_OWNER, TERMS_AND_PAYER = 2, "substr(payload, 1, length(payload) - 240)"
+
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("books")
 parser.add_argument("--from", dest="start", help="where new books start: now, or milliseconds since 1970")
 parser.add_argument("--no-follow", dest="follow", action="store_false", help="stop at the end of what the node holds")
 parser.add_argument("--gaps", action="store_true", help="with --no-follow, also stop at a node that has gaps")
-parser.add_argument("--sponsored", action="store_true", help="the payments are those of crates/payments")
+parser.add_argument("--sponsored", action="store_true", help="the payments are those of crates/payments, on a network without an owner")
 parser.add_argument("--patience", type=float, default=30, metavar="SECONDS")
 flags = parser.parse_args()
 
@@ -34,10 +37,20 @@ books.execute("CREATE TABLE IF NOT EXISTS place (one INTEGER PRIMARY KEY, cursor
 
 def book(transactions: list[tidewire.Transaction]) -> list[tidewire.Transaction]:
     """Returns those that are new."""
+    if transactions and transactions[0].raw[0] == WITH_AN_OWNER:
+        return book_by_terms(transactions)
     if flags.sponsored:
         return sponsored.book(books, transactions)
     insert = "INSERT OR IGNORE INTO payments VALUES (?, ?)"
     return [it for it in transactions if books.execute(insert, [it.payload, it.id]).rowcount]
+
+
+def book_by_terms(transactions: list[tidewire.Transaction]) -> list[tidewire.Transaction]:
+    """A payment that is signed again, as after a void, keeps only its terms and its payer. A revocation has neither."""
+    books.execute(f"CREATE INDEX IF NOT EXISTS by_terms ON payments ({TERMS_AND_PAYER})")
+    insert = f"INSERT INTO payments SELECT ?, ? WHERE NOT EXISTS (SELECT 1 FROM payments WHERE {TERMS_AND_PAYER} = ?)"
+    keyed = ((it, it.terms + it.payer) for it in transactions if it.terms is not None and it.payer)
+    return [it for it, key in keyed if books.execute(insert, [it.payload, it.id, key]).rowcount]
 
 
 nodes = tidewire.nodes_from_environment()

@@ -11,9 +11,20 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import copies
-from once import CLIENTS
+import equals
+import many_gaps
+import paying
+import signals
+import stalls
+from once import CLIENTS, PACKAGES
 
-CHECKS = {it.__name__: it for module in (copies,) for it in module.CHECKS}
+CHECKS = {it.__name__: it for module in (copies, equals, many_gaps, paying, signals, stalls) for it in module.CHECKS}
+# The commands cannot mix payloads with saved transactions, or endorse many. The tests of crates/client have those, and `submit` its own for signals.
+FOR_PACKAGES = {it.__name__ for module in (equals, paying, signals) for it in module.FOR_PACKAGES}
+
+
+def runs_of(name: str) -> list[str]:
+    return [name] if ":" in name else [f"{name}:{it}" for it in (PACKAGES if name in FOR_PACKAGES else CLIENTS)]
 
 
 def run_apart(name: str) -> bool:
@@ -27,7 +38,7 @@ parser = argparse.ArgumentParser(usage=__doc__)
 parser.add_argument("--jobs", type=int, default=6)
 parser.add_argument("names", nargs="*", default=list(CHECKS))
 options = parser.parse_args()
-names = [name for it in options.names for name in ([it] if ":" in it else [f"{it}:{client}" for client in CLIENTS])]
+names = [run for name in options.names for run in runs_of(name)]
 if len(names) == 1:
     check, client = names[0].split(":")
     sys.exit(not CHECKS[check](client))

@@ -2,12 +2,13 @@
 
 import os
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import packages
-from harness import BINARY, ROOT, say, spawn
+from harness import BINARY, ROOT, need, say, spawn
 
-CLIENTS = ["command", "python", "typescript"]
+PACKAGES = ["python", "typescript"]
+CLIENTS = ["command", *PACKAGES]
 SOURCES = {
     "python": """
 import sys, tidewire
@@ -25,6 +26,14 @@ for (const line of readFileSync(lines, "utf8").split("\\n")) all.push(await subm
 for (const it of all) console.log(await it.result.catch(() => "-"));
 """,
 }
+
+
+def words_of(client: str, sources: Mapping[str, str], *arguments: object) -> list[list[str]]:
+    """What a package's program prints."""
+    process, lines = packages.start(client, sources, *arguments)
+    need(process.wait(120) == 0, "the program has failed")
+    say(*lines()[:5])
+    return lines()
 
 
 def submit(

@@ -12,6 +12,10 @@ const BATCH_BYTES_MAX = 512 << 10;
 const [BATCHES_MIN, GAP_MAX_MS] = [4, 1000];
 /** After a stream that could not be opened. */
 const RETRY_AFTER_MS = 60_000;
+/** After one that has stalled, as some proxies have them do once a write blocks. It may also have been the node that was silent. */
+const RETRY_AFTER_A_STALL_MS = 6 * 3_600_000;
+/** A stream answers each transaction as it comes, and not each batch. */
+const STREAM_TIMEOUT_MS = TIMEOUT_MS + uploadMs(SIZE_MAX);
 /** The batches under way on it. */
 const WINDOW_MAX = 8;
 /** A slower answer may mean that the line is full, and then each batch would only wait behind the others. */
@@ -24,7 +28,8 @@ export class Uplink {
   /** Of the last batch, and how many in a row have had the same. */
   #last: { node?: Node; tag?: string; run: number; at: number } = { run: 0, at: 0 };
   #stream: Stream | undefined;
-  readonly #failedAt = new Map<Node | undefined, number>();
+  /** When the next stream may be opened. */
+  readonly #dueAt = new Map<Node | undefined, number>();
   #window = 1;
 
   firstBatch<Item extends { transaction: Transaction }>(items: Iterable<Item>): Item[] {
@@ -52,8 +57,7 @@ export class Uplink {
     const stream = isFirst ? this.#streamFor(node, untilRelayed, tag) : this.#stream;
     if (!stream?.isOpen) return () => this.send(node, batch, { untilRelayed, tag });
     const [began, transactions] = [performance.now(), batch.map((it) => it.transaction)];
-    const size = transactions.reduce((sum, it) => sum + it.raw.length, 0);
-    const answers = stream.send(transactions, TIMEOUT_MS + uploadMs(size));
+    const answers = stream.send(transactions, STREAM_TIMEOUT_MS);
     return async () => {
       const window = this.#window;
       this.#window = 1;
@@ -83,7 +87,8 @@ export class Uplink {
 
   /** An open stream keeps the program running, and keeps to one node behind an address. */
   hangUp(): void {
-    if (this.#stream?.hasFailedToOpen) this.#failedAt.set(this.#last.node, performance.now());
+    if (this.#stream?.hasFailedToOpen) this.#dueAt.set(this.#last.node, performance.now() + RETRY_AFTER_MS);
+    if (this.#stream?.hasStalled) this.#dueAt.set(this.#last.node, performance.now() + RETRY_AFTER_A_STALL_MS);
     this.#stream?.close();
     [this.#stream, this.#last, this.#window] = [undefined, { run: 0, at: 0 }, 1];
   }
@@ -92,7 +97,7 @@ export class Uplink {
     const [now, last] = [performance.now(), this.#last];
     if (node !== last.node || tag !== last.tag || now - last.at > GAP_MAX_MS || this.#stream?.hasEnded) this.hangUp();
     this.#last = { node, tag, run: this.#last.run + 1, at: now };
-    const isDue = now - (this.#failedAt.get(node) ?? Number.NEGATIVE_INFINITY) >= RETRY_AFTER_MS;
+    const isDue = now >= (this.#dueAt.get(node) ?? 0);
     if (MAY_STREAM && isDue && this.#last.run >= BATCHES_MIN) this.#stream ??= new Stream(node, untilRelayed, tag);
     return this.#stream;
   }

@@ -1,3 +1,5 @@
+import type { Transaction } from "./transaction.js";
+
 /** Any error of this package. */
 export class TidewireError extends Error {
   override name = this.constructor.name;
@@ -9,8 +11,10 @@ export class Rejected extends TidewireError {}
 /** No node has served in time. No payment was sent. */
 export class Unavailable extends TidewireError {}
 
-/** The payment may spread or may not. It is safe to submit the same transaction again. */
-export class Unconfirmed extends TidewireError {}
+/** The payment may spread or may not. It is safe to submit the same `transaction` again. */
+export class Unconfirmed extends TidewireError {
+  declare readonly transaction: Transaction;
+}
 
 /**
  * Its stamp, or a lost ancestor's, has grown too old, so only a new `submit` can get the payment through.
@@ -19,8 +23,15 @@ export class Unconfirmed extends TidewireError {}
  */
 export class Outdated extends Unconfirmed {}
 
+/** For a wallet: each node that was reached has refused the stamp of a fresh endorsement, and none can hold it. */
+export class Misdated extends Outdated {
+  override name = "Outdated";
+}
+
 /** Its sponsor's grant is void, so it spreads no further. A ledger may have seen it, so keep its serial number in a new one. */
-export class Voided extends TidewireError {}
+export class Voided extends TidewireError {
+  declare readonly transaction: Transaction;
+}
 
 /** One node has refused one request, or has not answered it. */
 export class NodeError extends TidewireError {

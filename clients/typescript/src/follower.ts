@@ -61,6 +61,8 @@ interface Answer {
   voids?: NamedVoid[];
   /** A listing with gaps has reached its end. */
   gaps?: Gap[];
+  /** Before those that are too early were left out. */
+  hadAdmissions?: boolean;
 }
 
 interface CheckedAnswer extends Answer {
@@ -135,7 +137,8 @@ export class Follower {
       tried.add(this.#nodes.current);
       // Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
       const isListing: boolean = isAtEnd && !follow && !hasListed;
-      const reading: Promise<Answer> = isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd && follow);
+      const read = (): Promise<Answer> => (isListing ? this.#list({ inPart: false }) : this.#read(isAtEnd && follow));
+      const reading: Promise<Answer> = isListing || hasListed ? despiteALimit(read) : read();
       const page: CheckedAnswer | NodeError = await reading.then((it) => this.#check(it)).catch(NodeError.of);
       signal?.throwIfAborted();
       if (page instanceof NodeError) {
@@ -160,7 +163,8 @@ export class Follower {
         hasListed = (hasListed || isListing) && !page.partial;
         if (isAtEnd && !follow) {
           // A node checks an empty page with its peers, but not always one that has admissions.
-          if (!isListing && !page.partial && (hasListed || page.admissions.length === 0)) return;
+          const isChecked = hasListed || !(page.admissions.length > 0 || page.hadAdmissions);
+          if (!isListing && !page.partial && isChecked) return;
           continue;
         }
         // A node that lacks something is still better than none, unless the end is wanted.
@@ -188,7 +192,7 @@ export class Follower {
     this.#hasBacklog = false;
     if (hasBacklog && performance.now() >= this.#mayListAt) {
       try {
-        return await this.#list({ inPart: true });
+        return await despiteALimit(() => this.#list({ inPart: true }));
       } catch (error) {
         // A proxy may pass only pages, and so may a limit on streams.
         const restMs = NodeError.of(error).status === 429 ? LISTING_REST_AT_A_LIMIT_MS : LISTING_REST_MS;
@@ -221,7 +225,8 @@ export class Follower {
       if (tookMs > marginMs) continue;
       const startMs = (page.time_ms ?? 0) - Math.ceil((agoMs + tookMs) * CLOCK_RATE_MAX);
       const first = page.admissions.findIndex((it) => it.admitted_at_ms >= startMs);
-      return { ...page, admissions: first < 0 ? [] : page.admissions.slice(first) };
+      const admissions = first < 0 ? [] : page.admissions.slice(first);
+      return { ...page, admissions, hadAdmissions: page.admissions.length > 0 };
     }
   }
 
@@ -230,20 +235,8 @@ export class Follower {
     return this.#nodes.current.request(PATH, "next", request);
   }
 
-  /** The page before it may have used up the customer's allowance. */
-  async #list(manner: { inPart: boolean }): Promise<Answer> {
-    try {
-      return await this.#listOnce(manner);
-    } catch (error) {
-      const { status, retryAfterMs } = NodeError.of(error);
-      if (status !== 429) throw error;
-      await sleep(Math.min(retryAfterMs, LISTING_REST_AT_A_LIMIT_MS));
-    }
-    return this.#listOnce(manner);
-  }
-
   /** A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it. */
-  async #listOnce({ inPart }: { inPart: boolean }): Promise<Answer> {
+  async #list({ inPart }: { inPart: boolean }): Promise<Answer> {
     const query = {
       ...this.#filter,
       follow: false,
@@ -261,7 +254,8 @@ export class Follower {
     const [partial, behind] = [inPart && lines.some((it) => it.partial), inPart && lines.some((it) => it.behind)];
     const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
     const [voids, gaps] = [lines.findLast((it) => it.voids)?.voids, lines.at(-1)?.gaps];
-    if (query.gaps && !gaps) throw new NodeError(`${this.#nodes.current.url}: the listing was broken off`);
+    if ((lines.length === 0 && !inPart) || (query.gaps && !gaps))
+      throw new NodeError(`${this.#nodes.current.url}: the listing was broken off`);
     return { admissions, next, overdue, more: inPart, partial, behind, voids, gaps };
   }
 
@@ -312,6 +306,18 @@ export class Follower {
       (this.#options.onWarning ?? console.warn)(`tidewire: ${words}`);
     }
   }
+}
+
+/** For a read that follows another at once, which may have used up the customer's allowance. */
+async function despiteALimit(read: () => Promise<Answer>): Promise<Answer> {
+  try {
+    return await read();
+  } catch (error) {
+    const { status, retryAfterMs } = NodeError.of(error);
+    if (status !== 429) throw error;
+    await sleep(Math.min(retryAfterMs, LISTING_REST_AT_A_LIMIT_MS));
+  }
+  return read();
 }
 
 /** What a node says that it lacks. An empty page waits for its slowest peer, and an empty listing does not. */

@@ -82,6 +82,8 @@ export interface Terms extends Pick<Request, "tag" | "onName"> {
 /** One node's API: one request for each call, and no retries. */
 export class Node {
   readonly url: string;
+  /** If false, each request ends its connection, so that a load balancer may give the next one to a better node. */
+  keepsConnections = true;
   readonly #token: string | undefined;
 
   /** `address` is `HOST:PORT`, or the URL of a proxy in front of the node. */
@@ -173,6 +175,8 @@ export class Node {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
     const headers = this.#headers(request.tag);
+    // A browser leaves it out.
+    if (!this.keepsConnections) headers.set("Connection", "close");
     if (body) headers.set("Content-Type", typeof body === "string" ? "application/json" : "application/octet-stream");
     const timeout = new AbortController();
     const startTimer = () => setTimeout(() => timeout.abort(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);

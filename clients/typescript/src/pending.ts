@@ -1,7 +1,7 @@
 /** A payment on its way: what each node has said of it, when it is tried again, and how it ends. */
 
 import { REST_AT_A_LIMIT_MS } from "./ancestors.js";
-import { Outdated, Rejected, Unconfirmed } from "./errors.js";
+import { Misdated, Outdated, Rejected, Unconfirmed, Voided } from "./errors.js";
 import type { Holder } from "./holders.js";
 import type { Node } from "./node.js";
 import type { Transaction } from "./transaction.js";
@@ -23,7 +23,7 @@ export interface Submission {
 }
 
 export interface Setback {
-  obstacle: "refused" | "limited" | "too old" | "unrelayed" | "other";
+  obstacle: "refused" | "limited" | "too old" | "misdated" | "unsent" | "unrelayed" | "other";
   words: string;
   retryAfterMs?: number;
 }
@@ -32,7 +32,9 @@ export class Pending {
   readonly submission: Submission;
   readonly parents: string[];
   finish: (error?: Error) => void = () => {};
-  /** Whether a node may have got it, and not only turned it away at a limit. */
+  /** Whether a wallet has just had it endorsed, and would sign again. */
+  isFresh = false;
+  /** Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one. */
   wasJudged = false;
   isUnderWay = false;
   wasAccepted = false;
@@ -61,8 +63,10 @@ export class Pending {
     let isHeeded = false;
     const result = new Promise<string>((resolve, reject) => {
       this.finish = (error) => {
-        noteFinished(this);
+        if (error instanceof Unconfirmed || error instanceof Voided)
+          Object.defineProperty(error, "transaction", { value: this.transaction });
         if (error && !isHeeded) nameAtExit(this.transaction.id, error);
+        noteFinished(this);
         return error ? reject(error) : resolve(this.transaction.id);
       };
     });
@@ -117,6 +121,10 @@ export class Pending {
     if (this.#lastObstacles.size < nodes) return undefined;
     if (isRefused && this.isNew) return new Rejected(words);
     const obstacles = [...this.#lastObstacles.values()];
+    const reached =
+      this.isFresh && !this.wasJudged ? obstacles.filter((it) => it !== "unsent" && it !== "refused") : [];
+    if (reached.length > 0 && reached.every((it) => it === "too old" || it === "misdated"))
+      return new Misdated(`the nodes refuse the stamp of ${id}, which is its sponsor's time: ${words}`);
     if (now >= this.deadline || isRefused || obstacles.filter((it) => it === "too old").length === nodes) {
       if (!obstacles.includes("too old") || this.wasAccepted) {
         return new Unconfirmed(`${id} may still spread: ${words}`);

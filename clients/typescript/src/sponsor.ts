@@ -9,6 +9,7 @@ export interface SponsorStatus {
   key: string;
   network_id: string;
   time_ms: number;
+  max_clock_error_ms?: number | null;
 }
 
 /** Why a sponsor has not endorsed a draft. It has then counted nothing. */

@@ -9,26 +9,48 @@ const REMEMBERED_MAX = 200_000;
 const LEAD_MAX_MS = 500;
 /** An earlier stamp that is further ahead was made by a clock that has since been put right. */
 const CLOCK_ERROR_MAX_MS = 120_000;
+/** It bounds the parents' stamps that are kept: five times what nodes allow by default. */
+const AHEAD_MAX_MS = 600_000;
 
 export class Stamps {
   /** By a hash of the contents. A collision only costs a millisecond. */
   readonly #lastMs = new Recent<number, number>(REMEMBERED_MAX);
+  /** By the latest parent's stamp: the last stamp that was ahead of the clock, and so could be made again. */
+  #ahead = new Map<number, number>();
+  /** What that was when stamps may last have been forgotten. New ones lie beyond it. */
+  #floors = new Map<number, number>();
+  #count = 0;
   #turn: Promise<unknown> = Promise.resolve();
 
   /** The draft's own stamp is the earliest that its parents allow. */
   async stamp(draft: Bytes, nowMs: number): Promise<Transaction> {
     const [view, hash, calledAt] = [new DataView(draft.buffer), hashOf(draft.subarray(9)), performance.now()];
     this.#turn = this.#turn.then(() => {
-      const earliestMs = Math.max(Math.floor(nowMs + performance.now() - calledAt), Number(view.getBigUint64(1)));
-      const gapMs = (this.#lastMs.get(hash) ?? 0) + 1 - earliestMs;
-      const leadMs = gapMs > 0 && gapMs < CLOCK_ERROR_MAX_MS ? gapMs : 0;
-      this.#lastMs.set(hash, earliestMs + leadMs);
-      view.setBigUint64(1, BigInt(earliestMs + leadMs));
+      const [timeMs, parentsMs] = [Math.floor(nowMs + performance.now() - calledAt), Number(view.getBigUint64(1))];
+      const earliestMs = Math.max(timeMs, parentsMs);
+      const leadMs = leadBeyond(this.#lastMs.get(hash), earliestMs);
+      const stampMs = earliestMs + Math.max(leadMs, leadBeyond(this.#floors.get(parentsMs), earliestMs));
+      this.#lastMs.set(hash, stampMs);
+      this.#noteLead(parentsMs, stampMs, timeMs);
+      view.setBigUint64(1, BigInt(stampMs));
       return leadMs > LEAD_MAX_MS ? sleep(1) : undefined;
     });
     await this.#turn;
     return Transaction.parse(draft);
   }
+
+  #noteLead(parentsMs: number, stampMs: number, nowMs: number): void {
+    if (stampMs > nowMs && stampMs - nowMs <= AHEAD_MAX_MS)
+      this.#ahead.set(parentsMs, Math.max(stampMs, this.#ahead.get(parentsMs) ?? 0));
+    if (++this.#count % (REMEMBERED_MAX / 2) !== 0) return;
+    this.#floors = new Map([...this.#ahead].filter(([, it]) => it >= nowMs));
+    this.#ahead = new Map(this.#floors);
+  }
+}
+
+function leadBeyond(lastMs: number | undefined, earliestMs: number): number {
+  const leadMs = (lastMs ?? 0) + 1 - earliestMs;
+  return leadMs > 0 && leadMs < CLOCK_ERROR_MAX_MS ? leadMs : 0;
 }
 
 /** FNV-1a. */

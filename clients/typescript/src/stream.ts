@@ -14,6 +14,8 @@ export class Stream {
   isOpen = false;
   /** Whether it has ended before that, and not by `close`. */
   hasFailedToOpen = false;
+  /** Whether it has ended by a silence. */
+  hasStalled = false;
   readonly #node: Node;
   readonly #abort = new AbortController();
   readonly #decoder = new TextDecoder();
@@ -97,7 +99,10 @@ export class Stream {
   }
 
   async #within(timeoutMs: number, work: () => Promise<void>): Promise<void> {
-    const timer = setTimeout(() => this.#fail(new Error(`no answer in ${timeoutMs} ms`)), timeoutMs);
+    const timer = setTimeout(() => {
+      this.hasStalled = this.isOpen;
+      this.#fail(new Error(`no answer in ${timeoutMs} ms`));
+    }, timeoutMs);
     await work().catch((error) => this.#fail(error));
     clearTimeout(timer);
   }

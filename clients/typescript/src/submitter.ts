@@ -30,6 +30,9 @@ const RESTAMPS_MAX = 12;
 /** A browser would not send a request whose header the node or its proxy has not allowed. */
 const MAY_SEND_A_TAG = "process" in globalThis;
 
+/** For a wallet. The package does not export it. */
+export const SUBMIT_FRESH = Symbol();
+
 type DeadEnd = typeof Rejected | typeof Outdated;
 
 export interface SubmitterOptions {
@@ -63,6 +66,7 @@ export class Submitter {
   #serving: Node | undefined;
   /** Those that have not answered their last try. */
   readonly #silent = new Set<Node>();
+  readonly #unasked = new Set<Node>();
   /** The last to have accepted something. */
   #taker: Node | undefined;
   #servedAt = Number.NEGATIVE_INFINITY;
@@ -113,15 +117,23 @@ export class Submitter {
     return this.#enqueue(copy, { isNew: false });
   }
 
-  #enqueue(transaction: Transaction, { isNew }: { isNew: boolean }): Submission {
+  /** The same for a transaction that was never sent before. */
+  async [SUBMIT_FRESH](transaction: Transaction): Promise<Submission> {
+    const copy = await Transaction.parse(transaction.raw);
+    await this.#room.take(copy.raw.length, { forANewStamp: false });
+    return this.#enqueue(copy, { isNew: false, isFresh: true });
+  }
+
+  #enqueue(transaction: Transaction, { isNew, isFresh = false }: { isNew: boolean; isFresh?: boolean }): Submission {
     const repeated = this.#pending.get(transaction.id);
     if (repeated) {
       this.#room.giveBack(transaction.raw.length);
-      repeated.isNew = false;
+      [repeated.isNew, repeated.isFresh] = [false, false];
       return repeated.submission;
     }
     if (this.#deadEnds.get(transaction.id)) this.#deadEnds.set(transaction.id, false);
     const pending = new Pending(transaction, this.#newDeadline(), isNew);
+    pending.isFresh = isFresh;
     this.#pending.set(transaction.id, pending);
     if (!this.#isSending) void this.#run();
     return pending.submission;
@@ -152,7 +164,11 @@ export class Submitter {
   async #offer(node: Node, batch: Pending[]): Promise<boolean> {
     const isThere = await this.#attempt(node, batch, () => this.#isThere(node, batch));
     const isSound = isThere && (await this.#send(node, batch));
-    if (isThere && this.#answering === node) this.#silent.delete(node);
+    node.keepsConnections = isSound || this.#serving === node;
+    const hasAnswered = isThere && this.#answering === node;
+    // A balancer that takes turns may give every short question to a sound node, and every batch to a silent one.
+    if (isThere && !hasAnswered && this.#silent.has(node) && !this.#unasked.delete(node)) this.#unasked.add(node);
+    if (hasAnswered) this.#silent.delete(node);
     else this.#silent.add(node);
     return isSound;
   }
@@ -196,8 +212,14 @@ export class Submitter {
     return isSound;
   }
 
+  /** Only new payments may go with the tag, so a batch has no others beside them. What descends from those waits too. */
   #nextBatch(): Pending[] {
-    return this.#uplink.firstBatch(this.#worthSending());
+    const [due, leftOut] = [this.#uplink.firstBatch(this.#worthSending()), new Set<string>()];
+    return due.filter(({ isNew, parents, transaction }) => {
+      const isLikeTheFirst = isNew === due[0]?.isNew && !parents.some((id) => leftOut.has(id));
+      if (!isLikeTheFirst) leftOut.add(transaction.id);
+      return isLikeTheFirst;
+    });
   }
 
   /** Ends the others. They would use up a customer's allowance, while those behind them grew too old in turn. */
@@ -258,7 +280,7 @@ export class Submitter {
 
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
   async #isThere(node: Node, batch: readonly Pending[]): Promise<boolean> {
-    if (node === this.#answering) return true;
+    if (node === this.#answering || (this.#unasked.has(node) && !this.#serving)) return true;
     const idleMs = performance.now() - this.#servedAt;
     try {
       const isServed = this.#serving === this.#taker && this.#taker !== node && idleMs < SERVING_LIFE_MS;
@@ -275,7 +297,7 @@ export class Submitter {
       if (trouble.status && trouble.status < 500) return true;
       this.#tryLater(
         node,
-        Array.from(this.#due(), (it) => [it, setbackOf(trouble)]),
+        Array.from(this.#due(), (it) => [it, { ...setbackOf(trouble), obstacle: "unsent" }]),
       );
       return false;
     }
@@ -302,8 +324,8 @@ export class Submitter {
       for (const pending of NodeError.of(error).isFinal ? unjudged : []) pending.wasJudged = false;
       throw error;
     });
-    for (const [pending, { limit }] of verdicts) {
-      if (limit) pending.wasJudged = !unjudged.has(pending);
+    for (const [pending, { code, limit }] of verdicts) {
+      if (limit || (pending.isFresh && code === "clock")) pending.wasJudged = !unjudged.has(pending);
     }
     if (verdicts.some(([, it]) => it.code === "accepted")) this.#taker = node;
     const reached = verdicts.find(([, it]) => it.limit)?.[1].limit;
@@ -457,5 +479,6 @@ function setbackIn(node: Node, { code, detail = code, limit }: Verdict, isTooOld
   }
   const words = `${node.url}: ${detail}`;
   if (limit) return { obstacle: "limited", words, retryAfterMs: limit.retry_after_ms };
-  return { obstacle: isTooOld ? "too old" : "other", words };
+  if (isTooOld) return { obstacle: "too old", words };
+  return { obstacle: code === "clock" ? "misdated" : "other", words };
 }

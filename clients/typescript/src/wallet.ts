@@ -6,16 +6,27 @@
  */
 
 import { sleep } from "./clock.js";
-import { NodeError, Rejected, type TidewireError, Unavailable, Voided } from "./errors.js";
+import {
+  Misdated,
+  NodeError,
+  Outdated,
+  Rejected,
+  type TidewireError,
+  Unavailable,
+  Unconfirmed,
+  Voided,
+} from "./errors.js";
 import { Merging } from "./merging.js";
 import type { Signer } from "./signer.js";
 import { type Denial, REQUEST_BYTES_MAX, REQUEST_DRAFTS_MAX, Sponsor } from "./sponsor.js";
-import type { Submitter } from "./submitter.js";
+import { SUBMIT_FRESH, type Submitter } from "./submitter.js";
 import { type Bytes, envelope, fromHex, hex, PAYER_SIZE, stampOf, Transaction } from "./transaction.js";
 
 const [REST_MIN_MS, REST_MAX_MS] = [100, 2000];
 /** A sponsor takes stamps up to 2 s ahead, and its clock may be put back a little between two requests. */
 const LEAD_MS = 1900;
+/** For a sponsor that does not say what its nodes allow. */
+const MAX_CLOCK_ERROR_MS = 120_000;
 
 export interface Payment {
   /** Any bytes. They need a serial number: equal terms may become one transaction, and one payment may become two. */
@@ -30,6 +41,8 @@ class Known {
   constructor(
     readonly key: Bytes,
     readonly timeMs: number,
+    /** For how long an endorsement may be kept from its caller: half of what nodes allow. */
+    readonly keepsForMs: number,
   ) {}
 
   get nowMs(): number {
@@ -49,6 +62,8 @@ class Order {
   isHeldUp = false;
   words = "it was not its turn";
   result: Transaction | TidewireError | undefined;
+  /** The number of the last that was asked. */
+  sponsor = 0;
 
   /** It keeps copies, since the caller may fill its buffers again. */
   constructor({ terms, parents = [] }: Payment) {
@@ -56,6 +71,11 @@ class Order {
     this.terms = plain.subarray(plain.length - terms.byteLength);
     this.parents = [...parents];
     this.size = 4 + plain.length + PAYER_SIZE;
+  }
+
+  get transaction(): Transaction {
+    if (this.result instanceof Transaction) return this.result;
+    throw this.result;
   }
 
   get earliestMs(): number {
@@ -94,41 +114,60 @@ export class Wallet {
     this.#patienceMs = patienceMs;
   }
 
-  /** Ends once the submitter has its result. If the grant is void it signs again, and a ledger may see both. */
+  /**
+   * Ends once the submitter has its result. If the grant is void it signs again, and a ledger may see both.
+   *
+   * It also does if nodes refuse its sponsor's time, and none can hold the transaction.
+   */
   async pay(submitter: Submitter, terms: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    const [copy, deadline] = [new Order({ terms, parents }), performance.now() + this.#patienceMs];
-    let voided: Voided | undefined;
-    for (let restMs = REST_MIN_MS; ; restMs = Math.min(2 * restMs, REST_MAX_MS)) {
-      // After a void, the sponsors' error would say that nothing was sent.
-      const transaction = await this.endorse(copy.terms, copy.parents).catch((error) =>
-        Promise.reject(voided ?? error),
-      );
-      const number = this.#preferred;
+    const copy = new Order({ terms, parents });
+    let [voided, deadline]: [Voided?, number?] = [];
+    for (let [restMs, tries] = [REST_MIN_MS, 1]; ; tries++, restMs = Math.min(2 * restMs, REST_MAX_MS)) {
+      const order = new Order(copy);
       try {
-        await (await submitter.submitTransaction(transaction)).result;
-        return transaction;
+        await this.#endorse([order]);
+        await (await submitter[SUBMIT_FRESH](order.transaction)).result;
+        return order.transaction;
       } catch (error) {
-        if (!(error instanceof Voided) || performance.now() >= deadline) throw error;
-        voided = error;
+        if (error instanceof Voided || error instanceof Outdated) this.#passOver(order.sponsor);
+        if (error instanceof Unconfirmed && !(error instanceof Misdated)) throw error;
+        if (error instanceof Voided) voided = error;
+        deadline ??= performance.now() + this.#patienceMs;
+        const isOver = performance.now() >= deadline && tries >= this.#sponsors.length;
+        // After a void, any other error would say that nothing was sent.
+        if (!(error instanceof Voided || error instanceof Misdated) || isOver) throw voided ?? error;
       }
-      this.#passOver(number);
       await sleep(restMs);
     }
   }
 
   /** The transaction for `submitTransaction`. Its ID can be a parent at once. It throws `Rejected` or `Unavailable`. */
   async endorse(terms: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    const [result] = await this.endorseAll([{ terms, parents }]);
-    if (result instanceof Transaction) return result;
-    throw result;
+    const order = new Order({ terms, parents });
+    await this.#endorse([order]);
+    return order.transaction;
   }
 
-  /** The same for many, in few requests. Submit them within two minutes of their stamps. */
+  /**
+   * The same for many, in few requests. Submit them at once.
+   *
+   * It returns before the first is half as old as nodes allow. Those that a limit has held up so long are `Unavailable`.
+   */
   async endorseAll(payments: Iterable<Payment>): Promise<(Transaction | TidewireError)[]> {
-    const [orders, count] = [Array.from(payments, (it) => new Order(it)), this.#sponsors.length];
+    const orders = Array.from(payments, (it) => new Order(it));
+    await this.#endorse(orders);
+    return orders.flatMap((it) => it.result ?? []);
+  }
+
+  /** Gives each its result. */
+  async #endorse(orders: Order[]): Promise<void> {
+    const count = this.#sponsors.length;
     let [open, number, servedAt, restMs, failures] = [orders, this.#preferred, performance.now(), REST_MIN_MS, 0];
-    while (open.length > 0) {
-      await this.#offer(this.#sponsors[number] as Merging, open, servedAt + this.#patienceMs - performance.now());
+    for (let dueAt = Number.POSITIVE_INFINITY; open.length > 0 && performance.now() < dueAt;) {
+      const waitMaxMs = Math.min(servedAt + this.#patienceMs, dueAt) - performance.now();
+      const keepsForMs = await this.#offer(this.#sponsors[number] as Merging, open, waitMaxMs);
+      for (const order of open) order.sponsor = number;
+      if (open.some((it) => it.result instanceof Transaction)) dueAt = Math.min(dueAt, performance.now() + keepsForMs);
       if (open.some((it) => it.result)) [servedAt, restMs, failures] = [performance.now(), REST_MIN_MS, 0];
       open = open.filter((it) => !it.result);
       const idleMs = performance.now() - servedAt;
@@ -146,7 +185,8 @@ export class Wallet {
       await sleep(restMs * (1 + Math.random() / 2));
       restMs = Math.min(2 * restMs, REST_MAX_MS);
     }
-    return orders.flatMap((it) => it.result ?? []);
+    for (const it of open)
+      it.result = new Unavailable(`${it.words}, and the others must be submitted before they grow too old`);
   }
 
   #passOver(number: number): number {
@@ -155,8 +195,8 @@ export class Wallet {
     return next;
   }
 
-  /** Asks one sponsor for as many as one request holds. */
-  async #offer(requests: Merging, orders: Order[], waitMaxMs: number): Promise<void> {
+  /** Asks one sponsor for as many as one request holds. Returns for how long those that it has endorsed keep. */
+  async #offer(requests: Merging, orders: Order[], waitMaxMs: number): Promise<number> {
     const { sponsor } = requests;
     try {
       const known = this.#known.get(sponsor) ?? (await this.#meet(sponsor));
@@ -170,17 +210,19 @@ export class Wallet {
         orders.filter((it) => it.earliestMs <= Math.max(firstMs, nowMs + LEAD_MS)),
         nowMs,
       );
-      if (signed.length === 0) return;
+      if (signed.length === 0) return 0;
       const drafts = signed.map(([, draft]) => draft);
       const { timeMs, results } = await requests.endorse(drafts, (body) => this.#signer.signRequest(known.key, body));
-      this.#known.set(sponsor, new Known(known.key, timeMs));
+      this.#known.set(sponsor, new Known(known.key, timeMs, known.keepsForMs));
       for (const [at, result] of results.entries()) signed[at]?.[0].note(sponsor, result);
+      return known.keepsForMs;
     } catch (error) {
       if (!(error instanceof NodeError)) throw error;
       // It may have a new key, or be another behind the same address.
       this.#known.delete(sponsor);
       for (const order of orders)
         order.note(sponsor, { code: error.isFinal ? "refused" : "unavailable", detail: error.message });
+      return 0;
     }
   }
 
@@ -206,6 +248,6 @@ export class Wallet {
     const status = await sponsor.status();
     if (status.network_id !== hex(this.#signer.networkId))
       throw new NodeError("it serves a network of another name or owner", 400);
-    return new Known(fromHex(status.key), status.time_ms);
+    return new Known(fromHex(status.key), status.time_ms, (status.max_clock_error_ms ?? MAX_CLOCK_ERROR_MS) / 2);
   }
 }

@@ -77,6 +77,18 @@ impl Sponsor {
         self.client.get_json("/v1/sponsor").await
     }
 
+    /// With the network's `max-clock-error`, if it says that.
+    pub(crate) async fn status_with_clock_error(&self) -> Result<(SponsorStatus, Option<u64>), Error> {
+        #[derive(Deserialize)]
+        struct Status {
+            #[serde(flatten)]
+            status: SponsorStatus,
+            max_clock_error_ms: Option<u64>,
+        }
+        let Status { status, max_clock_error_ms } = self.client.get_json("/v1/sponsor").await?;
+        Ok((status, max_clock_error_ms))
+    }
+
     /// For a gateway with a token: asks for the endorsement of any payers' drafts, up to [`request::BYTES_MAX`] in all.
     pub async fn endorse(&self, drafts: &[&[u8]]) -> Result<Endorsements, Error> {
         self.post("/v1/endorsements", request::join(drafts.iter().copied()), drafts).await

@@ -21,6 +21,10 @@ BATCH_BYTES_MAX = 512 << 10
 BATCHES_MIN, GAP_MAX = 4, 1.0
 # After a stream that could not be opened.
 RETRY_AFTER = 60.0
+# After one that has stalled, as some proxies have them do once a write blocks. It may also have been the node that was silent.
+RETRY_AFTER_A_STALL = 6 * 3600.0
+# A stream answers each transaction as it comes, and not each batch.
+STREAM_TIMEOUT = TIMEOUT + upload_time(SIZE_MAX)
 # The batches under way on it. Their answers fit in what a node keeps unread, so one thread can both write and read.
 WINDOW_MAX = 4
 # A slower answer may mean that the line is full, and then each batch would only wait behind the others.
@@ -41,6 +45,7 @@ class Uplink:
         self._stream: Stream | None = None
         self._opened: queue.SimpleQueue[tuple[Terms, Stream]] = queue.SimpleQueue()
         self._tried_at: dict[Terms, float] = {}
+        self._stalled_at: dict[Node, float] = {}
         self._window = 1
 
     def has_room(self, terms: Terms, under_way: int) -> bool:
@@ -52,7 +57,7 @@ class Uplink:
         stream = self._stream_for(terms) if is_first else self._stream
         if not stream:
             return lambda: self.send(terms[0], batch, terms[1], terms[2])
-        began, indices = time.monotonic(), stream.send(batch, TIMEOUT + upload_time(sum(len(it.raw) for it in batch)))
+        began, indices = time.monotonic(), stream.send(batch, STREAM_TIMEOUT)
 
         def finish() -> list[Json]:
             window, self._window = self._window, 1
@@ -81,6 +86,8 @@ class Uplink:
         """The next request may then reach another node behind the same address."""
         if self._stream:
             self._stream.close()
+            if self._stream.has_stalled and self._terms:
+                self._stalled_at[self._terms[0]] = time.monotonic()
         self._stream, self._run, self._window = None, 0, 1
 
     def _stream_for(self, terms: Terms) -> Stream | None:
@@ -94,7 +101,9 @@ class Uplink:
                 self._stream = stream
             else:
                 stream.close()
-        if not self._stream and self._run >= BATCHES_MIN and now - self._tried_at.get(terms, -1e9) >= RETRY_AFTER:
+        is_due = now - self._tried_at.get(terms, -1e9) >= RETRY_AFTER
+        is_due &= now - self._stalled_at.get(terms[0], -1e9) >= RETRY_AFTER_A_STALL
+        if not self._stream and self._run >= BATCHES_MIN and is_due:
             self._tried_at[terms] = now
             # No thread can be started while the program ends.
             with contextlib.suppress(RuntimeError):

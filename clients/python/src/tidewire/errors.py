@@ -1,5 +1,7 @@
 """What can go wrong, sorted by what the caller may conclude."""
 
+from .transaction import Transaction
+
 
 class TidewireError(Exception):
     """Any error of this package."""
@@ -14,7 +16,9 @@ class Unavailable(TidewireError):
 
 
 class Unconfirmed(TidewireError):
-    """The payment may spread or may not. It is safe to submit the same transaction again."""
+    """The payment may spread or may not. It is safe to submit the same `transaction` again."""
+
+    transaction: Transaction
 
 
 class Outdated(Unconfirmed):
@@ -24,8 +28,14 @@ class Outdated(Unconfirmed):
     """
 
 
+class Misdated(Outdated):
+    """For a wallet: each node that was reached has refused the stamp of a fresh endorsement, and none can hold it."""
+
+
 class Voided(TidewireError):
     """Its sponsor's grant is void, so it spreads no further. A ledger may have seen it, so keep its serial number in a new one."""
+
+    transaction: Transaction
 
 
 class NodeError(TidewireError):

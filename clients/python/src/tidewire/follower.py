@@ -10,8 +10,9 @@ import logging
 import math
 import time
 from collections import OrderedDict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
 from .errors import NodeError, Rejected, Unavailable
@@ -109,13 +110,14 @@ class Follower:
     def __iter__(self) -> Iterator[Page]:
         failing_since: float | None = None
         tried: set[Node] = set()
-        is_at_end, misses, refusals = False, 0, 0
+        is_at_end, has_listed, misses, refusals = False, False, 0, 0
         while True:
             tried.add(self._nodes[0])
             try:
                 # Behind a load balancer the next node may be cut off, so it waits only once a sound one has given all.
-                is_listing = is_at_end and not self._follow
-                page = self._list(in_part=False) if is_listing else self._read(wait=is_at_end)
+                is_listing = is_at_end and not self._follow and not has_listed
+                read = partial(self._list, False) if is_listing else partial(self._read, is_at_end and self._follow)
+                page = despite_a_limit(read) if is_listing or has_listed else read()
                 taken = self._take(page)
             except NodeError as error:
                 refusals = refusals + 1 if error.is_final else 0
@@ -123,16 +125,18 @@ class Follower:
                     raise Rejected(str(error)) from None
                 self._warn(trouble := str(error))
                 self._nodes.append(self._nodes.pop(0))
-                is_at_end, is_served, misses = False, False, misses + 1
+                is_at_end, has_listed, is_served, misses = False, False, False, misses + 1
             else:
                 given_at = time.monotonic()
                 yield taken
                 failing_since = failing_since and failing_since + time.monotonic() - given_at
                 refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
                 is_at_end = not page["more"] and not page["behind" if self._takes_gaps else "partial"]
+                has_listed = (has_listed or is_listing) and not page["partial"]
                 if is_at_end and not self._follow:
                     # A node checks an empty page with its peers, but not always one that has admissions.
-                    if is_listing or not (page["admissions"] or page["partial"]):
+                    is_checked = has_listed or not (page["admissions"] or page.get("had_admissions"))
+                    if page["is_whole"] if is_listing else is_checked and not page["partial"]:
                         self.gaps = as_gaps(page.get("gaps", ()))
                         return
                     continue
@@ -153,7 +157,7 @@ class Follower:
         has_backlog, self._has_backlog = self._has_backlog, False
         if has_backlog and time.monotonic() >= self._may_list_at:
             try:
-                return self._list(in_part=True)
+                return despite_a_limit(partial(self._list, True))
             except NodeError as error:
                 # A proxy may pass only pages, and so may a limit on streams.
                 self._may_list_at = time.monotonic() + (LISTING_REST_AT_A_LIMIT if error.status == 429 else LISTING_REST)
@@ -182,7 +186,7 @@ class Follower:
                 break
         start_ms = page.get("time_ms", 0) - on_a_nodes_clock(ago + took)
         wanted = itertools.dropwhile(lambda it: it.get("admitted_at_ms", start_ms) < start_ms, page["admissions"])
-        return {**page, "admissions": list(wanted)}
+        return {**page, "admissions": list(wanted), "had_admissions": bool(page["admissions"])}
 
     def _page(self, place: Json) -> Json:
         return self._nodes[0].request(
@@ -190,26 +194,18 @@ class Follower:
         )
 
     def _list(self, in_part: bool) -> Json:
-        """The page before it may have used up the customer's allowance."""
-        try:
-            return self._list_once(in_part)
-        except NodeError as error:
-            if error.status != 429:
-                raise
-            time.sleep(min(error.retry_after, LISTING_REST_AT_A_LIMIT))
-        return self._list_once(in_part)
-
-    def _list_once(self, in_part: bool) -> Json:
         """A whole listing is checked with the node's peers. A part says nothing of the end, so a page follows it."""
         manner = {"follow": False, "partial": in_part, "bodies": True, "portable": True, "heartbeats": True}
         query = {**manner, **self._filter, "after": self._cursor, "gaps": (self._takes_gaps and not in_part) or None}
         timeout = DIGEST_TIMEOUT if query["gaps"] else TIMEOUT
         text = self._nodes[0].download("/v1/admissions", query, self._keys, timeout, in_part=in_part)
         lines = lines_of(self._nodes[0], text)
-        if query["gaps"] and not (lines and "gaps" in lines[-1]):
+        if not (lines or in_part) or (query["gaps"] and "gaps" not in lines[-1]):
             raise NodeError(f"{self._nodes[0].url}: the listing was broken off")
         return {
             "gaps": lines[-1]["gaps"] if query["gaps"] else (),
+            # A proxy may end an answer properly that the node has broken off. Without a last line, a page has to show the end.
+            "is_whole": bool(lines) and ("gaps" in lines[-1] or "end" in lines[-1]),
             "admissions": [it for it in lines if "id" in it],
             "next": next((it["cursor"] for it in reversed(lines) if "cursor" in it), self._cursor),
             "overdue": any(it.get("overdue") for it in lines),
@@ -260,6 +256,17 @@ class Follower:
         if time.monotonic() >= self._warn_at:
             self._warn_at = time.monotonic() + 5
             log.warning(words)
+
+
+def despite_a_limit(read: Callable[[], Json]) -> Json:
+    """For a read that follows another at once, which may have used up the customer's allowance."""
+    try:
+        return read()
+    except NodeError as error:
+        if error.status != 429:
+            raise
+        time.sleep(min(error.retry_after, LISTING_REST_AT_A_LIMIT))
+    return read()
 
 
 def lines_of(node: Node, text: bytes) -> list[Json]:

@@ -10,10 +10,11 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from .ancestors import REST_AT_A_LIMIT
-from .errors import Outdated, Rejected, TidewireError, Unconfirmed
+from .errors import Misdated, Outdated, Rejected, TidewireError, Unconfirmed, Voided
 from .holders import Holder
 from .locks import Condition
 from .node import Node
+from .sentinel import sentinel
 from .transaction import Transaction
 
 REST_MAX = 8.0
@@ -40,6 +41,20 @@ class Submission(Future[str]):
     def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
         super().add_done_callback(lambda done: self._dispatch(lambda: fn(done)))
 
+    def result(self, timeout: float | None = None) -> str:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if error := super().exception(timeout):
+            sentinel.note_heeded(self.id)
+        return error
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        if isinstance(exception, Unconfirmed | Voided):
+            exception.transaction = self.transaction
+        super().set_exception(exception)
+
     def _leave_to_the_parent_process(self) -> None:
         """After a fork, its lock and its callbacks are the other process's."""
         Future.__init__(self)
@@ -50,6 +65,9 @@ class Obstacle(enum.Enum):
     REFUSED = enum.auto()
     LIMITED = enum.auto()
     TOO_OLD = enum.auto()
+    # Any other `clock`.
+    MISDATED = enum.auto()
+    UNSENT = enum.auto()
     UNRELAYED = enum.auto()
     OTHER = enum.auto()
 
@@ -68,7 +86,9 @@ class Pending:
     deadline: float
     # Any other may have been sent before, so a refused request does not show that it will not spread.
     is_new: bool
-    # Whether a node may have got it, and not only turned it away at a limit.
+    # Whether a wallet has just had it endorsed, and would sign again.
+    is_fresh: bool = False
+    # Whether a node may have got it, and not only turned it away at a limit, or for the stamp of a fresh one.
     was_judged: bool = False
     is_under_way: bool = False
     was_accepted: bool = False
@@ -111,6 +131,9 @@ class Pending:
         if not self.may_spread:
             return Rejected(setback.words)
         obstacles = list(self.last_obstacles.values())
+        reached = set(obstacles) - {Obstacle.UNSENT, Obstacle.REFUSED}
+        if self.is_fresh and not self.was_judged and reached and reached <= {Obstacle.TOO_OLD, Obstacle.MISDATED}:
+            return Misdated(f"the nodes refuse the stamp of {id}, which is its sponsor's time: {setback.words}")
         if now >= self.deadline or self.refusals == self.tries or obstacles.count(Obstacle.TOO_OLD) == node_count:
             if Obstacle.TOO_OLD in obstacles and not self.was_accepted:
                 return Outdated(

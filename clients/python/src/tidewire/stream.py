@@ -15,6 +15,7 @@ from .transaction import Transaction
 OPEN_TIMEOUT = 5.0
 # The longest honest line names 64 parents.
 LINE_BYTES_MAX = 1 << 20
+WRITE_BYTES = 64 << 10
 FAILURES = (OSError, http.client.HTTPException, ValueError, LookupError, TypeError)
 
 
@@ -23,6 +24,7 @@ class Stream:
 
     def __init__(self, node: Node, until_relayed: bool, tag: str | None) -> None:
         self._node, self._rest, self._count = node, b"", 0
+        self.has_stalled = False
         self._answers: dict[int, Json] = {}
         # The node's last line, or what else has ended it.
         self._end: Json | NodeError | None = None
@@ -68,7 +70,10 @@ class Stream:
         return [answer or (end if isinstance(end, dict) else {}) for answer in answers]
 
     def _write(self, data: bytes) -> None:
-        self._socket.sendall(b"%x\r\n%b\r\n" % (len(data), data))
+        chunk = b"%x\r\n%b\r\n" % (len(data), data)
+        # The timeout is for the whole of each call.
+        for at in range(0, len(chunk), WRITE_BYTES):
+            self._socket.sendall(chunk[at : at + WRITE_BYTES])
 
     def _read(self) -> None:
         piece = self._response.read1(1 << 16)
@@ -84,4 +89,5 @@ class Stream:
 
     def _fail(self, error: Exception) -> None:
         self._node.move_on()
+        self.has_stalled = isinstance(error, TimeoutError)
         self._end = NodeError(f"{self._node.url}: {error}")

@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from .errors import NodeError, Rejected, TidewireError, Unavailable, Voided
+from .errors import Misdated, NodeError, Outdated, Rejected, TidewireError, Unavailable, Voided
 from .merging import Merging
 from .node import Json
 from .signer import Signer
@@ -22,6 +22,8 @@ from .transaction import Transaction
 REST_MIN, REST_MAX = 0.1, 2.0
 # A sponsor takes stamps up to 2 s ahead, and its clock may be put back a little between two requests.
 LEAD_MS = 1900
+# For a sponsor that does not say what its nodes allow.
+MAX_CLOCK_ERROR_MS = 120_000
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,8 @@ class Known:
     key: bytes
     time_ms: int
     heard_at: float
+    # For how long an endorsement may be kept from its caller: half of what nodes allow.
+    keeps_for: float
 
     def now_ms(self) -> int:
         return self.time_ms + int(1000 * (time.monotonic() - self.heard_at))
@@ -49,6 +53,18 @@ class Order:
     is_held_up: bool = False
     words: str = "it was not its turn"
     result: Transaction | TidewireError | None = None
+    # The number of the last that was asked.
+    sponsor: int = 0
+
+    @staticmethod
+    def of(terms: bytes, parents: Sequence[str]) -> Order:
+        return Order(bytes(terms), parents, Transaction.wrap(terms, parents, 0).created_ms)
+
+    @property
+    def transaction(self) -> Transaction:
+        if not isinstance(self.result, Transaction):
+            raise self.result or Unavailable(self.words)
+        return self.result
 
     @property
     def earliest_ms(self) -> int:
@@ -80,39 +96,58 @@ class Wallet:
         self._preferred = 0
 
     def pay(self, submitter: Submitter, terms: bytes, parents: Sequence[str] = ()) -> Transaction:
-        """Returns once the submitter has its result. If the grant is void it signs again, and a ledger may see both."""
-        deadline, rest, void = time.monotonic() + self._patience, REST_MIN, None
+        """Returns once the submitter has its result. If the grant is void it signs again, and a ledger may see both.
+
+        It also does if nodes refuse its sponsor's time, and none can hold the transaction.
+        """
+        deadline, rest, tries = float("inf"), REST_MIN, 0
+        void: Voided | None = None
         while True:
+            order = Order.of(terms, parents)
+            self._endorse([order])
             try:
-                transaction, number = self.endorse(terms, parents), self._preferred
-            except TidewireError as error:
+                submitter._submit_fresh(order.transaction).result()
+                return order.transaction
+            except (Rejected, Unavailable) as error:
                 # That would say that nothing was sent.
                 raise void or error from None
-            try:
-                submitter.submit_transaction(transaction).result()
-                return transaction
-            except Voided as error:
-                if time.monotonic() >= deadline:
+            except (Voided, Outdated) as error:
+                self._pass_over(order.sponsor)
+                void = error if isinstance(error, Voided) else void
+                if not isinstance(error, Voided | Misdated):
                     raise
-                void = error
-            self._pass_over(number)
+                deadline, tries = min(deadline, time.monotonic() + self._patience), tries + 1
+                if time.monotonic() >= deadline and tries >= len(self._sponsors):
+                    raise void or error from None
             time.sleep(rest)
             rest = min(2 * rest, REST_MAX)
 
     def endorse(self, terms: bytes, parents: Sequence[str] = ()) -> Transaction:
         """The transaction for `submit_transaction`. Its ID can be a parent at once. It raises `Rejected` or `Unavailable`."""
-        [result] = self.endorse_all([(terms, parents)])
-        if isinstance(result, TidewireError):
-            raise result
-        return result
+        order = Order.of(terms, parents)
+        self._endorse([order])
+        return order.transaction
 
     def endorse_all(self, payments: Iterable[tuple[bytes, Sequence[str]]]) -> list[Transaction | TidewireError]:
-        """The same for many pairs of terms and parents, in few requests. Submit them within two minutes of their stamps."""
-        orders = [Order(bytes(it), parents, Transaction.wrap(it, parents, 0).created_ms) for it, parents in payments]
+        """The same for many pairs of terms and parents, in few requests. Submit them at once.
+
+        It returns before the first is half as old as nodes allow. Those that a limit has held up so long are `Unavailable`.
+        """
+        orders = [Order.of(*it) for it in payments]
+        self._endorse(orders)
+        return [it.result for it in orders if it.result is not None]
+
+    def _endorse(self, orders: list[Order]) -> None:
+        """Gives each its result."""
         open_orders, number, count = orders, self._preferred, len(self._sponsors)
-        served_at, rest, failures = time.monotonic(), REST_MIN, 0
-        while open_orders:
-            self._offer(self._sponsors[number], open_orders, served_at + self._patience - time.monotonic())
+        served_at, rest, failures, due_at = time.monotonic(), REST_MIN, 0, float("inf")
+        while open_orders and time.monotonic() < due_at:
+            wait_max = min(served_at + self._patience, due_at) - time.monotonic()
+            keeps_for = self._offer(self._sponsors[number], open_orders, wait_max)
+            for order in open_orders:
+                order.sponsor = number
+            if any(isinstance(it.result, Transaction) for it in open_orders):
+                due_at = min(due_at, time.monotonic() + keeps_for)
             before, open_orders = len(open_orders), [it for it in open_orders if it.result is None]
             if len(open_orders) < before:
                 served_at, rest, failures = time.monotonic(), REST_MIN, 0
@@ -130,7 +165,8 @@ class Wallet:
             if open_orders and failures % count == 0:
                 time.sleep(rest * random.uniform(1, 1.5))
                 rest = min(2 * rest, REST_MAX)
-        return [it.result for it in orders if it.result is not None]
+        for order in open_orders:
+            order.result = Unavailable(f"{order.words}, and the others must be submitted before they grow too old")
 
     def _pass_over(self, number: int) -> int:
         following = (number + 1) % len(self._sponsors)
@@ -138,8 +174,8 @@ class Wallet:
             self._preferred = following
         return following
 
-    def _offer(self, sponsor: Sponsor, orders: list[Order], wait_max: float) -> None:
-        """Asks one sponsor for as many as one request holds."""
+    def _offer(self, sponsor: Sponsor, orders: list[Order], wait_max: float) -> float:
+        """Asks one sponsor for as many as one request holds. Returns for how long those that it has endorsed keep."""
         try:
             known = self._known.get(sponsor) or self._meet(sponsor)
             first_ms = min(it.earliest_ms for it in orders)
@@ -153,14 +189,16 @@ class Wallet:
                 answer = self._requests[sponsor].endorse(
                     [it for _, it in signed], lambda body: self._signer.sign_request(known.key, body)
                 )
-                self._known[sponsor] = Known(known.key, answer.time_ms, time.monotonic())
+                self._known[sponsor] = Known(known.key, answer.time_ms, time.monotonic(), known.keeps_for)
                 for (order, _), result in zip(signed, answer.results, strict=True):
                     order.note(sponsor, result)
+            return known.keeps_for
         except NodeError as error:
             # It may have a new key, or be another behind the same address.
             self._known.pop(sponsor, None)
             for order in orders:
                 order.note(sponsor, {"code": "refused" if error.is_final else "unavailable", "detail": str(error)})
+            return 0
 
     def _sign(self, orders: Iterable[Order], now_ms: int) -> list[tuple[Order, bytes]]:
         signed: list[tuple[Order, bytes]] = []
@@ -181,4 +219,5 @@ class Wallet:
         status = sponsor.status()
         if status["network_id"] != self._signer.network_id.hex():
             raise NodeError("it serves a network of another name or owner", 400)
-        return Known(bytes.fromhex(status["key"]), status["time_ms"], time.monotonic())
+        keeps_for = (status.get("max_clock_error_ms") or MAX_CLOCK_ERROR_MS) / 2000
+        return Known(bytes.fromhex(status["key"]), status["time_ms"], time.monotonic(), keeps_for)

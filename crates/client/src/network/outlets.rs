@@ -2,12 +2,14 @@
 //!
 //! A client that submits now and then needs none. One is opened beside the requests once those follow closely on each other,
 //! and takes their place when it has been seen to work. A node of 0.2.1 has none, and many proxies let none through.
+//!
+//! Some let one through until a write blocks, and then no further. So after a stream has been silent, requests stay.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
-use super::tries::ANSWER_TIMEOUT;
+use super::tries::{ANSWER_TIMEOUT, Setback};
 use crate::client::{IDLE_TIMEOUT, REDIAL_INTERVAL};
 use crate::{Client, SubmissionStream, SubmitOptions};
 
@@ -16,6 +18,8 @@ const REQUESTS_MIN: u32 = 4;
 const GAP_MAX: Duration = Duration::from_secs(1);
 /// After one that could not be opened.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
+/// After one that has stalled. It may have been the node that was silent, and a try can cost 21 s.
+const RETRY_AFTER_A_STALL: Duration = Duration::from_hours(6);
 
 /// One for each set of terms, since those are the whole request's.
 #[derive(Debug, Default)]
@@ -27,8 +31,8 @@ struct Outlet {
     stream: Option<(SubmissionStream, Instant)>,
     used_at: Option<Instant>,
     requests: u32,
-    /// While one is being opened, and after that has failed.
-    tried_at: Option<Instant>,
+    /// While one is being opened, and after one has failed: when the next may be.
+    due_at: Option<Instant>,
 }
 
 impl Outlets {
@@ -43,17 +47,26 @@ impl Outlets {
             return Some(stream.clone());
         }
         outlet.requests = if gap > GAP_MAX { 1 } else { outlet.requests.saturating_add(1) };
-        if outlet.requests >= REQUESTS_MIN && outlet.tried_at.is_none_or(|at| now - at >= RETRY_AFTER) {
-            outlet.tried_at = Some(now);
+        if outlet.requests >= REQUESTS_MIN && outlet.due_at.is_none_or(|at| now >= at) {
+            let due_at = *outlet.due_at.insert(now + RETRY_AFTER);
             let (shared, client) = (shared.clone(), client.as_submitter(tag));
             tokio::spawn(async move {
                 if let Ok(Ok(stream)) = timeout(ANSWER_TIMEOUT, client.open_stream(options)).await {
                     let mut outlet = lock(&shared);
-                    (outlet.stream, outlet.requests, outlet.tried_at) = (Some((stream, Instant::now())), 0, None);
+                    if outlet.due_at.take_if(|at| *at == due_at).is_some() {
+                        (outlet.stream, outlet.requests) = (Some((stream, Instant::now())), 0);
+                    }
                 }
             });
         }
         None
+    }
+
+    /// For what was sent on a stream.
+    pub fn note_failure(&self, setback: &Setback) {
+        for mut outlet in self.0.iter().filter(|_| matches!(setback, Setback::Silent(_))).map(|it| lock(it)) {
+            (outlet.stream, outlet.due_at) = (None, Some(Instant::now() + RETRY_AFTER_A_STALL));
+        }
     }
 
     /// As [`Client::dial_anew`].

@@ -23,6 +23,8 @@ use crate::{Answer, Moment, Status, SubmitOptions};
 pub(super) struct Pending {
     /// The parents and the payload, for as long as they may be given another envelope.
     contents: Option<(Vec<TransactionId>, Vec<u8>)>,
+    /// Whether this client makes its envelopes, which therefore go with its tag.
+    pub is_own: bool,
     /// Its envelopes. Only the last is sent.
     sent: Vec<Transaction>,
     /// A time by which it is too old, and when that was heard.
@@ -31,6 +33,8 @@ pub(super) struct Pending {
     taken_ms: Option<u64>,
     /// The nodes that have accepted it, if one is not enough.
     holders: Holders,
+    /// The addresses behind which a node may hold it from a try of this client's.
+    doubts: Vec<String>,
     round: Round,
     outcome: Option<Result<Receipt, SubmitError>>,
     pub tries: Tries,
@@ -55,8 +59,20 @@ impl Pending {
                 (Transaction::size_of(parents.len(), payload.len()), Some((parents, payload)), Vec::new())
             }
         };
-        let (outdated, taken_ms, holders, round, outcome) = Default::default();
-        Self { contents, sent, outdated, taken_ms, holders, round, outcome, tries: Tries::new(patience), size }
+        let (outdated, taken_ms, holders, doubts, round, outcome) = Default::default();
+        Self {
+            is_own: contents.is_some(),
+            contents,
+            sent,
+            outdated,
+            taken_ms,
+            holders,
+            doubts,
+            round,
+            outcome,
+            tries: Tries::new(patience),
+            size,
+        }
     }
 
     /// Its envelope, unless it has none yet, or has its outcome.
@@ -65,7 +81,7 @@ impl Pending {
     }
 
     /// Whether it is a payload, and no node can hold an envelope of it.
-    pub fn may_be_wrapped_anew(&self) -> bool {
+    fn may_be_wrapped_anew(&self) -> bool {
         self.contents.is_some()
     }
 
@@ -115,11 +131,22 @@ impl Pending {
         if self.contents.is_some() && !round.may_be_accepted {
             let time_ms = self.tries.setbacks().filter_map(Setback::outdated_at_ms).min();
             self.outdated = time_ms.map(|time_ms| (time_ms, Moment::now()));
-        } else if self.tries.setbacks().all(|setback| setback.outdated_at_ms().is_some()) {
+        } else if self.is_too_old_for_good() || self.tries.is_misdated() {
             self.tries.lose_patience();
         }
         let why = self.tries.end_round().err()?;
         Some(Err(SubmitError::Unconfirmed { sent: std::mem::take(&mut self.sent), why }))
+    }
+
+    /// Whether only a new envelope can get it through. A node that is down and was never sent it could have it only from
+    /// a peer, and then the node that finds it too old would have heard of it too.
+    fn is_too_old_for_good(&self) -> bool {
+        let has_no_say = |address, setback: &Setback| {
+            let was_never_sent = self.is_own && !self.tries.was_accepted && !self.doubts.contains(address);
+            was_never_sent && matches!(setback, Setback::Failed(_) | Setback::Silent(_))
+        };
+        let heard = self.tries.round().iter().filter(|(address, setback)| !has_no_say(address, setback));
+        heard.map(|(_, setback)| setback.outdated_at_ms().is_some()).reduce(|all, it| all && it).unwrap_or(false)
     }
 
     /// Its outcome if it has one. Otherwise the try that it has just had counts for no round.
@@ -146,13 +173,21 @@ impl Pending {
 
     /// For a request that has failed as a whole.
     pub fn note_failure(&mut self, node: &Node, setback: &Setback) {
-        self.contents.take_if(|_| setback.leaves_doubt());
+        self.note_doubt(node, setback.leaves_doubt());
         self.tries.may_spread |= !setback.is_final();
         self.tries.record(node, setback.clone());
     }
 
     pub fn note_accepted(&mut self) {
-        (self.contents, self.tries.may_spread, self.tries.was_accepted) = (None, true, true);
+        (self.contents, self.tries.is_held_nowhere) = (None, false);
+        (self.tries.may_spread, self.tries.was_accepted) = (true, true);
+    }
+
+    fn note_doubt(&mut self, node: &Node, may_be_held: bool) {
+        if may_be_held && !self.doubts.iter().any(|it| it == node.client.address()) {
+            self.doubts.push(node.client.address().into());
+            (self.contents, self.tries.is_held_nowhere) = (None, false);
+        }
     }
 
     /// Returns whether it has got through. `status` is the node's, if it has said `clock`.
@@ -165,7 +200,7 @@ impl Pending {
         options: SubmitOptions,
     ) -> bool {
         let (cause, is_limited) = (reply.cause, reply.is_limited());
-        self.contents.take_if(|_| reply.leaves_doubt());
+        self.note_doubt(node, reply.leaves_doubt());
         let Err(setback) = self.take_answer(transaction, reply.answer, status, options) else {
             return self.outcome.as_ref().is_some_and(Result::is_ok);
         };

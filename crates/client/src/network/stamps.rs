@@ -25,6 +25,8 @@ const REMEMBERED_MIN: usize = 100_000;
 const LEAD_MAX_MS: u64 = 500;
 /// An earlier stamp that is further ahead was made by a clock that has since been put right.
 const CLOCK_ERROR_MAX_MS: u64 = 120_000;
+/// It bounds the parents' stamps that are kept: five times what nodes allow by default.
+const AHEAD_MAX_MS: u64 = 600_000;
 
 /// Equal payloads with equal parents and stamps would be one transaction, so each is stamped a millisecond after the last.
 #[derive(Debug, Default)]
@@ -33,6 +35,34 @@ pub(super) struct Stamps {
     /// The last stamps by a hash of the contents, newer and older. A collision only costs a millisecond.
     young: HashMap<u64, u64>,
     old: HashMap<u64, u64>,
+    /// By the latest parent's stamp: the last stamp that was ahead of the clock, and so could be made again.
+    ahead: HashMap<u64, u64>,
+    /// What that was when stamps were last forgotten. New ones lie beyond it.
+    floors: HashMap<u64, u64>,
+}
+
+impl Stamps {
+    /// With whether it has to take its millisecond.
+    fn next(&mut self, now_ms: u64, parents: &[TransactionId], payload: &[u8]) -> (u64, bool) {
+        if self.young.len() >= REMEMBERED_MIN {
+            self.old = std::mem::take(&mut self.young);
+            self.ahead.retain(|_, stamp_ms| *stamp_ms >= now_ms);
+            self.floors = self.ahead.clone();
+        }
+        let parents_ms = parents.iter().map(|parent| parent.created_ms).max().unwrap_or(0);
+        let (earliest_ms, hash) = (now_ms.max(parents_ms), self.hasher.hash_one((parents, payload)));
+        let lead_beyond = |last_ms: Option<&u64>| {
+            let lead_ms = last_ms.and_then(|it| it.saturating_add(1).checked_sub(earliest_ms));
+            lead_ms.filter(|&it| it < CLOCK_ERROR_MAX_MS).unwrap_or(0)
+        };
+        let lead_ms = lead_beyond(self.young.get(&hash).or(self.old.get(&hash)));
+        let stamp_ms = earliest_ms + lead_ms.max(lead_beyond(self.floors.get(&parents_ms)));
+        self.young.insert(hash, stamp_ms);
+        if (1..=AHEAD_MAX_MS).contains(&(stamp_ms - now_ms)) {
+            self.ahead.entry(parents_ms).and_modify(|it| *it = stamp_ms.max(*it)).or_insert(stamp_ms);
+        }
+        (stamp_ms, lead_ms > LEAD_MAX_MS)
+    }
 }
 
 impl Network {
@@ -43,19 +73,12 @@ impl Network {
         parents: &[TransactionId],
         payload: &[u8],
     ) -> Result<Transaction, SubmitError> {
-        let earliest_ms = parents.iter().map(|parent| parent.created_ms).fold(now_ms, u64::max);
         let mut stamps = self.shared.stamps.lock().await;
-        let hash = stamps.hasher.hash_one((parents, payload));
-        let next_ms = stamps.young.get(&hash).or(stamps.old.get(&hash)).map_or(0, |last_ms| last_ms.saturating_add(1));
-        let lead_ms = next_ms.checked_sub(earliest_ms).filter(|&it| it < CLOCK_ERROR_MAX_MS).unwrap_or(0);
-        if stamps.young.len() >= REMEMBERED_MIN {
-            stamps.old = std::mem::take(&mut stamps.young);
-        }
-        stamps.young.insert(hash, earliest_ms + lead_ms);
-        if lead_ms > LEAD_MAX_MS {
+        let (stamp_ms, must_wait) = stamps.next(now_ms, parents, payload);
+        if must_wait {
             sleep(Duration::from_millis(1)).await;
         }
-        Transaction::new(earliest_ms + lead_ms, parents, payload).map_err(|rule| SubmitError::Invalid(rule.to_string()))
+        Transaction::new(stamp_ms, parents, payload).map_err(|rule| SubmitError::Invalid(rule.to_string()))
     }
 
     /// The time by the first node that can be believed, which is then the first to be offered what is stamped with it.
@@ -124,4 +147,18 @@ pub(super) fn weigh_verdict(time_ms: u64, created_ms: u64, status: &Status) -> S
 
 fn unconfirmed(time_ms: u64) -> Setback {
     Setback::UnconfirmedClock { time_ms, own_ms: Moment::now().unix_ms() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W1403.
+    #[test]
+    fn a_stamp_that_is_forgotten_is_not_made_again_and_moves_no_other_parents_child() {
+        let (mut stamps, parents) = (Stamps::default(), [TransactionId { created_ms: 101_000, hash: [1; 32] }]);
+        let first = [(); 3].map(|()| stamps.next(1000, &parents, b"equal").0);
+        (0..3 * REMEMBERED_MIN).for_each(|it| assert_eq!(stamps.next(2000, &[], &it.to_le_bytes()).0, 2000));
+        assert_eq!((first, stamps.next(3000, &parents, b"equal").0), ([101_000, 101_001, 101_002], 101_003));
+    }
 }

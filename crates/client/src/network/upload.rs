@@ -128,7 +128,10 @@ impl Network {
         // A stream may have stayed with another node than the one whose status is now to be had at its address.
         let stream = node.outlets.take(&node.client, options, tag).filter(|it| self.copies == 1 || it.run.is_some());
         let answers = match stream {
-            Some(stream) => node.upload(size, limit, stream.send(batch.into())).await.map(|it| (it, stream.run)),
+            Some(stream) => {
+                let replies = node.upload(size, limit, stream.send(batch.into())).await;
+                replies.map(|it| (it, stream.run)).inspect_err(|it| node.outlets.note_failure(it))
+            }
             None => node.upload(size, limit, node.client.as_submitter(tag).submit_with(batch, options)).await,
         };
         let lacks_a_parent = |reply: &Reply| !reply.missing().is_empty();

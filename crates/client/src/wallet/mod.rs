@@ -4,17 +4,18 @@
 //! has come back nothing has been submitted, so that makes no second payment.
 
 mod merging;
+mod paying;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tidewire_grants::keys::{PublicKey, SigningKey};
 use tidewire_grants::{Draft, LEAD_MS_MAX, request};
-use tidewire_transaction::{Transaction, TransactionId};
+use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::replies::root_cause;
-use crate::{Denial, Error, Moment, Network, Receipt, Sponsor, SubmitError};
+use crate::{Denial, Error, Moment, Network, Sponsor, SubmitError};
 use merging::Merging;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,7 +42,16 @@ struct Shared {
 
 /// A sponsor's key, and what its clock read at some moment.
 #[derive(Clone, Copy)]
-struct Known(PublicKey, u64, Moment);
+struct Known {
+    key: PublicKey,
+    time_ms: u64,
+    heard: Moment,
+    /// For how long an endorsement may be kept from its caller: half of what nodes allow.
+    keeps_for: Duration,
+}
+
+/// With its sponsor's number.
+type Endorsed = Result<(Transaction, usize), EndorseError>;
 
 /// What a payer wants relayed.
 #[derive(Debug, Clone, Copy)]
@@ -109,44 +119,34 @@ impl Wallet {
         Self { patience, ..self }
     }
 
-    /// Has a payment endorsed, and sends it until a node accepts it.
-    ///
-    /// If its grant is void, it is signed again. A ledger may then see both, as [`Receipt::superseded`] says.
-    pub async fn pay(&self, nodes: &Network, payment: Payment<'_>) -> Result<Receipt, PayError> {
-        let (began, mut rest, mut superseded, mut void) = (Instant::now(), REST_MIN, Vec::new(), None);
-        loop {
-            let transaction = match self.endorse(payment).await {
-                Ok(transaction) => transaction,
-                Err(error) => return Err(void.map_or(error.into(), PayError::Unaccepted)),
-            };
-            let sponsor = self.shared.preferred.load(Relaxed);
-            match nodes.submit_transaction(&transaction).await {
-                Ok(receipt) => return Ok(Receipt { superseded, ..receipt }),
-                Err(error @ SubmitError::Void(_)) if began.elapsed() < self.patience => void = Some(error),
-                Err(error) => return Err(error.into()),
-            }
-            superseded.push(*transaction.id());
-            self.pass_over(sponsor);
-            sleep(rest).await;
-            rest = REST_MAX.min(2 * rest);
-        }
-    }
-
     /// The transaction that nodes take, for [`Network::submit_transaction`]. Its ID can be a parent at once.
     pub async fn endorse(&self, payment: Payment<'_>) -> Result<Transaction, EndorseError> {
         self.endorse_all(&[payment]).await.remove(0)
     }
 
-    /// The same for many, in few requests. Submit them within two minutes of their stamps.
+    /// The same for many, in few requests. Submit them at once.
+    ///
+    /// It returns before the first is half as old as nodes allow. Those that a limit has held up so long are `Unavailable`.
     pub async fn endorse_all(&self, payments: &[Payment<'_>]) -> Vec<Result<Transaction, EndorseError>> {
+        self.endorse_each(payments).await.into_iter().map(|it| Ok(it?.0)).collect()
+    }
+
+    async fn endorse_each(&self, payments: &[Payment<'_>]) -> Vec<Endorsed> {
         let mut results = vec![None; payments.len()];
         let mut open = Vec::from_iter(payments.iter().enumerate().map(|(number, &it)| Open::new(number, it)));
         let (count, mut number) = (self.shared.sponsors.len(), self.shared.preferred.load(Relaxed));
         let (mut served_at, mut rest, mut failures) = (Instant::now(), REST_MIN, 0);
+        let mut due_at = None::<Instant>;
         while !open.is_empty() {
-            let before = open.len();
-            let left = self.patience.saturating_sub(served_at.elapsed());
-            self.offer(number, &mut open, &mut results, left).await;
+            let (before, asked_at) = (open.len(), Instant::now());
+            let time_left = due_at.map_or(Duration::MAX, |at| at.saturating_duration_since(asked_at));
+            if time_left.is_zero() {
+                open.drain(..).for_each(|it| results[it.number] = Some(Err(it.left_for_the_next_call())));
+                break;
+            }
+            let left = self.patience.saturating_sub(served_at.elapsed()).min(time_left);
+            let keeps_for = self.offer(number, &mut open, &mut results, left).await;
+            due_at = due_at.or(keeps_for.map(|it| Instant::now() + it));
             if open.len() < before {
                 (served_at, rest, failures) = (Instant::now(), REST_MIN, 0);
             }
@@ -178,35 +178,45 @@ impl Wallet {
     }
 
     /// Asks one sponsor for as many as one request holds, and takes those that are settled out of `open`.
+    ///
+    /// If it has endorsed any, returns for how long they keep.
     async fn offer(
         &self,
         number: usize,
         open: &mut Vec<Open<'_>>,
-        results: &mut [Option<Result<Transaction, EndorseError>>],
+        results: &mut [Option<Endorsed>],
         wait_max: Duration,
-    ) {
+    ) -> Option<Duration> {
         let (Merging { sponsor, .. }, known) = &self.shared.sponsors[number];
         open.iter_mut().for_each(|it| it.is_held_up = false);
         match self.ask(number, open, wait_max).await {
-            Ok(answers) => {
+            Ok((answers, keeps_for)) => {
+                let has_endorsed = answers.iter().any(|(_, answer)| matches!(answer, Ok(Ok(_))));
                 for (at, answer) in answers {
-                    results[open[at].number] = open[at].note(sponsor, answer);
+                    results[open[at].number] = open[at].note(sponsor, answer).map(|it| Ok((it?, number)));
                 }
                 open.retain(|it| results[it.number].is_none());
+                has_endorsed.then_some(keeps_for)
             }
             Err(setback) => {
                 // It may have a new key, or be another behind the same address.
                 *known.lock().expect("no holder panics") = None;
                 sponsor.dial_anew();
                 open.iter_mut().for_each(|it| drop(it.note(sponsor, Ok(Err(setback.clone())))));
+                None
             }
         }
     }
 
     /// Each answer comes with its place in `open`. A failure of the whole request is the same denial for all.
-    async fn ask(&self, number: usize, open: &[Open<'_>], wait_max: Duration) -> Result<Vec<(usize, Answer)>, Denial> {
+    async fn ask(
+        &self,
+        number: usize,
+        open: &[Open<'_>],
+        wait_max: Duration,
+    ) -> Result<(Vec<(usize, Answer)>, Duration), Denial> {
         let (Shared { network, secret, .. }, (requests, known)) = (&*self.shared, &self.shared.sponsors[number]);
-        let Known(key, time_ms, heard) = self.known(number).await?;
+        let Known { key, time_ms, heard, keeps_for } = self.known(number).await?;
         let first_ms = open.iter().map(|it| it.earliest_ms).min().unwrap_or(0);
         let wait = Duration::from_millis(first_ms.saturating_sub(heard.count_on(time_ms) + LEAD_MS));
         if wait > wait_max.max(REST_MAX) {
@@ -232,10 +242,11 @@ impl Wallet {
         if !drafts.is_empty() {
             let (places, drafts): (Vec<_>, Vec<_>) = drafts.into_iter().unzip();
             let reply = requests.endorse(key, drafts).await?;
-            *known.lock().expect("no holder panics") = Some(Known(key, reply.time_ms, Moment::now()));
+            *known.lock().expect("no holder panics") =
+                Some(Known { key, time_ms: reply.time_ms, heard: Moment::now(), keeps_for });
             answers.extend(places.into_iter().zip(reply.results.into_iter().map(Ok)));
         }
-        Ok(answers)
+        Ok((answers, keeps_for))
     }
 
     async fn known(&self, number: usize) -> Result<Known, Denial> {
@@ -243,11 +254,12 @@ impl Wallet {
         if let Some(known) = *known.lock().expect("no holder panics") {
             return Ok(known);
         }
-        let status = patiently(sponsor.status()).await?;
+        let (status, error_max_ms) = patiently(sponsor.status_with_clock_error()).await?;
         if status.network_id != *self.shared.network.id() {
             return Err(Denial::Refused { detail: "it serves a network of another name or owner".into() });
         }
-        Ok(Known(status.key, status.time_ms, Moment::now()))
+        let keeps_for = Duration::from_millis(error_max_ms.unwrap_or(Lifetime::default().max_clock_error_ms) / 2);
+        Ok(Known { key: status.key, time_ms: status.time_ms, heard: Moment::now(), keeps_for })
     }
 }
 
@@ -258,6 +270,10 @@ impl<'a> Open<'a> {
     fn new(number: usize, payment: Payment<'a>) -> Self {
         let earliest_ms = payment.parents.iter().map(|parent| parent.created_ms).max().unwrap_or(0);
         Self { number, payment, earliest_ms, refusals: 0, is_held_up: false, words: "it was not its turn".into() }
+    }
+
+    fn left_for_the_next_call(&self) -> EndorseError {
+        EndorseError::Unavailable(format!("{}, and the others must be submitted before they grow too old", self.words))
     }
 
     /// Returns its result, if this settles it.

@@ -88,7 +88,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
                     pending.for_each(|it| it.note_failure(node, &setback));
                     node.note_setback(&setback);
                     network.prefer((number + 1) % network.shared.nodes.len());
-                    failure = Some(setback);
+                    node.outlets.note_failure(&setback);
+                    // A refusal says that nothing is stored, which only a batch's own answer can.
+                    failure = Some(setback).filter(Setback::leaves_doubt);
                 }
             }
             returned = self.land(returned);
@@ -101,8 +103,9 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
     async fn launch(&mut self, node: &Node) -> bool {
         let (network, options) = (self.network, self.options);
         self.batch = self.next_batch();
-        let tag = self.batch.iter().all(|line| line.pending.may_be_wrapped_anew()).then_some(network.shared.tag);
-        let stream = node.outlets.take(&node.client, options, tag);
+        let own = self.batch.iter().filter(|line| line.pending.is_own).count();
+        let (tag, is_mixed) = ((own > 0).then_some(network.shared.tag), (1..self.batch.len()).contains(&own));
+        let stream = if is_mixed { None } else { node.outlets.take(&node.client, options, tag) };
         if stream.is_some() {
             network.stamp(&mut Vec::from_iter(self.batch.iter_mut().map(|line| &mut line.pending))).await;
         }
