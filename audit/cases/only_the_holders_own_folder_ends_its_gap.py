@@ -1,13 +1,14 @@
 """W1257: A node with a thin uplink accepts two bursts and dies, which leaves its peer a `held_alone` gap. That must outlast
 the import of a copy that was made between the bursts, and the requests by which `tidewire import` of 0.3.0 says that it
-has ended. The import of the folder itself must then end it.
+has ended. The import of the folder itself must then end it. So must `forget gaps --of`, in a copy of the stopped peer.
 """
 
 import shutil
+import subprocess
 import sys
 import time
 
-from harness import ROOT, Node, id_of, make, need, now, say, until
+from harness import BINARY, ROOT, Node, framed, id_of, make, need, now, say, until
 from importing import run_import
 
 
@@ -25,7 +26,9 @@ stamp = now()
 payments = holder.accepted([make(size=1000, created=stamp) for _ in range(900)])
 time.sleep(1.5)
 shutil.copytree(holder.folder, ROOT / "backup")
-payments += holder.accepted([make(size=1000, created=stamp) for _ in range(125)])
+# By now its uplink may make it busy for clients.
+payments += (later := [make(size=1000, created=stamp) for _ in range(125)])
+need(holder.ask("/v1/imports", framed(later))[1].count(b'"accepted"') == 125, "the second burst was refused")
 holder.kill()
 need(len(payments) == 1025 and until(has_gap, 10), "there is no gap")
 
@@ -36,7 +39,14 @@ for ids in (payments[:1000], payments[1000:], payments[:0]):
     need(node.ask("/v1/imports/lacking", b"".join(bytes.fromhex(id_of(it)) for it in ids), "POST")[0] == 200)
 time.sleep(1)
 outlasts_list = has_gap()
-need(run_import(holder.folder, node)[0] == 0)
+key = next(it["peer"] for it in node.status()["gaps"] if it["cause"] == "held_alone")
+node.stop()
+shutil.copytree(node.folder, (copy := Node("copy")).folder)
+left = []
+for peer in "0" * 8, key[:8]:
+    subprocess.run([BINARY, "forget", "gaps", "--of", peer, "--data-dir", copy.folder], check=True)
+    left.append(any(key in it for it in copy.recorded_gaps()))
+need(run_import(holder.folder, node.start())[0] == 0)
 ends = until(lambda: not has_gap(), 5) and all(node.get(it) == 200 for it in payments)
 say(f"the gap outlasts the backup: {outlasts_backup}, and an empty list: {outlasts_list}; the folder ends it: {ends}")
-sys.exit(int(not (outlasts_backup and outlasts_list and ends)))
+sys.exit(int(not (outlasts_backup and outlasts_list and ends and left == [True, False])))

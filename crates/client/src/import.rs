@@ -41,6 +41,11 @@ impl Client {
             .collect()
     }
 
+    /// Gives the node the evidence of a void, from another node's folder. It returns once that is in force, and on the disk.
+    pub async fn import_void(&self, evidence: &[u8]) -> Result<(), Error> {
+        self.list(&format!("?void={}", HEXLOWER.encode(evidence)), &[]).await.map(drop)
+    }
+
     async fn list(&self, query: &str, ids: &[TransactionId]) -> Result<Reply, Error> {
         // Releases up to 0.3.0 take an empty list for the end of an import, so an ID that nothing has stands in for none.
         let mut body = Vec::from_iter(ids.iter().flat_map(TransactionId::to_bytes));

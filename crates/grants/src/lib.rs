@@ -32,7 +32,7 @@ pub use endorsement::TAIL_SIZE;
 pub use evidence::Evidence;
 pub use grant::{Budget, Grant, Period};
 pub use network::Network;
-pub use revocation::{revocation, revoked_by};
+pub use revocation::{SIZE as REVOCATION_SIZE, revocation, revoked_by};
 pub use rule::Rule;
 pub use tidewire_transaction::Voucher;
 pub use voids::{Full, Void, Voids};
@@ -42,7 +42,7 @@ pub use watch::Watch;
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Invalid {
-    #[error("the version is {0}, and a network with an owner takes only 2")]
+    #[error("the version is {0}, and a network with an owner takes only 2, which `tidewire pay` and the wallets make")]
     Version(u8),
     #[error(transparent)]
     Envelope(#[from] tidewire_transaction::Invalid),

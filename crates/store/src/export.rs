@@ -12,11 +12,12 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::{fs, io};
 
-use tidewire_transaction::Transaction;
+use tidewire_transaction::{Slice, Transaction, TransactionId};
 
 use self::read_only::ReadOnly;
 use crate::expired::Cleared;
 use crate::folder::{self, SegmentName};
+use crate::lost::{LOST, Lost};
 use crate::prepared::Filler;
 use crate::record::{Checksum, Position, Record, Scanner};
 use crate::survey::Visitor;
@@ -114,6 +115,26 @@ impl Export {
     /// As [`Reader::has_cleared_away`](crate::Reader::has_cleared_away).
     pub fn has_cleared_away(&self, unread: Unread) -> bool {
         Cleared::among(&self.names()).reaches(unread)
+    }
+
+    /// What earlier runs have found that damage has taken, and have not got back: the IDs, and the last slice of any others.
+    pub fn losses(&self) -> (Vec<TransactionId>, Option<Slice>) {
+        let identity = folder::identity_of(&*self.disk).ok().filter(|_| self.is_whole_folder);
+        let Some((_, identity)) = identity.filter(|_| self.files.iter().any(|(name, _)| name == LOST)) else {
+            return Default::default();
+        };
+        let file = folder::read_small(&*self.disk, LOST).unwrap_or_default();
+        let lost = Lost::decode(identity.checksum(0), &file, |_| 0);
+        let slices = lost.slices_from(Slice(0)).map(|(slice, _)| slice);
+        (
+            lost.entries_from(0).map(|it| it.id).collect(),
+            slices.chain(lost.unnamed.iter().map(|it| it.slices.end)).max(),
+        )
+    }
+
+    /// How to report those.
+    pub fn flaw_of_losses() -> (String, Flaw) {
+        (LOST.into(), Flaw::Missed)
     }
 
     /// Earlier runs have found no damage from this position on.

@@ -39,7 +39,7 @@ pub enum Flaw {
     Vanished,
     /// It is a pledge that speaks of more than the pool has, and no start has noticed that yet.
     Unkept,
-    /// It is a pledge that lists what damage has taken, and what no peer is known to hold.
+    /// It lists what damage has taken, and what has not come back.
     Missed,
     /// It ends in so many bytes of a write that a crash cut short. Nothing in them was acknowledged.
     TornEnd(u64),
@@ -88,7 +88,7 @@ impl fmt::Display for Flaw {
             ),
             Self::Missed => write!(
                 out,
-                "damage has taken accepted transactions that no peer is known to hold; import a backup, or give them up \
+                "damage has taken transactions that have not come back; import a backup, or give them up \
                  with `tidewire forget missing`"
             ),
             Self::TornEnd(count) => write!(out, "it ends in {count} bytes of an unfinished write, which is harmless"),

@@ -7,13 +7,13 @@ use std::process::ExitCode;
 use tidewire_client::{Client, Forgotten};
 use tidewire_node::{Memory, OpenError};
 
-use crate::{connect, node, print, status};
+use crate::{confirm, connect, node, status};
 
 #[derive(Args)]
 pub struct Flags {
     /// What to forget
     what: What,
-    /// Only the gaps of this peer: its key, the first 8 digits of that, or its address. The node must be running
+    /// Only the gaps of this peer: its key, the first 8 digits of that, or its address
     #[arg(long, value_name = "PEER")]
     of: Option<String>,
     #[command(flatten)]
@@ -42,8 +42,8 @@ enum What {
 pub fn run(flags: Flags) -> Result<ExitCode> {
     let (names_api, names_folder) = (is_typed("--api"), is_typed("--data-dir"));
     ensure!(!(names_api && names_folder), "name running nodes with --api, or a stopped one with --data-dir");
-    ensure!(flags.of.is_none() || flags.what == What::Gaps && !names_folder, "--of is for the gaps of a running node");
-    if names_api || flags.of.is_some() {
+    ensure!(flags.of.is_none() || flags.what == What::Gaps, "--of is for gaps");
+    if names_api || flags.of.is_some() && !names_folder {
         return tell_nodes(flags);
     }
     let data_dir = flags.data_dir.clone().path()?;
@@ -55,7 +55,12 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         What::Clock => Memory::Clock,
         What::Peers => Memory::Peers,
     };
-    match tidewire_node::forget(&data_dir, memory) {
+    let forgotten = match &flags.of {
+        None => tidewire_node::forget(&data_dir, memory),
+        Some(peer) => tidewire_node::forget_gaps_of(&data_dir, |key, address| is_named(peer, key, address))
+            .map(|gaps| confirm(&format!("{} has given up {}\n", data_dir.display(), count(gaps, 0)))),
+    };
+    match forgotten {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(OpenError::Locked) if matches!(flags.what, What::Gaps | What::Missing) => match names_folder {
             true => bail!("a running node is using {}; name that node with --api instead", data_dir.display()),
@@ -78,7 +83,7 @@ fn tell_nodes(Flags { what, of, mut nodes, admin_token_file, .. }: Flags) -> Res
     for (address, client) in nodes.addresses().iter().zip(nodes.clients()?) {
         match runtime.block_on(status::patiently(tell(&client, what, of.as_deref()))) {
             Ok(Forgotten { gaps, missing }) => {
-                _ = print(format!("{address} has given up {}\n", count(gaps.len(), missing)))?
+                confirm(&format!("{address} has given up {}\n", count(gaps.len(), missing)))
             }
             Err(error) => {
                 crate::tell(format_args!("error: {address}: {error:#}"));
@@ -93,16 +98,19 @@ async fn tell(client: &Client, what: What, peer: Option<&str>) -> Result<Forgott
     let Some(peer) = peer else {
         return Ok(if what == What::Gaps { client.forget_gaps(None).await? } else { client.forget_missing().await? });
     };
-    let is_its = |key: &str| peer.len() >= crate::peers::KEY_PREFIX_MIN && key.starts_with(peer);
     let mut all = Forgotten::default();
     for gap in client.status().await?.gaps {
-        if let Some(key) = gap.peer.filter(|key| is_its(key) || gap.address.as_deref() == Some(peer)) {
+        if let Some(key) = gap.peer.filter(|key| is_named(peer, key, gap.address.as_deref())) {
             let Forgotten { gaps, missing } = client.forget_gaps(Some(&key)).await?;
             all.gaps.extend(gaps);
             all.missing += missing;
         }
     }
     Ok(all)
+}
+
+fn is_named(name: &str, key: &str, address: Option<&str>) -> bool {
+    name.len() >= crate::peers::KEY_PREFIX_MIN && key.starts_with(name) || address == Some(name)
 }
 
 fn count(gaps: usize, ids: usize) -> String {

@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewire_client::BATCH_LENGTH_MAX;
-use tidewire_node::{Exported, Flaw};
+use tidewire_node::{Export, Exported, Flaw};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -90,7 +90,9 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     let address = client.address().to_owned();
     let outcome = runtime.block_on(async {
         let node = Destination::open(client, source.clone(), &terms).await?;
-        let (tally, flaws) = import(&source, &node).await?;
+        node.give_voids(&source.voids).await?;
+        let (tally, mut flaws) = import(&source, &node).await?;
+        flaws.extend(node.lacks_any_loss().await?.then(Export::flaw_of_losses));
         let mut objections = objections(&mut terms, &source, &tally, &node).await?;
         let letters = Letters::of(&source, &tally, terms.was_alone(&node.status))?;
         match &dead_letters {

@@ -67,7 +67,8 @@ pub fn run(Flags { action, mut view }: Flags) -> Result<ExitCode> {
     for (address, client) in view.nodes.addresses().iter().zip(view.nodes.clients()?) {
         match runtime.block_on(status::patiently(action.carry_out(&client, view.json))) {
             Ok(text) if view.json => _ = print(text)?,
-            Ok(text) => _ = print(format!("{address} {text}\n"))?,
+            Ok(text) if matches!(action, Action::Bans) => _ = print(format!("{address} {text}\n"))?,
+            Ok(text) => crate::confirm(&format!("{address} {text}\n")),
             Err(error) => {
                 crate::tell(format_args!("error: {address}: {error:#}"));
                 exit_status = ExitCode::FAILURE;

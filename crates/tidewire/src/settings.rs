@@ -10,12 +10,13 @@
 mod file;
 mod listing;
 
-use anyhow::{Result, ensure};
-use clap::error::{ContextKind, ContextValue};
+use anyhow::{Result, bail, ensure};
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, Parser};
 use std::ffi::OsString;
 use std::path::PathBuf;
+use tidewire_grants::keys::SECRET_LABEL;
 
 use file::File;
 pub use listing::Listing;
@@ -36,6 +37,14 @@ pub struct Source {
 ///
 /// `--help` and a bad flag are a [`clap::Error`].
 pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
+    // Clap would repeat it in its error, and so in a log.
+    if words
+        .iter()
+        .any(|word| word.to_string_lossy().split_once(SECRET_LABEL).is_some_and(|(_, rest)| rest.len() >= 64))
+    {
+        let advice = "an argument is a secret key; `tidewire key show FILE` prints its public one\n";
+        return Err(clap::Error::raw(ErrorKind::ValueValidation, advice).into());
+    }
     let declared = A::command();
     let full_set = find(&declared, FULL_SET);
     let mut command = declared.clone().mut_subcommands(|subcommand| with_environment(subcommand, full_set));
@@ -50,7 +59,8 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
     if name != FULL_SET && TOKENS.iter().any(|id| is_typed(chosen, id)) {
         command = command.mut_subcommand(&name, without_inherited_tokens);
     }
-    let matches = command.try_get_matches_from(&words)?;
+    let matches = command.clone().try_get_matches_from(&words)?;
+    check_spelling(&command, &matches, &file)?;
     if [FULL_SET, "config"].contains(&name.as_str()) && file.has("seed") {
         let has = |id| subcommand(&matches).1.get_raw(id).is_some_and(|values| values.len() > 0);
         // It would pass for a network of one, and be ready.
@@ -62,6 +72,29 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
     }
     let listing = Listing::new(find(&declared, &name), subcommand(&matches).1, &file);
     Ok((A::from_arg_matches(&matches)?, listing))
+}
+
+/// A variable that is no setting may be a script's own, or one of Kubernetes. It is taken for a slip only if it is nearly that of a
+/// setting which has not been given.
+fn check_spelling(command: &Command, matches: &ArgMatches, file: &File) -> Result<()> {
+    let is_known = |name: &OsString| {
+        command.get_subcommands().flat_map(Command::get_arguments).any(|flag| flag.get_env() == Some(name))
+    };
+    let (name, chosen) = subcommand(matches);
+    let is_given = |flag: &Arg| {
+        chosen.value_source(flag.get_id().as_str()).is_some_and(|source| source != ValueSource::DefaultValue)
+            || flag.get_long().is_some_and(|key| file.has(key))
+    };
+    let unset = find(command, name).get_arguments().filter(|flag| !is_given(flag));
+    let unset = Vec::from_iter(unset.filter_map(|flag| flag.get_env()?.to_str()));
+    for (name, _) in std::env::vars_os().filter(|(name, _)| !is_known(name)) {
+        let distance = |setting: &str| strsim::damerau_levenshtein(&name.to_string_lossy().to_uppercase(), setting);
+        let is_near = |setting: &&&str| distance(setting) <= if setting.len() > variable("seed").len() { 2 } else { 1 };
+        if let Some(meant) = unset.iter().filter(is_near).min_by_key(|setting| distance(setting)) {
+            bail!("the variable {} is no setting; did you mean {meant}?", name.display());
+        }
+    }
+    Ok(())
 }
 
 fn is_typed(matches: &ArgMatches, id: &str) -> bool {

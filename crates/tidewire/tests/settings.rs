@@ -138,3 +138,15 @@ fn a_closed_standard_error_changes_no_exit_status() {
         assert_eq!(output.status.code(), Some(status), "{words}");
     }
 }
+
+/// W1268.
+#[test]
+fn a_variable_that_is_nearly_a_setting_is_refused_unless_that_setting_is_given() {
+    for (slip, meant) in [("TIDEWIRE_SEEDS", "SEED"), ("TIDEWIRE_SEED_FILE", "SEEDS_FILE"), ("tidewire_ttl", "TTL")] {
+        assert!(config("", &[(slip, "a:1")], &[]).unwrap_err().contains(&format!("did you mean TIDEWIRE_{meant}?")));
+    }
+    config("", &[("TIDEWIRE_SEEDS", "a:1")], &["--seed", "a:1"]).unwrap();
+    for name in ["TIDEWIRE_OUTBOX", "TIDEWIRE_PORT", "TIDEWIRE_SERVICE_HOST", "TIDEWIRE_PID"] {
+        config("", &[(name, "1")], &[]).unwrap();
+    }
+}

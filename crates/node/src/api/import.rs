@@ -14,7 +14,7 @@ use super::answer::{Binary, JSON, Problem, respond, to_json};
 use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
-use super::{Query, Shared, unless_stalled};
+use super::{Api, Query, Shared, unless_stalled};
 use crate::driver::Request;
 use crate::limiter::{Client, Purpose};
 
@@ -53,6 +53,9 @@ pub(super) struct Knowledge {
     /// Says that all of that pool is synced here, and that these runs of its node have written it. Each name has 16 hex digits.
     #[param(pattern = "^([0-9a-f]{16})*$")]
     complete: Option<String>,
+    /// The evidence of a void that its node knew of, in hex. The answer comes once that is in force here, and on the disk.
+    #[param(pattern = "^([0-9a-f]{2})*$")]
+    void: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -93,6 +96,7 @@ pub(super) async fn lacking(
     };
     let (ids, pool) = (Vec::from_iter(ids.iter().map(TransactionId::from_bytes)), api.pool.clone());
     drop(bytes);
+    take_void(&api, from_hex(knowledge.void)?).await?;
     let (delivered, complete) = (from_hex(knowledge.delivered)?, from_hex(knowledge.complete)?);
     let (runs, []) = complete.as_chunks() else { return Err(Problem::invalid("a run's name has 16 hex digits")) };
     let runs = Vec::from_iter(runs.iter().map(|name| Source(u64::from_be_bytes(*name))));
@@ -108,6 +112,16 @@ pub(super) async fn lacking(
     let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
     let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
     Ok(respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Lacking { lacking, awaited }))))
+}
+
+async fn take_void(api: &Api, bytes: Vec<u8>) -> Result<(), Problem> {
+    if bytes.is_empty() {
+        return Ok(());
+    }
+    let evidence = api.owner.as_ref().and_then(|owner| owner.evidence(&bytes));
+    let evidence = evidence.ok_or_else(|| Problem::invalid("`void` is no evidence of a void on this network"))?;
+    api.ask(|reply| Request::TakeVoid(evidence, reply)).await?;
+    if api.are_voids_saved().await { Ok(()) } else { Err(Problem::busy("the node cannot write its voids")) }
 }
 
 fn from_hex(text: Option<String>) -> Result<Vec<u8>, Problem> {

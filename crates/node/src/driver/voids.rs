@@ -100,6 +100,12 @@ impl Driver {
         self.carry_out(now);
     }
 
+    pub(super) fn import_void(&mut self, evidence: Evidence) {
+        let now = self.clocks.now();
+        self.take_evidence(now, vec![evidence]);
+        self.carry_out(now);
+    }
+
     fn take_evidence(&mut self, now: Now, found: Vec<Evidence>) {
         let pool = self.relay.pool_mut();
         for (evidence, filed) in pool.warden.as_mut().map(|it| it.take(found, pool.store.flush())).unwrap_or_default() {

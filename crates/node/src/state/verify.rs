@@ -21,7 +21,9 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
     let export = Export::unlocked(&pool);
     let mut pledged = Pledged::read(data_dir, export.as_ref().ok().and_then(Export::tag), false);
     let mut found = tidewire_store::verify_each(&disk, progress, |id, position| pledged.meet(id, position))?;
-    found.flaws.extend(pledged.flaw(&export?, found.flaws.iter().any(|(_, flaw)| flaw.is_damage())));
+    let export = export?;
+    found.flaws.extend((export.losses() != Default::default()).then(Export::flaw_of_losses));
+    found.flaws.extend(pledged.flaw(&export, found.flaws.iter().any(|(_, flaw)| flaw.is_damage())));
     found.flaws.extend(flaws_of_letters(data_dir)?);
     found.flaws.extend(damaged_files(data_dir).into_iter().map(|name| (name, Flaw::Record)));
     found.flaws.extend(flaws_of_state(data_dir).into_iter().map(|(name, flaw)| (name.into(), flaw)));
@@ -32,6 +34,18 @@ pub fn verify(data_dir: &Path, progress: impl FnMut(u64, u64)) -> Result<Verific
 /// The flaw of a data folder that has lost a whole pool. What it has now may be sound, but is not all that its node accepted.
 pub fn vanished_pool(data_dir: &Path) -> Option<(String, Flaw)> {
     data_dir.join(set_aside::MARK).exists().then(|| (set_aside::MARK.into(), Flaw::Vanished))
+}
+
+/// What may be evidence in a folder's file of voids, and that file's flaw. Each line proves itself, so damage costs only its own.
+pub fn saved_voids(data_dir: &Path) -> (Vec<Vec<u8>>, Option<(String, Flaw)>) {
+    let path = data_dir.join(super::void_file::NAME);
+    let text = match second_copy::read_sealed(&path) {
+        Ok(text) => Ok(text.unwrap_or_default()),
+        Err(_) => Err(String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).into_owned()),
+    };
+    let flaw = text.is_err().then(|| (super::void_file::NAME.into(), Flaw::Record));
+    let (Ok(text) | Err(text)) = text;
+    (text.lines().filter_map(|line| data_encoding::HEXLOWER.decode(line.as_bytes()).ok()).collect(), flaw)
 }
 
 /// Reads every file of dead letters in a folder.

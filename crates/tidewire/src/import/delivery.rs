@@ -4,9 +4,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewire_client::{Answer, Client, Error, Transaction, TransactionId};
-use tidewire_node::status::Report;
+use tidewire_client::{Answer, BATCH_LENGTH_MAX, Client, Error, Transaction, TransactionId};
+use tidewire_grants::{Evidence, Network, Rule, keys};
+use tidewire_node::status::{Ownership, Report};
 use tidewire_node::{Exported, SystemClock, WallClock};
+use tidewire_transaction::Slice;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::source::Source;
@@ -77,6 +79,37 @@ impl Destination {
     fn has_expired(&self, transaction: &Transaction, node_ms: u64) -> bool {
         let time_ms = node_ms.min(SystemClock.unix_ms().saturating_add(self.status.max_clock_error_ms));
         transaction.id().created_ms.saturating_add(self.life_ms) <= time_ms
+    }
+
+    /// Gives the node the living voids among this evidence. A child of a void payment is not taken without.
+    pub async fn give_voids(&self, evidence: &[Vec<u8>]) -> Result<()> {
+        let Some(Ownership { key, network, voids: known, .. }) = &self.status.owner else { return Ok(()) };
+        let rule = Rule::new(Network::new(network, keys::parse(key)?)?);
+        // Another network may have left some in the folder.
+        for evidence in evidence.iter().filter_map(|bytes| Evidence::check(&rule, bytes).ok()) {
+            let (account, slices) = (evidence.void().account, evidence.void().period.slices());
+            let (from_ms, to_ms) = (slices.start.start_ms().max(self.oldest_alive_ms), slices.end.start_ms());
+            if self.takes_knowledge {
+                patiently(&self.client, || self.client.import_void(evidence.bytes())).await?;
+            } else if from_ms < to_ms {
+                let is_known =
+                    known.iter().any(|it| it.account == account && it.from_ms <= from_ms && to_ms <= it.to_ms);
+                ensure!(is_known, "it does not know that account {account} is void; upgrade it, or revoke that there");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the node lacks anything unexpired that damage has taken from the source.
+    pub async fn lacks_any_loss(&self) -> Result<bool> {
+        let (mut ids, last_unnamed) = self.source.export.losses();
+        ids.retain(|id| id.created_ms >= self.oldest_alive_ms);
+        for ids in ids.chunks(BATCH_LENGTH_MAX) {
+            if !patiently(&self.client, || self.client.lacking(ids)).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(last_unnamed.is_some_and(|slice| slice >= Slice::containing(self.oldest_alive_ms)))
     }
 
     /// Says that the node has all of the pool of these runs, which has these IDs. Returns those that would end further gaps.

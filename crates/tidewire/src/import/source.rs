@@ -10,6 +10,9 @@ pub struct Source {
     pub export: Export,
     pub pledged: Pledged,
     pub has_foreign_records: bool,
+    /// The evidence of those that its node knew of.
+    pub voids: Vec<Vec<u8>>,
+    flaw_of_voids: Option<(String, Flaw)>,
     labels: Vec<String>,
     /// The pool's folder, unless just one file is read.
     pool: Option<PathBuf>,
@@ -36,15 +39,19 @@ impl Source {
         let around = data_dir.or(folder.parent().filter(|_| inner.is_some() || export.tag().is_none()));
         let is_set_aside =
             around.is_some_and(|it| it != folder && !folder.ends_with(POOL_FOLDER) && it.join(POOL_FOLDER).is_dir());
+        let home = around.filter(|_| !is_set_aside && path.is_dir());
+        let (voids, flaw_of_voids) = home.map(tidewire_node::saved_voids).unwrap_or_default();
         Ok(Self {
             path: path.into(),
+            voids,
+            flaw_of_voids,
             pledged: around.map(|it| Pledged::read(it, export.tag(), is_set_aside)).unwrap_or_default(),
             has_foreign_records: export.has_foreign_records(),
             labels: export.labels()?,
             export,
             pool: path.is_dir().then_some(pool),
             data_dir: data_dir.map(Path::to_owned),
-            home: around.filter(|_| !is_set_aside && path.is_dir()).map(Path::to_owned),
+            home: home.map(Path::to_owned),
         })
     }
 
@@ -86,6 +93,7 @@ impl Source {
         }
         let mut flaws = tidewire_node::flaws_of_letters(&self.path).context("cannot read the dead letters")?;
         flaws.extend(pledged.flaw(&self.export, has_met_damage));
+        flaws.extend(self.flaw_of_voids.clone());
         flaws.extend(tidewire_node::vanished_pool(self.home.as_deref().unwrap_or(&self.path)));
         Ok(flaws)
     }

@@ -56,6 +56,9 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         flags.sponsor != keys::public(&owner.secret),
         "that is the owner's key; `tidewire sponsor init` makes a sponsor's"
     );
+    if owner.register.has_revoked(&flags.sponsor) {
+        crate::tell("warning: a grant to that key has been revoked; if the key has leaked, its thief can use this one");
+    }
     let obstacle = |account| owner.register.obstacle(account, period, &flags.sponsor);
     let accounts = match flags.account {
         Some(_) if count > 1 => bail!("that rate takes {count} accounts; leave out --account"),
@@ -78,7 +81,8 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         let comment = format!("grant of account {account} to {sponsor}: {rate} a second {period}");
         lines += &owner.register.record(&rule, grant.bytes(), &comment)?;
     }
-    crate::print(lines)
+    crate::print_all(lines.as_bytes()).context("cannot print the grant, which is the last in the register")?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn parse_rate(text: &str) -> Result<u64> {

@@ -1,6 +1,7 @@
 //! `tidewire grant` and `tidewire revoke`: what a network's owner signs.
 
 pub mod grant;
+mod in_use;
 mod register;
 pub mod revoke;
 

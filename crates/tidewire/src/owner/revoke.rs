@@ -1,22 +1,22 @@
 //! `tidewire revoke`: the owner's word that a sponsor's payments are void.
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args, value_parser};
 use data_encoding::HEXLOWER as HEX;
 use std::collections::BTreeSet;
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tidewire_client::{Client, Network, Transaction};
+use tidewire_client::{Network, Transaction};
 use tidewire_grants::keys::{self, PublicKey};
 use tidewire_grants::{Grant, Period, Rule, Void, revocation};
 use tidewire_node::status::GrantUse;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::runtime::Runtime;
 
+use super::in_use::grants_in_use;
 use super::{Owner, OwnerFlags, as_time, in_words, parse_moment, period_around};
+use crate::pipes::answers::{Printer, explain};
 use crate::pipes::{NetworkFlags, Outcome};
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(after_help = crate::pipes::EXIT_STATUSES, group = ArgGroup::new("whom").required(true))]
@@ -45,63 +45,66 @@ pub struct Flags {
 pub fn run(flags: Flags) -> Result<ExitCode> {
     let mut owner = flags.owner.open()?;
     if let Some(stamp_ms) = flags.print_for {
-        let voids = flags.voids(&owner.register.grants)?.into_iter();
-        let lines = voids.map(|void| Ok(HEX.encode(&sign(&mut owner, stamp_ms, void)?) + "\n"));
-        return crate::print(lines.collect::<Result<String>>()?);
+        let mut lines = String::new();
+        for void in flags.voids(&owner.register.grants)? {
+            let bytes = revocation(&owner.network, stamp_ms, void, &owner.secret)?;
+            enter(&mut owner, void, &bytes);
+            lines += &(HEX.encode(&bytes) + "\n");
+        }
+        return Ok(Outcome::of_printing(lines.as_bytes()).into());
     }
-    let (network, runtime) = flags.nodes.open()?;
-    let outcome = match flags.voids(&owner.register.grants) {
-        Ok(voids) => runtime.block_on(submit(&mut owner, &network, voids)).unwrap_or_else(unconfirmed),
-        Err(error) => Outcome::report(&error),
-    };
-    if flags.until.is_some() {
-        return Ok(outcome.into());
+    let ((network, runtime), listed) = (flags.nodes.open()?, owner.register.grants.clone());
+    let printer = Printer::new(&runtime, false)?;
+    let submitted = flags.voids(&listed).and_then(|voids| submit(owner, (&network, &runtime), &printer, voids));
+    let mut outcome = submitted.unwrap_or_else(|error| Outcome::report(&error));
+    if flags.until.is_none() {
+        // No node is waited for twice.
+        let patience = if outcome == Outcome::Done { flags.nodes.patience } else { Duration::ZERO };
+        let seen = printer.interruption.unless_first(grants_in_use(flags.nodes.clients()?, patience));
+        let (in_use, is_checked) = seen.unwrap_or_default();
+        let complain = |words| Outcome::report(&anyhow!("a node has seen a grant that the register lacks; {words}"));
+        outcome = flags.unlisted(in_use, &listed).into_iter().map(complain).fold(outcome, Outcome::max);
+        if outcome == Outcome::Done && !is_checked {
+            crate::tell("error: a grant that the register lacks may still be in use; run this again");
+            outcome = Outcome::Unavailable;
+        }
     }
-    let in_use = runtime.block_on(grants_in_use(flags.nodes.clients()?));
-    let unlisted = flags.unlisted(in_use, &owner.register.grants);
-    let complain = |words| Outcome::report(&anyhow!("a node has seen a grant that the register lacks; {words}"));
-    Ok(unlisted.into_iter().map(complain).fold(outcome, Outcome::max).into())
+    printer.interruption.end_process();
+    Ok(outcome.into())
 }
 
 /// All at once, since a node whose pool is full confirms none, and still puts each in force.
-async fn submit(owner: &mut Owner, network: &Network, voids: Vec<Void>) -> Result<Outcome> {
-    let (stamp_ms, mut outcome) = (network.wrap(&[], b"").await?.id().created_ms, Outcome::Done);
-    let mut submissions = Vec::new();
-    for void in voids {
-        let transaction = Transaction::parse(revocation(&owner.network, stamp_ms, void, &owner.secret)?.into())?;
-        let network = network.clone();
-        submissions.push((void, tokio::spawn(async move { network.submit_transaction(&transaction).await })));
-    }
-    for (void, submission) in submissions {
-        // One that no node takes may be for a mistyped network, and must not begin a register for that.
-        if let Err(error) = submission.await? {
-            outcome = outcome.max(unconfirmed(Error::from(error).context(format!("account {}", void.account))));
-        } else {
-            sign(owner, stamp_ms, void)?;
-            crate::print(format!("account {} is void {}\n", void.account, in_words(void.period)))?;
+fn submit(
+    owner: Owner,
+    (network, runtime): (&Network, &Runtime),
+    printer: &Printer,
+    voids: Vec<Void>,
+) -> Result<Outcome> {
+    let wrapped = printer.interruption.unless_first(network.wrap(&[], b"")).context("nothing was sent")?;
+    let stamp_ms = wrapped.context("the revocation is not confirmed")?.id().created_ms;
+    let sign =
+        |void| Ok((void, Transaction::parse(revocation(&owner.network, stamp_ms, void, &owner.secret)?.into())?));
+    let (revocations, owner) = (voids.into_iter().map(sign).collect::<Result<Vec<_>>>()?, Arc::new(Mutex::new(owner)));
+    let task = |(void, transaction): (Void, Transaction)| {
+        let (network, owner, unprinted) = (network.clone(), owner.clone(), printer.unprinted.clone());
+        move |number| async move {
+            unprinted.insert(number, *transaction.id());
+            let outcome = explain(network.submit_transaction(&transaction).await);
+            outcome.with_context(|| format!("the revocation is not confirmed: account {}", void.account))?;
+            // One that no node takes may be for a mistyped network, and must not begin a register for that.
+            enter(&mut owner.lock().expect("no holder panics"), void, transaction.bytes());
+            Ok(format!("account {} is void {}", void.account, in_words(void.period)))
         }
-    }
-    Ok(outcome)
-}
-
-fn unconfirmed(error: Error) -> Outcome {
-    Outcome::report(&error.context("the revocation is not confirmed"))
-}
-
-/// Those that these nodes have seen used, as far as they answer.
-async fn grants_in_use(nodes: Vec<Client>) -> Vec<GrantUse> {
-    let ask = async |node: Client| {
-        let mut status = timeout(STATUS_TIMEOUT, node.status_json()).await.ok()?.ok()?;
-        serde_json::from_value::<Vec<GrantUse>>(status.pointer_mut("/owner/grants")?.take()).ok()
     };
-    JoinSet::from_iter(nodes.into_iter().map(ask)).join_all().await.into_iter().flatten().flatten().collect()
+    Ok(printer.run_all(runtime, revocations.into_iter().map(task).collect()))
 }
 
-/// Signs it, and enters it in the register.
-fn sign(owner: &mut Owner, stamp_ms: u64, void: Void) -> Result<Vec<u8>> {
-    let bytes = revocation(&owner.network, stamp_ms, void, &owner.secret)?;
+/// Enters a revocation in the register. That only keeps its account from being granted again, so it stands without.
+fn enter(owner: &mut Owner, void: Void, bytes: &[u8]) {
     let comment = format!("revocation of account {} {}", void.account, in_words(void.period));
-    owner.register.record(&Rule::new(owner.network), &bytes, &comment).map(|_| bytes)
+    if let Err(error) = owner.register.record(&Rule::new(owner.network), bytes, &comment) {
+        crate::tell(format_args!("warning: {error:#}; add this line to it:\n{}  # {comment}", HEX.encode(bytes)));
+    }
 }
 
 impl Flags {

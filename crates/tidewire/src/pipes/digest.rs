@@ -1,11 +1,11 @@
 //! `tidewire digest`: whether nodes hold the same transactions.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
 use std::ops::Range;
 use std::process::ExitCode;
-use tidewire_client::{Client, Digest};
+use tidewire_client::{Client, Digest, Start};
 use tidewire_node::status::Report;
 
 use super::{NetworkFlags, Outcome, watch};
@@ -16,15 +16,15 @@ const MARGIN_MS: u64 = 10_000;
 
 #[derive(Args)]
 #[command(
-    after_help = "The exit status is 0 if all nodes agree, 1 if they differ or refuse the request, and 3 if one gives no digest in time."
+    after_help = "The exit status is 0 if all nodes agree, 1 if they differ, and 3 if they could not be compared."
 )]
 pub struct Flags {
-    /// The first timestamp: 2027-01-01T12:00:00Z, or milliseconds since 1970 [default: the first that is not about to expire]
-    #[arg(long, value_name = "WHEN", value_parser = watch::parse_stamp)]
-    from: Option<u64>,
+    /// The first timestamp: `now` or "10m ago" by the first node's clock, 2027-01-01T12:00:00Z, or milliseconds since 1970 [default: the first that is not about to expire]
+    #[arg(long, value_name = "WHEN", value_parser = watch::parse_start)]
+    from: Option<Start>,
     /// The timestamp after the last [default: the first that a node may still accept]
-    #[arg(long, value_name = "WHEN", value_parser = watch::parse_stamp)]
-    to: Option<u64>,
+    #[arg(long, value_name = "WHEN", value_parser = watch::parse_start)]
+    to: Option<Start>,
     /// Leave out the ranges in which any of the nodes may lack something, and print them
     #[arg(long)]
     gaps: bool,
@@ -36,17 +36,15 @@ pub struct Flags {
 }
 
 pub fn run(flags: Flags) -> ExitCode {
-    Outcome::of_reading(compare(flags)).into()
+    compare(flags).unwrap_or_else(|error| Outcome::report(&error).max(Outcome::Unavailable)).into()
 }
 
+/// Only digests can show a difference, so no error passes for one.
 fn compare(Flags { from, to, gaps, json, network: flags }: Flags) -> Result<Outcome> {
     let (network, runtime) = flags.open()?;
     let range = match (from, to) {
-        (Some(from), Some(to)) => from..to,
-        _ => match runtime.block_on(settled_stamps(&flags.connect.clients()?[0])) {
-            Ok(settled) => from.unwrap_or(settled.start)..to.unwrap_or(settled.end),
-            Err(error) => return Ok(Outcome::report(&error).max(Outcome::Unavailable)),
-        },
+        (Some(Start::At(from)), Some(Start::At(to))) => from..to,
+        _ => runtime.block_on(stamps_at(&flags.connect.clients()?[0], from, to))?,
     };
     ensure!(!range.is_empty(), "there is no timestamp from {} to {}; give --from and --to", range.start, range.end);
     let digests = runtime.block_on(network.digests(range.clone(), gaps))?;
@@ -66,15 +64,25 @@ fn compare(Flags { from, to, gaps, json, network: flags }: Flags) -> Result<Outc
         crate::tell(format_args!("created {}", stamps(range.start, Some(range.end))));
         digests[0].gaps.iter().for_each(|it| crate::tell(format_args!("but for {}", stamps(it.from_ms, it.to_ms))));
     }
-    ensure!(digests.iter().all(|it| it.voids == digests[0].voids), "the nodes know of different voids");
-    ensure!(digests.iter().all(|it| *it == digests[0]), "the nodes differ");
-    Ok(Outcome::Done)
+    let difference = match digests.iter().find(|it| **it != digests[0]) {
+        None => return Ok(Outcome::Done),
+        Some(other) if other.voids != digests[0].voids => "the nodes know of different voids",
+        Some(_) => "the nodes differ",
+    };
+    Ok(Outcome::report(&anyhow!(difference)))
 }
 
-/// Those that neither expire nor gain transactions while the nodes are asked, though their clocks may differ.
-async fn settled_stamps(client: &Client) -> Result<Range<u64>> {
+/// By default those that neither expire nor gain transactions while the nodes are asked, though their clocks may differ.
+async fn stamps_at(client: &Client, from: Option<Start>, to: Option<Start>) -> Result<Range<u64>> {
     let report = patiently(async { Ok(serde_json::from_value::<Report>(client.status_json().await?)?) }).await;
     let Report { time_ms, ttl_ms, max_clock_error_ms, .. } = report.context("cannot ask the first node the time")?;
     let margin_ms = max_clock_error_ms.saturating_add(MARGIN_MS);
-    Ok(time_ms.saturating_sub(ttl_ms).saturating_add(margin_ms)..time_ms.saturating_sub(margin_ms))
+    let stamp = |when, default_ms| match when {
+        Some(Start::At(stamp_ms)) => stamp_ms,
+        Some(Start::Ago(age_ms)) => time_ms.saturating_sub(age_ms),
+        Some(Start::Now) => time_ms,
+        Some(Start::Beginning) | None => default_ms,
+    };
+    Ok(stamp(from, time_ms.saturating_sub(ttl_ms).saturating_add(margin_ms))
+        ..stamp(to, time_ms.saturating_sub(margin_ms)))
 }

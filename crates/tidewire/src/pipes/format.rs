@@ -47,6 +47,12 @@ pub struct OutputFlags {
 }
 
 impl OutputFlags {
+    /// Whether it has no place among lines of terms. That is a revocation.
+    pub fn passes_over(&self, transaction: &Transaction) -> bool {
+        let has_no_terms = transaction.voucher().is_some() && Signed::of(transaction).is_none();
+        has_no_terms && self.format == Some(Format::Lines) && !self.whole
+    }
+
     /// Writes the transaction. As JSON, it joins the members of `details`.
     pub fn write(&self, output: &mut impl Write, transaction: &Transaction, details: impl Fn() -> Value) -> Result<()> {
         let (id, payload, signed) = (transaction.id(), transaction.payload(), Signed::of(transaction));
@@ -65,6 +71,10 @@ impl OutputFlags {
         let bytes = if self.whole { transaction.bytes() } else { signed.map_or(payload, |it| it.terms) };
         let written: io::Result<()> = match self.format.unwrap_or(Format::Binary) {
             Format::Binary => output.write_all(bytes),
+            // `pay` takes the line end that `echo` writes for a part of the terms.
+            Format::Lines if signed.is_some() && !self.whole => {
+                writeln!(output, "{}", as_line(bytes.strip_suffix(b"\n").unwrap_or(bytes)))
+            }
             Format::Lines => writeln!(output, "{}", as_line(bytes)),
             Format::Hex => writeln!(output, "{}", HEXLOWER_PERMISSIVE.encode(bytes)),
             Format::Base64 => writeln!(output, "{}", BASE64.encode(bytes)),

@@ -6,7 +6,7 @@ use serde_json::json;
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::Duration;
-use tidewire_client::TransactionId;
+use tidewire_client::{Error, Setback, TransactionId};
 
 use super::format::OutputFlags;
 use super::{NetworkFlags, Outcome, lines};
@@ -34,10 +34,24 @@ fn get(flags: Flags) -> Result<Outcome> {
     let (network, runtime) = flags.network.open()?;
     let (mut outcome, mut output) = (Outcome::Done, io::stdout().lock());
     for id in given_or_piped(flags.ids) {
-        let Ok(id) = id.inspect_err(|error| outcome = Outcome::report(error)) else { continue };
-        match runtime.block_on(network.wait_for(&id, flags.wait))? {
-            Some(transaction) => flags.output.write(&mut output, &transaction, || json!({}))?,
-            None => outcome = Outcome::report(&anyhow!("{id} is not held: it has not arrived, or has expired")),
+        let Ok(id) = id.inspect_err(|error| outcome = outcome.max(Outcome::report(error))) else { continue };
+        let lack = match runtime.block_on(network.wait_for(&id, flags.wait)) {
+            Ok(Some(transaction)) => flags.output.write(&mut output, &transaction, || json!({})).map(|()| None)?,
+            Ok(None) => Some("it has not arrived, or has expired"),
+            Err(why)
+                if why
+                    .setbacks
+                    .iter()
+                    .any(|(_, it)| matches!(it, Setback::Failed(Error::Refused { status: 410, .. }))) =>
+            {
+                Some("it is void")
+            }
+            Err(why) => {
+                return Err(why).context(format!("there is no answer for {id}, and none behind it was asked for"));
+            }
+        };
+        if let Some(why) = lack {
+            outcome = outcome.max(Outcome::report(&anyhow!("{id} is not held: {why}")));
         }
         output.flush()?;
     }

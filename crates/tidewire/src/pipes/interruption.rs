@@ -1,4 +1,4 @@
-//! A signal ends `submit` as it does any program, but only once that has named what was under way.
+//! A signal ends a command that submits as it does any program, but only once that has named what was under way.
 
 use anyhow::Result;
 use std::collections::BTreeMap;
@@ -17,37 +17,44 @@ const GRACE: Duration = Duration::from_secs(3);
 const LAST_WORDS_MAX: Duration = Duration::from_secs(1);
 
 /// The IDs that may spread, by the numbers of their lines, until their answers have left the process.
-#[derive(Clone, Default)]
-pub(super) struct Unprinted(Arc<Mutex<BTreeMap<u64, TransactionId>>>);
+#[derive(Clone)]
+pub struct Unprinted {
+    ids: Arc<Mutex<BTreeMap<u64, TransactionId>>>,
+    is_by_line: bool,
+}
 
 impl Unprinted {
-    pub fn insert(&self, number: u64, id: TransactionId) {
-        self.0.lock().expect("no holder panics").insert(number, id);
+    pub(super) fn new(is_by_line: bool) -> Self {
+        Self { ids: Arc::default(), is_by_line }
     }
 
-    pub fn forget_up_to(&self, number: u64) {
-        let mut ids = self.0.lock().expect("no holder panics");
+    /// Returns the one whose place it takes.
+    pub fn insert(&self, number: u64, id: TransactionId) -> Option<TransactionId> {
+        self.ids.lock().expect("no holder panics").insert(number, id)
+    }
+
+    pub(super) fn forget_up_to(&self, number: u64) {
+        let mut ids = self.ids.lock().expect("no holder panics");
         *ids = ids.split_off(&(number + 1));
     }
 
-    pub fn name_all(&self) {
-        let ids = std::mem::take(&mut *self.0.lock().expect("no holder panics"));
+    pub(super) fn name_all(&self) {
+        let ids = std::mem::take(&mut *self.ids.lock().expect("no holder panics"));
         for (number, id) in ids {
-            crate::tell(format_args!(
-                "error: line {number}: its answer may not have been printed, and {id} may still spread"
-            ));
+            let whose = if self.is_by_line { format!("line {number}: its") } else { "the".into() };
+            crate::tell(format_args!("error: {whose} answer may not have been printed, and {id} may still spread"));
         }
     }
 }
 
-pub(super) struct Interruption {
+pub struct Interruption {
     caught: watch::Receiver<Option<SignalKind>>,
     runtime: Handle,
 }
 
 impl Interruption {
-    /// With it comes a future that is ready once SIGINT, SIGTERM or SIGHUP has come. `last_words` is called if the grace runs out.
-    pub fn watch<F>(runtime: &Runtime, last_words: F) -> Result<(Self, impl Future<Output = ()> + use<F>)>
+    /// Watches for SIGINT, SIGTERM and SIGHUP. `last_words` is called if the grace runs out.
+    pub(super) fn watch<F>(runtime: &Runtime, last_words: F) -> Result<Self>
     where
         F: FnOnce() + Clone + Send + 'static,
     {
@@ -74,12 +81,11 @@ impl Interruption {
             });
         }
         process::leave_signals_to_the_command();
-        let interruption = Self { caught, runtime: runtime.handle().clone() };
-        let arrival = interruption.arrival();
-        Ok((interruption, arrival))
+        Ok(Self { caught, runtime: runtime.handle().clone() })
     }
 
-    fn arrival(&self) -> impl Future<Output = ()> + use<> {
+    /// It is ready once a signal has come.
+    pub fn arrival(&self) -> impl Future<Output = ()> + use<> {
         let mut caught = self.caught.clone();
         async move { _ = caught.wait_for(Option::is_some).await }
     }

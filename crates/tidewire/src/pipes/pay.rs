@@ -1,15 +1,15 @@
 //! `tidewire pay`: signs a payment, has a sponsor endorse it, and submits it.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
-use std::fs::File;
-use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use tidewire_client::{EndorseError, Payment, Sponsor, Transaction, TransactionId, Wallet};
+use tidewire_client::{PayError, Payment, Sponsor, SubmitError, Transaction, TransactionId, Wallet};
 use tidewire_grants::keys::{self, PublicKey};
 use tidewire_node::NetworkName;
 
+use super::answers::{Printer, explain};
+use super::submit::{open_input, read_one};
 use super::{NetworkFlags, Outcome};
 
 #[derive(Args)]
@@ -27,7 +27,7 @@ pub struct Flags {
     #[arg(long, value_name = "NAME", default_value_t)]
     network: NetworkName,
     /// The payer's sponsor, as HOST:PORT or as a URL. Name several to fail over between them
-    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7410")]
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7410", value_delimiter = ',')]
     sponsor: Vec<String>,
     /// A file that holds a bearer token for those sponsors [default: the payer signs its request]
     #[arg(long, value_name = "FILE")]
@@ -43,22 +43,33 @@ pub struct Flags {
 }
 
 pub fn run(flags: Flags) -> Result<ExitCode> {
-    let (wallet, terms) = (flags.wallet()?, flags.terms()?);
-    let (nodes, runtime) = flags.nodes.open()?;
-    let payment = Payment { parents: &flags.parent, terms: &terms };
-    let paid = runtime.block_on(async {
-        anyhow::Ok(match flags.print {
-            true => wallet.endorse(payment).await?.bytes().to_vec(),
-            false => format!("{}\n", wallet.pay(&nodes, payment).await?.id).into_bytes(),
-        })
-    });
-    paid.map_or_else(
-        |error| {
-            let may_pass = error.chain().any(|it| matches!(it.downcast_ref(), Some(EndorseError::Unavailable(_))));
-            Ok(Outcome::report(&error).max(if may_pass { Outcome::Unavailable } else { Outcome::Done }).into())
-        },
-        crate::print,
-    )
+    let (wallet, terms) = (flags.wallet()?, read_one(open_input(flags.file.as_deref())?)?);
+    let ((nodes, runtime), parents) = (flags.nodes.open()?, flags.parent);
+    if flags.print {
+        return Ok(match runtime.block_on(wallet.endorse(Payment { parents: &parents, terms: &terms })) {
+            Ok(transaction) => Outcome::of_printing(transaction.bytes()).into(),
+            Err(error) => Outcome::report(&error.into()).into(),
+        });
+    }
+    let printer = Printer::new(&runtime, false)?;
+    let unprinted = printer.unprinted.clone();
+    let task = |number| async move {
+        let note = |transaction: &Transaction| {
+            if let Some(earlier) = unprinted.insert(number, *transaction.id()) {
+                crate::tell(format_args!(
+                    "warning: it has been signed again; a ledger may also have seen it as {earlier}"
+                ));
+            }
+        };
+        match wallet.pay_noting(&nodes, Payment { parents: &parents, terms: &terms }, note).await {
+            Ok(receipt) => Ok(receipt.id),
+            Err(PayError::Unaccepted(error @ SubmitError::Unconfirmed { .. })) => explain(Err(error)),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let outcome = printer.run_all(&runtime, vec![task]);
+    printer.interruption.end_process();
+    Ok(outcome.into())
 }
 
 impl Flags {
@@ -69,16 +80,5 @@ impl Flags {
         let sponsors = self.sponsor.iter().map(sponsor).collect::<Result<Vec<_>, _>>()?;
         Ok(Wallet::new(network, crate::keys::read_secret(&self.payer_key)?, sponsors)
             .with_patience(self.nodes.patience))
-    }
-
-    fn terms(&self) -> Result<Vec<u8>> {
-        let input: Box<dyn Read> = match self.file.as_ref().filter(|path| path.as_os_str() != "-") {
-            Some(path) => Box::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?),
-            None => Box::new(io::stdin()),
-        };
-        let mut terms = Vec::new();
-        input.take(Transaction::SIZE_MAX as u64).read_to_end(&mut terms).context("cannot read the terms")?;
-        ensure!(terms.len() < Transaction::SIZE_MAX, "the terms are longer than any transaction");
-        Ok(terms)
     }
 }

@@ -104,7 +104,7 @@ fn parse_shard(text: &str) -> Result<Shard> {
     Ok(shard)
 }
 
-fn parse_start(text: &str) -> Result<Start> {
+pub fn parse_start(text: &str) -> Result<Start> {
     let millis = |time: Duration| time.as_millis() as u64;
     Ok(match (text.parse(), text.strip_suffix("ago")) {
         _ if text == "now" => Start::Now,
@@ -112,10 +112,6 @@ fn parse_start(text: &str) -> Result<Start> {
         (_, Some(age)) => Start::Ago(millis(tidewire_node::parse_duration(age)?)),
         (_, None) => Start::At(millis(parse_time(text)?.duration_since(UNIX_EPOCH)?)),
     })
-}
-
-pub fn parse_stamp(text: &str) -> Result<u64> {
-    text.parse().or_else(|_| Ok(parse_time(text)?.duration_since(UNIX_EPOCH)?.as_millis() as u64))
 }
 
 /// `humantime` knows only UTC, and takes some other offsets for that.
@@ -144,6 +140,7 @@ async fn print(mut follower: Follower, flags: &OutputFlags) -> Result<()> {
                 details
             };
             match transaction {
+                Some(transaction) if flags.passes_over(&transaction) => {}
                 Some(transaction) => flags.write(&mut output, &transaction, details)?,
                 None => writeln!(output, "{id}")?,
             }
