@@ -205,7 +205,7 @@ pub struct Gap {
 pub struct Forgotten {
     /// The gaps that have ended.
     pub gaps: Vec<Gap>,
-    /// How many IDs that peers had named it no longer waits for.
+    /// How many transactions it no longer waits for: those that peers had named, and those that it is known to have lost.
     pub missing: usize,
 }
 

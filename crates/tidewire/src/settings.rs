@@ -42,7 +42,8 @@ pub fn parse_from<A: Parser>(words: Vec<OsString>) -> Result<(A, Listing)> {
         .iter()
         .any(|word| word.to_string_lossy().split_once(SECRET_LABEL).is_some_and(|(_, rest)| rest.len() >= 64))
     {
-        let advice = "an argument is a secret key; `tidewire key show FILE` prints its public one\n";
+        let advice =
+            "cannot take one of the arguments: that is a secret key; `tidewire key show FILE` prints its public one\n";
         return Err(clap::Error::raw(ErrorKind::ValueValidation, advice).into());
     }
     let declared = A::command();

@@ -43,11 +43,11 @@ pub(super) async fn gaps(_: Operator, State(api): Shared, Query(it): Query<Whose
 ///
 /// That is the IDs that peers have named and not sent, and what has been lost with a pool or to damage. The node may then deny them.
 #[utoipa::path(delete, path = "/v1/admin/missing", operation_id = "forget_missing", tag = "Operating", responses(
-    (status = 200, description = "`missing` counts the IDs that peers had named", body = Forgotten),
+    (status = 200, description = "`missing` counts those, as far as their number is known", body = Forgotten),
     (status = 503, description = "`busy`: the node is stopping"),
 ))]
 pub(super) async fn missing(_: Operator, State(api): Shared) -> Result<Response, Problem> {
     let missing = api.ask(Request::ForgetMissing).await?;
-    warn!(named = missing, "the operator has given up what the node was missing");
+    warn!(missing, "the operator has given up what the node was missing");
     Ok(respond(JSON, to_json(&Forgotten { gaps: Vec::new(), missing })))
 }
