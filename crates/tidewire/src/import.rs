@@ -94,7 +94,10 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
         let (tally, mut flaws) = import(&source, &node).await?;
         flaws.extend(node.lacks_any_loss().await?.then(Export::flaw_of_losses));
         let mut objections = objections(&mut terms, &source, &tally, &node).await?;
-        let letters = Letters::of(&source, &tally, terms.was_alone(&node.status))?;
+        let mut letters = Letters::of(&source, &tally, terms.was_alone(&node.status))?;
+        if objections.is_empty() {
+            letters.await_filing().await;
+        }
         match &dead_letters {
             None => objections.extend(letters.objections()),
             // By a clock that is in doubt they may be alive.

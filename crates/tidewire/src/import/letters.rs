@@ -9,16 +9,22 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use tidewire_node::LetterFile;
+use std::time::Duration;
+use tidewire_node::{LetterFile, Pledged};
 use tidewire_transaction::{Transaction, TransactionId};
+use tokio::time::{Instant, sleep};
 
 use super::source::Source;
 use super::tally::Tally;
 use crate::pipes::format::OutputFlags;
 
+/// After a reboot, that waits for a peer to confirm the time.
+const WAIT_FOR_FILING: Duration = Duration::from_secs(30);
+
 pub struct Letters<'a> {
     source: &'a Source,
     files: Vec<LetterFile>,
+    pledged: Pledged,
     /// How many of the pool's have expired with no sign that a peer has them, and the newest of those.
     unfiled: Option<(u64, TransactionId)>,
 }
@@ -28,7 +34,44 @@ impl<'a> Letters<'a> {
     pub fn of(source: &'a Source, tally: &Tally, is_alone: bool) -> Result<Self> {
         let files = source.path.is_dir().then(|| tidewire_node::dead_letters(&source.path)).transpose()?;
         let unfiled = tally.newest_undelivered.filter(|_| !is_alone).map(|id| (tally.undelivered, id));
-        Ok(Self { source, files: files.unwrap_or_default(), unfiled })
+        Ok(Self { source, files: files.unwrap_or_default(), pledged: source.pledged.clone(), unfiled })
+    }
+
+    /// A node that has started afresh files those of its former pool by itself. What it has filed must not be saved again.
+    pub async fn await_filing(&mut self) {
+        let (Some((_, newest)), deadline) = (self.unfiled, Instant::now() + WAIT_FOR_FILING) else { return };
+        loop {
+            let Some(pledged) = self.source.running_pledge() else { return };
+            if !pledged.covers(&newest, 0) || Instant::now() >= deadline {
+                break self.pledged = pledged;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        let mut left = None::<(u64, TransactionId)>;
+        let is_all_read = self.for_each_unfiled(newest, |it| {
+            left = Some(left.map_or((1, *it.id()), |(count, id)| (count + 1, id.max(*it.id()))));
+            Ok(())
+        });
+        if is_all_read.unwrap_or(false) {
+            self.unfiled = left;
+        }
+    }
+
+    /// Reads the pool again. Returns whether that has met no damage.
+    fn for_each_unfiled(
+        &self,
+        newest: TransactionId,
+        mut visit: impl FnMut(&Transaction) -> Result<()>,
+    ) -> Result<bool> {
+        let mut outcome = Ok(());
+        let flaws = self.source.export.read_in_detail(|found| {
+            let id = found.transaction.id();
+            if id.created_ms <= newest.created_ms && self.pledged.covers(id, found.position) {
+                outcome = visit(&found.transaction);
+            }
+            if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        outcome.map(|()| flaws.is_empty())
     }
 
     /// Why the source must be kept until they are saved.
@@ -52,15 +95,8 @@ impl<'a> Letters<'a> {
             found.into_iter().flat_map(|(intact, _)| intact).try_for_each(|it| copy.add(&it))?;
         }
         if let Some((count, newest)) = self.unfiled {
-            let (mut outcome, mut met) = (Ok(()), 0);
-            self.source.export.read_in_detail(|found| {
-                let id = found.transaction.id();
-                if id.created_ms <= newest.created_ms && self.source.pledged.covers(id, found.position) {
-                    (outcome, met) = (copy.add(&found.transaction), met + 1);
-                }
-                if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
-            outcome?;
+            let mut met = 0;
+            self.for_each_unfiled(newest, |it| copy.add(it).map(|()| met += 1))?;
             ensure!(met >= count, "only {met} of {count} could be read again");
         }
         crate::durable::sync(&copy.output.into_inner()?)?;

@@ -67,6 +67,12 @@ impl Source {
         self.data_dir.iter().any(|it| matches!(Export::open(&it.join(POOL_FOLDER)), Err(OpenError::Locked)))
     }
 
+    /// The pledge as it is now, if the pool has been set aside and its node is running on another.
+    pub fn running_pledge(&self) -> Option<Pledged> {
+        let data_dir = self.data_dir.as_deref().filter(|_| self.pool.is_some() && self.home.is_none());
+        data_dir.filter(|_| self.is_state_in_use()).map(|it| Pledged::read(it, self.export.tag(), true))
+    }
+
     /// Whether nothing shows which of its transactions have reached a peer.
     pub fn is_bare(&self) -> bool {
         self.data_dir.is_none() && self.home.is_none()
