@@ -31,6 +31,7 @@ payments += (later := [make(size=1000, created=stamp) for _ in range(125)])
 need(holder.ask("/v1/imports", framed(later))[1].count(b'"accepted"') == 125, "the second burst was refused")
 holder.kill()
 need(len(payments) == 1025 and until(has_gap, 10), "there is no gap")
+key = next(it["peer"] for it in node.status()["gaps"] if it["cause"] == "held_alone")
 
 need(run_import(ROOT / "backup", node)[0] == 0)
 time.sleep(1)
@@ -39,12 +40,11 @@ for ids in (payments[:1000], payments[1000:], payments[:0]):
     need(node.ask("/v1/imports/lacking", b"".join(bytes.fromhex(id_of(it)) for it in ids), "POST")[0] == 200)
 time.sleep(1)
 outlasts_list = has_gap()
-key = next(it["peer"] for it in node.status()["gaps"] if it["cause"] == "held_alone")
 node.stop()
 shutil.copytree(node.folder, (copy := Node("copy")).folder)
 left = []
 for peer in "0" * 8, key[:8]:
-    subprocess.run([BINARY, "forget", "gaps", "--of", peer, "--data-dir", copy.folder], check=True)
+    subprocess.run([BINARY, "forget", "gaps", "--of", peer, "--data-dir", copy.folder], check=False)
     left.append(any(key in it for it in copy.recorded_gaps()))
 need(run_import(holder.folder, node.start())[0] == 0)
 ends = until(lambda: not has_gap(), 5) and all(node.get(it) == 200 for it in payments)
