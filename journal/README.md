@@ -47,6 +47,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [heavy-flood](decisions/heavy-flood.md) | 100,000 a second through a failure, and what bounds the rate |
 | [backlog first](decisions/backlog-first.md) | Why nodes that restart together on a full machine took so long, and in which order they now catch up |
 | [the mark](decisions/the-mark.md) | Why links compare only what the flood has finished, and few at a time |
+| [common-restart](decisions/common-restart.md) | Why a crowded network does not come back from a power cut, and what each remedy gains |
 | [catching-up](decisions/catching-up.md) | Comparing counts, and seldom, in a heal |
 | [overtaking](decisions/overtaking.md) | When a pull gets a transaction before the flood does |
 | [ablations](decisions/ablations.md) | What each rule buys, and the two that bought nothing |

@@ -228,6 +228,9 @@ impl Warden {
             self.is_saved = true;
             self.readers.begin(move || {
                 let outcome = void_file::save(&data_dir, &known, unsearched_from_ms);
+                if outcome.is_err() && *owner.saved.borrow() < known.edition {
+                    _ = void_file::declare_outdated(&data_dir);
+                }
                 Outcome::Saved(outcome.inspect(|()| _ = owner.saved.send_replace(known.edition)))
             });
         }

@@ -43,3 +43,12 @@ pub(crate) fn save(data_dir: &Path, known: &Known, unsearched_from_ms: Option<u6
     let path = data_dir.join(NAME);
     small_file::replace(&path, &second_copy::sealed(&text)).map(|()| second_copy::keep(&path, &text))
 }
+
+/// For when a void could not be saved. The next start takes what the file has, and searches the pool. This needs no room.
+pub(crate) fn declare_outdated(data_dir: &Path) -> io::Result<()> {
+    let path = data_dir.join(NAME);
+    if second_copy::read_if_intact(&path).is_some() {
+        std::fs::rename(&path, second_copy::path_of(&path))?;
+    }
+    small_file::sync_folder_of(&path)
+}
