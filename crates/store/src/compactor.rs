@@ -3,6 +3,7 @@
 //! Expired and damaged records are cleared away by one means: copying the rest of their segment to a new file, which
 //! then takes the old one's place. Records keep their positions, so the order of admission and every cursor survive.
 
+mod jobs;
 mod losses;
 mod rewrite;
 
@@ -10,8 +11,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use self::jobs::{Job, Jobs, Sealing, unsealed};
 use crate::ancestry_check::AncestryCheck;
-use crate::catalog::{Catalog, Filed};
+use crate::catalog::Catalog;
 use crate::error::POISONED;
 use crate::expired::Cleared;
 use crate::folder::{self, Folder, SegmentName};
@@ -22,8 +24,8 @@ use crate::scrub::Scrub;
 use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::table::Table;
-use crate::unreadable::{Unreadable, read_into};
-use crate::{Config, DiskError, ReadError, Room};
+use crate::unreadable::read_into;
+use crate::{DiskError, ReadError};
 
 /// How often it looks for expired segments, and retries what a full disk refused.
 const TICK: Duration = Duration::from_millis(500);
@@ -31,11 +33,6 @@ const TICK: Duration = Duration::from_millis(500);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The log names so many of the files that are no part of the pool.
 const FOREIGN_NAMES_MAX: usize = 8;
-/// Expired records may take this fraction of what the living do. Nearly all segments die whole before that is reached,
-/// and are never copied.
-const DEAD_FRACTION: u64 = 10;
-/// Less than this is not worth a rewrite.
-const DEAD_BYTES_MIN: u64 = 32 * 1024;
 /// The flood is still in a segment's last slices when it ends, and a look-up in a sealed one is a read.
 const SEALING_DELAY: Duration = Duration::from_millis(750);
 
@@ -50,47 +47,6 @@ pub(crate) struct Compactor {
     pub scrub_period: OnceLock<(Duration, u64)>,
     /// How long the check after damage stops for a lost parent, once the owner has said.
     pub patience: OnceLock<Duration>,
-}
-
-enum Job {
-    Delete,
-    Seal,
-    Tag,
-    Rewrite,
-}
-
-/// What to do about a segment that cannot be read in full.
-#[derive(Clone, Copy)]
-pub(crate) enum BadSectors {
-    WaitFor,
-    /// Provided that the rest of the disk works. Its file is kept in quarantine.
-    GiveUp,
-    /// The same, for the one segment that has been waited for long enough.
-    GiveUpIn(u64),
-}
-
-/// Which of the finished segments to seal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Sealing {
-    All,
-    /// That one has yet to have its [`SEALING_DELAY`].
-    AllButNewest,
-}
-
-/// A job that failed.
-pub(crate) struct Stall {
-    segment: u64,
-    pub error: DiskError,
-}
-
-impl BadSectors {
-    fn may_give_up_in(self, segment: &Segment) -> bool {
-        match self {
-            Self::WaitFor => false,
-            Self::GiveUp => true,
-            Self::GiveUpIn(number) => number == segment.number(),
-        }
-    }
 }
 
 impl Compactor {
@@ -110,43 +66,33 @@ impl Compactor {
     }
 
     pub fn run(&self) {
-        let (mut stalled_on, mut files_checked_at) = (None::<(u64, Instant)>, Instant::now());
-        let (mut scrub, mut sealing) = (None, Sealing::All);
+        let (mut jobs, mut files_checked_at, mut scrub) = (Jobs::retried_after(TICK), Instant::now(), None);
         while !self.shared.is_closing() {
             let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
             if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
                 files_checked_at = Instant::now();
             }
-            let bad_sectors = match stalled_on {
-                Some((segment, since)) if since.elapsed() >= Unreadable::TIMEOUT => BadSectors::GiveUpIn(segment),
-                _ => BadSectors::WaitFor,
-            };
-            let outcome = self.work(bad_sectors, std::mem::replace(&mut sealing, Sealing::All));
-            if let (Err(Stall { error: error @ DiskError::Stalled(_), .. }), None) = (&outcome, stalled_on) {
-                tracing::warn!("cannot finish a segment for now: {error}");
-            }
-            let stalled = outcome.is_err();
-            stalled_on = outcome.err().map(|Stall { segment, .. }| {
-                stalled_on.filter(|&(earlier, _)| earlier == segment).unwrap_or((segment, Instant::now()))
-            });
+            let outcome = self.work(&mut jobs, TICK);
             self.salvage();
             if let Some(&(period, began_ms)) = self.scrub_period.get() {
                 let scrub = scrub.get_or_insert_with(|| Scrub::resumed(&self.shared, period, Instant::now(), began_ms));
                 scrub.step(&self.shared, period, Instant::now());
             }
-            if self.check_ancestry(TICK) {
+            if self.check_ancestry(TICK) || outcome == Ok(true) {
                 continue;
             }
+            let stalled = outcome.is_err() || jobs.error().is_some();
+            jobs.sealing = Sealing::All;
             let idle = |catalog: &mut Catalog| {
-                !self.shared.is_closing() && (stalled || next_job(catalog, &self.shared.config, Sealing::All).is_none())
+                !self.shared.is_closing() && (outcome.is_err() || jobs.next(catalog, &self.shared.config).is_none())
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), TICK, idle));
             let can_wait = |catalog: &mut Catalog| {
                 unsealed(catalog) == 1 && !catalog.has_damaged_segment() && !stalled && !self.shared.is_closing()
             };
             drop(self.shared.compactor_bell.wait_timeout_while(self.shared.catalog(), SEALING_DELAY, can_wait));
-            sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };
+            jobs.sealing = if unsealed(&self.shared.catalog()) > 1 { Sealing::AllButNewest } else { Sealing::All };
         }
         // This is the last chance, since only this run still knows the secret.
         let folder = self.folder.lock().expect(POISONED);
@@ -253,30 +199,43 @@ impl Compactor {
         false
     }
 
-    /// Does jobs until there are none, or one fails.
-    pub fn work(&self, bad_sectors: BadSectors, sealing: Sealing) -> Result<(), Stall> {
-        let folder = self.folder.lock().expect(POISONED);
-        while !self.shared.is_closing() {
-            self.shared.tail().failure().map_or(Ok(()), |error| Err(Stall { segment: 0, error }))?;
-            folder.check_path().map_err(|error| Stall { segment: 0, error: self.shared.note_failure(error) })?;
+    /// Tries each job that there is, and returns the error of one that has failed.
+    pub fn finish_jobs(&self) -> Result<(), DiskError> {
+        let mut jobs = Jobs::tried_once();
+        self.work(&mut jobs, Duration::MAX)?;
+        jobs.error().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Does jobs for about so long, since expiry may bring them as fast as they are done. Returns whether there may be more.
+    /// It fails only if the store has.
+    fn work(&self, jobs: &mut Jobs, time: Duration) -> Result<bool, DiskError> {
+        let (folder, began) = (self.folder.lock().expect(POISONED), Instant::now());
+        while !self.shared.is_closing() && began.elapsed() < time {
+            self.shared.tail().failure().map_or(Ok(()), Err)?;
+            folder.check_path().map_err(|error| self.shared.note_failure(error))?;
             self.retry_failed_reads();
             let damage_found = self.shared.catalog().stats().damage_found;
             folder.record_later_tags(&self.shared.runs, damage_found);
-            let Some((job, segment)) = next_job(&self.shared.catalog(), &self.shared.config, sealing) else { break };
+            let Some((job, segment)) = jobs.next(&self.shared.catalog(), &self.shared.config) else {
+                jobs.forget_needless();
+                return Ok(false);
+            };
             let outcome = match job {
                 Job::Delete => self.delete(&folder, &segment),
                 // The release that `format` may still name would not find a file that has been renamed.
                 _ if folder.needs_its_format() => folder.check_identity(),
                 Job::Seal => self.seal(&folder, &segment),
                 Job::Tag => self.tag(&folder, &segment),
-                Job::Rewrite => {
-                    let may_give_up = bad_sectors.may_give_up_in(&segment) && self.has_room_for_two(&segment);
-                    self.rewrite(&folder, &segment, may_give_up)
+                Job::Repair | Job::Compact => {
+                    self.rewrite(&folder, &segment, jobs.may_give_up_in(&segment) && self.has_room_for_two(&segment))
                 }
             };
-            outcome.map_err(|error| Stall { segment: segment.number(), error: self.shared.note_failure(error) })?;
+            match outcome.map_err(|error| self.shared.note_failure(error)) {
+                Err(failure @ DiskError::Failed(_)) => return Err(failure),
+                outcome => jobs.note_outcome(job, &segment, outcome),
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Whether the pool can hold a segment's copy as well as its original. If not, it takes nothing until expiry makes room.
@@ -369,31 +328,4 @@ impl Compactor {
         listings.iter_mut().for_each(|listing| listing.summary = self.shared.summary(listing.slice).ok());
         listings
     }
-}
-
-/// Deleting comes first because it needs no room, and sealing next because it frees memory.
-fn next_job(catalog: &Catalog, config: &Config, sealing: Sealing) -> Option<(Job, Arc<Segment>)> {
-    let may_seal = sealing == Sealing::All || unsealed(catalog) > 1;
-    let is_to_seal = |segment: &Segment| may_seal && !segment.is_sealed() && !catalog.is_damaged(segment.number());
-    let first = |job, wanted: &dyn Fn(&Filed) -> bool| Some((job, catalog.finished().find(|filed| wanted(filed))?));
-    first(Job::Delete, &|filed| filed.usage.alive == 0)
-        .or_else(|| first(Job::Seal, &|filed| is_to_seal(&filed.segment)))
-        .or_else(|| first(Job::Rewrite, &|filed| catalog.needs_repair(filed.segment.number())))
-        .or_else(|| first(Job::Tag, &|filed| filed.segment.is_sealed() && filed.segment.name().tag.is_none()))
-        .or_else(|| Some((Job::Rewrite, worth_compacting(catalog, config)?)))
-        .map(|(job, filed)| (job, filed.segment.clone()))
-}
-
-fn unsealed(catalog: &Catalog) -> usize {
-    catalog.finished().filter(|filed| !filed.segment.is_sealed()).count()
-}
-
-/// The segment with the least to copy for the room it frees, if that room is needed.
-fn worth_compacting<'a>(catalog: &'a Catalog, config: &Config) -> Option<&'a Filed> {
-    let candidates = catalog.finished().filter(|filed| filed.dead() >= DEAD_BYTES_MIN);
-    let best = candidates.max_by_key(|filed| filed.dead() * 1024 / filed.usage.size)?;
-    let dead: u64 = catalog.finished().map(|filed| filed.dead()).sum();
-    let wasteful = dead > (catalog.size() - dead) / DEAD_FRACTION;
-    let pressed = config.room_on_disk(catalog.size(), 0) != Room::Plenty && best.dead() >= best.usage.alive;
-    (wasteful || pressed).then_some(best)
 }

@@ -97,6 +97,13 @@ impl Directory {
         Ok(Self { path, is_in_memory: is_in_memory(&handle), handle, locked })
     }
 
+    /// A folder that is there, and that its user keeps others from by some other means.
+    pub fn unlocked(path: &Path) -> io::Result<Self> {
+        let (path, handle) = (std::path::absolute(path)?, fs::File::open(path)?);
+        let locked = handle.metadata().map(|it| (it.dev(), it.ino()))?;
+        Ok(Self { path, is_in_memory: is_in_memory(&handle), handle, locked })
+    }
+
     /// Files are found by the path, so this keeps it from touching a folder that has taken the place of its own.
     fn path(&self) -> io::Result<&Path> {
         if self.has_moved() { Err(io::Error::other("the folder has been moved or replaced")) } else { Ok(&self.path) }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewire_transaction::TransactionId;
+use tidewire_transaction::{Entry, TransactionId};
 
 use crate::error::POISONED;
 use crate::segment::Segment;
@@ -26,15 +26,21 @@ impl Shared {
 
     /// For each, whether it is held and synced, and lies intact in a file that the next run would find.
     pub fn read_back(&self, ids: &[TransactionId]) -> Vec<bool> {
+        self.entries_on_disk(ids).iter().map(Option::is_some).collect()
+    }
+
+    pub fn entries_on_disk(&self, ids: &[TransactionId]) -> Vec<Option<Entry>> {
         let mut sizes = BTreeMap::new();
-        let is_durable = |id| {
-            let Ok(Some((segment, place))) = self.find(id) else { return false };
+        let on_disk = |id: &TransactionId| {
+            let (segment, place) = self.find(id).ok()??;
             let is_synced = self.tail().is_synced(segment.position(place));
-            is_synced
+            let is_durable = is_synced
                 && matches!(self.read(&segment, id, place), Ok(Some(_)))
-                && *sizes.entry(segment.number()).or_insert_with(|| self.size_in_folder(&segment)) >= place.end().into()
+                && *sizes.entry(segment.number()).or_insert_with(|| self.size_in_folder(&segment))
+                    >= place.end().into();
+            is_durable.then(|| Entry { id: *id, position: segment.position(place).0, size: place.size })
         };
-        ids.iter().map(is_durable).collect()
+        ids.iter().map(on_disk).collect()
     }
 
     /// Whether all of it has expired, so that its file may have been deleted.

@@ -14,7 +14,7 @@ use std::{fs, io};
 
 use tidewire_transaction::{Slice, Transaction, TransactionId};
 
-use self::read_only::ReadOnly;
+pub use self::read_only::ReadOnly;
 use crate::expired::Cleared;
 use crate::folder::{self, SegmentName};
 use crate::lost::{LOST, Lost};

@@ -186,7 +186,7 @@ impl Folder {
 
     /// Removes a segment's file, but not another that has taken its name.
     pub fn remove_segment(&self, segment: &Segment) -> io::Result<()> {
-        self.size_under_name(segment)?.map_or(Ok(()), |_| self.remove(&segment.name().to_string()))
+        self.size_in_place(segment)?.map_or(Ok(()), |_| self.remove(&segment.name().to_string()))
     }
 
     /// Durably moves a file with this segment's records into [quarantine](crate::quarantine), and returns its name there.

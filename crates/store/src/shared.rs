@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 use std::slice::from_ref;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, Weak, mpsc};
 
 use tidewire_transaction::{Entry, SetHash, Slice, Summary, Transaction, TransactionId};
 
@@ -49,6 +49,7 @@ pub(crate) struct Shared {
     pub swapping: Mutex<()>,
     pub swaps: AtomicU64,
     pub formats_lost: AtomicU64,
+    pub before_write: OnceLock<Box<dyn Fn() + Send + Sync>>,
     closing: AtomicBool,
 }
 
@@ -68,6 +69,7 @@ impl Shared {
             swapping: Mutex::default(),
             swaps: AtomicU64::new(0),
             formats_lost: AtomicU64::new(0),
+            before_write: OnceLock::new(),
             closing: false.into(),
         }
     }
@@ -118,16 +120,29 @@ impl Shared {
 
     /// One transaction, if it is held and intact.
     pub fn get(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
-        if self.is_hidden(id.slice()) { Ok(None) } else { self.get_kept(id) }
+        let Some((segment, place)) = self.find(id)? else { return Ok(None) };
+        self.note_served(segment.position(place));
+        self.get_at(&segment, id, place)
     }
 
     /// The same, even if it is hidden.
     pub fn get_kept(&self, id: &TransactionId) -> Result<Option<Transaction>, ReadError> {
-        let Some((segment, place)) = self.find_kept(id)? else { return Ok(None) };
+        self.find_kept(id)?.map_or(Ok(None), |(segment, place)| self.get_at(&segment, id, place))
+    }
+
+    fn get_at(&self, segment: &Segment, id: &TransactionId, place: Place) -> Result<Option<Transaction>, ReadError> {
         if let Some(recent) = self.tail().get(segment.position(place), &mut Hint::default()) {
             return Ok(Some(recent.detached()));
         }
-        self.read(&segment, id, place)
+        self.read(segment, id, place)
+    }
+
+    /// A client is being told that this is held. The writer then secures it without waiting for its tick.
+    pub fn note_served(&self, position: Position) {
+        let is_news = self.tail().note_served(position);
+        if is_news {
+            self.writer_bell.notify_one();
+        }
     }
 
     /// The transaction at a place on the disk, or `None` if it is damaged.

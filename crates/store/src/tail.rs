@@ -31,6 +31,9 @@ pub(crate) struct Tail {
     written: Position,
     synced: Position,
     last: Position,
+    /// The last that the writer has set out to secure, and whether a client has been served a later one.
+    secured: Position,
+    has_served: bool,
     /// The segment that the owner is appending to.
     active: u64,
     waiters: Vec<Waiter>,
@@ -52,6 +55,8 @@ impl Tail {
             written: before,
             synced: before,
             last: before,
+            secured: before,
+            has_served: false,
             active,
             waiters: Vec::new(),
             is_flushing: false,
@@ -142,6 +147,20 @@ impl Tail {
 
     pub fn is_synced(&self, position: Position) -> bool {
         position <= self.synced
+    }
+
+    /// Returns whether the writer has to be told.
+    pub fn note_served(&mut self, position: Position) -> bool {
+        position > self.secured.max(self.synced) && !std::mem::replace(&mut self.has_served, true)
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.has_served
+    }
+
+    /// The writer is about to write and sync all that there is.
+    pub fn begin_securing(&mut self) {
+        (self.secured, self.has_served) = (self.last, false);
     }
 
     /// Queues a waiter, or hands it back with its answer.

@@ -2,6 +2,9 @@
 //!
 //! A segment is synced before the next one's file is made, so only the newest file can ever have a torn end. An OK takes a
 //! sync of the segment and then one of the watermark, or only the first within [prepared](crate::prepared) space.
+//!
+//! What nobody waits for is *secured* by the first alone, so that a loss of power takes no more than a kill does. That is done
+//! at each tick, and at once for what a client has been served.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +17,6 @@ use crate::manifest::{self, Watermark};
 use crate::prepared::{Demand, Filler, SECTOR, STRETCH};
 use crate::segment::Segment;
 use crate::shared::Shared;
-use crate::tail::Tail;
 use crate::unreadable;
 
 /// How long less than a batch may wait to be written, and how often a disk that takes no writes is tried again.
@@ -25,6 +27,10 @@ const SYNC_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const LITTLE_BYTES: u64 = 6 << 10;
 /// Beyond this the writer syncs unasked, so that a submission never waits for a whole segment of relayed transactions.
 const UNSYNCED_BYTES_MAX: u32 = 16 << 20;
+/// Securing takes at most this fraction of the writer's time, so that on a slow disk few OKs have to wait behind it.
+const SECURING_FRACTION: u32 = 5;
+/// And is done no more often than this, however often clients read.
+const SECURING_INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// The system caches a large write in large pieces, and would then go through a whole one for each small sync.
 const FILLER_WRITE_BYTES: u32 = 64 << 10;
 
@@ -35,6 +41,10 @@ pub(crate) struct Writer {
     /// Offsets in that segment.
     written: u32,
     synced: u32,
+    secured: u32,
+    /// When it may next secure what has been served, and when it is to secure the rest.
+    rested_at: Instant,
+    secures_at: Instant,
     /// Where its prepared space ends, or zero.
     prepared: u32,
     /// Whether the rest of it is left unwritten, since all of it has expired while the disk was full.
@@ -47,7 +57,23 @@ pub(crate) struct Writer {
 impl Writer {
     pub fn new(shared: Arc<Shared>, folder: Arc<Folder>, segment: Arc<Segment>) -> Self {
         let (demand, batch, buffer) = (Demand::new(), Vec::new(), Vec::new());
-        Self { shared, folder, segment, written: 0, synced: 0, prepared: 0, is_abandoned: false, demand, batch, buffer }
+        let (written, synced, secured, prepared, is_abandoned) = Default::default();
+        let (rested_at, secures_at) = (Instant::now(), Instant::now());
+        Self {
+            shared,
+            folder,
+            segment,
+            written,
+            synced,
+            secured,
+            rested_at,
+            secures_at,
+            prepared,
+            is_abandoned,
+            demand,
+            batch,
+            buffer,
+        }
     }
 
     /// Gives the run its first file, unless it has that. On a disk with no room for one it is tried again at each tick.
@@ -88,10 +114,7 @@ impl Writer {
     pub fn run(mut self) {
         let mut rested_at = Instant::now();
         loop {
-            let nothing_to_do = |tail: &mut Tail| {
-                tail.waiters() == 0 && !self.shared.is_closing() && (!tail.has_batch() || tail.trouble().is_some())
-            };
-            drop(self.shared.writer_bell.wait_timeout_while(self.shared.tail(), TICK, nothing_to_do).expect(POISONED));
+            let is_securing = self.wait_for_work();
             // Only now, since a rest that is over before anyone asks again would cost a wake-up for nothing.
             std::thread::sleep(rested_at.saturating_duration_since(Instant::now()));
             let (closing, began) = (self.shared.is_closing(), Instant::now());
@@ -103,7 +126,7 @@ impl Writer {
             let outcome = self.catch_up().and_then(|()| match (closing || is_flush, waiters.is_empty()) {
                 (true, _) => self.finish(),
                 (false, false) => self.sync_for_clients(began),
-                (false, true) => self.sync_if_due(),
+                (false, true) => self.sync_if_due().and_then(|()| if is_securing { self.secure() } else { Ok(()) }),
             });
             self.shared.report_trouble(outcome.clone().err());
             waiters.into_iter().for_each(|waiter| waiter(outcome.clone()));
@@ -111,6 +134,38 @@ impl Writer {
                 return;
             }
         }
+    }
+
+    /// Returns whether all that there is by then is to be secured.
+    fn wait_for_work(&mut self) -> bool {
+        let (mut tail, began) = (self.shared.tail(), Instant::now());
+        loop {
+            let secures_at = if tail.has_served() { self.rested_at } else { self.secures_at };
+            let wait = secures_at.min(began + TICK).saturating_duration_since(Instant::now());
+            let has_work = tail.waiters() > 0 || tail.has_batch() && tail.trouble().is_none();
+            if has_work || wait.is_zero() || self.shared.is_closing() {
+                let is_due = Instant::now() >= secures_at;
+                if is_due {
+                    tail.begin_securing();
+                    self.secures_at = Instant::now() + TICK;
+                    self.rested_at =
+                        Instant::now() + if tail.trouble().is_some() { TICK } else { SECURING_INTERVAL_MIN };
+                }
+                return is_due;
+            }
+            tail = self.shared.writer_bell.wait_timeout(tail, wait).expect(POISONED).0;
+        }
+    }
+
+    /// Syncs the records, but not the watermark, which an OK would need as well.
+    fn secure(&mut self) -> Result<(), DiskError> {
+        if self.secured.max(self.synced) < self.written {
+            let began = Instant::now();
+            self.segment.file().sync().map_err(DiskError::failed)?;
+            self.rested_at = self.rested_at.max(began + SECURING_FRACTION * began.elapsed());
+            (self.secured, self.secures_at) = (self.written, self.secures_at.max(self.rested_at));
+        }
+        Ok(())
     }
 
     /// Writes at least everything that has been appended by now.
@@ -165,6 +220,7 @@ impl Writer {
         if self.prepared > 0 && !self.suits_prepared() {
             self.give_up_prepared()?;
         }
+        self.shared.before_write.get().inspect(|call| call());
         self.segment.file().write(self.written.into(), &self.buffer).map_err(DiskError::stalled)?;
         self.written += self.buffer.len() as u32;
         self.shared.tail().mark_written(&self.batch);
@@ -186,6 +242,7 @@ impl Writer {
         let wants_more = self.prepared == 0 && self.demand.is_high() && has_room();
         self.sync(if wants_more { self.write_filler().unwrap_or(0) } else { self.prepared })?;
         self.demand.note_answer();
+        self.secures_at = self.secures_at.max(began + TICK);
         Ok(())
     }
 
@@ -272,7 +329,7 @@ impl Writer {
         let mut catalog = self.shared.catalog();
         self.segment = catalog.segment(number).expect("the owner lists a segment before it appends to it");
         self.segment.set_file(file);
-        (self.written, self.synced) = (0, 0);
+        (self.written, self.synced, self.secured) = (0, 0, 0);
         catalog.set_writing(number);
         self.shared.compactor_bell.notify_one();
         Ok(())

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use crate::disk::RealFile;
 use crate::{Disk, File, OpenError};
 
-pub(super) struct ReadOnly {
+/// It opens its files for reading alone.
+pub struct ReadOnly {
     path: PathBuf,
     _lock: Option<fs::File>,
 }
 
 impl ReadOnly {
+    /// A node may be using it.
     pub fn unlocked(path: &Path) -> Self {
         Self { path: path.into(), _lock: None }
     }

@@ -120,3 +120,44 @@ fn files_whose_names_only_resemble_the_stores_are_ignored_and_kept() {
     assert_eq!(store.reader().stats().damage_found, 0);
     assert!(strays.as_flattened().iter().all(|name| disk.open(name).is_ok()));
 }
+
+/// H1212.
+#[test]
+fn a_segment_that_cannot_be_removed_holds_up_no_other() {
+    let disk = SimulatedDisk::default();
+    let mut store = open(&disk, START_MS);
+    fill(&mut store, START_MS, 1_000, 1_000);
+    store.tidy().unwrap();
+    let before = disk.segments();
+    disk.set_faults(Faults {
+        stuck_files: [disk.inode(&before[0])].into(),
+        forbidden_files: [disk.inode(&before[1])].into(),
+        ..Faults::default()
+    });
+    store.expire_before(floor_at(START_MS + 2 * SPAN_MS));
+    let left = || Vec::from_iter(disk.segments().into_iter().filter(|name| before.contains(name)));
+    eventually("all others are deleted", || left() == before[..1]);
+    disk.set_faults(Faults::default());
+    eventually("it is deleted too", || left().is_empty());
+}
+
+/// W1211.
+#[test]
+fn what_nobody_waits_for_outlasts_a_loss_of_power_within_a_tick_and_at_once_if_it_is_served() {
+    let disk = SimulatedDisk::default();
+    let (mut store, mut waits) = (open(&disk, START_MS), Vec::new());
+    for serial in 0..20 {
+        let (transaction, began) = (transaction(START_MS, serial, 100), Instant::now());
+        store.insert(&transaction, START_MS);
+        if serial > 0 {
+            assert!(store.reader().get(transaction.id()).unwrap().is_some());
+        }
+        eventually("it outlasts a loss of power", || {
+            let disk = SimulatedDisk::holding(disk.image().after_power_loss(0.0, &mut seeded(0)));
+            open(&disk, START_MS).contains(transaction.id()).unwrap()
+        });
+        waits.push(began.elapsed());
+    }
+    // Each begins just after a sync, so without the read it would wait for most of a tick.
+    assert!(waits[1..].iter().min() < Some(&Duration::from_millis(125)), "{waits:?}");
+}
