@@ -1,6 +1,6 @@
 # Dead letters
 
-**Status:** current.
+**Status:** current, but that a full disk now does hold deletion up. [A later decision](letting-go.md) has that.
 
 A node that was cut off for a `ttl` deleted what it had accepted, and said nothing ([L472](../bugs/closed/L472-cut-off-nodes-payment-expires-without-a-word.md)). A payment stamped by a clock that was hours behind fared little better ([L10](../bugs/open/L10-one-wrong-clock.md)).
 Now what expires in [the pledge](pledge.md) is copied to files of its own, logged, counted and alerted on. [The runbook](../../docs/runbook.md#dead-letters) has the command.

@@ -1,6 +1,6 @@
 # A pledge before each OK
 
-**Status:** current.
+**Status:** current, but for what strikes a payment off, and for repeats. [A later decision](letting-go.md) has those.
 
 A pool that has vanished, gone back to a snapshot or lost a record without a trace looks just like one that never held more. So 0.2.1 denied accepted payments in seven forms
 ([W349](../bugs/closed/W349-vanished-pool.md), [W372](../bugs/closed/W372-rolled-back-pool.md), [W471](../bugs/closed/W471-damaged-only-copy-is-denied.md)), each shown on real nodes, and once took a whole pool for a rollback ([T470](../bugs/closed/T470-restart-on-a-full-volume-passes-for-a-rollback.md)).

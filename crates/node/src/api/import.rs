@@ -15,7 +15,7 @@ use super::batch::BATCH_MEMBERS_MAX;
 use super::operator::Operator;
 use super::submit::{Options, Results, Submitter, receive, respond_with};
 use super::{Api, Query, Shared, unless_stalled};
-use crate::driver::Request;
+use crate::driver::{Request, Synced};
 use crate::limiter::{Client, Purpose};
 
 /// Import a batch
@@ -101,16 +101,20 @@ pub(super) async fn lacking(
     let (runs, []) = complete.as_chunks() else { return Err(Problem::invalid("a run's name has 16 hex digits")) };
     let runs = Vec::from_iter(runs.iter().map(|name| Source(u64::from_be_bytes(*name))));
     let is_delivered = |place: usize| delivered.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1);
-    let mut awaited = Vec::new();
-    if runs.is_empty() {
+    let (mut awaited, is_listing) = (Vec::new(), runs.is_empty());
+    if is_listing {
         let listed = ids.iter().enumerate().map(|(place, id)| (*id, is_delivered(place))).collect();
         unless_stalled(api.tell(Request::List(listed))).await?;
     } else {
         awaited = api.ask(|reply| Request::Imported(runs, ids.clone(), reply)).await?;
     }
     let awaited = awaited.iter().map(TransactionId::to_string).collect();
-    let is_on_disk = api.off_thread(move || pool.read_back(&ids)).await?;
-    let lacking = (0..is_on_disk.len()).filter(|&place| !is_on_disk[place]).collect();
+    let found = api.off_thread(move || pool.entries_on_disk(&ids)).await?;
+    let lacking = (0..found.len()).filter(|&place| found[place].is_none()).collect();
+    let entries = Vec::from_iter(found.into_iter().flatten().filter(|_| is_listing));
+    if !entries.is_empty() && !matches!(api.ask(|reply| Request::Pledge(entries, reply)).await?, Synced::Done) {
+        return Err(Problem::busy("the node cannot write its pledge for now"));
+    }
     Ok(respond(JSON, client.lend_until_sent(Purpose::Submitting, to_json(&Lacking { lacking, awaited }))))
 }
 

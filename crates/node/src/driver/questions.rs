@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use tidewire_protocol::{Finding, Input, Instant, Now, Subject, Ticket};
+use tidewire_protocol::wire::HalfId;
+use tidewire_protocol::{Finding, Input, Instant, Now, Pool, Subject, Ticket};
 use tokio::sync::oneshot;
 
 use super::Driver;
@@ -57,7 +58,10 @@ impl Driver {
     pub(super) fn ask(&mut self, Ask { asker, subjects, reply }: Ask) -> usize {
         let (now, first, count) = (self.clocks.now(), self.questions.next_ticket, subjects.len());
         if count == 0 || self.vitals.stands_alone() {
-            _ = reply.send(vec![Finding::Absent; count]);
+            let is_lost =
+                |subject: &Subject| matches!(subject, Subject::Id(id) if self.relay.pool().has_lost(&HalfId::of(id)));
+            _ = reply
+                .send(subjects.iter().map(|it| if is_lost(it) { Finding::Unknown } else { Finding::Absent }).collect());
             return count;
         }
         self.network.pace.set_alert(true);

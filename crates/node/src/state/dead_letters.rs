@@ -6,12 +6,14 @@
 //! A file is called `NUMBER-COUNT.dead-letters`. For each transaction it has the ID (40 bytes), the size (4) and the bytes.
 
 use bytes::{Buf, BufMut, Bytes};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tidewire_store::Disk;
 use tidewire_transaction::{Transaction, TransactionId};
 use tracing::{error, warn};
 
@@ -25,8 +27,10 @@ const POOL_FRACTION: u64 = 32;
 const SIZE_MIN: u64 = 16 << 20;
 /// A file that is smaller is written again with the next letters, so that a trickle does not make a file of each.
 const FILE_SIZE: usize = 256 << 10;
-/// So much waits in memory while the disk takes no file. The pool deletes it meanwhile, which may be what makes room.
+/// So much waits in memory while the disk takes no file.
 const UNWRITTEN_MAX: usize = 16 << 20;
+const LOST: &str =
+    "accepted transactions have expired with no sign that a peer has them, and their bytes could not be kept";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -41,10 +45,12 @@ pub(super) struct Tally {
 
 /// The node's end of them.
 pub(super) struct DeadLetters {
-    folder: PathBuf,
+    disk: Arc<dyn Disk>,
+    /// Those of the files, by name.
+    sizes: BTreeMap<String, u64>,
     size_max: u64,
     unwritten: Vec<u8>,
-    unwritten_count: u64,
+    unwritten_count: u32,
     is_failing: bool,
     looked_at: Option<Instant>,
     /// What has not been logged yet: how many have expired and the first of them, and the same of those that were dropped.
@@ -58,7 +64,6 @@ pub struct LetterFile {
     path: PathBuf,
     number: u64,
     count: u64,
-    size: u64,
 }
 
 /// The files of dead letters in a node's folder, oldest first. The node may be running.
@@ -66,18 +71,18 @@ pub fn dead_letters(data_dir: &Path) -> io::Result<Vec<LetterFile>> {
     let mut files = Vec::new();
     for entry in if_there(fs::read_dir(data_dir))?.into_iter().flatten() {
         let entry = entry?;
-        let numbers = |name: &str| {
-            let (number, count) = name.strip_suffix(SUFFIX)?.split_once('-')?;
-            Some((number.parse::<u32>().ok()?, count.parse::<u32>().ok()?))
-        };
-        if let Some((number, count)) = entry.file_name().to_str().and_then(numbers) {
-            // One that has just gone is listed all the same, so that its reader looks for the file that has replaced it.
-            let size = if_there(entry.metadata())?.map_or(0, |about| about.len());
-            files.push(LetterFile { path: entry.path(), number: number.into(), count: count.into(), size });
+        if let Some((number, count)) = entry.file_name().to_str().and_then(numbers_in) {
+            files.push(LetterFile { path: entry.path(), number, count });
         }
     }
     files.sort_unstable_by_key(|file| file.number);
     Ok(files)
+}
+
+/// A file's number, and how many letters it has.
+fn numbers_in(name: &str) -> Option<(u64, u64)> {
+    let (number, count) = name.strip_suffix(SUFFIX)?.split_once('-')?;
+    Some((number.parse::<u32>().ok()?.into(), count.parse::<u32>().ok()?.into()))
 }
 
 impl LetterFile {
@@ -89,14 +94,7 @@ impl LetterFile {
     /// The transactions that are intact, parents first, and how many others it should have. `None` if it has gone since it was
     /// listed, as when the node has put it into a newer file.
     pub fn read(&self) -> io::Result<Option<(Vec<Transaction>, u64)>> {
-        let Some(mut bytes) = if_there(fs::read(&self.path))?.map(Bytes::from) else { return Ok(None) };
-        let mut transactions = Vec::new();
-        while bytes.has_remaining() {
-            // After damage, the next record is whatever matches its ID.
-            let found = first_record(&bytes);
-            bytes.advance(found.as_ref().map_or(1, |it| TransactionId::SIZE + 4 + it.size()));
-            transactions.extend(found);
-        }
+        let Some(transactions) = if_there(fs::read(&self.path))?.map(intact_in) else { return Ok(None) };
         let damaged = self.count.saturating_sub(transactions.len() as u64);
         Ok(Some((transactions, damaged)))
     }
@@ -114,10 +112,30 @@ impl Tally {
 }
 
 impl DeadLetters {
-    pub fn new(data_dir: &Path, max_pool_size: u64) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, max_pool_size: u64) -> Self {
         let (unwritten, unwritten_count, is_failing, looked_at, unreported, reported_at, tally) = Default::default();
-        let (folder, size_max) = (data_dir.into(), (max_pool_size / POOL_FRACTION).max(SIZE_MIN));
-        Self { folder, size_max, unwritten, unwritten_count, is_failing, looked_at, unreported, reported_at, tally }
+        let (sizes, size_max) = (BTreeMap::new(), (max_pool_size / POOL_FRACTION).max(SIZE_MIN));
+        Self {
+            disk,
+            sizes,
+            size_max,
+            unwritten,
+            unwritten_count,
+            is_failing,
+            looked_at,
+            unreported,
+            reported_at,
+            tally,
+        }
+    }
+
+    /// Whether the last write has failed, so that some are only in memory.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    pub fn unwritten_count(&self) -> u32 {
+        self.unwritten_count
     }
 
     pub fn tally(&self) -> Arc<Tally> {
@@ -145,14 +163,23 @@ impl DeadLetters {
         self.tally.dropped.fetch_add(1, Relaxed);
     }
 
+    /// The same of so many whose IDs are not known.
+    pub fn note_lost_unnamed(&mut self, count: u64) {
+        if count > 0 {
+            self.tally.dropped.fetch_add(count, Relaxed);
+            error!(count, "{LOST}");
+        }
+    }
+
     /// Writes what has been added, and notices what the operator has removed.
     pub fn tick(&mut self) {
         self.flush();
         if self.looked_at.is_none_or(|at| at.elapsed() >= LOOK_INTERVAL) {
             self.looked_at = Some(Instant::now());
             // A folder that cannot be listed for now keeps its count.
-            if let Ok(files) = dead_letters(&self.folder) {
-                self.tally.kept.store(files.iter().map(|file| file.count).sum::<u64>() + self.unwritten_count, Relaxed);
+            if let Ok(files) = self.files() {
+                let count = files.iter().map(|((_, count), _)| count).sum::<u64>();
+                self.tally.kept.store(count + u64::from(self.unwritten_count), Relaxed);
             }
         }
         if self.reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL) {
@@ -173,11 +200,7 @@ impl DeadLetters {
         }
         if let (count, Some(first)) = lost {
             self.reported_at = Some(Instant::now());
-            error!(
-                count,
-                %first,
-                "accepted transactions have expired with no sign that a peer has them, and their bytes could not be kept"
-            );
+            error!(count, %first, "{LOST}");
         }
     }
 
@@ -186,13 +209,14 @@ impl DeadLetters {
         self.unreported[kind].1.get_or_insert(*id);
     }
 
-    fn flush(&mut self) {
+    /// Once this has returned, all that has been added is synced, unless it [is failing](Self::is_failing).
+    pub fn flush(&mut self) {
         if self.unwritten.is_empty() {
             return;
         }
         let outcome = self.write();
         if let (false, Err(error)) = (std::mem::replace(&mut self.is_failing, outcome.is_err()), &outcome) {
-            error!(path = %self.folder.display(), "cannot write dead letters, so they are only in memory: {error}");
+            error!("cannot write dead letters, so the pool keeps them for as long as it has room: {error}");
         }
         if outcome.is_ok() {
             (self.unwritten, self.unwritten_count) = Default::default();
@@ -200,30 +224,59 @@ impl DeadLetters {
         self.looked_at = None;
     }
 
+    /// Oldest first, each with its numbers.
+    fn files(&self) -> io::Result<Vec<((u64, u64), String)>> {
+        let mut files =
+            Vec::from_iter(self.disk.list()?.into_iter().filter_map(|name| Some((numbers_in(&name)?, name))));
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    /// A file that cannot be read is left as it is.
     fn write(&mut self) -> io::Result<()> {
-        let mut files = dead_letters(&self.folder)?;
-        let number = files.last().map_or(0, |newest| newest.number + 1);
-        let small = files.pop_if(|newest| newest.size < FILE_SIZE as u64);
-        let earlier = small.as_ref().map(|file| if_there(fs::read(&file.path))).transpose()?.flatten();
-        let count = self.unwritten_count + small.as_ref().filter(|_| earlier.is_some()).map_or(0, |file| file.count);
+        let (mut files, disk) = (self.files()?, self.disk.clone());
+        let number = files.last().map_or(0, |((newest, _), _)| newest + 1);
+        let size_of =
+            |name: &String| self.sizes.get(name).copied().or_else(|| disk.open(name).and_then(|it| it.size()).ok());
+        self.sizes = files.iter().filter_map(|(_, name)| Some((name.clone(), size_of(name)?))).collect();
+        let is_small = |name: &String| self.sizes.get(name).is_some_and(|&size| size < FILE_SIZE as u64);
+        let earlier = files
+            .last()
+            .filter(|(_, name)| is_small(name))
+            .and_then(|(_, name)| small_file::read_from(&*disk, name).ok());
+        let small = files.pop_if(|_| earlier.is_some());
+        let count = u64::from(self.unwritten_count) + small.as_ref().map_or(0, |((_, count), _)| *count);
         let bytes = [earlier.as_deref().unwrap_or_default(), &self.unwritten].concat();
-        let path = self.folder.join(format!("{number:012}-{count}{SUFFIX}"));
-        small_file::replace_by(&self.folder.join(DRAFT), &path, &bytes)?;
+        let name = format!("{number:012}-{count}{SUFFIX}");
+        let draft = disk.create(DRAFT).and_then(|file| file.write(0, &bytes).and_then(|()| file.sync()));
+        draft.and_then(|()| disk.rename(DRAFT, &name)).inspect_err(|_| drop(disk.remove(DRAFT)))?;
+        disk.sync().inspect_err(|_| drop(disk.remove(&name)))?;
 
         // A file that stays only repeats some letters, or takes some more room.
-        let _ = small.map(|file| file.remove());
-        let mut size = files.iter().map(|file| file.size).sum::<u64>() + bytes.len() as u64;
-        for oldest in files {
-            if size <= self.size_max || oldest.remove().is_err() {
-                break;
-            }
-            size -= oldest.size;
-            if self.tally.dropped.fetch_add(oldest.count, Relaxed) == 0 {
-                error!(max_mib = self.size_max >> 20, "there are too many dead letters, so the oldest are deleted");
+        let _ = small.map(|(_, name)| disk.remove(&name).and_then(|()| disk.sync()));
+        let size_of = |name: &String| self.sizes.get(name).copied().unwrap_or(0);
+        let mut size = files.iter().map(|(_, name)| size_of(name)).sum::<u64>() + bytes.len() as u64;
+        for ((_, count), oldest) in files {
+            if size > self.size_max && disk.remove(&oldest).is_ok() {
+                size -= size_of(&oldest);
+                if self.tally.dropped.fetch_add(count, Relaxed) == 0 {
+                    error!(max_mib = self.size_max >> 20, "there are too many dead letters, so the oldest are deleted");
+                }
             }
         }
         Ok(())
     }
+}
+
+pub(super) fn intact_in(file: Vec<u8>) -> Vec<Transaction> {
+    let (mut bytes, mut transactions) = (Bytes::from(file), Vec::new());
+    while bytes.has_remaining() {
+        // After damage, the next record is whatever matches its ID.
+        let found = first_record(&bytes);
+        bytes.advance(found.as_ref().map_or(1, |it| TransactionId::SIZE + 4 + it.size()));
+        transactions.extend(found);
+    }
+    transactions
 }
 
 fn first_record(bytes: &Bytes) -> Option<Transaction> {
@@ -246,6 +299,10 @@ mod tests {
         Transaction::new(number, &[], &vec![7; size]).unwrap()
     }
 
+    fn disk_at(path: &Path) -> Arc<dyn Disk> {
+        Arc::new(tidewire_store::Directory::unlocked(path).unwrap())
+    }
+
     fn stamps_in(data_dir: &Path) -> Vec<u64> {
         let all = dead_letters(data_dir).unwrap().into_iter().flat_map(|file| file.read().unwrap().unwrap().0);
         all.map(|it| it.id().created_ms).collect()
@@ -254,19 +311,20 @@ mod tests {
     #[test]
     fn beyond_the_bound_the_oldest_are_dropped_and_counted() {
         let folder = tempfile::tempdir().unwrap();
-        let mut letters = DeadLetters::new(folder.path(), 0);
+        let mut letters = DeadLetters::new(disk_at(folder.path()), 0);
         (0..500).for_each(|number| letters.add(&payment(number, 60_000)));
         letters.tick();
         let (kept, dropped) = letters.tally().counts();
         assert_eq!((stamps_in(folder.path()), kept), (Vec::from_iter(dropped..500), 500 - dropped));
-        let size: u64 = dead_letters(folder.path()).unwrap().iter().map(|file| file.size).sum();
+        let size: u64 =
+            dead_letters(folder.path()).unwrap().iter().map(|file| fs::metadata(file.path()).unwrap().len()).sum();
         assert!((SIZE_MIN * 9 / 10..=SIZE_MIN).contains(&size));
     }
 
     #[test]
     fn a_trickle_shares_one_file_and_removing_an_earlier_form_of_that_loses_nothing() {
         let folder = tempfile::tempdir().unwrap();
-        let (mut letters, mut listed) = (DeadLetters::new(folder.path(), 0), Vec::new());
+        let (mut letters, mut listed) = (DeadLetters::new(disk_at(folder.path()), 0), Vec::new());
         for number in 0..3 {
             listed = dead_letters(folder.path()).unwrap();
             letters.add(&payment(number, 400));
@@ -279,19 +337,19 @@ mod tests {
     #[test]
     fn what_cannot_be_written_waits_in_memory_within_a_bound() {
         let folder = tempfile::tempdir().unwrap();
-        let absent = folder.path().join("absent");
-        let mut letters = DeadLetters::new(&absent, 1 << 40);
+        fs::create_dir(folder.path().join(DRAFT)).unwrap();
+        let mut letters = DeadLetters::new(disk_at(folder.path()), 1 << 40);
         (0..500).for_each(|number| letters.add(&payment(number, 60_000)));
         letters.tick();
-        fs::create_dir(&absent).unwrap();
+        fs::remove_dir(folder.path().join(DRAFT)).unwrap();
         letters.tick();
-        assert_eq!((stamps_in(&absent), letters.tally().counts()), (Vec::from_iter(0..280), (280, 220)));
+        assert_eq!((stamps_in(folder.path()), letters.tally().counts()), (Vec::from_iter(0..280), (280, 220)));
     }
 
     #[test]
     fn a_flipped_bit_costs_only_its_own_letter() {
         let folder = tempfile::tempdir().unwrap();
-        let mut letters = DeadLetters::new(folder.path(), 0);
+        let mut letters = DeadLetters::new(disk_at(folder.path()), 0);
         (1..4).for_each(|number| letters.add(&payment(number, 10)));
         letters.tick();
         let file = dead_letters(folder.path()).unwrap().remove(0);

@@ -17,6 +17,13 @@ pub(crate) fn read(path: &Path) -> io::Result<Option<String>> {
     insist(|| path.try_exists()?.then(read).transpose())
 }
 
+/// All of a file on a disk that tests can replace.
+pub(crate) fn read_from(disk: &dyn tidewire_store::Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
+    file.read(0, &mut bytes).map(|()| bytes)
+}
+
 /// Most readers go on without a file that they cannot read, and later overwrite it. One failure is too little for that.
 pub(crate) fn insist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
     [0, 20, 200].into_iter().fold(read(), |outcome, pause_ms| match outcome {
@@ -30,12 +37,8 @@ pub(crate) fn insist<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
 
 /// A loss of power leaves the old file or the new, and once this has returned, the new.
 pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
-    replace_by(&path.with_extension("new"), path, text.as_bytes())
-}
-
-/// The same through a draft of this name.
-pub(crate) fn replace_by(draft: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
-    fill_or_remove(File::create(draft)?, draft, bytes)?;
+    let draft = &path.with_extension("new");
+    fill_or_remove(File::create(draft)?, draft, text)?;
     fs::rename(draft, path)?;
     sync_folder_of(path)
 }

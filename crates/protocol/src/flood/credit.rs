@@ -10,7 +10,7 @@ use super::stream::QUIET_INTERVAL;
 use crate::context::{Context, Violation};
 use crate::links::Links;
 use crate::types::link_map::LinkMap;
-use crate::wire::Receipt;
+use crate::wire::{Receipt, SHORT_IDS_MAX};
 use crate::{Event, Instant, LinkId, Message};
 
 /// The credit of a peer that has earned none. A batch beyond it is announced, which only takes longer.
@@ -47,8 +47,7 @@ pub(crate) enum Fate {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Earned {
     pub receipt: Receipt,
-    /// Each member is known to be in the pool, so a sync keeps it. Any other receipt is given twice in a row to a peer
-    /// whose payers rely on them.
+    /// Each member is known to be in the pool, so a sync keeps it. Any other receipt is given twice in a row.
     pub is_admitted: bool,
 }
 
@@ -67,8 +66,6 @@ struct Account {
     acked_at: Instant,
     /// When it last asked for its receipts at once, if that still holds.
     hurried_at: Option<Instant>,
-    /// It has ever done so, and may tell a payer to rely on them.
-    awaits_custody: bool,
     /// When the credit was last raised or taken back. Any receipt brings an ack, so a peer could keep that time fresh.
     changed_at: Instant,
     pushed_at: Instant,
@@ -109,14 +106,14 @@ impl Credit {
         if receipts.peek().is_some() {
             let Account { receipts: pending, hurried_at, .. } = self.links.entry(link).or_default();
             self.is_urgent |= hurried_at.is_some();
-            pending.extend(receipts.take(crate::wire::SHORT_IDS_MAX - pending.len()));
+            pending.extend(receipts.take(SHORT_IDS_MAX - pending.len()));
         }
     }
 
     /// A peer wants its receipts at once.
     pub fn hurry(&mut self, now: Instant, link: LinkId) {
         let account = self.links.entry(link).or_default();
-        (account.hurried_at, account.awaits_custody) = (Some(now), true);
+        account.hurried_at = Some(now);
         self.is_urgent |= !account.receipts.is_empty();
     }
 
@@ -178,9 +175,9 @@ impl Credit {
 impl Account {
     /// As many as fit in one ack.
     fn take_receipts(&mut self) -> Vec<Receipt> {
-        let times_max = 1 + usize::from(self.awaits_custody);
-        let due = self.receipts.drain(..self.receipts.len().min(crate::wire::SHORT_IDS_MAX / times_max));
-        due.flat_map(|it| std::iter::repeat_n(it.receipt, if it.is_admitted { 1 } else { times_max })).collect()
+        let (times, mut total) = (|it: &Earned| 2 - usize::from(it.is_admitted), 0);
+        let count = self.receipts.iter().take_while(|it| (total += times(it), total <= SHORT_IDS_MAX).1).count();
+        self.receipts.drain(..count).flat_map(|it| std::iter::repeat_n(it.receipt, times(&it))).collect()
     }
 }
 

@@ -54,6 +54,7 @@ impl Message {
         match self {
             Self::Bodies { reason, .. } => reason.is_backlog(),
             Self::Holding(holding) => !matches!(**holding, Holding::Claim(_) | Holding::Kept(_)),
+            Self::Custody(_) => true,
             Self::Circuit(_) | Self::Check(_) | Self::Survey { .. } | Self::Surveyed(_) => false,
             _ => matches!(self.traffic(), Traffic::Probes | Traffic::Fingerprints | Traffic::Sketches),
         }

@@ -5,25 +5,30 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tidewire_protocol::Stray;
-use tidewire_store::{Cursor, Reader, Store, UnnamedLoss, Unread, WATERMARK};
+use tidewire_store::{Cursor, Reached, Reader, Store, UnnamedLoss, Unread, WATERMARK};
 use tidewire_transaction::{Entry, Lifetime, Slice};
 use tracing::{error, warn};
 
-use super::book::{Book, Loss, NO_SLICE, NO_SLICES, NO_SUM, Row, Span, hull};
+use super::book::{Book, Loss, NO_SLICE, NO_SLICES, NO_SUM, ROWS_MAX, Row, Span, hull};
 use super::file::{self, Found, Head};
+use super::{Held, Place};
 use crate::POOL_FOLDER;
 use crate::state::downtime::Uptime;
 use crate::state::{Record, network_file, set_aside};
 
+/// The start waits so long for the index of a sealed segment.
+const LISTING_TIME: Duration = Duration::from_secs(2);
+
 /// Returns this run's first head and book. A pool that has gone back is recorded as [replaced](set_aside).
 pub(super) fn audit(
-    data_dir: &Path,
+    place: &Place,
     store: &Store,
     record: &Record,
     clock: (&Lifetime, u64),
 ) -> io::Result<(Head, Book)> {
+    let data_dir = &place.data_dir;
     check_note_of_stop(data_dir, store)?;
     let start = Start::new(store.reader(), record, clock);
     let head = Head {
@@ -34,8 +39,11 @@ pub(super) fn audit(
         last: None,
         expired_before: Slice(0),
         filed_before: Slice(0),
+        boot: place.boot,
+        unfiled: 0,
+        held: Held::default(),
     };
-    let (old, mut book) = match file::read(data_dir, start.since) {
+    let (old, mut book) = match file::read(&*place.disk, record.has_had_a_pledge()) {
         Found::Intact(old, book) => (old, *book),
         Found::Damaged => {
             error!("`{}` is damaged, so no peer is known to hold any of the pool", file::NAME);
@@ -43,17 +51,14 @@ pub(super) fn audit(
         }
         // The last run, if there was one, kept no pledge.
         Found::Nothing if record.has_had_peers => {
-            let book = match Stray::first_slice_of(&record.saved.strays) {
-                Some(first) => start.book_of_all_from(first),
-                None => Book { tail: Some(start.all_from(0)), ..Book::default() },
-            };
-            return Ok((head, book));
+            let first = Stray::first_slice_of(&record.saved.strays);
+            return Ok((head, first.map(|first| start.book_of_all_from(first)).unwrap_or_default()));
         }
         Found::Nothing => return Ok((head, start.book_of_all_from(Slice(0)))),
     };
 
     let (pool, is_same_file) = (&start.pool, old.identities[0] == head.identities[0]);
-    let may_lag = old.unsynced_in.is_some_and(|boot| Some(boot) != this_boot() || !is_same_file);
+    let may_lag = old.may_lag(place.boot, is_same_file);
     if may_lag && !is_same_file {
         warn!("this folder is a copy of one that was in use; import the original if that has accepted anything since");
     }
@@ -68,17 +73,36 @@ pub(super) fn audit(
     }
 
     let is_replaced = is_another || has_gone_back;
-    start.find_rows(&mut book, if is_replaced { Loss::Vanished } else { Loss::Damaged }, is_another);
+    let deleted = start.find_rows(&mut book, if is_replaced { Loss::Vanished } else { Loss::Damaged }, is_another);
     if is_replaced {
-        start.doubt_the_rest(&mut book, may_lag, is_another);
+        start.doubt_the_rest(&mut book, may_lag.then_some(old.complete_before), is_another);
     }
     if may_lag {
         book.add_span(start.all_from(old.complete_before));
+    } else if !is_another && old.may_have_gone_back(place, is_same_file) {
+        start.pledge_all_from(&mut book, store, old.complete_before);
     }
-    book.add_tail(start.all_from(if is_replaced { 0 } else { old.complete_before }));
-    book.tidy();
+    book.tidy(Slice(0));
     let last = old.last.filter(|_| !is_replaced && lacking.is_none());
-    Ok((Head { last, filed_before: old.filed_before, ..head }, book))
+    // Release 0.3.0 let the pool delete ahead of the pledge's sync, as a network of one still does.
+    let unfiled = old.unfiled + if old.boot.is_some() && record.has_had_peers { deleted } else { 0 };
+    // A pool that has gone back unnoticed goes on from an earlier position.
+    let held = old.held.pieces().filter(|_| !is_replaced).map(|(slices, before)| (slices, before.min(start.log_end)));
+    Ok((Head { last, filed_before: old.filed_before, unfiled, held: held.collect(), ..head }, book))
+}
+
+impl Head {
+    /// Whether it may lack the last OKs of its run, as after a loss of power.
+    pub fn may_lag(&self, boot: Option<u32>, is_same_file: bool) -> bool {
+        self.unsynced_in.is_some_and(|it| Some(it) != boot || !is_same_file)
+    }
+
+    /// Whether a log that goes on beyond it may have had OKs there. It is written ahead of the log, so a kill leaves next to none.
+    ///
+    /// On one volume, a loss of power in a run without OKs leaves some, and so did any crash of release 0.3.0.
+    pub fn may_have_gone_back(&self, place: &Place, is_same_file: bool) -> bool {
+        !is_same_file || self.boot.is_some() && (place.is_apart || self.boot == place.boot)
+    }
 }
 
 /// In place of a pledge, a clean stop of 0.2.1 has left the pool's tag and where it ended.
@@ -98,21 +122,19 @@ struct Start {
     log_end: u64,
     /// All that a client could have used so far.
     any_stamp: Range<Slice>,
-    since: Instant,
 }
 
 impl Start {
     fn new(pool: Reader, record: &Record, (lifetime, now_ms): (&Lifetime, u64)) -> Self {
         let latest_ms = now_ms.max(record.saved.time_ms.unwrap_or(0)).saturating_add(2 * lifetime.max_clock_error_ms);
         let (log_end, any_stamp) = (pool.end().position() + 1, Slice(0)..Slice::containing(latest_ms).next());
-        Self { pool, log_end, any_stamp, since: Instant::now() }
+        Self { pool, log_end, any_stamp }
     }
 
     /// No peer is known to hold anything that is stamped in this slice or later.
     fn book_of_all_from(&self, first: Slice) -> Book {
         let (mut book, all) = (Book::default(), self.all_from(0));
         book.add_span(Span { slices: all.slices.start.max(first)..all.slices.end, ..all });
-        book.add_tail(self.all_from(0));
         // This lasts only if the folder shows an earlier pool.
         book.doubt(Loss::Vanished, self.any_stamp.clone());
         book
@@ -124,30 +146,53 @@ impl Start {
         let held = std::iter::successors(kept.first_slice_from(Slice(0)), |slice| kept.first_slice_from(slice.next()));
         let lost = if self.pool.stats().damage_found > 0 { self.any_stamp.clone() } else { NO_SLICES };
         let slices = held.map(|slice| slice..slice.next()).fold(lost, hull);
-        Span { positions: position..self.log_end, slices, sum: NO_SUM, since: self.since }
+        Span { positions: position..self.log_end, slices, sum: NO_SUM }
     }
 
-    /// Notes where the pool has each row now, or why it has not. The last run may have deleted some just before it ended.
-    fn find_rows(&self, book: &mut Book, loss: Loss, is_another_pool: bool) {
+    /// The same by name, unless they are too many or cannot be listed.
+    fn pledge_all_from(&self, book: &mut Book, store: &Store, position: u64) {
+        let (mut rows, began) = (Vec::<Row>::new(), Instant::now());
+        loop {
+            let reached = store.visit_log(rows.last().map_or(position, |last| last.entry.position + 1), |&entry| {
+                rows.push(Row { entry, loss: None, is_delivered: false });
+                rows.len() < ROWS_MAX / 2
+            });
+            match reached {
+                Reached::End => return book.rows.append(&mut rows),
+                Reached::Unread if began.elapsed() < LISTING_TIME => std::thread::sleep(Duration::from_millis(1)),
+                Reached::Unread | Reached::Stop => return book.add_span(self.all_from(position)),
+            }
+        }
+    }
+
+    /// Notes where the pool has each row now, or why it has not. Returns how many that were due a letter it has deleted.
+    fn find_rows(&self, book: &mut Book, loss: Loss, is_another_pool: bool) -> u32 {
+        let undelivered = |book: &Book| book.rows.iter().filter(|row| !row.is_delivered).count() as u32;
+        let before = undelivered(book);
         let is_over = |row: &Row| row.loss.is_none() && !is_another_pool && has_expired(&self.pool, &row.entry);
         let found = |row: &Row| match look_up(&self.pool, &row.entry) {
-            Some(entry) => Some(Row { entry, loss: None, since: self.since }),
+            Some(entry) => Some(Row { entry, loss: None, ..*row }),
             None => (!is_over(row)).then_some(Row { loss: row.loss.or(Some(loss)), ..*row }),
         };
         book.rows = book.rows.iter().filter_map(found).collect();
+        before - undelivered(book)
     }
 
     /// A pool that has been replaced may have taken along all that is in no row.
-    fn doubt_the_rest(&self, book: &mut Book, may_lag: bool, is_another_pool: bool) {
+    fn doubt_the_rest(&self, book: &mut Book, lags_from: Option<u64>, is_another_pool: bool) {
+        let unwritten =
+            lags_from.map(|it| Span { positions: it..u64::MAX, slices: self.any_stamp.clone(), sum: NO_SUM });
+        let has_sought = book.sought.is_some();
+        Span::widen(&mut book.sought, book.spans.iter().cloned().chain(unwritten));
         let found_at = if is_another_pool { 0 } else { self.log_end };
         book.doubt_spans(Loss::Vanished, &UnnamedLoss { positions: 0..u64::MAX, slices: Slice(0)..NO_SLICE, found_at });
-        if may_lag {
+        if lags_from.is_some() {
             book.doubt(Loss::Vanished, self.any_stamp.clone());
         }
         if is_another_pool {
             // Its positions are its own. It may be one that has vanished before, and is back.
-            book.spans.clear();
-            if !book.vanished.is_empty() {
+            (book.spans, book.delivered) = Default::default();
+            if !book.vanished.is_empty() || has_sought {
                 book.add_span(self.all_from(0));
             }
         }

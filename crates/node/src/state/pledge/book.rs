@@ -4,9 +4,10 @@
 //! lie in the log, their stamps, and the sum of their hashes. That sum can still end a doubt, unless others lie among them.
 
 use std::ops::Range;
-use std::time::Instant;
 use tidewire_store::UnnamedLoss;
 use tidewire_transaction::{Entry, Slice, TransactionId};
+
+use super::held::Held;
 
 /// So many that the pool holds are listed, and as many that it lacks. Each kind takes 5 MB of memory, and 3.5 MB of the file.
 pub(super) const ROWS_MAX: usize = 1 << 16;
@@ -26,8 +27,10 @@ pub(super) struct Book {
     pub vanished: Range<Slice>,
     /// The same of those that damage may have taken.
     pub damaged: Range<Slice>,
-    /// Where earlier runs may have ended between the pool's sync and the pledge. That has had no OK, but its repeat would get one.
-    pub tail: Option<Span>,
+    /// The same as the spans, of rows that were [delivered](Row::is_delivered).
+    pub delivered: Option<Span>,
+    /// What the spans stood for in files that the pool is without: a former pool, or one in quarantine.
+    pub sought: Option<Span>,
     /// What would show that all of both are back, if anything would.
     pub proof: Option<Proof>,
 }
@@ -44,8 +47,8 @@ pub(super) struct Row {
     pub entry: Entry,
     /// Why the pool lacks it, if it does.
     pub loss: Option<Loss>,
-    /// The pool has held it since then at the latest.
-    pub since: Instant,
+    /// A peer had it before this OK, so it makes no letter. That peer may have gone since, so its loss still leaves a doubt.
+    pub is_delivered: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,18 +64,12 @@ pub(super) struct Span {
     pub slices: Range<Slice>,
     /// Of the [terms](term) of all that have been folded into it.
     pub sum: u64,
-    pub since: Instant,
-}
-
-/// A peer has been found to hold all with these stamps that the pool did then.
-pub(super) struct Agreement {
-    pub as_of: Instant,
-    pub slices: Range<Slice>,
 }
 
 impl Default for Book {
     fn default() -> Self {
-        Self { rows: Vec::new(), spans: Vec::new(), vanished: NO_SLICES, damaged: NO_SLICES, tail: None, proof: None }
+        let (rows, spans, delivered, sought, proof) = Default::default();
+        Self { rows, spans, vanished: NO_SLICES, damaged: NO_SLICES, delivered, sought, proof }
     }
 }
 
@@ -87,47 +84,54 @@ impl Book {
         });
     }
 
-    /// It says nothing of what the pool lacked.
-    pub fn apply_agreement(&mut self, Agreement { as_of, slices }: &Agreement) {
-        self.rows.retain(|row| row.loss.is_some() || row.since > *as_of || !slices.contains(&row.entry.id.slice()));
-        for span in self.spans.iter_mut().chain(&mut self.tail).filter(|span| span.since <= *as_of) {
-            if slices.start <= span.slices.start {
-                span.slices.start = span.slices.start.max(slices.end);
-            } else if span.slices.end <= slices.end {
-                span.slices.end = span.slices.end.min(slices.start);
-            }
-        }
+    /// Strikes off what is `newly` known to be held, of `all` that is. That says nothing of what the pool lacked.
+    pub fn apply_agreements(&mut self, newly: &Held, all: &Held) {
+        self.rows.retain(|row| row.loss.is_some() || !newly.has(&row.entry));
+        self.spans.iter_mut().for_each(|span| all.trim(&mut span.slices, span.positions.end));
+        self.delivered.iter_mut().for_each(|span| newly.trim(&mut span.slices, span.positions.end));
         self.drop_empty_spans();
     }
 
     fn drop_empty_spans(&mut self) {
         self.spans.retain(|span| !span.slices.is_empty());
-        self.tail.take_if(|span| span.slices.is_empty());
-    }
-
-    pub fn add_tail(&mut self, span: Span) {
-        self.tail = Some(self.tail.take().into_iter().fold(span, Span::and));
-        self.drop_empty_spans();
+        self.delivered.take_if(|span| span.slices.is_empty());
+        self.sought.take_if(|span| span.slices.is_empty());
     }
 
     /// All of it but the rows.
     pub fn ranges(&self) -> Self {
-        let Self { spans, vanished, damaged, tail, proof, .. } = self;
-        let (vanished, damaged) = (vanished.clone(), damaged.clone());
-        Self { rows: Vec::new(), spans: spans.clone(), vanished, damaged, tail: tail.clone(), proof: proof.clone() }
+        let Self { spans, vanished, damaged, delivered, sought, proof, .. } = self;
+        let (spans, vanished, damaged) = (spans.clone(), vanished.clone(), damaged.clone());
+        let (delivered, sought, proof) = (delivered.clone(), sought.clone(), proof.clone());
+        Self { rows: Vec::new(), spans, vanished, damaged, delivered, sought, proof }
     }
 
-    /// Puts the rows in the order of the log, each once, and keeps them within their bound.
-    pub fn tidy(&mut self) {
-        self.rows.sort_by_key(|row| row.entry.position);
+    /// Puts the rows in the order of the log, each once, and keeps them within their bound. Those before a slice are
+    /// being filed, and stay as they are.
+    pub fn tidy(&mut self, filing_before: Slice) {
+        self.rows.sort_by_key(|row| (row.entry.position, row.is_delivered));
         self.rows.dedup_by_key(|row| row.entry);
-        let lacking = self.rows.iter().filter(|row| row.loss.is_some()).count();
+        let count = |is_meant: fn(&Row) -> bool| self.rows.iter().filter(|row| is_meant(row)).count();
+        let (lacking, due) = (count(|row| row.loss.is_some()), count(|row| row.loss.is_none() && !row.is_delivered));
         // Half is left free, so that a node whose list is long does not write all of it again and again.
-        let (are_many_held, are_many_lacking) = (self.rows.len() - lacking > ROWS_MAX / 2, lacking > ROWS_MAX);
-        let is_folded = |row: &mut Row| if row.loss.is_some() { are_many_lacking } else { are_many_held };
+        let held = self.rows.len() - lacking;
+        let is_folded = |row: &mut Row| match row.loss {
+            Some(_) => lacking > ROWS_MAX,
+            None if row.is_delivered => held > ROWS_MAX / 2,
+            None => due > ROWS_MAX / 2 && row.entry.id.slice() >= filing_before,
+        };
         let mut folded = Self::default();
         self.rows.extract_if(.., is_folded).for_each(|row| folded.fold_in(&row));
         self.merge(folded);
+    }
+
+    /// The same book with only so many rows, of which those that the pool lacks come first.
+    pub fn abridged(&self, count: usize) -> Self {
+        let (mut book, mut folded) = (self.clone(), Self::default());
+        book.rows.sort_by_key(|row| (row.loss.is_none(), row.is_delivered));
+        book.rows.drain(count.min(self.rows.len())..).for_each(|row| folded.fold_in(&row));
+        book.merge(folded);
+        book
     }
 
     /// The same book in a few numbers: no rows, and at most one span.
@@ -139,17 +143,17 @@ impl Book {
     }
 
     /// Widens an [outline](Self::outline) to cover a row.
-    pub fn fold_in(&mut self, &Row { entry, loss, since }: &Row) {
-        let slices = entry.id.slice()..entry.id.slice().next();
+    pub fn fold_in(&mut self, &Row { entry, loss, is_delivered }: &Row) {
+        let (positions, slices) =
+            (entry.position..entry.position.saturating_add(1), entry.id.slice()..entry.id.slice().next());
+        let span = Span { positions, slices, sum: term(&entry.id) };
         match loss {
-            Some(loss) => self.doubt(loss, slices),
+            Some(loss) => {
+                self.doubt(loss, span.slices.clone());
+                Span::widen(&mut self.sought, (!is_delivered).then_some(span));
+            }
+            None if is_delivered => Span::widen(&mut self.delivered, Some(span)),
             None => {
-                let span = Span {
-                    positions: entry.position..entry.position.saturating_add(1),
-                    slices,
-                    sum: term(&entry.id),
-                    since,
-                };
                 let all = self.spans.pop().into_iter().fold(span, Span::and);
                 self.spans.push(all);
             }
@@ -158,7 +162,8 @@ impl Book {
 
     /// The earliest in an [outline](Self::outline).
     pub fn first_slice(&self) -> Slice {
-        let ranges = self.spans.iter().map(|span| &span.slices).chain([&self.vanished, &self.damaged]);
+        let spans = self.spans.iter().chain(&self.delivered).chain(&self.sought);
+        let ranges = spans.map(|span| &span.slices).chain([&self.vanished, &self.damaged]);
         ranges.filter(|slices| !slices.is_empty()).map(|slices| slices.start).min().unwrap_or(NO_SLICE)
     }
 
@@ -184,7 +189,9 @@ impl Book {
     pub fn doubt_spans(&mut self, loss: Loss, UnnamedLoss { positions, slices, found_at }: &UnnamedLoss) {
         let is_hit =
             |span: &&Span| !overlap(&span.positions, positions).is_empty() && !overlap(&span.slices, slices).is_empty();
-        let Some(mut span) = self.spans.iter().filter(is_hit).cloned().reduce(Span::and) else { return };
+        let Some(mut span) = self.spans.iter().chain(&self.delivered).filter(is_hit).cloned().reduce(Span::and) else {
+            return;
+        };
         // Those will come back among the others.
         let listed = self.rows.iter().filter(|row| row.loss.is_some() && span.slices.contains(&row.entry.id.slice()));
         span.sum = listed.fold(span.sum, |sum, row| sum.wrapping_add(term(&row.entry.id)));
@@ -202,22 +209,22 @@ impl Book {
     pub fn forget_losses(&mut self) {
         self.rows.retain(|row| row.loss.is_none());
         self.clear_doubts();
+        self.sought = None;
     }
 
     /// What of it is stamped before this slice.
     pub fn before(&self, end: Slice) -> Self {
-        let cut = |span: &Span| Span { slices: span.slices.start..span.slices.end.min(end), ..span.clone() };
-        Self {
-            rows: self.rows.iter().filter(|row| row.entry.id.slice() < end).copied().collect(),
-            spans: self.spans.iter().map(cut).filter(|span| !span.slices.is_empty()).collect(),
-            ..Self::default()
-        }
+        let rows = self.rows.iter().filter(|row| row.entry.id.slice() < end).copied().collect();
+        let spans = self.spans.iter().filter_map(|span| span.within(Slice(0)..end)).collect();
+        let sought = self.sought.as_ref().and_then(|span| span.within(Slice(0)..end));
+        Self { rows, spans, sought, ..Self::default() }
     }
 
-    pub fn expire_before(&mut self, slice: Slice) {
-        self.rows.retain(|row| row.entry.id.slice() >= slice);
-        self.spans.iter_mut().for_each(|span| span.slices.start = span.slices.start.max(slice));
-        self.tail.take_if(|span| span.slices.end <= slice);
+    /// Takes out what the pool holds before this slice, but for the rows that `stay`. What it lacks is sought elsewhere first.
+    pub fn expire_before(&mut self, slice: Slice, stays: impl Fn(&Row) -> bool) {
+        self.rows.retain(|row| row.entry.id.slice() >= slice || row.loss.is_some() || stays(row));
+        let spans = self.spans.iter_mut().chain(&mut self.delivered);
+        spans.for_each(|span| span.slices.start = span.slices.start.max(slice));
         self.drop_empty_spans();
         for doubted in [&mut self.vanished, &mut self.damaged].into_iter().filter(|it| it.end <= slice) {
             *doubted = NO_SLICES;
@@ -226,6 +233,8 @@ impl Book {
 
     fn merge(&mut self, outline: Self) {
         outline.spans.into_iter().for_each(|span| self.add_span(span));
+        Span::widen(&mut self.delivered, outline.delivered);
+        Span::widen(&mut self.sought, outline.sought);
         self.doubt(Loss::Vanished, outline.vanished);
         self.doubt(Loss::Damaged, outline.damaged);
     }
@@ -236,9 +245,19 @@ impl Span {
         self.positions.contains(&entry.position) && self.slices.contains(&entry.id.slice())
     }
 
+    /// Its part with these stamps, unless it has none.
+    pub fn within(&self, slices: Range<Slice>) -> Option<Self> {
+        Some(Self { slices: overlap(&self.slices, &slices), ..self.clone() }).filter(|it| !it.slices.is_empty())
+    }
+
+    /// Has one cover these too.
+    pub fn widen(one: &mut Option<Self>, others: impl IntoIterator<Item = Self>) {
+        *one = one.take().into_iter().chain(others).reduce(Self::and);
+    }
+
     fn and(self, other: Self) -> Self {
         let (positions, slices) = (hull(self.positions, other.positions), hull(self.slices, other.slices));
-        Self { positions, slices, sum: self.sum.wrapping_add(other.sum), since: self.since.max(other.since) }
+        Self { positions, slices, sum: self.sum.wrapping_add(other.sum) }
     }
 }
 

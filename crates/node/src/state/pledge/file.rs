@@ -4,16 +4,14 @@
 //! torn, or that a full disk has refused. `docs/store.md` has the format.
 
 use bytes::{Buf, BufMut};
-use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use tidewire_store::{Disk, File};
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use super::book::{Book, Loss, NO_SLICES, Proof, Row, Span};
+use super::held::Held;
 use crate::state::small_file;
 
 /// Release 0.2.1 overwrites this file with a line of text when it stops. So a run of that leaves no outdated pledge behind.
@@ -23,9 +21,11 @@ const VERSION: u8 = 1;
 const ROW_SIZE: usize = TransactionId::SIZE + 13;
 /// Rows that have expired stay in the file until they take half of it, and so much more.
 const EXPIRED_BYTES_MAX: u64 = 64 << 10;
+/// So many pieces of what is [`Held`] fit in the head.
+const PIECES_MAX: usize = 7;
 const LOSSES: [Option<Loss>; 3] = [None, Some(Loss::Vanished), Some(Loss::Damaged)];
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Head {
     pub pool_tag: u32,
     /// The boot during which OKs have been given without a sync of this file, if any have.
@@ -34,12 +34,17 @@ pub(super) struct Head {
     pub identities: [u32; 2],
     /// All that lies before this position, and has had an OK, has been entered.
     pub complete_before: u64,
-    /// What lies last in the log among those.
+    /// Something late in the log that is synced. Nothing later has had an OK.
     pub last: Option<Entry>,
     /// What the book has before this slice has left it, though the file may still list that.
     pub expired_before: Slice,
     /// The last dead letters were stamped before this slice.
     pub filed_before: Slice,
+    /// The boot during which it was written. Release 0.3.0 has none of the fields from here on.
+    pub boot: Option<u32>,
+    /// How many letters are only in memory, since the pool has had to delete them for want of room.
+    pub unfiled: u32,
+    pub held: Held,
 }
 
 pub(super) enum Found {
@@ -49,45 +54,56 @@ pub(super) enum Found {
 }
 
 pub(super) struct PledgeFile {
-    path: PathBuf,
-    file: Option<Arc<File>>,
+    disk: Arc<dyn Disk>,
+    file: Option<Arc<dyn File>>,
     /// The size and the checksum of the book that it has, unless that is out of date.
     written: Option<(u64, crc32fast::Hasher)>,
     buffer: Vec<u8>,
 }
 
-/// All in the book has been held `since`.
-pub(super) fn read(data_dir: &Path, since: Instant) -> Found {
-    match small_file::insist(|| fs::read(data_dir.join(NAME))) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Found::Nothing,
+/// A folder that `has_had_one` has lost it if there is none, unless 0.2.1 has left its note.
+pub(super) fn read(disk: &dyn Disk, has_had_one: bool) -> Found {
+    let is_text = |bytes: &[u8]| bytes.iter().all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace());
+    let missing = if has_had_one { Found::Damaged } else { Found::Nothing };
+    match small_file::insist(|| small_file::read_from(disk, NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => missing,
         // A full disk, or a loss of power, can leave a new file empty.
-        Ok(bytes)
-            if bytes.len() < HEAD_SIZE && bytes.iter().all(|&it| it.is_ascii_graphic() || it.is_ascii_whitespace()) =>
-        {
-            Found::Nothing
+        Ok(bytes) if bytes.len() < HEAD_SIZE && is_text(&bytes) => {
+            if bytes.ends_with(b"\n") {
+                Found::Nothing
+            } else {
+                missing
+            }
         }
-        bytes => bytes.ok().and_then(|bytes| decode(&bytes, since)).unwrap_or(Found::Damaged),
+        bytes => bytes.ok().and_then(|bytes| decode(&bytes)).unwrap_or(Found::Damaged),
     }
 }
 
 impl PledgeFile {
-    pub fn new(data_dir: &Path) -> Self {
-        Self { path: data_dir.join(NAME), file: None, written: None, buffer: Vec::new() }
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, file: None, written: None, buffer: Vec::new() }
     }
 
     /// Makes it if need be.
-    pub fn open(&mut self) -> io::Result<Arc<File>> {
+    pub fn open(&mut self) -> io::Result<Arc<dyn File>> {
         if let Some(file) = &self.file {
             return Ok(file.clone());
         }
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        small_file::sync_folder_of(&self.path)?;
-        Ok(self.file.insert(Arc::new(file)).clone())
+        let file = match self.disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(NAME),
+            opened => opened,
+        }?;
+        self.disk.sync()?;
+        Ok(self.file.insert(file).clone())
     }
 
     /// The book has changed in some other way than by new rows.
     pub fn note_outdated(&mut self) {
         self.written = None;
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.file.is_some()
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -98,6 +114,34 @@ impl PledgeFile {
     pub fn write(&mut self, head: &Head, (book, outline): (&Book, &Book), new_rows: usize) -> io::Result<()> {
         let file = self.open()?;
         self.written.take_if(|(size, _)| *size > (2 * book.rows.len() * ROW_SIZE) as u64 + EXPIRED_BYTES_MAX);
+        let whole = self.write_book(&*file, book, new_rows);
+        // A full disk still has room for the rows that fit in the file as it is.
+        let abridged = || {
+            let mut ranges = Vec::new();
+            put_book(&mut ranges, &book.abridged(0));
+            let room = usize::try_from(file.size().ok()?).ok()?.checked_sub(HEAD_SIZE + ranges.len())?;
+            self.write_book(&*file, &book.abridged(room / ROW_SIZE), 0)
+        };
+        let (size, checksum) = whole.clone().or_else(abridged).unwrap_or((u64::MAX, crc32fast::Hasher::new()));
+
+        self.buffer.clear();
+        self.buffer.put_u32(0);
+        put_head(&mut self.buffer, head);
+        self.buffer.put_u64(size);
+        self.buffer.put_u32(checksum.finalize());
+        put_book(&mut self.buffer, outline);
+        put_additions(&mut self.buffer, head, [if whole.is_some() { book } else { outline }, outline]);
+        assert!(self.buffer.len() <= HEAD_SIZE, "an outline is small");
+        self.buffer.resize(HEAD_SIZE, 0);
+        let own_checksum = crc32fast::hash(&self.buffer[4..]);
+        self.buffer[..4].copy_from_slice(&own_checksum.to_be_bytes());
+        file.write(0, &self.buffer).inspect_err(|_| self.file = None)?;
+        self.written = whole;
+        Ok(())
+    }
+
+    /// Returns the size and the checksum of all of it, unless the disk refuses.
+    fn write_book(&mut self, file: &dyn File, book: &Book, new_rows: usize) -> Option<(u64, crc32fast::Hasher)> {
         self.buffer.clear();
         match self.written {
             Some(_) => book.rows[book.rows.len() - new_rows..].iter().for_each(|row| put_row(&mut self.buffer, row)),
@@ -107,23 +151,25 @@ impl PledgeFile {
         let (offset, mut checksum) = self.written.take().unwrap_or_default();
         checksum.update(&self.buffer);
         let size = offset + self.buffer.len() as u64;
-        let has_book = file.write_all_at(&self.buffer, HEAD_SIZE as u64 + offset).is_ok();
-
-        self.buffer.clear();
-        self.buffer.put_u32(0);
-        put_head(&mut self.buffer, head);
-        self.buffer.put_u64(if has_book { size } else { u64::MAX });
-        self.buffer.put_u32(checksum.clone().finalize());
-        put_book(&mut self.buffer, outline);
-        self.buffer.resize(HEAD_SIZE, 0);
-        let own_checksum = crc32fast::hash(&self.buffer[4..]);
-        self.buffer[..4].copy_from_slice(&own_checksum.to_be_bytes());
-        file.write_all_at(&self.buffer, 0)?;
-        self.written = has_book.then_some((size, checksum));
+        let is_written = self.buffer.is_empty() || file.write(HEAD_SIZE as u64 + offset, &self.buffer).is_ok();
         if is_whole {
-            self.buffer.shrink_to(HEAD_SIZE);
+            self.buffer = Vec::new();
         }
-        Ok(())
+        is_written.then_some((size, checksum))
+    }
+}
+
+/// They follow all that release 0.3.0 reads, which has zeros there.
+fn put_additions(bytes: &mut Vec<u8>, head: &Head, books: [&Book; 2]) {
+    bytes.put_u8(1);
+    bytes.put_u32(head.boot.unwrap_or(0));
+    bytes.put_u32(head.unfiled);
+    books.iter().for_each(|book| put_optional_span(bytes, &book.sought));
+    let pieces = Vec::from_iter(head.held.widest(PIECES_MAX).pieces());
+    bytes.put_u8(pieces.len() as u8);
+    for (slices, before) in pieces {
+        put_range(bytes, slices.start.0..slices.end.0);
+        bytes.put_u64(before);
     }
 }
 
@@ -142,8 +188,7 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
 
 fn put_book(bytes: &mut Vec<u8>, book: &Book) {
     [&book.vanished, &book.damaged].into_iter().for_each(|slices| put_range(bytes, slices.start.0..slices.end.0));
-    bytes.put_u8(book.tail.is_some().into());
-    book.tail.iter().for_each(|span| put_span(bytes, span));
+    put_optional_span(bytes, &book.delivered);
     bytes.put_u8(book.proof.is_some().into());
     if let Some(Proof { span, returns_from }) = &book.proof {
         put_span(bytes, span);
@@ -154,7 +199,12 @@ fn put_book(bytes: &mut Vec<u8>, book: &Book) {
     book.rows.iter().for_each(|row| put_row(bytes, row));
 }
 
-fn put_span(bytes: &mut Vec<u8>, Span { positions, slices, sum, .. }: &Span) {
+fn put_optional_span(bytes: &mut Vec<u8>, span: &Option<Span>) {
+    bytes.put_u8(span.is_some().into());
+    span.iter().for_each(|span| put_span(bytes, span));
+}
+
+fn put_span(bytes: &mut Vec<u8>, Span { positions, slices, sum }: &Span) {
     put_range(bytes, positions.clone());
     put_range(bytes, slices.start.0..slices.end.0);
     bytes.put_u64(*sum);
@@ -162,7 +212,8 @@ fn put_span(bytes: &mut Vec<u8>, Span { positions, slices, sum, .. }: &Span) {
 
 fn put_row(bytes: &mut Vec<u8>, row: &Row) {
     put_entry(bytes, &row.entry);
-    bytes.put_u8(LOSSES.iter().take_while(|&&loss| loss != row.loss).count() as u8);
+    let loss = LOSSES.iter().take_while(|&&loss| loss != row.loss).count();
+    bytes.put_u8((loss + LOSSES.len() * usize::from(row.is_delivered)) as u8);
 }
 
 fn put_entry(bytes: &mut Vec<u8>, entry: &Entry) {
@@ -176,10 +227,10 @@ fn put_range(bytes: &mut Vec<u8>, range: Range<u64>) {
     bytes.put_u64(range.end);
 }
 
-fn decode(bytes: &[u8], since: Instant) -> Option<Found> {
+fn decode(bytes: &[u8]) -> Option<Found> {
     let (mut fields, rest) = bytes.split_at_checked(HEAD_SIZE)?;
     (fields.get_u32() == crc32fast::hash(fields) && fields.get_u8() == VERSION).then_some(())?;
-    let head = Head {
+    let mut head = Head {
         pool_tag: fields.get_u32(),
         unsynced_in: (fields.get_u8() == 1).then_some(fields.get_u32()),
         identities: [fields.get_u32(), fields.get_u32()],
@@ -187,36 +238,56 @@ fn decode(bytes: &[u8], since: Instant) -> Option<Found> {
         expired_before: Slice(fields.get_u64()),
         filed_before: Slice(fields.get_u64()),
         last: if fields.get_u8() == 1 { Some(take_entry(&mut fields)?) } else { None },
+        boot: None,
+        unfiled: 0,
+        held: Held::default(),
     };
     let (size, checksum) = (fields.get_u64(), fields.get_u32());
-    let outline = take_ranges(&mut fields, since)?;
+    let outline = take_ranges(&mut fields)?;
     let exact = rest.get(..usize::try_from(size).unwrap_or(usize::MAX)).filter(|it| crc32fast::hash(it) == checksum);
-    let mut book = exact.and_then(|bytes| take_book(bytes, since)).unwrap_or(outline);
-    book.expire_before(head.expired_before);
+    let (mut book, is_outline) = exact.and_then(take_book).map_or((outline, true), |book| (book, false));
+    if fields.try_get_u8().ok()? == 1 {
+        (head.boot, head.unfiled) = (Some(fields.try_get_u32().ok()?), fields.try_get_u32().ok()?);
+        let (sought, outlined) = (take_optional_span(&mut fields)?, take_optional_span(&mut fields)?);
+        book.sought = if is_outline { outlined } else { sought };
+        let pieces = 0..fields.try_get_u8().ok()?;
+        head.held =
+            pieces.map(|_| Some((take_slices(&mut fields)?, fields.try_get_u64().ok()?))).collect::<Option<_>>()?;
+    } else {
+        // Release 0.3.0 kept there what had had no OK.
+        book.delivered = None;
+        book.rows.retain(|row| row.entry.id.slice() >= head.expired_before);
+    }
+    book.expire_before(head.expired_before, |_| false);
     Some(Found::Intact(head, book.into()))
 }
 
-fn take_book(mut bytes: &[u8], since: Instant) -> Option<Book> {
-    let ranges = take_ranges(&mut bytes, since)?;
-    let row =
-        |mut row: &[u8]| Some(Row { entry: take_entry(&mut row)?, loss: *LOSSES.get(usize::from(row[0]))?, since });
+fn take_book(mut bytes: &[u8]) -> Option<Book> {
+    let ranges = take_ranges(&mut bytes)?;
+    let row = |mut row: &[u8]| {
+        let (entry, kind) = (take_entry(&mut row)?, usize::from(row[0]));
+        Some(Row { entry, loss: LOSSES[kind % LOSSES.len()], is_delivered: kind >= LOSSES.len() })
+    };
     Some(Book { rows: bytes.chunks_exact(ROW_SIZE).map(row).collect::<Option<_>>()?, ..ranges })
 }
 
 /// A book, but for its rows.
-fn take_ranges(bytes: &mut &[u8], since: Instant) -> Option<Book> {
-    let (vanished, damaged) = (take_slices(bytes)?, take_slices(bytes)?);
-    let tail = if bytes.try_get_u8().ok()? == 0 { None } else { Some(take_span(bytes, since)?) };
-    let proof = match bytes.try_get_u8().ok()? {
-        0 => None,
-        _ => Some(Proof { span: take_span(bytes, since)?, returns_from: bytes.try_get_u64().ok()? }),
+fn take_ranges(bytes: &mut &[u8]) -> Option<Book> {
+    let (vanished, damaged, delivered) = (take_slices(bytes)?, take_slices(bytes)?, take_optional_span(bytes)?);
+    let proof = match take_optional_span(bytes)? {
+        None => None,
+        Some(span) => Some(Proof { span, returns_from: bytes.try_get_u64().ok()? }),
     };
-    let spans = (0..bytes.try_get_u32().ok()?).map(|_| take_span(bytes, since)).collect::<Option<_>>()?;
-    Some(Book { rows: Vec::new(), spans, vanished, damaged, tail, proof })
+    let spans = (0..bytes.try_get_u32().ok()?).map(|_| take_span(bytes)).collect::<Option<_>>()?;
+    Some(Book { spans, vanished, damaged, delivered, proof, ..Book::default() })
 }
 
-fn take_span(bytes: &mut &[u8], since: Instant) -> Option<Span> {
-    Some(Span { positions: take_range(bytes)?, slices: take_slices(bytes)?, sum: bytes.try_get_u64().ok()?, since })
+fn take_optional_span(bytes: &mut &[u8]) -> Option<Option<Span>> {
+    if bytes.try_get_u8().ok()? == 0 { Some(None) } else { take_span(bytes).map(Some) }
+}
+
+fn take_span(bytes: &mut &[u8]) -> Option<Span> {
+    Some(Span { positions: take_range(bytes)?, slices: take_slices(bytes)?, sum: bytes.try_get_u64().ok()? })
 }
 
 fn take_entry(bytes: &mut &[u8]) -> Option<Entry> {

@@ -1,7 +1,6 @@
 //! Watching for what damage takes of the pledge, and for what comes back. No OK waits for these reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 use tidewire_store::{Reader, UnnamedLoss};
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
@@ -45,12 +44,11 @@ impl LossWatch {
         if found.is_empty() && unnamed.is_empty() && !is_proven && !is_given_up {
             return;
         }
-        let since = Instant::now();
         let mut writer = shared.writer.lock();
         let (before, book) = (writer.book.clone(), &mut writer.book);
         for row in &mut book.rows {
             match found.get(&row.entry.id) {
-                Some(&Some(entry)) if row.loss.is_some() => *row = Row { entry, loss: None, since },
+                Some(&Some(entry)) if row.loss.is_some() => *row = Row { entry, loss: None, ..*row },
                 Some(None) => row.loss = row.loss.or(Some(Loss::Damaged)),
                 _ => {}
             }

@@ -1,12 +1,14 @@
-//! The *pledge*: what the node has accepted and no peer is known to hold, written outside the pool before each OK.
+//! The *pledge*: what the node has said `accepted` to, written outside the pool before each OK, a repeat's and an import's too.
+//!
+//! A transaction leaves it for two reasons only: a peer has shown that it has admitted and synced it ([`Signs`]), or it has expired and
+//! its [dead letter](super::dead_letters) is synced ([`expiring`]). Until then the pool keeps its bytes.
 //!
 //! A start holds the pool against it, and so notices one that has vanished, gone back to a snapshot, or lost one of those to damage.
-//! What the pool lacks is in [`Doubt`], here and at the node's peers. What is still in the pledge when it expires becomes a
-//! [dead letter](super::dead_letters).
+//! What the pool lacks is in [`Doubt`], here and at the node's peers.
 //!
-//! The pledge follows the pool's sync, so a crash never leaves it naming what the pool lacks. It has a sync of its own before each OK
-//! only if the pool is on another volume. On one volume it is synced within a second, and after a loss of power all that
-//! lies beyond it in the log counts as pledged.
+//! Its rows follow the pool's sync, so a crash never leaves it naming what the pool lacks. It has a sync of its own before each OK
+//! only if the pool is on another volume. On one volume it is synced within a second. All that lies beyond it in the log
+//! counts as pledged, since it may have been set back by a loss of power, or with its folder.
 //!
 //! The relay's thread only leaves [`News`]. Whichever thread has synced the pool writes the pledge, and [`upkeep`] does the rest.
 
@@ -14,48 +16,75 @@ mod audit;
 mod book;
 mod expiring;
 mod file;
+mod held;
 mod losses;
+mod search;
+mod signs;
 mod stopped;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod writer;
 
+use foldhash::HashSet;
 use parking_lot::{Condvar, Mutex};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 use tidewire_protocol::SliceRange;
 use tidewire_protocol::wire::{Claim, HalfId};
-use tidewire_store::Store;
-use tidewire_transaction::{Entry, Slice};
+use tidewire_store::{Directory, Disk, Store};
+use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use super::dead_letters::{DeadLetters, Tally};
-use super::{Record, SetAside};
+use super::{Record, SetAside, set_aside};
 use crate::{Config, POOL_FOLDER};
 pub(crate) use book::hull;
-use book::{Agreement, Book, NO_SLICE, NO_SLICES, ROWS_MAX, Row};
+use book::{NO_SLICE, NO_SLICES, ROWS_MAX, Row};
+use expiring::Filing;
 pub(super) use file::NAME;
 use file::{Found, Head, PledgeFile};
+use held::Held;
+use search::Sources;
+pub(crate) use signs::Signs;
 pub use stopped::Pledged;
 use upkeep::Upkeep;
+use writer::Writer;
+
+/// So many repeats may wait for a disk that hangs.
+const REPEATS_MAX: usize = 2 * ROWS_MAX;
+/// An import lists no more than so many ahead of what it sends.
+const LISTED_MAX: usize = 1 << 15;
+/// The store's writer waits no longer for its turn at the pledge.
+const LOCK_WAIT: Duration = Duration::from_millis(50);
 
 /// The relay's handle. No method waits for a disk, but for [`Pledge::open`] and dropping it.
 pub(crate) struct Pledge {
     shared: Arc<Shared>,
-    upkeep: Option<JoinHandle<()>>,
-    /// The positions of the book's [tail](Book::tail), as of the start.
-    tail: Range<u64>,
-    /// Where the last that it has taken in this run ends.
-    taken_before: u64,
+    threads: Vec<JoinHandle<()>>,
+    /// What an import is about to send, and knows that a peer had, in two generations.
+    delivered: [HashSet<TransactionId>; 2],
+    newest: Option<Entry>,
 }
 
-/// Writes the pledge, on any thread but the relay's, which leaves that to the [`upkeep`].
+/// Where the pledge and the letters are kept.
+#[derive(Clone)]
+struct Place {
+    data_dir: PathBuf,
+    disk: Arc<dyn Disk>,
+    /// The pool is on another volume.
+    is_apart: bool,
+    boot: Option<u32>,
+}
+
+/// Writes the pledge, on any thread but the relay's, which leaves that to another.
 pub(crate) struct Pen {
     shared: Arc<Shared>,
     relay: ThreadId,
@@ -71,26 +100,32 @@ pub(crate) struct Doubt {
 
 struct Shared {
     news: Mutex<News>,
-    bell: Condvar,
+    /// One for the thread that writes for those who wait, and one for the upkeep.
+    waiting_bell: Condvar,
+    closing_bell: Condvar,
     /// Locked before the news, and for the length of a write.
     writer: Mutex<Writer>,
-    /// All of this run that lies before this position is in the file.
-    written_before: AtomicU64,
+    /// All that lies before this position has been taken, if it is to be.
+    log_end: AtomicU64,
+    is_failing: AtomicBool,
     doubt: Mutex<Arc<Doubt>>,
     dead_letters: Arc<Tally>,
 }
 
 /// What the relay's thread has seen since the others last looked.
 struct News {
-    taken: Vec<Entry>,
-    /// Positions.
-    receipts: Vec<u64>,
-    agreements: Vec<Agreement>,
+    /// In the order of the log.
+    taken: Vec<Row>,
+    repeats: Vec<Row>,
+    signs: Signs,
     damaged: BTreeSet<Slice>,
     expiry: Expiry,
-    log_end: u64,
-    /// No stamp in the book or among the taken is earlier.
+    /// The last that the pool has admitted.
+    newest: Option<Entry>,
+    /// The pool must keep this slice and all later ones.
     oldest: Slice,
+    /// The stamps of all in the book that a peer could still strike off.
+    pledged: Range<Slice>,
     /// OKs whose pledge the relay's thread would have had to write itself, each with where the log is synced to.
     waiting: Vec<(u64, Callback)>,
     /// The operator has given up what the pool lacks.
@@ -107,22 +142,16 @@ pub(crate) struct Expiry {
     pub cut_short: Range<Slice>,
     /// A network of one has nobody to deliver to.
     pub is_alone: bool,
+    pub room: Room,
 }
 
-struct Writer {
-    data_dir: PathBuf,
-    file: PledgeFile,
-    head: Head,
-    book: Book,
-    /// Of the book, or of a little more.
-    outline: Book,
-    /// The rows that have been added since the book was last tidied.
-    added: usize,
-    /// The pool is on another volume.
-    is_apart: bool,
-    /// The disk has a head of this run's that allows for OKs.
-    is_armed: bool,
-    is_synced: bool,
+/// How well the pool can do without deleting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    Ample,
+    Little,
+    /// It has reached its size, or its disk is full.
+    None,
 }
 
 impl Pledge {
@@ -135,63 +164,93 @@ impl Pledge {
         record: &Record,
         (is_first, now_ms): (bool, u64),
     ) -> io::Result<(Self, SetAside)> {
-        let (data_dir, lifetime) = (&config.data_dir, &config.relay.lifetime);
-        let (head, book) = audit::audit(data_dir, store, record, (lifetime, now_ms))?;
-        let tail = book.tail.as_ref().map_or(0..0, |span| span.positions.clone());
-        let may_matter = is_first || !book.outline().vanished.is_empty();
-        let set_aside = if may_matter { SetAside::find(data_dir, lifetime, now_ms) } else { SetAside::default() };
-        let device = |path: &Path| fs::metadata(path).map(|about| about.dev()).ok();
-        let writer = Writer {
-            data_dir: data_dir.clone(),
-            file: PledgeFile::new(data_dir),
-            head,
-            outline: book.outline(),
-            book,
-            added: 0,
-            is_apart: device(data_dir) != device(&data_dir.join(POOL_FOLDER)),
-            is_armed: false,
-            is_synced: false,
-        };
-        let folder = DeadLetters::new(data_dir, config.max_pool_size);
+        let data_dir = config.data_dir.clone();
+        let sources = Arc::new(move || set_aside::files_beside_the_pool(&data_dir));
+        let place = Place::of(&config.data_dir)?;
+        let (mut pledge, upkeep, set_aside) =
+            Self::open_at((place, sources), config, (store, record), (is_first, now_ms))?;
+        let shared = pledge.shared.clone();
+        pledge.threads.push(thread::Builder::new().name("pledge".into()).spawn(move || upkeep.run())?);
+        pledge
+            .threads
+            .push(thread::Builder::new().name("pledge-pen".into()).spawn(move || shared.write_for_waiting())?);
+        Ok((pledge, set_aside))
+    }
+
+    /// The same without its threads.
+    fn open_at(
+        (place, sources): (Place, Sources),
+        config: &Config,
+        (store, record): (&Store, &Record),
+        (is_first, now_ms): (bool, u64),
+    ) -> io::Result<(Self, Upkeep, SetAside)> {
+        let lifetime = &config.relay.lifetime;
+        let (mut head, book) = audit::audit(&place, store, record, (lifetime, now_ms))?;
+        let may_matter = is_first || !book.outline().vanished.is_empty() || book.sought.is_some();
+        let set_aside =
+            if may_matter { SetAside::find(&place.data_dir, lifetime, now_ms) } else { SetAside::default() };
+        let mut folder = DeadLetters::new(place.disk.clone(), config.max_pool_size);
+        folder.note_lost_unnamed(std::mem::take(&mut head.unfiled).into());
+        let Place { data_dir, disk, is_apart, .. } = place;
         let shared = Arc::new(Shared {
-            news: News::new(head.complete_before).into(),
-            bell: Condvar::new(),
-            writer: writer.into(),
-            written_before: head.complete_before.into(),
+            news: News::new().into(),
+            waiting_bell: Condvar::new(),
+            closing_bell: Condvar::new(),
+            log_end: head.complete_before.into(),
+            writer: Writer::new(data_dir, PledgeFile::new(disk), (head, book), is_apart).into(),
+            is_failing: false.into(),
             doubt: Arc::new(Doubt { slices: NO_SLICES, ids: BTreeSet::new() }).into(),
             dead_letters: folder.tally(),
         });
-        let mut upkeep = Upkeep::new(shared.clone(), store.reader(), set_aside.clone(), folder);
-        upkeep.round();
-        let upkeep = Some(thread::Builder::new().name("pledge".into()).spawn(move || upkeep.run())?);
-        Ok((Self { shared, upkeep, tail, taken_before: 0 }, set_aside))
+        let filing = Filing::new(store.reader(), folder, sources, Duration::from_millis(lifetime.span_ms()));
+        let mut upkeep = Upkeep::new(shared.clone(), store.reader(), set_aside.clone(), filing);
+        upkeep.round(Instant::now());
+        let weak = Arc::downgrade(&shared);
+        store.before_each_write(move || weak.upgrade().iter().for_each(|shared| shared.keep_ahead_of_the_log()));
+        Ok((Self { shared, threads: Vec::new(), delivered: Default::default(), newest: None }, upkeep, set_aside))
     }
 
     /// The last run's claim, with all that it has given an OK for since that was saved, and that no peer had confirmed.
     pub fn completed(&self, mut claim: Claim) -> Claim {
         let book = &self.shared.writer.lock().book;
-        claim.names.extend(book.rows.iter().filter(|row| row.loss.is_none()).map(|row| HalfId::of(&row.entry.id)));
+        claim.names.extend(
+            book.rows.iter().filter(|row| row.loss.is_none() && !row.is_delivered).map(|row| HalfId::of(&row.entry.id)),
+        );
         let spans = book.spans.iter().map(|span| span.slices.clone());
         let slices = claim.stamps.iter().map(|it| it.start..it.end).chain(spans).reduce(hull);
         // Later submissions may have those stamps too, so only the log's end shows that an import has them all.
         Claim { stamps: slices.map(|it| SliceRange { start: it.start, end: it.end }), last: None, ..claim }
     }
 
-    /// The pool has taken this from a client or from the operator.
-    pub fn take(&mut self, entry: Entry) {
-        self.taken_before = self.taken_before.max(entry.position + 1);
-        let mut news = self.shared.news.lock();
-        news.oldest = news.oldest.min(entry.id.slice());
-        news.taken.push(entry);
+    /// The pool has admitted this. `is_own` is whether it is from a client or from the operator.
+    pub fn note_admitted(&mut self, entry: Entry, is_own: bool) {
+        if is_own {
+            let row = self.row_of(entry);
+            let mut news = self.shared.news.lock();
+            news.oldest = news.oldest.min(entry.id.slice());
+            news.taken.push(row);
+        }
+        self.newest = Some(entry);
+        self.shared.log_end.store(entry.position + 1, Release);
     }
 
-    /// Whether the repeat of something that the pool has synced has yet to be written. The last run may have ended between the two.
+    /// What the pool had already is to get an OK. Returns false if too many wait.
     pub fn take_repeat(&mut self, entry: Entry) -> bool {
-        if self.tail.contains(&entry.position) {
-            self.take(entry);
-            return true;
+        let (row, mut news) = (self.row_of(entry), self.shared.news.lock());
+        news.oldest = news.oldest.min(entry.id.slice());
+        news.repeats.len() < REPEATS_MAX && (news.repeats.push(row), true).1
+    }
+
+    /// An import knows that a peer had these. It is about to send them, or finds them here.
+    pub fn note_delivered(&mut self, ids: impl Iterator<Item = TransactionId>) {
+        if self.delivered[0].len() >= LISTED_MAX {
+            self.delivered = [HashSet::default(), std::mem::take(&mut self.delivered[0])];
         }
-        self.shared.written_before.load(SeqCst) < self.taken_before.min(entry.position + 1)
+        self.delivered[0].extend(ids);
+    }
+
+    fn row_of(&self, entry: Entry) -> Row {
+        Row { entry, loss: None, is_delivered: self.delivered.iter().any(|ids| ids.contains(&entry.id)) }
     }
 
     /// Gives what to call, on any thread, once the pool is synced up to this position. That tells `done` whether OKs may follow.
@@ -208,21 +267,20 @@ impl Pledge {
         Pen { shared: self.shared.clone(), relay: thread::current().id() }
     }
 
-    /// See [`Pool::note_receipts`](tidewire_protocol::Pool::note_receipts).
-    pub fn note_receipts(&self, entries: impl Iterator<Item = Entry>) {
-        let receipts = &mut self.shared.news.lock().receipts;
-        // Only a disk that hangs lets so many gather. A comparison makes up for those that are left out.
-        let room = (4 * ROWS_MAX).saturating_sub(receipts.len());
-        receipts.extend(entries.map(|entry| entry.position).take(room));
+    /// A peer has synced all that it has shown by these.
+    pub fn note_synced(&self, signs: Signs) {
+        self.shared.news.lock().signs.merge(signs);
     }
 
-    /// See [`Pool::note_agreement`](tidewire_protocol::Pool::note_agreement).
-    pub fn note_agreement(&self, age: Duration, slices: Range<Slice>) {
-        const KEPT_MAX: usize = 4;
-        let Some(as_of) = Instant::now().checked_sub(age) else { return };
-        let agreements = &mut self.shared.news.lock().agreements;
-        agreements.truncate(KEPT_MAX - 1);
-        agreements.push(Agreement { as_of, slices });
+    /// Whether it has anything with these stamps that a peer could strike off.
+    pub fn has_any_in(&self, slices: &Range<Slice>) -> bool {
+        let pledged = &self.shared.news.lock().pledged;
+        pledged.start < slices.end && slices.start < pledged.end
+    }
+
+    /// Whether its file cannot be written for now.
+    pub fn is_failing(&self) -> bool {
+        self.shared.is_failing.load(SeqCst)
     }
 
     pub fn note_damage(&self, slices: &[Slice]) {
@@ -235,7 +293,8 @@ impl Pledge {
         if expiry.cut_short != news.expiry.cut_short && !expiry.cut_short.is_empty() {
             news.oldest = news.oldest.min(expiry.cut_short.start);
         }
-        (news.expiry, news.log_end) = (expiry, log_end);
+        (news.expiry, news.newest) = (expiry, self.newest);
+        self.shared.log_end.store(log_end, Release);
         news.oldest
     }
 
@@ -256,19 +315,22 @@ impl Pledge {
 
 impl Drop for Pledge {
     fn drop(&mut self) {
-        self.shared.news.lock().is_closing = true;
-        self.shared.bell.notify_one();
+        let mut news = self.shared.news.lock();
+        (news.is_closing, news.newest) = (true, self.newest);
+        drop(news);
+        self.shared.waiting_bell.notify_one();
+        self.shared.closing_bell.notify_one();
         // A thread that panicked has said so itself.
-        let _ = self.upkeep.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
 impl Pen {
-    /// The pool is synced up to this position, and all before it has been [taken](Pledge::take) that is to be.
+    /// The pool is synced up to this position, and all before it has been [taken](Pledge::note_admitted) that is to be.
     pub fn write_before(self, end: u64, done: impl FnOnce(Result<(), io::ErrorKind>) + Send + 'static) {
         if thread::current().id() == self.relay {
             self.shared.news.lock().waiting.push((end, Box::new(done)));
-            self.shared.bell.notify_one();
+            self.shared.waiting_bell.notify_one();
         } else {
             done(self.shared.write_before(end).map_err(|error| error.kind()));
         }
@@ -281,154 +343,116 @@ impl Doubt {
     }
 }
 
+impl Place {
+    fn of(data_dir: &Path) -> io::Result<Self> {
+        let device = |path: &Path| fs::metadata(path).map(|about| about.dev()).ok();
+        let is_apart = device(data_dir) != device(&data_dir.join(POOL_FOLDER));
+        Ok(Self {
+            data_dir: data_dir.into(),
+            disk: Arc::new(Directory::unlocked(data_dir)?),
+            is_apart,
+            boot: audit::this_boot(),
+        })
+    }
+}
+
 impl News {
-    fn new(log_end: u64) -> Self {
-        let (taken, receipts, agreements, damaged, waiting, is_closing) = Default::default();
-        let expiry = Expiry { before: Slice(0), cut_short: NO_SLICES, is_alone: false };
-        Self {
-            taken,
-            receipts,
-            agreements,
-            damaged,
-            expiry,
-            log_end,
-            oldest: NO_SLICE,
-            waiting,
-            gives_up_losses: false,
-            is_closing,
-        }
+    fn new() -> Self {
+        let (taken, repeats, signs, damaged, newest, waiting, gives_up_losses, is_closing) = Default::default();
+        let expiry = Expiry { before: Slice(0), cut_short: NO_SLICES, is_alone: false, room: Room::Ample };
+        let (oldest, pledged) = (NO_SLICE, NO_SLICES);
+        Self { taken, repeats, signs, damaged, expiry, newest, oldest, pledged, waiting, gives_up_losses, is_closing }
     }
 }
 
 impl Shared {
+    /// Serves those who wait, until the pledge is closed.
+    fn write_for_waiting(&self) {
+        loop {
+            let mut news = self.news.lock();
+            self.waiting_bell.wait_while(&mut news, |news| news.waiting.is_empty() && !news.is_closing);
+            let waiting = std::mem::take(&mut news.waiting);
+            drop(news);
+            let Some(end) = waiting.iter().map(|(end, _)| *end).max() else { return };
+            let outcome = self.write_before(end).map_err(|error| error.kind());
+            waiting.into_iter().for_each(|(_, done)| done(outcome));
+        }
+    }
+
     /// Enters all that has been taken before this position, up to which the pool is synced.
     fn write_before(&self, end: u64) -> io::Result<()> {
-        let (mut writer, since) = (self.writer.lock(), Instant::now());
-        let before = writer.book.rows.len();
-        let mut news = self.news.lock();
-        let taken = news.taken.extract_if(.., |entry| entry.position < end);
-        writer.book.rows.extend(taken.map(|entry| Row { entry, loss: None, since }));
+        let mut writer = self.writer.lock();
+        // What a peer has shown before a repeat's OK does not strike that off, since the peer may have been retired meanwhile.
+        let news = self.news.lock();
+        let has_repeats = !news.repeats.is_empty() && news.damaged.is_empty();
         drop(news);
-        let count = writer.book.rows.len() - before;
-        let Writer { book, outline, head, .. } = &mut *writer;
-        for row in &book.rows[before..] {
-            outline.fold_in(row);
-            head.last = head.last.filter(|last| last.position > row.entry.position).or(Some(row.entry));
+        if has_repeats {
+            self.apply_signs(&mut writer);
         }
-        head.complete_before = head.complete_before.max(end);
-        writer.added += count;
-        if writer.added >= ROWS_MAX / 2 {
+        let mut news = self.news.lock();
+        let count = news.taken.partition_point(|row| row.entry.position < end);
+        let mut rows = Vec::from_iter(news.taken.drain(..count));
+        let repeats = Vec::from_iter(news.repeats.extract_if(.., |row| row.entry.position < end));
+        drop(news);
+        rows.extend(writer.unlisted(repeats));
+        // No start after a loss of power would take those for pledged.
+        let is_any_old = rows.iter().any(|row| !row.is_delivered && row.entry.position < writer.head.complete_before);
+        if rows.is_empty() && writer.is_armed {
+            return Ok(());
+        }
+        writer.head.complete_before = writer.head.complete_before.max(end);
+        self.catch_up(&mut writer.head);
+        let count = rows.len();
+        if writer.enter(rows.into_iter()) {
             self.apply_signs(&mut writer);
             // The new rows may no longer be the last.
             writer.file.note_outdated();
         }
-        writer.write_for_ok(count)?;
-        self.written_before.fetch_max(end, SeqCst);
-        Ok(())
+        writer.write_for_ok(count, is_any_old)
     }
 
-    /// Says that the pledge is complete up to the log's end, but for what waits for a sync.
-    fn catch_up(&self, head: &mut Head) {
+    /// Says that the pledge is complete up to the log's end, but for what waits for a sync. Returns whether that is news.
+    fn catch_up(&self, head: &mut Head) -> bool {
         let news = self.news.lock();
-        let end = news.taken.iter().map(|entry| entry.position).fold(news.log_end, u64::min);
-        head.complete_before = head.complete_before.max(end);
+        let repeats = news.repeats.iter().filter(|row| row.entry.position >= head.complete_before);
+        let end = news
+            .taken
+            .first()
+            .into_iter()
+            .chain(repeats)
+            .map(|row| row.entry.position)
+            .fold(self.log_end.load(SeqCst), u64::min);
+        head.complete_before < end && (head.complete_before = end, true).1
     }
 
-    /// Strikes off what peers have been seen to hold.
+    /// Otherwise what has come from peers would count as pledged after a crash.
+    fn keep_ahead_of_the_log(&self) {
+        if let Some(mut writer) = self.writer.try_lock_for(LOCK_WAIT).filter(|it| it.file.is_open())
+            && self.catch_up(&mut writer.head)
+        {
+            // The upkeep tries again.
+            let _ = writer.write(0);
+        }
+    }
+
+    /// Strikes off what peers have synced.
     fn apply_signs(&self, writer: &mut Writer) {
         let mut news = self.news.lock();
         // A receipt can come before the pool's sync.
-        let unwritten_from = news.taken.iter().map(|entry| entry.position).min().unwrap_or(u64::MAX);
-        let mut receipts = Vec::from_iter(news.receipts.extract_if(.., |&mut position| position < unwritten_from));
-        let agreements = std::mem::take(&mut news.agreements);
+        let unwritten_from = news.taken.first().map_or(u64::MAX, |row| row.entry.position);
+        let receipts = Vec::from_iter(news.signs.receipts.extract_if(.., |&mut position| position < unwritten_from));
+        let agreed = std::mem::take(&mut news.signs.agreed);
         drop(news);
-        if receipts.is_empty() && agreements.is_empty() && writer.added < ROWS_MAX / 2 {
-            return;
-        }
-        // They come in long runs, which this sort merges.
-        receipts.sort();
-        writer.added = 0;
-        let book = &mut writer.book;
-        let before = (book.rows.len(), book.ranges());
-        book.apply_receipts(&receipts);
-        agreements.iter().for_each(|agreement| book.apply_agreement(agreement));
-        book.tidy();
-        if (book.rows.len(), book.ranges()) != before {
-            writer.note_change();
-        }
-    }
-}
-
-impl Writer {
-    /// The book has changed in some other way than by new rows. The next write has that.
-    fn note_change(&mut self) {
-        self.outline = self.book.outline();
-        self.file.note_outdated();
-    }
-
-    fn write_for_ok(&mut self, new_rows: usize) -> io::Result<()> {
-        let must_sync = !std::mem::take(&mut self.is_armed) || self.is_apart;
-        if must_sync && !self.is_apart {
-            // Where no boot is known, this is none that a later start could take for its own.
-            self.head.unsynced_in = Some(audit::this_boot().unwrap_or(0));
-            self.identify()?;
-        }
-        self.write(new_rows)?;
-        if must_sync {
-            self.sync()?;
-        }
-        self.is_armed = true;
-        Ok(())
-    }
-
-    /// Unlike any other change, this costs no more than a head.
-    fn expire_before(&mut self, slice: Slice) {
-        // Otherwise a later start would drop what is entered from now on.
-        if slice < self.head.expired_before {
-            self.head.expired_before = slice;
-            self.file.note_outdated();
-        }
-        if self.outline.first_slice() < slice {
-            self.book.expire_before(slice);
-            (self.outline, self.head.expired_before) = (self.book.outline(), slice);
-        }
-        // While there is a span, it also shows that the rest of that is there.
-        if self.book.spans.is_empty() {
-            self.head.last.take_if(|last| last.id.slice() < slice);
-        }
-    }
-
-    /// The next OK writes and syncs all of it.
-    fn disarm(&mut self) {
-        self.file.note_outdated();
-        self.is_armed = false;
-    }
-
-    /// Either file may be new.
-    fn identify(&mut self) -> io::Result<()> {
-        self.file.open()?;
-        self.head.identities = audit::identities(&self.data_dir);
-        Ok(())
-    }
-
-    fn write(&mut self, new_rows: usize) -> io::Result<()> {
-        self.is_synced = false;
-        self.file.write(&self.head, (&self.book, &self.outline), new_rows)
-    }
-
-    /// The system may drop what it has failed to sync, so all is then written again.
-    fn sync(&mut self) -> io::Result<()> {
-        self.file.open()?.sync_data().inspect_err(|_| self.file.note_outdated())?;
-        self.is_synced = true;
-        Ok(())
+        writer.apply(Signs { receipts, agreed });
     }
 }
 
 /// Takes all that the pool lacks out of a stopped node's pledge.
 pub(super) fn forget_losses(data_dir: &Path) -> io::Result<()> {
-    let Found::Intact(head, mut book) = file::read(data_dir, Instant::now()) else { return Ok(()) };
+    let Place { disk, .. } = Place::of(data_dir)?;
+    let Found::Intact(head, mut book) = file::read(&*disk, false) else { return Ok(()) };
     book.forget_losses();
-    let mut file = PledgeFile::new(data_dir);
+    let mut file = PledgeFile::new(disk);
     file.write(&head, (&book, &book.outline()), 0)?;
-    file.open()?.sync_data()
+    file.open()?.sync()
 }

@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
-use std::time::Instant;
 use tidewire_protocol::Stray;
-use tidewire_store::{Cursor, Export, Flaw, Unread};
+use tidewire_store::{Cursor, Export, Flaw, ReadOnly, Unread};
 use tidewire_transaction::{Entry, Slice, TransactionId};
 
-use super::audit;
 use super::book::{Book, Loss, NO_SLICE};
 use super::file::{self, Found, Head, NAME};
+use super::{Held, Place, audit};
 use crate::state::{Record, network_file, set_aside};
 
 /// What a folder says of one of its pools: which transactions no peer is known to hold, and which the pool must have.
@@ -21,6 +20,8 @@ pub struct Pledged {
     listed: BTreeSet<TransactionId>,
     /// So is all that one of these has, by position and by stamp.
     ranges: Vec<(std::ops::Range<u64>, std::ops::Range<Slice>)>,
+    /// But for this.
+    held: Held,
     /// Whatever else lies before this position is known to have reached a peer.
     complete_before: u64,
     /// What the pool must have, and has not been [seen](Self::meet) to, each with its position.
@@ -43,9 +44,10 @@ enum Need {
 impl Pledged {
     /// For the pool with this tag, which may have been set aside for another. One whose tag is lost passes for the folder's own.
     pub fn read(data_dir: &Path, tag: Option<u32>, is_set_aside: bool) -> Self {
-        match file::read(data_dir, Instant::now()) {
+        let (record, _) = Record::load(data_dir, &Default::default(), 0);
+        match file::read(&ReadOnly::unlocked(data_dir), record.has_had_a_pledge()) {
             Found::Damaged => Self { flaw: Some(Flaw::Record), ..Self::all_from(Slice(0)) },
-            Found::Nothing => Self::of_earlier_release(data_dir, tag.filter(|_| !is_set_aside)),
+            Found::Nothing => Self::of_earlier_release(data_dir, &record, tag.filter(|_| !is_set_aside)),
             Found::Intact(_, book) if is_set_aside => Self::of_former_pool(data_dir, &book),
             Found::Intact(head, _) if tag.is_some_and(|tag| tag != head.pool_tag) => {
                 Self { flaw: Some(Flaw::Unkept), ..Self::all_from(Slice(0)) }
@@ -58,8 +60,7 @@ impl Pledged {
         Self { ranges: vec![(0..u64::MAX, first..NO_SLICE)], ..Self::default() }
     }
 
-    fn of_earlier_release(data_dir: &Path, tag: Option<u32>) -> Self {
-        let (Record { saved, .. }, _) = Record::load(data_dir, &Default::default(), 0);
+    fn of_earlier_release(data_dir: &Path, Record { saved, .. }: &Record, tag: Option<u32>) -> Self {
         let note = fs::read_to_string(data_dir.join(NAME)).unwrap_or_default();
         let end = tag.and_then(|tag| note.strip_prefix(&network_file::text_of_tag(tag))?.trim().parse::<Cursor>().ok());
         let pledged = Stray::first_slice_of(&saved.strays).map(Self::all_from).unwrap_or_default();
@@ -69,17 +70,19 @@ impl Pledged {
     fn of_present_pool(data_dir: &Path, head: &Head, book: &Book) -> Self {
         let identities = audit::identities(data_dir);
         let is_same_file = head.identities[0] == identities[0];
-        let may_lag = head.unsynced_in.is_some_and(|boot| Some(boot) != audit::this_boot() || !is_same_file);
+        let may_lag = head.may_lag(audit::this_boot(), is_same_file);
+        let may_have_gone_back = Place::of(data_dir).map_or(true, |it| head.may_have_gone_back(&it, is_same_file));
         let spans = book.spans.iter().map(|span| (span.positions.clone(), span.slices.clone()));
         let doubts = [&book.vanished, &book.damaged].map(|slices| (0..u64::MAX, slices.clone()));
-        let unwritten = may_lag.then_some((head.complete_before..u64::MAX, Slice(0)..NO_SLICE));
+        let unwritten = (may_lag || may_have_gone_back).then_some((head.complete_before..u64::MAX, Slice(0)..NO_SLICE));
         // The mark stands for what has vanished, and removing that gives it up.
         let rows = book.rows.iter().filter(|row| row.loss != Some(Loss::Vanished));
         let rows = rows.map(|row| (row.entry, if row.loss.is_some() { Need::Missed } else { Need::Pledged }));
         let is_copy = may_lag && is_same_file && head.identities[1] != identities[1];
         Self {
-            listed: book.rows.iter().map(|row| row.entry.id).collect(),
+            listed: undelivered(book),
             ranges: spans.chain(doubts).chain(unwritten).collect(),
+            held: head.held.clone(),
             complete_before: head.complete_before,
             unmet: needs(head.last.map(|last| (last, Need::Last)).into_iter().chain(rows)),
             unmet_end: None,
@@ -89,12 +92,15 @@ impl Pledged {
 
     /// The positions in the book are another pool's, but for those of what has vanished.
     fn of_former_pool(data_dir: &Path, book: &Book) -> Self {
-        let slices = book.spans.iter().map(|span| &span.slices).chain([&book.vanished, &book.damaged]);
+        let sought = book
+            .sought
+            .as_ref()
+            .map_or((0..u64::MAX, book.vanished.clone()), |it| (it.positions.clone(), it.slices.clone()));
         let is_marked = data_dir.join(set_aside::MARK).exists();
         let vanished = book.rows.iter().filter(|row| row.loss == Some(Loss::Vanished) && !is_marked);
         Self {
-            listed: book.rows.iter().map(|row| row.entry.id).collect(),
-            ranges: slices.map(|slices| (0..u64::MAX, slices.clone())).collect(),
+            listed: undelivered(book),
+            ranges: vec![sought, (0..u64::MAX, book.damaged.clone())],
             complete_before: u64::MAX,
             unmet: needs(vanished.map(|row| (row.entry, Need::Pledged))),
             ..Self::default()
@@ -103,7 +109,8 @@ impl Pledged {
 
     /// Whether the node has answered for what lies at this position, and knows of no peer that holds it.
     pub fn covers(&self, id: &TransactionId, position: u64) -> bool {
-        self.listed.contains(id) || self.ranges.iter().any(|it| it.0.contains(&position) && it.1.contains(&id.slice()))
+        let is_in_range = self.ranges.iter().any(|it| it.0.contains(&position) && it.1.contains(&id.slice()));
+        self.listed.contains(id) || is_in_range && !self.held.covers(id.slice(), position)
     }
 
     /// Whether it has come from a peer, or a peer has been seen to hold it.
@@ -141,6 +148,10 @@ impl Pledged {
         });
         flaws.chain(self.flaw).max_by_key(|flaw| flaw.is_damage()).map(|flaw| (NAME.into(), flaw))
     }
+}
+
+fn undelivered(book: &Book) -> BTreeSet<TransactionId> {
+    book.rows.iter().filter(|row| !row.is_delivered).map(|row| row.entry.id).collect()
 }
 
 fn needs(entries: impl Iterator<Item = (Entry, Need)>) -> BTreeMap<TransactionId, (u64, Need)> {

@@ -1,8 +1,14 @@
+mod faults;
+#[path = "../../../../store/tests/store/simulated.rs"]
+#[allow(dead_code, reason = "the store's own tests use the rest")]
+mod simulated;
+
 use std::sync::mpsc;
 use tempfile::TempDir;
+use tidewire_store::ReadOnly;
 use tidewire_transaction::Transaction;
 
-use super::book::{Loss, Span};
+use super::book::{Book, Loss, Span};
 use super::*;
 use crate::state::{dead_letters, network_file, set_aside};
 
@@ -40,7 +46,7 @@ impl Run {
     /// Takes them from a client, and returns once they may have their OK.
     fn accept(&mut self, transactions: &[Transaction]) -> Vec<Entry> {
         let entries = Vec::from_iter(transactions.iter().map(|it| self.store.insert(it, NOW_MS)));
-        entries.iter().for_each(|&entry| self.pledge.take(entry));
+        entries.iter().for_each(|&entry| self.pledge.note_admitted(entry, true));
         let (done, outcome) = mpsc::channel();
         let pledge = self.pledge.prepare(entries.last().unwrap().position + 1, move |it| done.send(it).unwrap());
         self.store.when_synced(move |synced| synced.map(|()| pledge()).unwrap());
@@ -48,11 +54,47 @@ impl Run {
         entries
     }
 
+    /// Returns once the repeats may have their OK.
+    fn repeat(&mut self, entries: &[Entry]) {
+        assert!(entries.iter().all(|&entry| self.pledge.take_repeat(entry)));
+        let (done, outcome) = mpsc::channel();
+        self.pledge.prepare(entries.last().unwrap().position + 1, move |it| done.send(it).unwrap())();
+        outcome.recv().unwrap().unwrap();
+    }
+
+    /// Takes them from a peer, and syncs them.
+    fn relay(&mut self, transactions: &[Transaction]) -> Vec<Entry> {
+        let entries = Vec::from_iter(transactions.iter().map(|it| self.store.insert(it, NOW_MS)));
+        entries.iter().for_each(|&entry| self.pledge.note_admitted(entry, false));
+        self.store.tidy().unwrap();
+        entries
+    }
+
+    fn note_receipts(&self, entries: &[Entry]) {
+        let mut signs = Signs::default();
+        entries.iter().for_each(|entry| signs.add_receipt(entry));
+        self.pledge.note_synced(signs);
+    }
+
+    /// A peer has synced all that the pool has with these stamps.
+    fn note_agreement(&self, slices: Range<Slice>) {
+        let mut signs = Signs::default();
+        signs.add_agreement(slices, self.store.reader().last_position() + 1);
+        self.pledge.note_synced(signs);
+    }
+
     /// Has all that is stamped before `NOW_MS` and a minute expire, and returns the dead letters once the pool may delete it.
     fn expire(&mut self, cut_short: Range<Slice>, is_alone: bool) -> Vec<Transaction> {
         let before = Slice::containing(NOW_MS + 60_000);
         self.store.hide_before(before);
-        eventually(|| self.pledge.note_expiry(Expiry { before, cut_short: cut_short.clone(), is_alone }, 0) >= before);
+        let expiry = Expiry { before, cut_short, is_alone, room: Room::Ample };
+        let log_end = self.store.reader().last_position() + 1;
+        self.pledge.note_expiry(expiry.clone(), log_end);
+        eventually(|| self.pledge.shared.writer.lock().filing_before == before);
+        eventually(|| {
+            self.pledge.note_expiry(expiry.clone(), log_end) >= before
+                && (self.has_alarm() || self.pledge.shared.writer.lock().outline.first_slice() >= before)
+        });
         let files = dead_letters(self.folder.path()).unwrap();
         files.iter().flat_map(|file| file.read().unwrap().unwrap().0).collect()
     }
@@ -87,12 +129,12 @@ fn remove_pool(folder: &Path) {
 fn a_vanished_pool_leaves_in_doubt_only_what_had_no_receipt_and_only_until_that_is_back() {
     let (mut run, all) = (Run::new(), payments(0..4));
     let entries = run.accept(&all);
-    run.pledge.note_receipts([entries[0], entries[3]].into_iter());
+    run.note_receipts(&[entries[0], entries[3]]);
     let mut run = run.restart(remove_pool).restart(|_| {});
     assert_eq!(run.pledge.doubt().slices, slices(&all[1], &all[2]));
 
     // A peer holds all that the new pool does, which says nothing of those.
-    run.pledge.note_agreement(Duration::ZERO, Slice(0)..NO_SLICE);
+    run.note_agreement(Slice(0)..NO_SLICE);
     run.store.insert(&all[1], NOW_MS);
     eventually(|| run.pledge.doubt().slices == slices(&all[2], &all[2]));
     run.store.insert(&all[2], NOW_MS);
@@ -127,10 +169,9 @@ fn a_pool_that_expiry_has_emptied_ahead_of_the_pledge_does_not_pass_for_a_rollba
 fn dead_letters_are_just_what_had_neither_a_receipt_nor_a_comparison_also_after_a_restart() {
     let (mut run, all) = (Run::new(), payments(0..6));
     let first = run.accept(&all[..3]);
-    run.store.insert(&all[3], NOW_MS);
-    run.pledge.note_receipts([first[0]].into_iter());
-    run.pledge.note_agreement(Duration::ZERO, slices(&all[2], &all[5]));
-    thread::sleep(Duration::from_millis(2));
+    run.relay(&all[3..4]);
+    run.note_receipts(&first[..1]);
+    run.note_agreement(slices(&all[2], &all[5]));
     run.accept(&all[4..]);
     let mut run = run.restart(|_| {});
     assert_eq!(run.expire(NO_SLICES, false), [&all[1..2], &all[4..]].concat());
@@ -178,21 +219,101 @@ fn a_network_of_one_has_no_dead_letters() {
 fn what_a_leap_of_the_clock_has_cut_short_is_a_dead_letter_once_whatever_peers_have_confirmed() {
     let (mut run, all) = (Run::new(), payments(0..4));
     let entries = run.accept(&all);
-    run.pledge.note_receipts(entries[..3].iter().copied());
+    run.note_receipts(&entries[..3]);
     let cut_short = slices(&all[2], &all[3]);
     assert_eq!(run.expire(cut_short.clone(), false), all[2..]);
     assert_eq!(run.restart(|_| {}).expire(cut_short, false), all[2..]);
 }
 
+/// W1210.
 #[test]
-fn a_repeat_waits_for_the_pledge_unless_some_run_has_written_it() {
-    let (mut run, all) = (Run::new(), payments(0..2));
-    let pledged = run.accept(&all[..1])[0];
-    let unpledged = run.store.insert(&all[1], NOW_MS);
-    run.pledge.take(unpledged);
-    assert_eq!([pledged, unpledged].map(|entry| run.pledge.take_repeat(entry)), [false, true]);
-    let mut run = run.restart(|_| {}).restart(|_| {});
-    assert_eq!([pledged, unpledged].map(|entry| run.pledge.take_repeat(entry)), [false, true]);
+fn a_repeat_is_pledged_and_is_a_dead_letter_unless_a_peer_is_known_to_have_synced_it() {
+    let (mut run, all) = (Run::new(), payments(0..4));
+    let entries = [run.accept(&all[..1]), run.relay(&all[1..])].concat();
+    run.note_receipts(&entries[..1]);
+    run.note_agreement(slices(&all[1], &all[1]));
+    eventually(|| run.pledge.shared.writer.lock().book.rows.is_empty());
+    run.repeat(&entries[..1]);
+    let mut run = run.restart(|_| {});
+    run.repeat(&entries[1..3]);
+    let aside = tempfile::tempdir().unwrap();
+    let run = run.restart(|folder| fs::rename(folder.join(POOL_FOLDER), aside.path().join(POOL_FOLDER)).unwrap());
+    assert_eq!(run.pledge.doubt().ids, all[..3].iter().map(|it| HalfId::of(it.id())).collect());
+    let mut run = run.restart(|folder| {
+        remove_pool(folder);
+        fs::rename(aside.path().join(POOL_FOLDER), folder.join(POOL_FOLDER)).unwrap();
+    });
+    assert_eq!(run.expire(NO_SLICES, false), all[2..3]);
+}
+
+/// W1214.
+#[test]
+fn what_an_import_knows_to_be_delivered_is_no_dead_letter_however_much_it_is() {
+    let (mut run, all) = (Run::new(), payments(0..2 * ROWS_MAX as u64));
+    for chunk in all.chunks(8192) {
+        run.pledge.note_delivered(chunk[1..].iter().map(|it| *it.id()));
+        run.accept(chunk);
+    }
+    let mut run = run.restart(|_| {});
+    let letters = run.expire(NO_SLICES, false);
+    assert!(letters.len() < all.len() / 100 && all.chunks(8192).all(|chunk| letters.contains(&chunk[0])));
+}
+
+/// W1216.
+#[test]
+fn comparisons_in_the_middle_of_more_than_it_can_list_spare_those_their_letters() {
+    let (mut run, all) = (Run::new(), payments(0..ROWS_MAX as u64));
+    all.chunks(8192).for_each(|chunk| drop(run.accept(chunk)));
+    let compared = slices(&all[100], &all[799]);
+    run.note_agreement(compared.clone());
+    let expected = all.iter().filter(|it| !compared.contains(&it.id().slice())).count();
+    assert_eq!(run.restart(|_| {}).expire(NO_SLICES, false).len(), expected);
+}
+
+/// L1201.
+#[test]
+fn what_expires_in_a_pool_that_is_set_aside_is_filed_from_there_whether_it_is_listed_or_not() {
+    for count in [3, 2 * ROWS_MAX] {
+        let (mut run, all) = (Run::new(), payments(0..count as u64 + 1));
+        run.relay(&all[..1]);
+        all[1..].chunks(8192).for_each(|chunk| drop(run.accept(chunk)));
+        let mut run = run.restart(|folder| fs::rename(folder.join(POOL_FOLDER), folder.join("pool.1")).unwrap());
+        let letters = run.expire(NO_SLICES, false);
+        assert_eq!((letters.len(), letters.contains(&all[0]), run.pledge.dead_letters().1), (count, false, 0));
+    }
+}
+
+/// W1217.
+#[test]
+fn a_full_disk_leaves_the_rows_that_the_file_has_room_for() {
+    let (disk, row) = (simulated::SimulatedDisk::default(), |(position, it): (u64, &Transaction)| Row {
+        entry: Entry { id: *it.id(), position, size: 1 },
+        loss: None,
+        is_delivered: false,
+    });
+    let (run, all) = (Run::new(), payments(0..60));
+    let (head, mut file) = (run.pledge.shared.writer.lock().head.clone(), PledgeFile::new(Arc::new(disk.clone())));
+    let mut book = Book { rows: (0..).zip(&all[..50]).map(row).collect(), ..Book::default() };
+    file.write(&head, (&book, &book.outline()), 0).unwrap();
+    disk.change_faults(|faults| faults.capacity = Some(0));
+    book.rows.extend((50..).zip(&all[50..]).map(row));
+    file.write(&head, (&book, &book.outline()), 10).unwrap();
+    let Found::Intact(_, found) = file::read(&disk, true) else { panic!("it is damaged") };
+    assert_eq!(found.rows, book.rows[..49]);
+    assert!(
+        book.rows[49..].iter().all(|row| found.spans[0].includes(&row.entry)) && found.spans[0].positions.start == 49
+    );
+}
+
+/// L1208.
+#[test]
+fn a_pledge_that_is_empty_or_gone_is_damaged_only_in_a_folder_that_has_had_one() {
+    let folder = tempfile::tempdir().unwrap();
+    for _ in 0..2 {
+        let found = [false, true].map(|has_had_one| file::read(&ReadOnly::unlocked(folder.path()), has_had_one));
+        assert!(matches!(found, [Found::Nothing, Found::Damaged]));
+        fs::write(folder.path().join(NAME), "").unwrap();
+    }
 }
 
 #[test]
@@ -209,7 +330,7 @@ fn no_flipped_bit_or_cut_of_the_file_makes_the_pledge_cover_less_unnoticed() {
     });
     for bytes in flipped.chain((8..sound.len()).map(|size| sound[..size].to_vec())) {
         fs::write(&path, &bytes).unwrap();
-        match file::read(folder.path(), Instant::now()) {
+        match file::read(&ReadOnly::unlocked(folder.path()), false) {
             Found::Intact(_, book) => assert!(entries.iter().all(|entry| book.spans[0].includes(entry))),
             Found::Damaged => assert_ne!(bytes.get(..512), Some(&sound[..512])),
             Found::Nothing => panic!("it passes for no pledge"),
@@ -221,7 +342,7 @@ fn no_flipped_bit_or_cut_of_the_file_makes_the_pledge_cover_less_unnoticed() {
 fn the_note_that_release_0_2_1_left_in_its_place_is_no_damage() {
     let note = |folder: &Path| {
         fs::write(folder.join(NAME), "0badcafe 000000070000000000000900\n").unwrap();
-        assert!(!matches!(file::read(folder, Instant::now()), Found::Damaged));
+        assert!(!matches!(file::read(&ReadOnly::unlocked(folder), true), Found::Damaged));
     };
     let mut run = Run::new().restart(note);
     run.accept(&payments(0..1));
@@ -230,7 +351,7 @@ fn the_note_that_release_0_2_1_left_in_its_place_is_no_damage() {
 
 #[test]
 fn a_comparison_narrows_a_span_only_by_what_it_has_covered() {
-    let (then, later) = (Instant::now(), Instant::now() + Duration::from_secs(1));
+    let (then, later) = (8, 9);
     let trials = [
         (then, 0..30, 10..20),
         (later, 0..30, 0..0),
@@ -238,11 +359,12 @@ fn a_comparison_narrows_a_span_only_by_what_it_has_covered() {
         (later, 15..30, 10..15),
         (later, 12..15, 10..20),
     ];
-    for (as_of, compared, left) in trials {
+    for (before, compared, left) in trials {
         let mut book = Book::default();
-        book.add_span(Span { positions: 0..9, slices: Slice(10)..Slice(20), sum: 0, since: later });
+        book.add_span(Span { positions: 0..9, slices: Slice(10)..Slice(20), sum: 0 });
         book.doubt(Loss::Damaged, Slice(10)..Slice(20));
-        book.apply_agreement(&Agreement { as_of, slices: Slice(compared.start)..Slice(compared.end) });
+        let held = Held::from_iter([(Slice(compared.start)..Slice(compared.end), before)]);
+        book.apply_agreements(&held, &held);
         assert_eq!(book.spans.first().map_or(0..0, |it| it.slices.start.0..it.slices.end.0), left);
         assert!(book.has_losses());
     }

@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tidewire_protocol::wire::HalfId;
 use tidewire_store::Reader;
+use tidewire_transaction::{Entry, Slice};
 use tracing::{info, warn};
 
-use super::book::{Book, NO_SUM, Span};
+use super::book::{Book, Loss};
+use super::expiring::Filing;
 use super::file::Head;
 use super::losses::LossWatch;
-use super::{Doubt, Expiry, NO_SLICE, NO_SLICES, Shared, expiring, hull};
+use super::{Doubt, NO_SLICE, NO_SLICES, Room, Shared, hull};
 use crate::state::SetAside;
-use crate::state::dead_letters::DeadLetters;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// A loss of power leaves the pledge at most about so far behind.
@@ -23,42 +24,49 @@ pub(super) struct Upkeep {
     shared: Arc<Shared>,
     pool: Reader,
     set_aside: SetAside,
-    folder: DeadLetters,
+    pub filing: Filing,
     losses: LossWatch,
     /// The last that this thread has written.
     written: Option<Head>,
     sync_at: Instant,
-    is_failing: bool,
+    /// The head's `filed_before` and `unfiled`, as of the last sync.
+    filed: (Slice, u32),
+    /// The first that waited for the pool's sync at the last round, and something late in the log that still does.
+    waiting: Option<u64>,
+    unsynced: Option<Entry>,
 }
 
 impl Upkeep {
-    pub fn new(shared: Arc<Shared>, pool: Reader, set_aside: SetAside, folder: DeadLetters) -> Self {
-        let losses = LossWatch::new(pool.clone(), shared.written_before.load(SeqCst));
-        Self { shared, pool, set_aside, folder, losses, written: None, sync_at: Instant::now(), is_failing: false }
-    }
-
-    pub fn run(mut self) {
-        let mut due_at = Instant::now() + INTERVAL;
-        loop {
-            let mut news = self.shared.news.lock();
-            self.shared.bell.wait_while_until(&mut news, |news| news.waiting.is_empty() && !news.is_closing, due_at);
-            let (waiting, is_closing) = (std::mem::take(&mut news.waiting), news.is_closing);
-            drop(news);
-            if let Some(end) = waiting.iter().map(|(end, _)| *end).max() {
-                let outcome = self.shared.write_before(end).map_err(|error| error.kind());
-                waiting.into_iter().for_each(|(_, done)| done(outcome));
-            }
-            if is_closing {
-                return self.close();
-            }
-            if Instant::now() >= due_at {
-                self.round();
-                due_at = Instant::now() + INTERVAL;
-            }
+    pub fn new(shared: Arc<Shared>, pool: Reader, set_aside: SetAside, filing: Filing) -> Self {
+        let (losses, sync_at) = (LossWatch::new(pool.clone(), shared.log_end.load(SeqCst)), Instant::now());
+        Self {
+            shared,
+            pool,
+            set_aside,
+            filing,
+            losses,
+            written: None,
+            sync_at,
+            filed: (Slice(0), 0),
+            waiting: None,
+            unsynced: None,
         }
     }
 
-    pub fn round(&mut self) {
+    pub fn run(mut self) {
+        loop {
+            let mut news = self.shared.news.lock();
+            self.shared.closing_bell.wait_while_for(&mut news, |news| !news.is_closing, INTERVAL);
+            let is_closing = news.is_closing;
+            drop(news);
+            if is_closing {
+                return self.close();
+            }
+            self.round(Instant::now());
+        }
+    }
+
+    pub fn round(&mut self, now: Instant) {
         // The pool's losses come first, since a comparison says nothing of what the pool lacked.
         self.losses.review(&self.shared, self.set_aside.is_there());
         if std::mem::take(&mut self.shared.news.lock().gives_up_losses) {
@@ -66,55 +74,80 @@ impl Upkeep {
             writer.book.forget_losses();
             writer.note_change();
         }
+        self.follow_the_log();
         self.shared.apply_signs(&mut self.shared.writer.lock());
-        self.file_dead_letters();
+        self.filing.turn(&self.shared, now, self.set_aside.is_there());
+        self.save(now);
         self.publish();
-        self.save();
     }
 
-    fn close(mut self) {
+    pub fn close(mut self) {
         self.losses.review(&self.shared, self.set_aside.is_there());
+        self.unsynced = None;
+        self.follow_the_log();
+        self.filing.folder.flush();
         let mut writer = self.shared.writer.lock();
         self.shared.apply_signs(&mut writer);
         self.shared.catch_up(&mut writer.head);
-        (writer.head.unsynced_in, writer.is_armed) = (None, false);
+        writer.head.unsynced_in = None;
+        writer.head.unfiled = writer.head.unfiled.min(self.filing.folder.unwritten_count());
+        writer.disarm();
         // If this fails or is lost, the next start takes the stop for a crash.
         let _ = writer.write(0);
-        self.folder.report();
+        self.filing.folder.report();
     }
 
-    fn file_dead_letters(&mut self) {
-        let Expiry { before, cut_short, is_alone } = self.shared.news.lock().expiry.clone();
-        let writer = self.shared.writer.lock();
-        let is_none_due = is_alone || writer.outline.first_slice() >= before;
-        let mut due = if is_none_due { Book::default() } else { writer.book.before(before) };
-        let slices = cut_short.start.max(writer.head.filed_before)..cut_short.end.min(before);
-        drop(writer);
-        due.add_span(Span { positions: 0..u64::MAX, slices, sum: NO_SUM, since: Instant::now() });
-        let done_before = expiring::file(&due, before, &self.pool, &mut self.folder);
-        self.folder.tick();
-
-        let mut writer = self.shared.writer.lock();
-        if due != Book::default() {
-            writer.head.filed_before = writer.head.filed_before.max(done_before);
+    /// Enters what no client has waited for, and notes how far the pool is synced.
+    fn follow_the_log(&mut self) {
+        let news = self.shared.news.lock();
+        let (ends, newest) = (
+            news.taken.first().zip(news.taken.last()).map(|(it, last)| (it.entry.position, last.entry.position)),
+            news.newest,
+        );
+        drop(news);
+        let has_waited = std::mem::replace(&mut self.waiting, ends.map(|it| it.0)) == self.waiting;
+        if let Some((_, last)) = ends.filter(|&(_, last)| has_waited && self.pool.hasten_sync_of(last)) {
+            // No OK depends on it, and `save` tries again.
+            let _ = self.shared.write_before(last + 1);
         }
-        writer.expire_before(done_before);
+        self.unsynced = self.unsynced.or(newest);
+        let synced = self.unsynced.take_if(|entry| self.pool.has_synced(entry.position));
+        if let Some(entry) =
+            synced.filter(|entry| !self.pool.has_expired(entry.id.created_ms) && self.pool.soundness().is_some())
+        {
+            self.shared.writer.lock().note_synced(entry);
+        }
     }
 
     /// Tells the relay's thread what is in doubt, and what it must not delete yet.
     fn publish(&self) {
-        let writer = self.shared.writer.lock();
-        let Book { spans, vanished, damaged, .. } = &writer.outline;
-        let slices = hull(if self.set_aside.is_there() { vanished.clone() } else { NO_SLICES }, damaged.clone());
-        let rows = if writer.outline.has_losses() { &writer.book.rows[..] } else { &[] };
-        let ids = Vec::from_iter(rows.iter().filter(|row| row.loss.is_some()).map(|row| HalfId::of(&row.entry.id)));
-
+        let (writer, has_earlier_pool) = (self.shared.writer.lock(), self.set_aside.is_there());
         let mut news = self.shared.news.lock();
+        let Book { rows, vanished, damaged, .. } = &writer.book;
+        let mut slices = hull(if has_earlier_pool { vanished.clone() } else { NO_SLICES }, damaged.clone());
+        let (mut ids, rows) = (Vec::new(), if writer.outline.has_losses() { &rows[..] } else { &[] });
+        for row in rows.iter().filter(|row| row.loss.is_some() && row.entry.id.slice() >= news.expiry.before) {
+            let (id, is_doubted) = (HalfId::of(&row.entry.id), has_earlier_pool || row.loss == Some(Loss::Damaged));
+            slices = hull(slices, if is_doubted { id.slice..id.slice.next() } else { NO_SLICES });
+            ids.push(id);
+        }
+
+        let Book { spans, delivered, sought, .. } = &writer.outline;
         let cut_short = news.expiry.cut_short.start.max(writer.head.filed_before)..news.expiry.cut_short.end;
-        let ranges = spans.iter().map(|span| &span.slices).chain([&cut_short]).filter(|it| !it.is_empty());
-        // What has been taken, and has expired before it could be synced, has had no OK.
-        let taken = news.taken.iter().map(|entry| entry.id.slice().max(news.expiry.before));
-        news.oldest = ranges.map(|slices| slices.start).chain(taken).min().unwrap_or(NO_SLICE);
+        // A file in quarantine goes once its slices are deleted. The outline's span has the rows that the pool lacks, too.
+        let sought =
+            sought.iter().filter_map(|span| span.within(writer.filing_before..NO_SLICE)).map(|span| span.slices);
+        let ranges =
+            spans.iter().map(|span| span.slices.clone()).chain([cut_short]).chain(sought).filter(|it| !it.is_empty());
+        // A full disk may have to delete what has expired before it could be synced. That has had no OK.
+        let from = if news.expiry.room == Room::None { news.expiry.before } else { Default::default() };
+        let taken = news.taken.iter().chain(&news.repeats).map(|row| row.entry.id.slice().max(from));
+        // A start counts as lost what is on the disk's list, and has been deleted.
+        let listed =
+            (writer.head.filed_before != self.filed.0 && news.expiry.room != Room::None).then_some(news.oldest);
+        news.oldest =
+            ranges.map(|slices| slices.start).chain(taken).chain(listed).fold(self.filing.sought_from, Ord::min);
+        news.pledged = spans.iter().chain(delivered).map(|span| span.slices.clone()).fold(NO_SLICES, hull);
         drop((news, writer));
 
         let doubt = Arc::new(Doubt { slices, ids: BTreeSet::from_iter(ids) });
@@ -130,28 +163,26 @@ impl Upkeep {
         }
     }
 
-    fn save(&mut self) {
-        let (mut writer, is_due) = (self.shared.writer.lock(), Instant::now() >= self.sync_at);
-        if is_due && writer.head.unsynced_in.is_some() {
-            // Or after a loss of power all that has come from peers since the last OK would count as pledged.
-            self.shared.catch_up(&mut writer.head);
-        }
+    fn save(&mut self, now: Instant) {
+        let mut writer = self.shared.writer.lock();
+        let filed = (writer.head.filed_before, writer.head.unfiled);
+        let is_due = now >= self.sync_at || filed != self.filed;
         let mut outcome = Ok(());
-        if self.written != Some(writer.head) || writer.file.is_outdated() {
+        if self.written.as_ref() != Some(&writer.head) || writer.file.is_outdated() {
             outcome = if self.written.is_none() { writer.identify() } else { Ok(()) }.and_then(|()| writer.write(0));
-            self.written = outcome.is_ok().then_some(writer.head);
+            self.written = outcome.is_ok().then(|| writer.head.clone());
         }
-        if outcome.is_ok() && is_due && !std::mem::replace(&mut writer.is_synced, true) {
+        if outcome.is_ok() && is_due && (!std::mem::replace(&mut writer.is_synced, true) || filed != self.filed) {
             let file = writer.file.open();
             // No OK waits for this sync.
             drop(writer);
-            outcome = file.and_then(|file| file.sync_data());
-            if outcome.is_err() {
-                self.shared.writer.lock().disarm();
+            outcome = file.and_then(|file| file.sync());
+            match outcome {
+                Ok(()) => (self.sync_at, self.filed) = (now + SYNC_INTERVAL, filed),
+                Err(_) => self.shared.writer.lock().disarm(),
             }
-            self.sync_at = Instant::now() + SYNC_INTERVAL;
         }
-        if let (false, Err(error)) = (std::mem::replace(&mut self.is_failing, outcome.is_err()), outcome) {
+        if let (false, Err(error)) = (self.shared.is_failing.swap(outcome.is_err(), SeqCst), outcome) {
             warn!("cannot write `{}`, and accepts nothing until it can: {error}", super::NAME);
         }
     }

@@ -59,6 +59,15 @@ fn receipts_share_an_ack_and_never_overfill_it() {
     assert_eq!(receipts, [crate::wire::SHORT_IDS_MAX]);
 }
 
+/// L1200.
+#[test]
+fn a_receipt_that_does_not_say_admitted_is_given_twice_to_any_peer() {
+    let (mut bench, mut credit) = (Bench::new(1), Credit::default());
+    credit.confirm_push(ALICE, Some(Receipt(1)), Fate::Orphaned);
+    credit.confirm_push(ALICE, Some(Receipt(2)), Fate::Admitted);
+    assert_eq!(acks(&mut bench, &mut credit)[0].1, [1, 1, 2].map(Receipt));
+}
+
 #[test]
 fn a_peer_whose_credit_was_taken_back_cannot_keep_others_from_being_asked_for_long() {
     let (mut bench, mut credit) = (Bench::new(2), Credit::default());
