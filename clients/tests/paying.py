@@ -180,7 +180,6 @@ def a_payroll_returns_before_its_first_payments_are_old(client: str) -> bool:
 
 
 FOR_PACKAGES = [
-    what_is_unconfirmed_comes_with_its_transaction,
     calls_under_way_do_not_bring_a_void_sponsor_back,
     a_payroll_returns_before_its_first_payments_are_old,
 ]
@@ -190,5 +189,6 @@ CHECKS = [
     nothing_is_signed_again_that_a_node_may_hold,
     no_patience_still_asks_the_standby,
     a_rejection_after_a_void_is_a_void,
+    what_is_unconfirmed_comes_with_its_transaction,
     *FOR_PACKAGES,
 ]

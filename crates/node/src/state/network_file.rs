@@ -9,12 +9,13 @@
 
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tidewire_protocol::NetworkName;
-use tidewire_store::{Admission, Progress, Rule, Store};
+use tidewire_store::{Admission, Export, Progress, Rule, Store};
 use tidewire_transaction::{Lifetime, Slice, Transaction};
 use tracing::warn;
 
@@ -56,6 +57,20 @@ pub(crate) fn greeting_name(config: &Config) -> Result<NetworkName, StartError> 
     name.parse().map_err(|flaw| StartError::RuleName(name, flaw))
 }
 
+/// Refuses as [`claim`] would, by the pool's label alone. Opening the store cuts damage away, which only a run would then count.
+pub(crate) fn check_label(config: &Config) -> Result<(), StartError> {
+    let Ok(pool) = Export::unlocked(&config.data_dir.join(crate::POOL_FOLDER)) else { return Ok(()) };
+    let changes = changes_from(config, &Vec::from_iter(pool.labels().iter().flatten().map(|label| text_of(label))));
+    let mut holds_any = false;
+    if !changes.0.is_empty() {
+        pool.read_in_detail(|found| {
+            holds_any = !found.is_torn_off;
+            ControlFlow::Break(())
+        });
+    }
+    if holds_any { Err(StartError::OtherNetwork(config.data_dir.clone(), changes)) } else { Ok(()) }
+}
+
 /// Refuses a pool that was filled under other settings. An empty one takes any. The store must be hiding nothing.
 pub(crate) fn claim(config: &Config, store: Store) -> Result<Store, StartError> {
     let read_changes = |store: &Store| changes(config, store).map_err(|error| StartError::Record(path(config), error));
@@ -63,7 +78,9 @@ pub(crate) fn claim(config: &Config, store: Store) -> Result<Store, StartError> 
     if !changes.0.is_empty() && (store.reader().stats().transactions > 0 || store.has_unread_files()) {
         return Err(StartError::OtherNetwork(config.data_dir.clone(), changes));
     }
-    if let Err(error) = record(config, &store, &changes) {
+    // It has had no other settings, so no backup of it has.
+    let is_new = store.labels().is_ok_and(|it| it.is_empty()) && !path(config).exists();
+    if let Err(error) = record(config, &store, &if is_new { Changes(Vec::new()) } else { changes }) {
         // A full disk is no obstacle, provided that the next start would take these settings too.
         if !read_changes(&store)?.0.is_empty() {
             return Err(StartError::Record(path(config), error));
@@ -205,11 +222,15 @@ fn changes(config: &Config, store: &Store) -> io::Result<Changes> {
             _ => records.extend(unknown()),
         }
     }
+    Ok(changes_from(config, &records))
+}
+
+fn changes_from(config: &Config, records: &[String]) -> Changes {
     let changes = settings(config).into_iter().filter_map(|(setting, is)| {
         let was = records.iter().filter_map(|text| value_of(setting, text)).find(|was| *was != is)?;
         Some(Change { setting, was: was.into(), is })
     });
-    Ok(Changes(changes.collect()))
+    Changes(changes.collect())
 }
 
 /// The network, as nodes greet with it, and the lifetime that each of a pool's labels gives. The file stands in for none.
