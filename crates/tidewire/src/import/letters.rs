@@ -27,14 +27,17 @@ pub struct Letters<'a> {
     pledged: Pledged,
     /// How many of the pool's have expired with no sign that a peer has them, and the newest of those.
     unfiled: Option<(u64, TransactionId)>,
+    /// Where that one lay at first.
+    position: u64,
 }
 
 impl<'a> Letters<'a> {
     /// A network of one `is_alone`, and has nobody to deliver to.
     pub fn of(source: &'a Source, tally: &Tally, is_alone: bool) -> Result<Self> {
         let files = source.path.is_dir().then(|| tidewire_node::dead_letters(&source.path)).transpose()?;
-        let unfiled = tally.newest_undelivered.filter(|_| !is_alone).map(|id| (tally.undelivered, id));
-        Ok(Self { source, files: files.unwrap_or_default(), pledged: source.pledged.clone(), unfiled })
+        let unfiled = tally.newest_undelivered.filter(|_| !is_alone).map(|(id, _)| (tally.undelivered, id));
+        let position = tally.newest_undelivered.map_or(0, |(_, position)| position);
+        Ok(Self { source, files: files.unwrap_or_default(), pledged: source.pledged.clone(), unfiled, position })
     }
 
     /// A node that has started afresh files those of its former pool by itself. What it has filed must not be saved again.
@@ -42,7 +45,7 @@ impl<'a> Letters<'a> {
         let (Some((_, newest)), deadline) = (self.unfiled, Instant::now() + WAIT_FOR_FILING) else { return };
         loop {
             let Some(pledged) = self.source.running_pledge() else { return };
-            if !pledged.covers(&newest, 0) || Instant::now() >= deadline {
+            if !pledged.covers(&newest, self.position) || Instant::now() >= deadline {
                 break self.pledged = pledged;
             }
             sleep(Duration::from_millis(200)).await;

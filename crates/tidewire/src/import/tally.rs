@@ -13,9 +13,9 @@ pub struct Tally {
     pub expired: u64,
     /// The latest stamp among those.
     pub newest_expired_ms: Option<u64>,
-    /// Those of the expired that no peer is known to hold, and the newest of them.
+    /// Those of the expired that no peer is known to hold, and the newest of them with its position.
     pub undelivered: u64,
-    pub newest_undelivered: Option<TransactionId>,
+    pub newest_undelivered: Option<(TransactionId, u64)>,
     /// Those that no node takes any more, since their grant is void.
     pub void: u64,
     /// Those whose parents the node lacks.
@@ -35,7 +35,7 @@ impl Tally {
     pub fn expire(&mut self, found: &Exported, pledged: &Pledged) {
         if pledged.covers(found.transaction.id(), found.position) {
             self.undelivered += 1;
-            self.newest_undelivered = self.newest_undelivered.max(Some(*found.transaction.id()));
+            self.newest_undelivered = self.newest_undelivered.max(Some((*found.transaction.id(), found.position)));
         }
         self.expired += 1;
         self.newest_expired_ms = self.newest_expired_ms.max(Some(found.transaction.id().created_ms));
