@@ -107,6 +107,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [streams-of-submissions](decisions/streams-of-submissions.md) | A streamed request against HTTP/2, and 100,000 a second on one connection |
 | [gateway-path](decisions/gateway-path.md) | What a submission costs at each stage, beside 0.2.1 and Redis |
 | [memory-for-clients](decisions/memory-for-clients.md) | Borrowing memory for clients before it is taken, and sharing a large payment among its readers |
+| [streams-behind-nginx](decisions/streams-behind-nginx.md) | Why nginx gets no streams, and how installations that exist are served |
 | [retry-storms](decisions/retry-storms.md) | An API that evicted the clients that waited for it, and a refusal that shed no load |
 | [clean-stop](decisions/clean-stop.md), [a-stop-claims-nothing](decisions/a-stop-claims-nothing.md) | How a stopping node hands over, and why it no longer says that its pool may be removed |
 | [changing-keys](decisions/changing-keys.md) | Changing the keys of a link, and the secrets of the hash tables |

@@ -68,7 +68,7 @@ On `483dbc6d`, where most of these checks met gaps for the first time. It had ei
 | `all_wait_for_a_peer_that_dials_elsewhere` | T648, in five runs of five. 0.2.1 passed four of four. Now expected to fail |
 | `all_seats_stay_within_the_memory` | T1063. Now expected to fail |
 | `uplink_that_stays_thin_delivers_late` | [T1020](bugs/open/T1020-thin-listener-falls-behind.md): 128 s at p99, where 0.2.1 takes 2.4 and `7fa8e656` 2.3. Now expected to fail |
-| `limited_chain_rests_long_before_it_tries_the_spare` | As [T322](bugs/open/T322-chain-stays-at-a-somewhat-slower-node.md) says that it can. Not traced |
+| `limited_chain_rests_long_before_it_tries_the_spare` | As [T322](bugs/closed/T322-chain-stays-at-a-somewhat-slower-node.md) says that it can. Not traced |
 | `runbook_as_written`, `import_fails_below_400_kbit`, `adopt_by_a_reckoning_that_is_ahead` | Faults of the cases, [which were changed](changed-tests.md#the-runbook-as-it-is-written). The first had failed unseen since the admin token came |
 | `steady_late_stamps_of_a_thin_dialler_stop_404s` | It refused in 16 looks of 120, while 550 payments behind. Three more runs, and three of 0.2.1, refused in none. Not traced |
 | `bridges_that_start_together_double_whole_chains` | Its payments had not all crossed in 25 s. They had in twelve more runs. Not traced |

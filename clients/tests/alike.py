@@ -12,13 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import copies
 import equals
+import listings
 import many_gaps
 import paying
 import signals
 import stalls
 from once import CLIENTS, PACKAGES
 
-CHECKS = {it.__name__: it for module in (copies, equals, many_gaps, paying, signals, stalls) for it in module.CHECKS}
+CHECKS = {it.__name__: it for module in (copies, equals, listings, many_gaps, paying, signals, stalls) for it in module.CHECKS}
 # The commands cannot mix payloads with saved transactions, or endorse many. The tests of crates/client have those, and `submit` its own for signals.
 FOR_PACKAGES = {it.__name__ for module in (equals, paying, signals) for it in module.FOR_PACKAGES}
 

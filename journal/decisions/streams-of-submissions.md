@@ -1,6 +1,6 @@
 # One connection for many payments
 
-**Status:** current. It adds to [submit-in-batches](submit-in-batches.md).
+**Status:** current. It adds to [submit-in-batches](submit-in-batches.md). What it says of nginx [was wrong](streams-behind-nginx.md).
 
 - **The problem.** A gateway had to choose between batches, which it must gather and wait for, and a connection for each payment under way, which loses their order and costs 20 to 50 µs each.
 - **The choice.** One HTTP/1.1 request whose body is a batch without an end, and whose answer has a line for each payment.

@@ -57,7 +57,14 @@ export interface Verdict {
   /** Another submitter has made the same bytes, and had their first OK. */
   taken?: boolean;
   missing?: string[];
-  limit?: { name: string; retry_after_ms: number };
+  limit?: Limit;
+}
+
+/** A limit that the customer has reached. A node of 0.3.0 does not give its value. */
+export interface Limit {
+  name: string;
+  retry_after_ms: number;
+  value?: number;
 }
 
 export type Query = Record<string, string | number | boolean | undefined>;

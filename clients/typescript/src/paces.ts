@@ -4,29 +4,39 @@
  * Another node lacks the newest parents, so each move has links paid for up to three times. It has to be worth that.
  */
 
-import type { Node } from "./node.js";
+import type { Limit, Node } from "./node.js";
 
 /** A limit can be raised, so a node's pace is learnt anew so often. */
 const MEMORY_MS = 600_000;
 /** One wait changes it only so far. A short one may be the rest of a turn, and a long one that of a large payment. */
 const [FALL_MAX, RISE_MAX] = [0.9, 1.5];
+/** How much faster another node must be: if both have told their limits, and if their waits are all that is known. */
+const [MARGIN_IF_TOLD, MARGIN] = [1.1, 2];
 
-type Pace = { waitMs: number; since: number };
+interface Pace {
+  /** The time that a node takes to allow one payment. Unless it has told its limit, the longer of its waits tend to that. */
+  intervalMs: number;
+  isTold: boolean;
+  since: number;
+}
 
-/** The longer waits that each node has lately asked for at a limit. They tend to the time that it takes to allow one payment. */
 export class Paces {
   readonly #paces = new Map<Node | undefined, Pace>();
 
-  note(node: Node, waitMs: number): void {
-    const known = this.#known(node) ?? { waitMs, since: performance.now() };
-    const paceMs = Math.min(Math.max(waitMs, FALL_MAX * known.waitMs), RISE_MAX * known.waitMs);
-    this.#paces.set(node, { waitMs: paceMs, since: known.since });
+  /** For a batch whose members have this size on average. */
+  note(node: Node, { name, value, retry_after_ms: waitMs }: Limit, size: number): void {
+    const { intervalMs: lastMs, since } = this.#known(node) ?? { intervalMs: waitMs, since: performance.now() };
+    const cost = { "transactions-per-second": 1, "bytes-per-second": size }[name];
+    const toldMs = cost && value && (1000 * cost) / value;
+    const intervalMs = toldMs || Math.min(Math.max(waitMs, FALL_MAX * lastMs), RISE_MAX * lastMs);
+    this.#paces.set(node, { intervalMs, isTold: Boolean(toldMs), since });
   }
 
   /** A node that has shown no limit may have none. */
   isWorthAMove(start: Node | undefined, end: Node): boolean {
     const [here, there] = [this.#known(start), this.#known(end)];
-    return !there || 2 * there.waitMs < (here?.waitMs ?? 0);
+    if (!here || !there) return !there;
+    return there.intervalMs * (here.isTold && there.isTold ? MARGIN_IF_TOLD : MARGIN) < here.intervalMs;
   }
 
   #known(node: Node | undefined): Pace | undefined {

@@ -329,7 +329,8 @@ export class Submitter {
     }
     if (verdicts.some(([, it]) => it.code === "accepted")) this.#taker = node;
     const reached = verdicts.find(([, it]) => it.limit)?.[1].limit;
-    if (reached) this.#paces.note(node, reached.retry_after_ms);
+    if (reached)
+      this.#paces.note(node, reached, batch.reduce((sum, it) => sum + it.transaction.raw.length, 0) / batch.length);
     const own: [Pending, Verdict][] = [];
     for (const [pending, verdict] of verdicts) {
       if (verdict.taken && pending.isNew && unjudged.has(pending)) {

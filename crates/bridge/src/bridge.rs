@@ -141,6 +141,7 @@ async fn connect_and_carry(
         short_lived: Index::default(),
         expired: Remembered::new(),
         barred: Remembered::new(),
+        oversized: Remembered::new(),
         early: Early::new(lifetime),
         horizon: None,
         spreading: Spreading::default(),
@@ -222,6 +223,8 @@ struct Bridge<'a> {
     expired: Remembered<TransactionId>,
     /// Payments that cannot cross to Tidewire, and their descendants, which a ledger must not be given without them.
     barred: Remembered<()>,
+    /// Payments on Tidewire that are beyond the legacy limits, and their descendants, which a legacy node drops.
+    oversized: Remembered<()>,
     early: Early,
     /// Set when the first payment is wrapped, and so by a clock that is confirmed.
     horizon: Option<Horizon>,
@@ -300,6 +303,7 @@ impl Bridge<'_> {
         self.misdated.forget_before(oldest_ms);
         self.short_lived.forget_before(oldest_ms);
         self.barred.forget_before(oldest_ms);
+        self.oversized.forget_before(oldest_ms);
         self.early.forget_before(oldest_ms);
         self.orphans = self.orphans.split_off(&TransactionId { created_ms: oldest_ms, hash: [0; 32] });
     }

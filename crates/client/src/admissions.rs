@@ -148,6 +148,8 @@ struct Line {
     partial: bool,
     #[serde(default)]
     overdue: bool,
+    #[serde(default)]
+    end: bool,
     /// Only when they have changed.
     voids: Option<Vec<Void>>,
     gaps: Option<Vec<Stamps>>,
@@ -180,6 +182,8 @@ pub struct Admissions {
     /// What a heartbeat has last named, until that is taken.
     voids: Option<Vec<Void>>,
     gaps: Option<Vec<Stamps>>,
+    /// Whether the node has said that a line will mark the end, and that has yet to come.
+    lacks_its_end: bool,
     heard_at: Instant,
     /// The node's time when it answered, unless it is of an earlier release.
     opened_at_ms: Option<u64>,
@@ -191,6 +195,7 @@ impl Admissions {
     pub(crate) fn new(response: Response<Incoming>, is_binary: bool) -> Self {
         Self {
             opened_at_ms: response.headers().get("tidewire-time-ms").and_then(|it| it.to_str().ok()?.parse().ok()),
+            lacks_its_end: response.headers().contains_key("tidewire-end"),
             from_ms: 0,
             body: response.into_body(),
             is_binary,
@@ -266,7 +271,10 @@ impl Admissions {
                 return Err(Error::Malformed(format!("a line of over {LINE_BYTES_MAX} bytes")));
             }
         }
-        if self.is_amid_a_line() { Err(Error::Malformed("the last line is cut short".into())) } else { Ok(None) }
+        if self.is_amid_a_line() {
+            return Err(Error::Malformed("the last line is cut short".into()));
+        }
+        if self.lacks_its_end { Err(Error::Connection("the answer was broken off".into())) } else { Ok(None) }
     }
 
     /// `None` unless a line has ended.
@@ -327,13 +335,15 @@ impl Admissions {
 
     /// Returns its cursor.
     fn note_heartbeat(&mut self, line: Line) -> Result<CompactString, Error> {
-        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue, voids, gaps } = line
+        let Line { cursor, id: None, admitted_at_ms: None, body: None, behind, partial, overdue, end, voids, gaps } =
+            line
         else {
             return Err(Error::Malformed("a line lacks its ID or its time".into()));
         };
         let at_best = if partial { Condition::Partial } else { Condition::Whole };
         self.condition = if behind { Condition::Behind } else { at_best };
         self.is_overdue |= overdue;
+        self.lacks_its_end &= !end;
         (self.voids, self.gaps) = (voids.or(self.voids.take()), gaps);
         Ok(cursor)
     }

@@ -7,7 +7,8 @@ from .node import Digest, Gap, Lookup, Node, nodes_from_environment
 from .outbox import Outbox
 from .signer import Signer
 from .sponsor import Endorsements, Sponsor
-from .submitter import Submission, Submitter
+from .submission import Submission
+from .submitter import Submitter
 from .transaction import Transaction
 from .voids import Void
 from .wallet import Wallet

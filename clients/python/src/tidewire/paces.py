@@ -6,30 +6,45 @@ Another node lacks the newest parents, so each move has links paid for up to thr
 from __future__ import annotations
 
 import time
+from typing import NamedTuple
 
-from .node import Node
+from .node import Json, Node
 
 # A limit can be raised, so a node's pace is learnt anew so often.
 MEMORY = 600.0
 # One wait changes it only so far. A short one may be the rest of a turn, and a long one that of a large payment.
 FALL_MAX, RISE_MAX = 0.9, 1.5
+# How much faster another node must be: if both have told their limits, and if their waits are all that is known.
+MARGIN_IF_TOLD, MARGIN = 1.1, 2.0
+
+
+class Pace(NamedTuple):
+    # The time that a node takes to allow one payment. Unless it has told its limit, the longer of its waits tend to that.
+    interval: float
+    is_told: bool
+    since: float
 
 
 class Paces:
-    """The longer waits that each node has lately asked for at a limit. They tend to the time that it takes to allow one payment."""
-
     def __init__(self) -> None:
-        self._paces: dict[Node | None, tuple[float, float]] = {}
+        self._paces: dict[Node | None, Pace] = {}
 
-    def note(self, node: Node, wait: float) -> None:
-        pace, since = self._known(node) or (wait, time.monotonic())
-        self._paces[node] = (min(max(wait, FALL_MAX * pace), RISE_MAX * pace), since)
+    def note(self, node: Node, limit: Json, size: float) -> None:
+        """For a batch whose members have this size on average. A node of 0.3.0 does not give the limit's value."""
+        wait, cost = limit["retry_after_ms"] / 1000, {"transactions-per-second": 1, "bytes-per-second": size}
+        last, _, since = self._known(node) or Pace(wait, False, time.monotonic())
+        if limit.get("value") and limit["name"] in cost:
+            self._paces[node] = Pace(cost[limit["name"]] / limit["value"], True, since)
+        else:
+            self._paces[node] = Pace(min(max(wait, FALL_MAX * last), RISE_MAX * last), False, since)
 
     def is_worth_a_move(self, start: Node | None, end: Node) -> bool:
         """A node that has shown no limit may have none."""
         here, there = self._known(start), self._known(end)
-        return there is None or (here is not None and 2 * there[0] < here[0])
+        if here is None or there is None:
+            return there is None
+        return there.interval * (MARGIN_IF_TOLD if here.is_told and there.is_told else MARGIN) < here.interval
 
-    def _known(self, node: Node | None) -> tuple[float, float] | None:
+    def _known(self, node: Node | None) -> Pace | None:
         pace = self._paces.get(node)
-        return pace if pace and time.monotonic() - pace[1] < MEMORY else None
+        return pace if pace and time.monotonic() - pace.since < MEMORY else None

@@ -3,62 +3,17 @@
 from __future__ import annotations
 
 import enum
-import os
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from .ancestors import REST_AT_A_LIMIT
-from .errors import Misdated, Outdated, Rejected, TidewireError, Unconfirmed, Voided
+from .errors import Misdated, Outdated, Rejected, TidewireError, Unconfirmed
 from .holders import Holder
-from .locks import Condition
 from .node import Node
-from .sentinel import sentinel
-from .transaction import Transaction
+from .submission import Submission
 
 REST_MAX = 8.0
-
-
-class Submission(Future[str]):
-    """A payment on its way. Its `id` can be a parent at once.
-
-    `result()` waits for it and returns the ID, or raises `Rejected`, `Unconfirmed`, `Outdated` or `Voided`. Callbacks run one after
-    another, on a thread that sends nothing, so they may submit and wait.
-
-    If another client has made the very same bytes first, it is stamped anew, and `id` and `transaction` change before the
-    result. The earlier ID is still good as a parent.
-    """
-
-    def __init__(self, transaction: Transaction, dispatch: Callable[[Callable[[], object]], None]) -> None:
-        super().__init__()
-        self._condition = Condition()
-        self.transaction = transaction
-        self.id = transaction.id
-        self._dispatch = dispatch
-        self.set_running_or_notify_cancel()
-
-    def add_done_callback(self, fn: Callable[[Future[str]], object]) -> None:
-        super().add_done_callback(lambda done: self._dispatch(lambda: fn(done)))
-
-    def result(self, timeout: float | None = None) -> str:
-        self.exception(timeout)
-        return super().result()
-
-    def exception(self, timeout: float | None = None) -> BaseException | None:
-        if error := super().exception(timeout):
-            sentinel.note_heeded(self.id)
-        return error
-
-    def set_exception(self, exception: BaseException | None) -> None:
-        if isinstance(exception, Unconfirmed | Voided):
-            exception.transaction = self.transaction
-        super().set_exception(exception)
-
-    def _leave_to_the_parent_process(self) -> None:
-        """After a fork, its lock and its callbacks are the other process's."""
-        Future.__init__(self)
-        self.set_exception(Unconfirmed(f"{self.id} is being sent by process {os.getppid()}, which has its result"))
 
 
 class Obstacle(enum.Enum):

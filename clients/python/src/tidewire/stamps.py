@@ -13,6 +13,7 @@ LEAD_MAX_MS = 500
 CLOCK_ERROR_MAX_MS = 120_000
 # It bounds the parents' stamps that are kept: five times what nodes allow by default.
 AHEAD_MAX_MS = 600_000
+STUCK_AFTER = 5.0
 
 
 class Stamps:
@@ -46,6 +47,15 @@ class Stamps:
             if lead_ms > LEAD_MAX_MS:
                 time.sleep(0.001)
         return Transaction(draft.raw[:1] + stamp_ms.to_bytes(8, "big") + contents)
+
+    def stamp_unless_stuck(self, draft: Transaction, now_ms: int) -> Transaction | None:
+        """For the sender. A signal's handler may be waiting for that, on a thread that was stamping."""
+        if not self._lock.acquire(timeout=STUCK_AFTER):
+            return None
+        try:
+            return self.stamp(draft, now_ms)
+        finally:
+            self._lock.release()
 
     def _note_lead(self, parents_ms: int, stamp_ms: int, now_ms: int) -> None:
         if 0 < stamp_ms - now_ms <= AHEAD_MAX_MS:

@@ -35,8 +35,13 @@ impl Bridge<'_> {
             }
             let created_ms = transaction.id().created_ms;
             if !self.limits.allow(&payment) {
+                self.oversized.insert(payment.id(), (), now_ms);
                 self.pass_over(&transaction, "it is beyond that network's limits");
                 continue;
+            } else if payment.parents().iter().any(|parent| self.oversized.contains(parent)) {
+                // It is sent all the same, in case the legacy network's limits are higher than the bridge was told.
+                self.oversized.insert(payment.id(), (), now_ms);
+                self.pass_over(&transaction, "an ancestor is beyond that network's limits");
             }
             // One that has only grown old may have come late, and have children. No legacy node has forgotten it yet.
             let is_remembered = payment.is_recent(created_ms, ttl_ms) && payment.time_ms().abs_diff(now_ms) < ttl_ms;

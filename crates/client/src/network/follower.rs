@@ -322,6 +322,8 @@ impl Reader {
                     None if self.query.follow || self.query.gaps && stream.gaps().is_none() => {
                         return Err(Setback::Failed(ended()));
                     }
+                    // Any node begins with a line.
+                    None if stream.cursor().is_none() => return Err(Setback::Failed(ended())),
                     None => return Ok(None),
                 },
                 None if !is_due && self.silence() >= SILENCE_MAX => {
@@ -437,7 +439,7 @@ impl Reader {
         if let Some(voids) = stream.take_voids() {
             let mut known = self.voids.lock().expect("no holder panics");
             for Void { account, from_ms, to_ms } in voids.iter().filter(|it| !known.contains(it)) {
-                tracing::warn!(account, from_ms, to_ms, "these payments are void, even those that have come already");
+                tracing::error!(account, from_ms, to_ms, "these payments are void, even those that have come already");
             }
             *known = voids;
         }

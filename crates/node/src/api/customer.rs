@@ -309,6 +309,7 @@ impl Customer {
         };
         Problem::limited(
             limit.map_or(FAIR_SHARE, Limit::name),
+            limit.and_then(|limit| self.limit(limit)).map(NonZeroU64::get),
             wait,
             format_args!("the customer `{}` {reason}", self.name),
         )

@@ -8,10 +8,11 @@
 
 mod frames;
 mod outlet;
+mod proxy;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
@@ -34,6 +35,7 @@ use super::{Api, Shared, stopping};
 use crate::limiter::{Purpose, Reservation, SEAT_BYTES, Upload};
 use frames::Frames;
 use outlet::{Outlet, write_lines};
+use proxy::{STALL_TIMEOUT, is_nginx};
 
 pub(super) const PATH: &str = "/v1/submissions";
 const LINES: &str = "application/x-ndjson";
@@ -65,9 +67,10 @@ struct Line {
     request_body(content = inline(Binary), content_type = "application/octet-stream"),
     responses((status = 200, description = "A line for each, in any order", body = Line, content_type = LINES))
 )]
-pub(super) async fn open(State(api): Shared, from: Submitter, body: Body) -> Response {
+pub(super) async fn open(State(api): Shared, from: Submitter, headers: HeaderMap, body: Body) -> Response {
     let (outlet, lines) = Outlet::open(from.client.clone());
-    let shared = Arc::new(Stream { api, from: from.streaming(), outlet, number: rand::random::<u32>() as usize });
+    let (number, may_stall) = (rand::random::<u32>() as usize, is_nginx(&headers));
+    let shared = Arc::new(Stream { api, from: from.streaming(), outlet, number, may_stall });
     let (frames, partial, tasks, weight, count, seat, last_turn, end) = Default::default();
     let reader =
         Reader { stream: shared, frames, partial, tasks, weight, count, seat, last_turn, end, cut_at: Instant::now() };
@@ -103,6 +106,8 @@ struct Stream {
     outlet: Outlet,
     /// Chooses among the API's threads.
     number: usize,
+    /// Whether it comes through a [proxy] that stalls streams.
+    may_stall: bool,
 }
 
 /// What a part leaves when it has been answered.
@@ -136,7 +141,7 @@ impl Reader {
         let (stream, mut active_at) = (self.stream.clone(), Instant::now());
         let (mut last_call, mut gone) = (pin!(stream.api.last_call()), pin!(stream.outlet.closed()));
         let mut revocation = pin!(stream.api.tokens.refusal(|tokens| stream.from.credentials.confirm(tokens)));
-        let (mut gathering, mut idleness) = (pin!(sleep(PART_INTERVAL)), pin!(sleep(IDLE_TIMEOUT)));
+        let (mut gathering, mut idleness) = (pin!(sleep(PART_INTERVAL)), pin!(sleep(STALL_TIMEOUT)));
         while self.end.is_none() || !self.tasks.is_empty() {
             if self.frames.has_whole() && gathering.deadline() != self.cut_at + PART_INTERVAL {
                 gathering.as_mut().reset(self.cut_at + PART_INTERVAL);
@@ -165,9 +170,9 @@ impl Reader {
                 Some(()) = recall => self.stop(Some(too_many())),
                 () = &mut last_call, if self.end.is_none() => self.stop(Some(stopping().because(Cause::NotStored))),
                 problem = &mut revocation, if self.end.is_none() => self.stop(Some(problem)),
-                () = &mut idleness, if self.end.is_none() => match active_at.elapsed() < IDLE_TIMEOUT {
-                    true => idleness.as_mut().reset(active_at + IDLE_TIMEOUT),
-                    false => self.stop(Some(Problem::not_stored("the stream has been idle"))),
+                () = &mut idleness, if self.end.is_none() => match self.judge_silence(active_at) {
+                    Ok(next_at) => idleness.as_mut().reset(next_at),
+                    Err(reason) => self.stop(Some(Problem::not_stored(reason))),
                 },
                 () = &mut gone => return,
             }
@@ -176,6 +181,20 @@ impl Reader {
             }
         }
         self.end.flatten().inspect(|problem| stream.send(to_json(problem)));
+    }
+
+    /// When to look again, or why the stream has to end.
+    fn judge_silence(&self, active_at: Instant) -> Result<Instant, &'static str> {
+        let (silence, is_within_one) = (active_at.elapsed(), self.weight == 0 && self.frames.partial_size() > 0);
+        if silence >= IDLE_TIMEOUT {
+            Err("the stream has been idle")
+        } else if !self.stream.may_stall {
+            Ok(active_at + IDLE_TIMEOUT)
+        } else if silence >= STALL_TIMEOUT && is_within_one {
+            Err("the stream has stalled, as streams do behind nginx, where batches do not")
+        } else {
+            Ok(Instant::now() + STALL_TIMEOUT / 4)
+        }
     }
 
     fn take(&mut self, bytes: &[u8]) {
@@ -211,7 +230,9 @@ impl Reader {
     /// Sets what has come whole on its way.
     fn cut(&mut self) {
         let mut members = self.frames.take_whole();
-        if let pings @ 1.. = members.extract_if(.., |it| it.is_empty()).count() {
+        if let pings @ 1.. = members.extract_if(.., |it| it.is_empty()).count()
+            && !(self.stream.may_stall && self.count == 0 && members.is_empty())
+        {
             self.stream.outlet.answer_pings(pings);
         }
         if members.is_empty() {

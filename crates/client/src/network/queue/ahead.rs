@@ -81,7 +81,10 @@ impl<F: FnOnce(Result<Receipt, SubmitError>)> Queue<'_, F> {
             let (took, pending) = (flight.sent_at.elapsed(), flight.lines.iter_mut().map(|line| &mut line.pending));
             match replies {
                 Ok(replies) => {
-                    replies.iter().find_map(Reply::wait_at_a_limit).inspect(|&wait| node.pace.note(wait));
+                    replies
+                        .iter()
+                        .find_map(|it| it.limit)
+                        .inspect(|&it| node.pace.note(it, flight.size / replies.len()));
                     network.take_replies((number, node), pending.collect(), replies, self.options).await;
                 }
                 Err(setback) => {
