@@ -1350,3 +1350,10 @@ No reader wrote what they read, and all was by reading.
 | The two stories of T960 and W1000 | The same bodies. One that passed is now expected to fail, since its fix has gone |
 | `nor_should_it_in_any_world_that_debts_got_right` | It is expected to fail, and does so while any one of its worlds is denied. So it will not notice a cure of some |
 | `runbook_as_written`, `adopt_by_a_reckoning_that_is_ahead` and `import_fails_below_400_kbit` | Each keeps its fault, load and checks |
+
+## The clients after 0.3.0
+
+| Test | Change | Read by another |
+|---|---|---|
+| `a_gateway_that_fails_every_other_request_says_nothing_against_its_node` | Its scripted listing was an empty 200, which no node gives, and which is no longer taken for an empty pool (W1420). It now has a heartbeat | Not yet |
+| `bridge_reads_an_early_chain_again_link_by_link`, `one_stale_batch_stalls_submit_while_a_spare_is_down`, `chain_stays_at_a_somewhat_slower_node` | Unchanged, and no longer expected to fail | |

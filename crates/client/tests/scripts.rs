@@ -349,7 +349,7 @@ async fn a_gateway_that_fails_every_other_request_says_nothing_against_its_node(
     for failure in [reply(502, ""), b"no HTTP\r\n\r\n".to_vec()] {
         let gateway = node(move |request, _| match request {
             _ if request.contains("/v1/transactions/") => not_held(),
-            _ if request.contains("/v1/admissions?") => reply(200, ""),
+            _ if request.contains("/v1/admissions?") => reply(200, "{\"cursor\":\"c\"}\n"),
             _ => failure.clone(),
         });
         let network = Network::new([gateway.await]).with_patience(Duration::ZERO);
