@@ -394,10 +394,12 @@ impl Shared {
         let mut rows = Vec::from_iter(news.taken.drain(..count));
         let repeats = Vec::from_iter(news.repeats.extract_if(.., |row| row.entry.position < end));
         drop(news);
+        let last = writer.head.last;
+        repeats.iter().for_each(|row| writer.note_synced(row.entry));
         rows.extend(writer.unlisted(repeats));
         // No start after a loss of power would take those for pledged.
         let is_any_old = rows.iter().any(|row| !row.is_delivered && row.entry.position < writer.head.complete_before);
-        if rows.is_empty() && writer.is_armed {
+        if rows.is_empty() && writer.is_armed && writer.head.last == last {
             return Ok(());
         }
         writer.head.complete_before = writer.head.complete_before.max(end);
