@@ -300,6 +300,17 @@ pub(crate) fn strike(disk: &dyn Disk, segment: u64) -> io::Result<()> {
     remove_entries(disk, |entry| entry.file.number == segment)
 }
 
+/// Whether a pool's log may reach as far as this, by the names and sizes of its files. What cannot be read may.
+pub fn may_reach(disk: &dyn Disk, entry: &tidewire_transaction::Entry) -> bool {
+    let position = crate::record::Position(entry.position);
+    let reaches = |name: &String| {
+        let Some(file) = SegmentName::parse(name).filter(|it| it.number == position.segment()) else { return false };
+        let size = disk.open(name).and_then(|it| it.size()).unwrap_or(u64::MAX);
+        file.tag.is_some() || size > u64::from(position.origin()) + u64::from(entry.size)
+    };
+    disk.list().map_or(true, |names| names.iter().any(reaches))
+}
+
 /// The files that have an entry.
 pub(crate) fn entered(disk: &dyn Disk) -> io::Result<BTreeSet<SegmentName>> {
     Ok(list(disk)?.into_iter().map(|entry| entry.file).collect())

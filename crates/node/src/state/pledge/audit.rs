@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
-use tidewire_protocol::Stray;
+use tidewire_protocol::{Evidence, Stray, TimeSource, Told};
 use tidewire_store::{Cursor, Reached, Reader, Store, UnnamedLoss, Unread, WATERMARK};
 use tidewire_transaction::{Entry, Lifetime, Slice};
 use tracing::{error, warn};
@@ -20,6 +20,9 @@ use crate::state::{Record, network_file, set_aside};
 
 /// The start waits so long for the index of a sealed segment.
 const LISTING_TIME: Duration = Duration::from_secs(2);
+
+/// Release 0.2.1 recorded a submission that had no receipt within so long.
+const UNRECORDED_MS: u64 = 3000;
 
 /// Returns this run's first head and book. A pool that has gone back is recorded as [replaced](set_aside).
 pub(super) fn audit(
@@ -41,6 +44,7 @@ pub(super) fn audit(
         filed_before: Slice(0),
         boot: place.boot,
         unfiled: 0,
+        has_imported: false,
         held: Held::default(),
     };
     let (old, mut book) = match file::read(&*place.disk, record.has_had_a_pledge()) {
@@ -52,7 +56,14 @@ pub(super) fn audit(
         // The last run, if there was one, kept no pledge.
         Found::Nothing if record.has_had_peers => {
             let first = Stray::first_slice_of(&record.saved.strays);
-            return Ok((head, first.map(|first| start.book_of_all_from(first)).unwrap_or_default()));
+            let mut book = first.map(|first| start.book_of_all_from(first)).unwrap_or_default();
+            // Its list has no imports, and lacks the last submissions before a crash.
+            let last_ms =
+                (!data_dir.join(file::NAME).exists()).then(|| start.last_admitted_ms().saturating_sub(UNRECORDED_MS));
+            if let Some(time_ms) = cut_off_since_ms(&record.saved.evidence, clock.0).into_iter().chain(last_ms).min() {
+                start.pledge_all_from(&mut book, store, start.position_at(time_ms));
+            }
+            return Ok((head, book));
         }
         Found::Nothing => return Ok((head, start.book_of_all_from(Slice(0)))),
     };
@@ -65,11 +76,15 @@ pub(super) fn audit(
     // A copy that has taken the pool's place may be from any moment of that lag.
     let is_copy =
         may_lag && is_same_file && old.identities[1] != head.identities[1] && pool.stats().damaged_files() == 0;
-    let lacking = old.last.filter(|last| look_up(pool, last).is_none() && !has_expired(pool, last));
-    let has_gone_back = is_copy || lacking.is_some_and(|last| last.position >= pool.stats().damaged_before);
+    let is_lacking = |entry: &Entry| look_up(pool, entry).is_none() && !has_expired(pool, entry);
+    let lacking = old.last.filter(is_lacking);
+    // The last may have expired before others.
+    let last_row = book.rows.iter().filter(|row| row.loss.is_none()).map(|row| row.entry).max_by_key(|it| it.position);
+    let witness = lacking.or(last_row.filter(is_lacking)).filter(|it| it.position >= pool.stats().damaged_before);
+    let has_gone_back = is_copy || witness.is_some();
     let is_another = old.pool_tag != head.pool_tag;
     if has_gone_back && !is_another {
-        set_aside::note_replacement(data_dir, &network_file::text_of_tag(old.pool_tag))?;
+        set_aside::note_replacement(data_dir, &network_file::text_of_tag(old.pool_tag), witness)?;
     }
 
     let is_replaced = is_another || has_gone_back;
@@ -88,7 +103,8 @@ pub(super) fn audit(
     let unfiled = old.unfiled + if old.boot.is_some() && record.has_had_peers { deleted } else { 0 };
     // A pool that has gone back unnoticed goes on from an earlier position.
     let held = old.held.pieces().filter(|_| !is_replaced).map(|(slices, before)| (slices, before.min(start.log_end)));
-    Ok((Head { last, filed_before: old.filed_before, unfiled, held: held.collect(), ..head }, book))
+    let has_imported = old.has_imported && !is_replaced;
+    Ok((Head { last, filed_before: old.filed_before, unfiled, has_imported, held: held.collect(), ..head }, book))
 }
 
 impl Head {
@@ -105,13 +121,21 @@ impl Head {
     }
 }
 
+/// When peers last told a run the time, if that was a while before its record. Their word lasts a lifetime and a clock's error.
+fn cut_off_since_ms(evidence: &Evidence, lifetime: &Lifetime) -> Option<u64> {
+    let of_peers = evidence.testimonies.iter().filter(|it| matches!(it.source, TimeSource::Peers(..)));
+    let left_ms = of_peers.map(|it| it.lasts_ms).max().or((evidence.told == Told::SinceBoot).then_some(0))?;
+    let silence_ms = lifetime.span_ms().saturating_add(lifetime.max_clock_error_ms).saturating_sub(left_ms);
+    (silence_ms > UNRECORDED_MS).then(|| evidence.wall_ms.saturating_sub(silence_ms))
+}
+
 /// In place of a pledge, a clean stop of 0.2.1 has left the pool's tag and where it ended.
 fn check_note_of_stop(data_dir: &Path, store: &Store) -> io::Result<()> {
     let (tag, pool) = (network_file::tag_of(store), store.reader());
     let note = fs::read_to_string(data_dir.join(file::NAME)).unwrap_or_default();
     let end = note.strip_prefix(&tag).and_then(|rest| rest.strip_suffix('\n')?.trim().parse::<Cursor>().ok());
     if end.is_some_and(|end| !pool.owns(end)) && pool.stats().damaged_files() == 0 {
-        set_aside::note_replacement(data_dir, &tag)?;
+        set_aside::note_replacement(data_dir, &tag, None)?;
     }
     Ok(())
 }
@@ -149,7 +173,21 @@ impl Start {
         Span { positions: position..self.log_end, slices, sum: NO_SUM }
     }
 
-    /// The same by name, unless they are too many or cannot be listed.
+    /// Where what has been admitted since then begins.
+    fn position_at(&self, time_ms: u64) -> u64 {
+        self.pool.before_time(time_ms).map_or(0, |cursor| cursor.position() + 1)
+    }
+
+    fn last_admitted_ms(&self) -> u64 {
+        let mut times = 0..self.any_stamp.end.start_ms();
+        while times.end - times.start > 1 {
+            let middle = times.start.midpoint(times.end);
+            *(if self.position_at(middle) < self.log_end { &mut times.start } else { &mut times.end }) = middle;
+        }
+        times.start
+    }
+
+    /// Lists all from this position on, or takes its range if they are too many or cannot be listed.
     fn pledge_all_from(&self, book: &mut Book, store: &Store, position: u64) {
         let (mut rows, began) = (Vec::<Row>::new(), Instant::now());
         loop {

@@ -45,6 +45,8 @@ pub(super) struct Head {
     /// How many letters are only in memory, since the pool has had to delete them for want of room.
     pub unfiled: u32,
     pub held: Held,
+    /// An import has brought something with the stamps of a pool that has vanished, so the operator has not just lost that.
+    pub has_imported: bool,
 }
 
 pub(super) enum Found {
@@ -171,6 +173,7 @@ fn put_additions(bytes: &mut Vec<u8>, head: &Head, books: [&Book; 2]) {
         put_range(bytes, slices.start.0..slices.end.0);
         bytes.put_u64(before);
     }
+    bytes.put_u8(head.has_imported.into());
 }
 
 fn put_head(bytes: &mut Vec<u8>, head: &Head) {
@@ -240,6 +243,7 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         last: if fields.get_u8() == 1 { Some(take_entry(&mut fields)?) } else { None },
         boot: None,
         unfiled: 0,
+        has_imported: false,
         held: Held::default(),
     };
     let (size, checksum) = (fields.get_u64(), fields.get_u32());
@@ -253,6 +257,7 @@ fn decode(bytes: &[u8]) -> Option<Found> {
         let pieces = 0..fields.try_get_u8().ok()?;
         head.held =
             pieces.map(|_| Some((take_slices(&mut fields)?, fields.try_get_u64().ok()?))).collect::<Option<_>>()?;
+        head.has_imported = fields.try_get_u8().ok()? == 1;
     } else {
         // Release 0.3.0 kept there what had had no OK.
         book.delivered = None;

@@ -45,6 +45,7 @@ impl LossWatch {
             return;
         }
         let mut writer = shared.writer.lock();
+        writer.head.has_imported |= is_proven;
         let (before, book) = (writer.book.clone(), &mut writer.book);
         for row in &mut book.rows {
             match found.get(&row.entry.id) {

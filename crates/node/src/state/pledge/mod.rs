@@ -130,6 +130,8 @@ struct News {
     waiting: Vec<(u64, Callback)>,
     /// The operator has given up what the pool lacks.
     gives_up_losses: bool,
+    /// See [`Head::has_imported`].
+    has_imported: bool,
     is_closing: bool,
 }
 type Callback = Box<dyn FnOnce(Result<(), io::ErrorKind>) + Send>;
@@ -241,12 +243,14 @@ impl Pledge {
         news.repeats.len() < REPEATS_MAX && (news.repeats.push(row), true).1
     }
 
-    /// An import knows that a peer had these. It is about to send them, or finds them here.
-    pub fn note_delivered(&mut self, ids: impl Iterator<Item = TransactionId>) {
+    /// An import is about to send these, or finds them here. Each is with whether it knows that a peer had it.
+    pub fn note_listed(&mut self, listed: &[(TransactionId, bool)]) {
         if self.delivered[0].len() >= LISTED_MAX {
             self.delivered = [HashSet::default(), std::mem::take(&mut self.delivered[0])];
         }
-        self.delivered[0].extend(ids);
+        self.delivered[0].extend(listed.iter().filter(|(_, is_delivered)| *is_delivered).map(|(id, _)| id));
+        let doubt = self.doubt();
+        self.shared.news.lock().has_imported |= listed.iter().any(|(id, _)| doubt.slices.contains(&id.slice()));
     }
 
     fn row_of(&self, entry: Entry) -> Row {
@@ -358,10 +362,24 @@ impl Place {
 
 impl News {
     fn new() -> Self {
-        let (taken, repeats, signs, damaged, newest, waiting, gives_up_losses, is_closing) = Default::default();
+        let (taken, repeats, signs, damaged, newest, waiting, gives_up_losses, has_imported, is_closing) =
+            Default::default();
         let expiry = Expiry { before: Slice(0), cut_short: NO_SLICES, is_alone: false, room: Room::Ample };
         let (oldest, pledged) = (NO_SLICE, NO_SLICES);
-        Self { taken, repeats, signs, damaged, expiry, newest, oldest, pledged, waiting, gives_up_losses, is_closing }
+        Self {
+            taken,
+            repeats,
+            signs,
+            damaged,
+            expiry,
+            newest,
+            oldest,
+            pledged,
+            waiting,
+            gives_up_losses,
+            has_imported,
+            is_closing,
+        }
     }
 }
 

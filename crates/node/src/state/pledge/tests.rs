@@ -251,7 +251,7 @@ fn a_repeat_is_pledged_and_is_a_dead_letter_unless_a_peer_is_known_to_have_synce
 fn what_an_import_knows_to_be_delivered_is_no_dead_letter_however_much_it_is() {
     let (mut run, all) = (Run::new(), payments(0..2 * ROWS_MAX as u64));
     for chunk in all.chunks(8192) {
-        run.pledge.note_delivered(chunk[1..].iter().map(|it| *it.id()));
+        run.pledge.note_listed(&Vec::from_iter(chunk[1..].iter().map(|it| (*it.id(), true))));
         run.accept(chunk);
     }
     let mut run = run.restart(|_| {});
@@ -280,6 +280,25 @@ fn what_expires_in_a_pool_that_is_set_aside_is_filed_from_there_whether_it_is_li
         let mut run = run.restart(|folder| fs::rename(folder.join(POOL_FOLDER), folder.join("pool.1")).unwrap());
         let letters = run.expire(NO_SLICES, false);
         assert_eq!((letters.len(), letters.contains(&all[0]), run.pledge.dead_letters().1), (count, false, 0));
+    }
+}
+
+/// W1218.
+#[test]
+fn the_stamps_of_more_than_it_can_list_stay_in_doubt_without_the_mark_until_an_import_or_forget() {
+    for is_imported in [false, true] {
+        let (mut run, all) = (Run::new(), payments(0..ROWS_MAX as u64));
+        all.chunks(8192).for_each(|chunk| drop(run.accept(chunk)));
+        let run = run.restart(remove_pool);
+        let mut run = run.restart(|folder| fs::remove_file(folder.join(set_aside::MARK)).unwrap());
+        assert_eq!(run.pledge.doubt().slices, slices(&all[0], &all[899]));
+        if is_imported {
+            run.pledge.note_listed(&[(*all[0].id(), false)])
+        } else {
+            run.pledge.forget_losses()
+        }
+        eventually(|| run.pledge.doubt().slices.is_empty());
+        assert!(run.restart(|_| {}).pledge.doubt().slices.is_empty());
     }
 }
 

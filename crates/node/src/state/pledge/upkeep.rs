@@ -74,6 +74,9 @@ impl Upkeep {
             writer.book.forget_losses();
             writer.note_change();
         }
+        if std::mem::take(&mut self.shared.news.lock().has_imported) {
+            self.shared.writer.lock().head.has_imported = true;
+        }
         self.follow_the_log();
         self.shared.apply_signs(&mut self.shared.writer.lock());
         self.filing.turn(&self.shared, now, self.set_aside.is_there());
@@ -125,6 +128,13 @@ impl Upkeep {
         let mut news = self.shared.news.lock();
         let Book { rows, vanished, damaged, .. } = &writer.book;
         let mut slices = hull(if has_earlier_pool { vanished.clone() } else { NO_SLICES }, damaged.clone());
+        // What was not listed cannot be refused by its ID once its pool is given up.
+        let unlisted =
+            writer.book.sought.iter().filter(|span| span.positions.end < u64::MAX && !writer.head.has_imported);
+        slices = unlisted
+            .filter(|span| span.slices.end > news.expiry.before)
+            .map(|span| span.slices.clone())
+            .fold(slices, hull);
         let (mut ids, rows) = (Vec::new(), if writer.outline.has_losses() { &rows[..] } else { &[] });
         for row in rows.iter().filter(|row| row.loss.is_some() && row.entry.id.slice() >= news.expiry.before) {
             let (id, is_doubted) = (HalfId::of(&row.entry.id), has_earlier_pool || row.loss == Some(Loss::Damaged));

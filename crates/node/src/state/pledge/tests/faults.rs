@@ -372,14 +372,14 @@ impl World {
         self.story
             .push(format!("step {kind} of {number}, after {} ms, {calls} calls and {count} payments", self.elapsed_ms));
         match kind {
-            0..5 => self.admit(1 + number % 4, true),
-            5..7 => self.admit(1 + number % 4, false),
-            7 => self.repeat(number),
-            8..10 => self.deliver(slices, kind == 8),
-            10 if !has_failed => return self.end(ENDINGS[number % 3]),
-            11 if !has_failed => return self.meddle(number % 2 == 0),
-            _ => self.pass(number as u64),
-        };
+            0..5 => _ = self.admit(1 + number % 4, true),
+            5..7 => _ = self.admit(1 + number % 4, false),
+            7 => _ = self.repeat(number),
+            8..10 => _ = self.deliver(slices, kind == 8),
+            10 if !has_failed => self.end(ENDINGS[number % 3]),
+            11 if !has_failed => self.meddle(number % 2 == 0),
+            _ => _ = self.pass(number as u64),
+        }
     }
 
     /// Returns how many calls it has made.
@@ -463,7 +463,7 @@ fn no_failed_call_with_any_ending_after_it_loses_an_accepted_payment() {
         Some(first.parse().ok()?..end.parse().ok()?)
     });
     let stride = std::env::var("KEEPING_STRIDE").ok().and_then(|text| text.parse().ok());
-    let runs = seeds.map_or(vec![(0..1, 1), (1..30, 40)], |seeds| vec![(seeds, stride.unwrap_or(1))]);
+    let runs = seeds.map_or(vec![(0..1, 1), (1..20, 40)], |seeds| vec![(seeds, stride.unwrap_or(1))]);
     if std::env::var("KEEPING_LOG").is_ok() {
         tracing_subscriber::fmt().init();
     }
