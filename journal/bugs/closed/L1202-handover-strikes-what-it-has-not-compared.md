@@ -6,4 +6,4 @@
 - **Cause:** The handover leaves out up to `max-clock-error` and 2 s. The driver struck off all but the last 3 s.
 - **Fix:** The handover has no rule of its own any more. Any comparison strikes just the ranges that it has found the peer to hold.
 - **Test:** The case `stop_beside_a_clock_ahead_loses_payments_unseen`.
-- **Cost:** A stop waits for its peers' syncs, for 0.6 s at most, and 0.3 s for its own.
+- **Cost:** A stop waits for its peers' syncs, for a second at most, and 0.3 s for its own.

@@ -12,7 +12,7 @@ use tidewire_transaction::{Entry, Slice};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use super::Driver;
+use super::{DiskPool, Driver};
 use crate::state::Signs;
 
 /// The least time between two syncs for peers' sake, and between two questions about comparisons that may strike something off.
@@ -22,8 +22,8 @@ const LAZY_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// A minute of ticks. A comparison that has taken longer is not counted.
 const LOG_ENDS_MAX: usize = 1500;
-/// A node that stops waits so long for its peers' answers, and so long for its own sync.
-const ANSWERS_WAIT: Duration = Duration::from_millis(600);
+/// A node that stops waits so long for its peers to empty its pledge, and so long for its own sync.
+const ANSWERS_WAIT: Duration = Duration::from_secs(1);
 const SYNC_WAIT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ impl Witnesses {
         (as_of, slices): (tidewire_protocol::Instant, Range<Slice>),
         is_wanted: bool,
     ) {
-        let earlier = self.log_ends.partition_point(|&(at, _)| at < as_of);
+        let earlier = self.log_ends.partition_point(|&(at, _)| at <= as_of);
         if let Some(&(_, end)) =
             earlier.checked_sub(1).and_then(|at| self.log_ends.get(at)).filter(|_| !slices.is_empty())
         {
@@ -109,7 +109,7 @@ impl Witnesses {
 
     /// Receipts are asked about at once, and of the comparisons those that have waited longest.
     fn due(&mut self, is_tick: bool) -> Vec<(LinkId, Custody)> {
-        if !(std::mem::take(&mut self.has_receipts) || is_tick) || self.last_call.is_some() {
+        if !(std::mem::take(&mut self.has_receipts) || is_tick) {
             return Vec::new();
         }
         let free = || {
@@ -122,7 +122,9 @@ impl Witnesses {
         let others = free().filter(|(_, it)| is_tick && !it.signs.has_receipts());
         if let Some((link, shown)) = others.min_by_key(|(_, it)| (!it.is_wanted, it.since)) {
             let is_idle = self.grew_at.is_none_or(|at| at.elapsed() >= IDLE_INTERVAL);
-            let interval = if shown.is_wanted {
+            let interval = if shown.is_wanted && self.last_call.is_some() {
+                Duration::ZERO
+            } else if shown.is_wanted {
                 INTERVAL
             } else if is_idle {
                 IDLE_INTERVAL
@@ -146,10 +148,11 @@ impl Witnesses {
         Some((link, Custody::Ask(self.next_number)))
     }
 
-    fn has_last_answers(&self) -> bool {
-        let mut open = self.links.values().filter_map(|it| it.asked.as_ref());
+    /// The handover can end before the last receipts come, or by a peer's own word, which strikes nothing off.
+    fn has_last_answers(&self, is_any_pledged: bool) -> bool {
         self.last_call.is_some_and(|(at, is_answered)| {
-            at.elapsed() >= ANSWERS_WAIT || open.all(|(_, shown)| is_answered && !shown.is_wanted)
+            let is_told = is_answered || self.links.values().all(|it| it.asked.is_none());
+            at.elapsed() >= ANSWERS_WAIT || is_told && !is_any_pledged
         })
     }
 }
@@ -195,7 +198,9 @@ impl Driver {
             questions.into_iter().for_each(|(link, step)| self.relay.send_custody(link, step));
             self.carry_out(now);
         }
-        self.relay.pool().witnesses.has_last_answers()
+        let DiskPool { witnesses, pledge, .. } = self.relay.pool();
+        pledge.hurry();
+        witnesses.has_last_answers(pledge.has_any_in(&(Slice(0)..Slice(u64::MAX))))
     }
 
     /// Tells all peers, if the disk is prompt, that they need not ask a node that is leaving.
@@ -237,14 +242,24 @@ mod tests {
         assert_eq!(witnesses.due(false), [(LINK, Custody::Ask(2))]);
     }
 
+    /// W1223.
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_asks_about_a_late_receipt_too_and_waits_a_while_for_the_pledge_to_empty() {
+        let mut witnesses = Witnesses { last_call: Some((Instant::now(), false)), ..Witnesses::default() };
+        assert!(witnesses.has_last_answers(false) && !witnesses.has_last_answers(true));
+        assert_eq!(with_a_receipt(&mut witnesses), [(LINK, Custody::Ask(1))]);
+        tokio::time::advance(ANSWERS_WAIT).await;
+        assert!(witnesses.has_last_answers(true));
+    }
+
     #[tokio::test]
-    async fn a_comparison_covers_nothing_that_came_in_its_own_tick_or_later() {
+    async fn a_comparison_covers_nothing_that_a_later_tick_has_found() {
         let (mut witnesses, at) =
             (Witnesses::default(), |ms| tidewire_protocol::Instant::from_start(Duration::from_millis(ms)));
         witnesses.note_time(at(100), 10);
-        witnesses.note_agreement(LINK, (at(100), Slice(0)..Slice(9)), true);
+        witnesses.note_agreement(LINK, (at(99), Slice(0)..Slice(9)), true);
         assert_eq!(witnesses.due(true), []);
-        witnesses.note_agreement(LINK, (at(101), Slice(0)..Slice(9)), true);
+        witnesses.note_agreement(LINK, (at(100), Slice(0)..Slice(9)), true);
         assert_eq!(witnesses.due(true), [(LINK, Custody::Ask(1))]);
     }
 }

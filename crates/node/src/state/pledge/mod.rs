@@ -102,7 +102,7 @@ struct Shared {
     news: Mutex<News>,
     /// One for the thread that writes for those who wait, and one for the upkeep.
     waiting_bell: Condvar,
-    closing_bell: Condvar,
+    upkeep_bell: Condvar,
     /// Locked before the news, and for the length of a write.
     writer: Mutex<Writer>,
     /// All that lies before this position has been taken, if it is to be.
@@ -132,6 +132,7 @@ struct News {
     gives_up_losses: bool,
     /// See [`Head::has_imported`].
     has_imported: bool,
+    is_hurried: bool,
     is_closing: bool,
 }
 type Callback = Box<dyn FnOnce(Result<(), io::ErrorKind>) + Send>;
@@ -197,7 +198,7 @@ impl Pledge {
         let shared = Arc::new(Shared {
             news: News::new().into(),
             waiting_bell: Condvar::new(),
-            closing_bell: Condvar::new(),
+            upkeep_bell: Condvar::new(),
             log_end: head.complete_before.into(),
             writer: Writer::new(data_dir, PledgeFile::new(disk), (head, book), is_apart).into(),
             is_failing: false.into(),
@@ -229,7 +230,7 @@ impl Pledge {
         if is_own {
             let row = self.row_of(entry);
             let mut news = self.shared.news.lock();
-            news.oldest = news.oldest.min(entry.id.slice());
+            news.cover(entry.id.slice());
             news.taken.push(row);
         }
         self.newest = Some(entry);
@@ -239,7 +240,7 @@ impl Pledge {
     /// What the pool had already is to get an OK. Returns false if too many wait.
     pub fn take_repeat(&mut self, entry: Entry) -> bool {
         let (row, mut news) = (self.row_of(entry), self.shared.news.lock());
-        news.oldest = news.oldest.min(entry.id.slice());
+        news.cover(entry.id.slice());
         news.repeats.len() < REPEATS_MAX && (news.repeats.push(row), true).1
     }
 
@@ -280,6 +281,12 @@ impl Pledge {
     pub fn has_any_in(&self, slices: &Range<Slice>) -> bool {
         let pledged = &self.shared.news.lock().pledged;
         pledged.start < slices.end && slices.start < pledged.end
+    }
+
+    /// Has the upkeep make its next round at once.
+    pub fn hurry(&self) {
+        self.shared.news.lock().is_hurried = true;
+        self.shared.upkeep_bell.notify_one();
     }
 
     /// Whether its file cannot be written for now.
@@ -323,7 +330,7 @@ impl Drop for Pledge {
         (news.is_closing, news.newest) = (true, self.newest);
         drop(news);
         self.shared.waiting_bell.notify_one();
-        self.shared.closing_bell.notify_one();
+        self.shared.upkeep_bell.notify_one();
         // A thread that panicked has said so itself.
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
@@ -361,8 +368,13 @@ impl Place {
 }
 
 impl News {
+    /// Something of this slice is being pledged.
+    fn cover(&mut self, slice: Slice) {
+        (self.oldest, self.pledged) = (self.oldest.min(slice), hull(self.pledged.clone(), slice..slice.next()));
+    }
+
     fn new() -> Self {
-        let (taken, repeats, signs, damaged, newest, waiting, gives_up_losses, has_imported, is_closing) =
+        let (taken, repeats, signs, damaged, newest, waiting, gives_up_losses, has_imported, is_hurried, is_closing) =
             Default::default();
         let expiry = Expiry { before: Slice(0), cut_short: NO_SLICES, is_alone: false, room: Room::Ample };
         let (oldest, pledged) = (NO_SLICE, NO_SLICES);
@@ -378,6 +390,7 @@ impl News {
             waiting,
             gives_up_losses,
             has_imported,
+            is_hurried,
             is_closing,
         }
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tidewire_protocol::wire::HalfId;
 use tidewire_store::Reader;
 use tidewire_transaction::{Entry, Slice};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use super::book::{Book, Loss};
 use super::expiring::Filing;
@@ -31,6 +31,8 @@ pub(super) struct Upkeep {
     sync_at: Instant,
     /// The head's `filed_before` and `unfiled`, as of the last sync.
     filed: (Slice, u32),
+    /// The same `unfiled`, as of the last save that has failed.
+    pub unrecorded: u32,
     /// The first that waited for the pool's sync at the last round, and something late in the log that still does.
     waiting: Option<u64>,
     unsynced: Option<Entry>,
@@ -48,6 +50,7 @@ impl Upkeep {
             written: None,
             sync_at,
             filed: (Slice(0), 0),
+            unrecorded: 0,
             waiting: None,
             unsynced: None,
         }
@@ -56,7 +59,11 @@ impl Upkeep {
     pub fn run(mut self) {
         loop {
             let mut news = self.shared.news.lock();
-            self.shared.closing_bell.wait_while_for(&mut news, |news| !news.is_closing, INTERVAL);
+            self.shared.upkeep_bell.wait_while_for(
+                &mut news,
+                |news| !news.is_closing && !std::mem::take(&mut news.is_hurried),
+                INTERVAL,
+            );
             let is_closing = news.is_closing;
             drop(news);
             if is_closing {
@@ -157,7 +164,10 @@ impl Upkeep {
             (writer.head.filed_before != self.filed.0 && news.expiry.room != Room::None).then_some(news.oldest);
         news.oldest =
             ranges.map(|slices| slices.start).chain(taken).chain(listed).fold(self.filing.sought_from, Ord::min);
-        news.pledged = spans.iter().chain(delivered).map(|span| span.slices.clone()).fold(NO_SLICES, hull);
+        let waiting =
+            news.taken.iter().chain(&news.repeats).map(|row| row.entry.id.slice()..row.entry.id.slice().next());
+        news.pledged =
+            spans.iter().chain(delivered).map(|span| span.slices.clone()).chain(waiting).fold(NO_SLICES, hull);
         drop((news, writer));
 
         let doubt = Arc::new(Doubt { slices, ids: BTreeSet::from_iter(ids) });
@@ -191,6 +201,9 @@ impl Upkeep {
                 Ok(()) => (self.sync_at, self.filed) = (now + SYNC_INTERVAL, filed),
                 Err(_) => self.shared.writer.lock().disarm(),
             }
+        }
+        if outcome.is_err() && filed.1 > std::mem::replace(&mut self.unrecorded, filed.1) {
+            error!(count = filed.1, "dead letters are only in memory, and a restart could not even count them");
         }
         if let (false, Err(error)) = (self.shared.is_failing.swap(outcome.is_err(), SeqCst), outcome) {
             warn!("cannot write `{}`, and accepts nothing until it can: {error}", super::NAME);

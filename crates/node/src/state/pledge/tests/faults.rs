@@ -4,6 +4,7 @@
 //! to the two disks. That call fails, and soon the node is killed, loses power or is stopped. Then the disks heal, and all expires.
 //!
 //! The oracle: each accepted payment is in the pool, at a peer, or in a letter, or has been counted as dropped for want of room.
+//! Where not even the pledge can be overwritten, only the log has that count.
 //!
 //! `KEEPING_SEEDS=1000..2000` chooses the seeds, and `KEEPING_STRIDE=50` fails only one call in so many. `KEEPING_LOG=1` shows the log. The store has threads of its
 //! own, so a seed does not always make its calls in the same order.
@@ -249,7 +250,7 @@ impl World {
     fn end(&mut self, ending: Ending) {
         self.story.push(format!("{ending:?}"));
         let node = self.node.take();
-        self.dropped += node.as_ref().map_or(0, |it| it.pledge.dead_letters().1);
+        self.dropped += node.as_ref().map_or(0, |it| it.pledge.dead_letters().1 + u64::from(it.upkeep.unrecorded));
         let node = node.and_then(|Node { upkeep, pledge, store }| match ending {
             Ending::Stop => (upkeep.close(), drop((pledge, store)), None).2,
             Ending::Kill | Ending::PowerLoss => Some(store),
