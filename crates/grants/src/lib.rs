@@ -32,7 +32,7 @@ pub use endorsement::TAIL_SIZE;
 pub use evidence::Evidence;
 pub use grant::{Budget, Grant, Period};
 pub use network::Network;
-pub use revocation::{SIZE as REVOCATION_SIZE, revocation, revoked_by};
+pub use revocation::{revocation, revoked_by};
 pub use rule::Rule;
 pub use tidewire_transaction::Voucher;
 pub use voids::{Full, Void, Voids};

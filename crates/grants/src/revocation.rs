@@ -11,8 +11,7 @@ use crate::{Invalid, Network, Period, Void, Voucher, field, parse, require, sign
 const VOID_SIZE: usize = 2 + 8;
 const PAYLOAD_SIZE: usize = VOID_SIZE + signature::SIZE + Voucher::SIZE;
 /// It names no parents, so it never waits for one.
-/// The bytes of a revocation.
-pub const SIZE: usize = Transaction::size_of(0, PAYLOAD_SIZE);
+const SIZE: usize = Transaction::size_of(0, PAYLOAD_SIZE);
 const SIGNED_SIZE: usize = Transaction::size_of(0, VOID_SIZE);
 
 /// Signs one, unless nodes would refuse it.

@@ -90,26 +90,20 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
     let address = client.address().to_owned();
     let outcome = runtime.block_on(async {
         let node = Destination::open(client, source.clone(), &terms).await?;
-        node.give_voids(&source.voids).await?;
+        node.give_voids().await?;
         let (tally, mut flaws) = import(&source, &node).await?;
         flaws.extend(node.lacks_any_loss().await?.then(Export::flaw_of_losses));
         let mut objections = objections(&mut terms, &source, &tally, &node).await?;
-        let mut letters = Letters::of(&source, &tally, terms.was_alone(&node.status))?;
-        if objections.is_empty() {
-            letters.await_filing().await;
-        }
-        match &dead_letters {
-            None => objections.extend(letters.objections()),
-            // By a clock that is in doubt they may be alive.
-            Some(_) if !objections.is_empty() => {}
-            Some(copy) => save(&letters, copy)?,
-        }
+        let mut letters = Letters::of(&source, &node, &tally, terms.was_alone(&node.status))?;
+        let has_unsaved = settle(&mut letters, dead_letters.as_deref(), &mut objections).await?;
+        objections.extend(node.objections_of_voids().await?);
         if flaws.is_empty() && tally.orphans + tally.refused == 0 && objections.is_empty() {
             end_gaps(&source, &node).await?;
         }
-        anyhow::Ok((tally, flaws, objections))
+        anyhow::Ok((tally, flaws, objections, has_unsaved))
     });
-    let (tally, flaws, objections) = outcome.with_context(|| format!("the import into {address} is not complete"))?;
+    let (tally, flaws, objections, has_unsaved) =
+        outcome.with_context(|| format!("the import into {address} is not complete"))?;
     if let Some(home) = source.home_with_other_letters() {
         tell(format_args!("warning: {} holds dead letters; see `tidewire dead-letters`", home.display()));
     }
@@ -118,10 +112,20 @@ pub fn run(flags: Flags) -> Result<ExitCode> {
             "warning: these files lie apart from their node's folder, so nothing shows whether a peer had the expired",
         );
     }
-    report(&tally, &flaws, &objections)
+    // An operator may give up what is damaged, and must not take letters along.
+    report(&tally, &flaws, &objections).map(|status| if has_unsaved { ExitCode::FAILURE } else { status })
 }
 
-fn save(letters: &Letters, copy: &Path) -> Result<()> {
+/// Saves them in the `copy`, or else adds to the `objections`. Returns whether there is a copy that lacks some.
+async fn settle(letters: &mut Letters<'_>, copy: Option<&Path>, objections: &mut Vec<String>) -> Result<bool> {
+    if objections.is_empty() {
+        letters.await_filing().await;
+    }
+    let Some(copy) = copy else {
+        objections.extend(letters.objections());
+        return Ok(false);
+    };
+    let put_off = if objections.is_empty() { None } else { letters.put_off_unfiled() };
     let count = letters.save(copy).with_context(|| format!("cannot save the dead letters in {}", copy.display()))?;
     if count > 0 {
         tell(format_args!(
@@ -129,7 +133,7 @@ fn save(letters: &Letters, copy: &Path) -> Result<()> {
             copy.display()
         ));
     }
-    Ok(())
+    Ok(put_off.map(|why| objections.push(why)).is_some())
 }
 
 /// Ends those that the source's node has left there. Each names an ID, which a snapshot from before its end may lack.

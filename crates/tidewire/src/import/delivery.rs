@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewire_client::{Answer, BATCH_LENGTH_MAX, Client, Error, Transaction, TransactionId};
-use tidewire_grants::{Evidence, Network, Rule, keys};
+use tidewire_grants::{Evidence, Network, Rule, Void, Voids, keys, revoked_by};
 use tidewire_node::status::{Ownership, Report};
-use tidewire_node::{Exported, SystemClock, WallClock};
+use tidewire_node::{Exported, Pledged, SystemClock, WallClock};
 use tidewire_transaction::Slice;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,6 +31,8 @@ pub struct Destination {
     source: Arc<Source>,
     /// Releases up to 0.3.0 take nothing but IDs and transactions.
     takes_knowledge: bool,
+    /// Those that the source's node knew of.
+    voids: Arc<Voids>,
     /// As the import began, and when that had come.
     pub status: Arc<Report>,
     told_at: Instant,
@@ -58,8 +60,9 @@ impl Destination {
         }
         let life_ms = status.ttl_ms.saturating_add(status.max_clock_error_ms);
         let (oldest_alive_ms, life_ms) = (status.time_ms.saturating_sub(life_ms), life_ms.max(terms.life_ms(&status)));
+        let voids = voids_of(&source, &status)?.into();
         let (status, is_line_thin) = (status.into(), Arc::default());
-        Ok(Self { client, source, takes_knowledge, status, told_at, oldest_alive_ms, life_ms, is_line_thin })
+        Ok(Self { client, source, takes_knowledge, voids, status, told_at, oldest_alive_ms, life_ms, is_line_thin })
     }
 
     /// Its status now. It fails if the node has been restarted, since it may have come back with another pool.
@@ -81,23 +84,38 @@ impl Destination {
         transaction.id().created_ms.saturating_add(self.life_ms) <= time_ms
     }
 
-    /// Gives the node the living voids among this evidence. A child of a void payment is not taken without.
-    pub async fn give_voids(&self, evidence: &[Vec<u8>]) -> Result<()> {
-        let Some(Ownership { key, network, voids: known, .. }) = &self.status.owner else { return Ok(()) };
-        let rule = Rule::new(Network::new(network, keys::parse(key)?)?);
-        // Another network may have left some in the folder.
-        for evidence in evidence.iter().filter_map(|bytes| Evidence::check(&rule, bytes).ok()) {
-            let (account, slices) = (evidence.void().account, evidence.void().period.slices());
-            let (from_ms, to_ms) = (slices.start.start_ms().max(self.oldest_alive_ms), slices.end.start_ms());
-            if self.takes_knowledge {
-                patiently(&self.client, || self.client.import_void(evidence.bytes())).await?;
-            } else if from_ms < to_ms {
-                let is_known =
-                    known.iter().any(|it| it.account == account && it.from_ms <= from_ms && to_ms <= it.to_ms);
-                ensure!(is_known, "it does not know that account {account} is void; upgrade it, or revoke that there");
-            }
+    /// Gives the node the source's voids. A child of a void payment is not taken without.
+    pub async fn give_voids(&self) -> Result<()> {
+        for evidence in self.voids.evidence().filter(|_| self.takes_knowledge) {
+            patiently(&self.client, || self.client.import_void(evidence.bytes())).await?;
         }
         Ok(())
+    }
+
+    /// An older node learns of a void only from a revocation in the pool, or from its peers.
+    pub async fn objections_of_voids(&self) -> Result<Vec<String>> {
+        if self.takes_knowledge || self.voids.evidence().len() == 0 {
+            return Ok(Vec::new());
+        }
+        let known = self.status_again().await?.owner.map(|it| it.voids).unwrap_or_default();
+        let is_unknown = |void: &Void| {
+            let slices = void.period.slices();
+            let (from_ms, to_ms) = (slices.start.start_ms().max(self.oldest_alive_ms), slices.end.start_ms());
+            let is_known =
+                known.iter().any(|it| it.account == void.account && it.from_ms <= from_ms && to_ms <= it.to_ms);
+            from_ms < to_ms && !is_known
+        };
+        let unknown = self.voids.evidence().map(Evidence::void).filter(is_unknown);
+        let advice = "give it a peer that does, or revoke that there";
+        Ok(unknown.map(|it| format!("the node does not know that account {} is void; {advice}", it.account)).collect())
+    }
+
+    /// Whether it is a dead letter once it has expired. A void payment is not, nor a revocation, whose void the node is given.
+    pub fn is_owed(&self, found: &Exported, pledged: &Pledged) -> bool {
+        let id = found.transaction.id();
+        pledged.covers(id, found.position)
+            && !self.voids.covers(id)
+            && !revoked_by(&found.transaction).is_ok_and(|it| self.voids.includes(it))
     }
 
     /// Whether the node lacks anything unexpired that damage has taken from the source.
@@ -130,7 +148,9 @@ impl Destination {
             lacking.iter().filter(|it| self.is_old(it)).max_by_key(|it| it.transaction.id().created_ms)
             && self.send(vec![newest.clone()], false).await?.expired > 0
         {
-            lacking.extract_if(.., |it| self.is_old(it)).for_each(|it| tally.expire(&it, &self.source.pledged));
+            lacking
+                .extract_if(.., |it| self.is_old(it))
+                .for_each(|it| tally.expire(&it, self.is_owed(&it, &self.source.pledged)));
         }
         tally += self.send(lacking, waits).await?;
         ensure!(tally.total() == count, "the node has answered for {} of a batch of {count}", tally.total());
@@ -162,7 +182,7 @@ impl Destination {
                     Answer::MissingParents { .. } if found.is_torn_off => tally.torn_off += 1,
                     Answer::MissingParents { .. } => tally.orphans += 1,
                     Answer::Clock { time_ms } if self.has_expired(&found.transaction, time_ms) => {
-                        tally.expire(&found, &self.source.pledged);
+                        tally.expire(&found, self.is_owed(&found, &self.source.pledged));
                     }
                     Answer::Clock { time_ms } => tally.refuse(&found, why_untimely(&found.transaction, time_ms)),
                     Answer::Void { .. } => tally.void += 1,
@@ -200,6 +220,16 @@ impl Destination {
         }
         Ok(answers)
     }
+}
+
+fn voids_of(source: &Source, node: &Report) -> Result<Voids> {
+    let mut voids = Voids::new(source.voids.len());
+    if let Some(Ownership { key, network, .. }) = &node.owner {
+        let rule = Rule::new(Network::new(network, keys::parse(key)?)?);
+        // Another network may have left some in the folder.
+        source.voids.iter().filter_map(|bytes| Evidence::check(&rule, bytes).ok()).for_each(|it| _ = voids.add(it));
+    }
+    Ok(voids)
 }
 
 fn why_untimely(transaction: &Transaction, node_ms: u64) -> &'static str {

@@ -14,6 +14,7 @@ use tidewire_node::{LetterFile, Pledged};
 use tidewire_transaction::{Transaction, TransactionId};
 use tokio::time::{Instant, sleep};
 
+use super::delivery::Destination;
 use super::source::Source;
 use super::tally::Tally;
 use crate::pipes::format::OutputFlags;
@@ -23,6 +24,7 @@ const WAIT_FOR_FILING: Duration = Duration::from_secs(30);
 
 pub struct Letters<'a> {
     source: &'a Source,
+    node: &'a Destination,
     files: Vec<LetterFile>,
     pledged: Pledged,
     /// How many of the pool's have expired with no sign that a peer has them, and the newest of those.
@@ -33,11 +35,11 @@ pub struct Letters<'a> {
 
 impl<'a> Letters<'a> {
     /// A network of one `is_alone`, and has nobody to deliver to.
-    pub fn of(source: &'a Source, tally: &Tally, is_alone: bool) -> Result<Self> {
+    pub fn of(source: &'a Source, node: &'a Destination, tally: &Tally, is_alone: bool) -> Result<Self> {
         let files = source.path.is_dir().then(|| tidewire_node::dead_letters(&source.path)).transpose()?;
         let unfiled = tally.newest_undelivered.filter(|_| !is_alone).map(|(id, _)| (tally.undelivered, id));
         let position = tally.newest_undelivered.map_or(0, |(_, position)| position);
-        Ok(Self { source, files: files.unwrap_or_default(), pledged: source.pledged.clone(), unfiled, position })
+        Ok(Self { source, node, files: files.unwrap_or_default(), pledged: source.pledged.clone(), unfiled, position })
     }
 
     /// A node that has started afresh files those of its former pool by itself. What it has filed must not be saved again.
@@ -69,7 +71,7 @@ impl<'a> Letters<'a> {
         let mut outcome = Ok(());
         let flaws = self.source.export.read_in_detail(|found| {
             let id = found.transaction.id();
-            if id.created_ms <= newest.created_ms && self.pledged.covers(id, found.position) {
+            if id.created_ms <= newest.created_ms && self.node.is_owed(&found, &self.pledged) {
                 outcome = visit(&found.transaction);
             }
             if outcome.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -85,6 +87,12 @@ impl<'a> Letters<'a> {
         });
         let advise = |what: String| format!("{what}; no node takes those, so save them with --dead-letters FILE");
         filed.into_iter().chain(unfiled).map(advise).collect()
+    }
+
+    /// Leaves out those of the pool, which may be alive by a clock that is in doubt. Returns what to say of that.
+    pub fn put_off_unfiled(&mut self) -> Option<String> {
+        let (count, _) = self.unfiled.take()?;
+        Some(format!("{} that no peer is known to hold are saved only once that is settled", HumanCount(count)))
     }
 
     /// Adds those to a file that it lacks, and syncs it. Returns how many there are in all.

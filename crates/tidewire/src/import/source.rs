@@ -20,6 +20,8 @@ pub struct Source {
     data_dir: Option<PathBuf>,
     /// The data folder in which it is the present pool.
     home: Option<PathBuf>,
+    /// The one in which it has been set aside for another.
+    former_home: Option<PathBuf>,
 }
 
 impl Source {
@@ -40,11 +42,12 @@ impl Source {
         let is_set_aside =
             around.is_some_and(|it| it != folder && !folder.ends_with(POOL_FOLDER) && it.join(POOL_FOLDER).is_dir());
         let home = around.filter(|_| !is_set_aside && path.is_dir());
-        let (voids, flaw_of_voids) = home.map(tidewire_node::saved_voids).unwrap_or_default();
+        let (voids, flaw_of_voids) = around.map(tidewire_node::saved_voids).unwrap_or_default();
         Ok(Self {
             path: path.into(),
             voids,
-            flaw_of_voids,
+            flaw_of_voids: flaw_of_voids.filter(|_| home.is_some()),
+            former_home: around.filter(|_| is_set_aside).map(Path::to_owned),
             pledged: around.map(|it| Pledged::read(it, export.tag(), is_set_aside)).unwrap_or_default(),
             has_foreign_records: export.has_foreign_records(),
             labels: export.labels()?,
@@ -64,18 +67,18 @@ impl Source {
 
     /// Whether what it says may still change. So it may when the node starts afresh.
     pub fn is_state_in_use(&self) -> bool {
-        self.data_dir.iter().any(|it| matches!(Export::open(&it.join(POOL_FOLDER)), Err(OpenError::Locked)))
+        self.data_dir.as_deref().is_some_and(is_in_use)
     }
 
     /// The pledge as it is now, if the pool has been set aside and its node is running on another.
     pub fn running_pledge(&self) -> Option<Pledged> {
-        let data_dir = self.data_dir.as_deref().filter(|_| self.pool.is_some() && self.home.is_none());
-        data_dir.filter(|_| self.is_state_in_use()).map(|it| Pledged::read(it, self.export.tag(), true))
+        let folder = self.former_home.as_deref().filter(|it| is_in_use(it));
+        folder.map(|it| Pledged::read(it, self.export.tag(), true))
     }
 
     /// Whether nothing shows which of its transactions have reached a peer.
     pub fn is_bare(&self) -> bool {
-        self.data_dir.is_none() && self.home.is_none()
+        self.data_dir.is_none() && self.home.is_none() && self.former_home.is_none()
     }
 
     /// The data folder, if that holds dead letters and is not itself imported.
@@ -103,6 +106,10 @@ impl Source {
         flaws.extend(tidewire_node::vanished_pool(self.home.as_deref().unwrap_or(&self.path)));
         Ok(flaws)
     }
+}
+
+fn is_in_use(data_dir: &Path) -> bool {
+    matches!(Export::open(&data_dir.join(POOL_FOLDER)), Err(OpenError::Locked))
 }
 
 /// A folder other than `pool`, at or below `folder`, that has a segment in it.

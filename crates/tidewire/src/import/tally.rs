@@ -1,7 +1,7 @@
 //! What became of the transactions that an import has read.
 
 use std::ops::AddAssign;
-use tidewire_node::{Exported, Pledged};
+use tidewire_node::Exported;
 use tidewire_transaction::TransactionId;
 
 #[derive(Default)]
@@ -32,8 +32,8 @@ impl Tally {
         self.imported + self.held + self.expired + self.void + self.orphans + self.torn_off + self.refused
     }
 
-    pub fn expire(&mut self, found: &Exported, pledged: &Pledged) {
-        if pledged.covers(found.transaction.id(), found.position) {
+    pub fn expire(&mut self, found: &Exported, is_owed: bool) {
+        if is_owed {
             self.undelivered += 1;
             self.newest_undelivered = self.newest_undelivered.max(Some((*found.transaction.id(), found.position)));
         }

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use tidewire_grants::keys::{PublicKey, hex_lines};
-use tidewire_grants::{Budget, Evidence, Grant, Invalid, Network, Period, REVOCATION_SIZE, Rule, Void};
+use tidewire_grants::{Budget, Evidence, Grant, Invalid, Network, Period, Rule, Void, revoked_by};
 use tidewire_transaction::Transaction;
 
 /// It is locked for as long as it is open.
@@ -119,7 +119,8 @@ impl Register {
 fn without_torn_end(text: &str) -> &str {
     let text = text.trim_end_matches('\0');
     let (lines, last) = text.split_at(text.rfind(['\r', '\n']).map_or(0, |at| at + 1));
-    let is_whole = [Grant::SIZE, REVOCATION_SIZE].contains(&(last.len() / 2)) && last.len() % 2 == 0;
+    let is_revocation = |bytes: Vec<u8>| Transaction::parse(bytes.into()).is_ok_and(|it| revoked_by(&it).is_ok());
+    let is_whole = HEX.decode(last.as_bytes()).is_ok_and(|bytes| bytes.len() == Grant::SIZE || is_revocation(bytes));
     let is_torn = !is_whole && last.bytes().all(|it| it.is_ascii_hexdigit());
     if is_torn { lines } else { text }
 }
