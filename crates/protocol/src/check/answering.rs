@@ -11,7 +11,7 @@ use crate::reconcile;
 use crate::wire::{Check, Describe, Described, Outcome, Parts, Pull};
 use crate::{Instant, LinkId, Pool, Salt, SliceRange};
 
-/// How many of the IDs and slices that it is waiting for a node tells a peer that is about to give a digest.
+/// How many of the IDs that it is waiting for a node tells a peer that is about to give a digest. Any more are told as counts.
 const MISSING_TOLD_MAX: usize = 8;
 /// About what a part of a range takes in an answer.
 const PART_SIZE: usize = 7;
@@ -26,7 +26,7 @@ impl Checks {
     ) -> Described {
         let (now, mut answer, mut parts_left) = (node.context.now, Described::default(), Parts::ALL_MAX / 4);
         if let Some(range) = missing_in.filter(|_| self.work.allows(link, now)) {
-            answer = self.missing_in(node, range, MISSING_TOLD_MAX.min(1 + room / ID_SIZE));
+            answer = self.missing_in(node, range, room);
             self.work.charge(link, now, price::RANGE * node.links.iter().count() as u64);
         }
         let (holdings, zones) = (&mut *node.holdings, node.zones);
@@ -47,19 +47,27 @@ impl Checks {
         answer
     }
 
-    /// So many examples of what the node knows at first hand to exist and lacks. A stranger's word goes no further.
-    fn missing_in(&self, node: &mut Node<impl Pool, impl Standing>, range: SliceRange, few: usize) -> Described {
+    /// What the node knows at first hand to exist and lacks, in about so many bytes. A stranger's word goes no further.
+    fn missing_in(&self, node: &mut Node<impl Pool, impl Standing>, range: SliceRange, room: usize) -> Described {
         let (now, Node { holdings, pulls, standing, .. }) = (node.context.now, node);
         let is_heeded = |link| self.naming.is_linked(link) && !standing.is_stranger(now, link);
-        let mut missing = Vec::from_iter(holdings.named.to_tell(range, is_heeded).take(few));
+        let mut missing = Vec::from_iter(holdings.named.to_tell(range, is_heeded));
+        let untold = missing.split_off(missing.len().min(MISSING_TOLD_MAX).min(1 + room / ID_SIZE));
         missing.sort_unstable();
         let mut claimed = BTreeMap::new();
-        for (link, slice, count) in self.naming.due(now, range, few) {
-            if holdings.pool.count(slice) < count && pulls.has_claim(link, slice) && is_heeded(link) {
-                claimed.insert(slice, count);
+        untold.iter().for_each(|id| *claimed.entry(id.slice()).or_insert_with(|| holdings.pool.count(id.slice())) += 1);
+        missing.iter().for_each(|id| _ = claimed.entry(id.slice()).and_modify(|count| *count += 1));
+        for (link, slice, count) in self.naming.due(now, range, is_heeded) {
+            if pulls.has_claim(link, slice) && holdings.pool.count(slice) < count {
+                claimed.entry(slice).and_modify(|it| *it = count.max(*it)).or_insert(count);
             }
         }
-        Described { missing, claimed: claimed.into_iter().take(few).collect(), ..Described::default() }
+        let (mut claimed, most) = (Vec::from_iter(claimed), (room / PART_SIZE).clamp(MISSING_TOLD_MAX, Check::IDS_MAX));
+        if claimed.len() > most {
+            claimed.truncate(most);
+            claimed[most - 1].1 = Described::CUT_SHORT;
+        }
+        Described { missing, claimed, ..Described::default() }
     }
 
     /// What a pull would bring last goes first: the newest slices, and in each what was admitted last.

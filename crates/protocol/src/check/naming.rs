@@ -115,11 +115,16 @@ impl Naming {
         }
     }
 
-    /// The oldest few of each peer's claims in a range that are due, each with its count.
-    pub fn due(&self, now: Instant, range: SliceRange, few: usize) -> impl Iterator<Item = (LinkId, Slice, u64)> {
-        self.peers.iter().flat_map(move |(&link, namer)| {
+    /// The claims in a range that are due, each with its count, of the peers that are meant.
+    pub fn due(
+        &self,
+        now: Instant,
+        range: SliceRange,
+        is_meant: impl Fn(LinkId) -> bool,
+    ) -> impl Iterator<Item = (LinkId, Slice, u64)> {
+        self.peers.iter().filter(move |(link, _)| is_meant(**link)).flat_map(move |(&link, namer)| {
             let due = namer.claims.range(range.start..range.end).filter(move |(_, it)| now >= it.0);
-            due.take(few).map(move |(&slice, &(_, theirs))| (link, slice, theirs.count))
+            due.map(move |(&slice, &(_, theirs))| (link, slice, theirs.count))
         })
     }
 

@@ -47,12 +47,17 @@ pub struct Describe {
 pub struct Described {
     /// Some IDs that were named to the sender, in ascending order.
     pub missing: Vec<TransactionId>,
-    /// Some slices in which a peer of the sender has more than it does, in ascending order, each with that peer's count.
+    /// All other slices in which the sender knows of more than it has, in ascending order, each with how many exist there at least.
     pub claimed: Vec<(Slice, u64)>,
     /// One for each group, or none if that was refused.
     pub parities: Vec<u128>,
     /// One for each query. Those that are left out at the end are refused.
     pub parts: Vec<Parts>,
+}
+
+impl Described {
+    /// The last count, if the list has no room for all. It stands for anything in that slice and all later ones.
+    pub const CUT_SHORT: u64 = 1 << 48;
 }
 
 /// Asks for the XOR of the salted hashes of all that is held in a range, in so many groups.

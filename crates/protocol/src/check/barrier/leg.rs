@@ -11,7 +11,7 @@ use crate::context::Violation;
 use crate::holdings::Holdings;
 use crate::holdings::subset::{Residues, Verifier};
 use crate::reconcile::{Findings, Pair};
-use crate::wire::{Method, Parts, Query};
+use crate::wire::{Described, Method, Parts, Query};
 use crate::{Instant, Pool, SliceRange};
 
 /// For so long a parity waits for what was in flight. Then the range is split like any other.
@@ -88,6 +88,7 @@ impl Leg {
         let mut missing = self.missing.iter().filter(|id| stamps.contains(id.slice()));
         missing.any(|id| holdings.pool.contains(id) != Ok(true) && !holdings.pool.holds_lookalike(id))
             || self.claimed.iter().any(|&(slice, count)| stamps.contains(slice) && holdings.pool.count(slice) < count)
+            || self.claimed.last().is_some_and(|&(slice, count)| count == Described::CUT_SHORT && slice < stamps.end)
             || shown
                 .any(|(range, both, count)| both.width() > 0 && holdings.count(range) < count && self.is_open_in(both))
     }
