@@ -87,6 +87,10 @@ pub(super) struct Exchange {
     pub heeded: Word,
     /// One that waits for a cover, and when it was said.
     milder: Option<(Word, Instant)>,
+    /// When the peer last said that it is unfed by under 2, while more counted, and how long that has had to wait.
+    dip: Option<(Instant, Duration)>,
+    /// When it followed that up with a 2. That waits just as long, or a slow line would close the gap that is to end a ring.
+    renewed_at: Option<Instant>,
     pub told: Word,
     faint_since: Option<Instant>,
     taken_back_at: Instant,
@@ -101,7 +105,11 @@ impl Exchange {
         let unread = self.unread();
         match message {
             Message::Doubt(doubt) => self.heard.doubt = doubt.min(DOUBT_MAX),
-            Message::Unfed(unfed) => self.heard.unfed = unfed.min(BEHIND),
+            Message::Unfed(2) if self.heard.unfed == 1 && self.dip.is_some() => self.renewed_at = Some(now),
+            Message::Unfed(unfed) => {
+                let dip = self.dip.or(Some((now, Duration::ZERO)).filter(|_| self.heeded.unfed > 1));
+                (self.heard.unfed, self.dip, self.renewed_at) = (unfed.min(BEHIND), dip.filter(|_| unfed <= 1), None);
+            }
             Message::Caveat(caveat) => self.heard.caveat = *caveat,
             Message::Unread(stamps) => self.unread_heard = Some(stamps),
             _ => {}
@@ -124,6 +132,13 @@ impl Exchange {
     ) {
         let is_due = |at: Instant| is_covered(at) || !catching_up && now - at >= RETURN_TIME;
         self.heeded = self.milder.take_if(|(_, at)| is_due(*at)).map_or(self.heeded, |(word, _)| word);
+        if let Some((since, waited)) = &mut self.dip {
+            if self.heeded.unfed > 1 {
+                *waited = now - *since;
+            } else if self.renewed_at.take_if(|at| now - *at >= *waited).is_some() {
+                (self.heard.unfed, self.dip) = (2, None);
+            }
+        }
         self.heed(catching_up, goes_by_hearsay);
         self.milder = self.milder.or(Some((self.heard, now))).filter(|_| self.heeded != self.heard);
     }
