@@ -1357,3 +1357,14 @@ No reader wrote what they read, and all was by reading.
 |---|---|---|
 | `a_gateway_that_fails_every_other_request_says_nothing_against_its_node` | Its scripted listing was an empty 200, which no node gives, and which is no longer taken for an empty pool (W1420). It now has a heartbeat | Not yet |
 | `bridge_reads_an_early_chain_again_link_by_link`, `one_stale_batch_stalls_submit_while_a_spare_is_down`, `chain_stays_at_a_somewhat_slower_node` | Unchanged, and no longer expected to fail | |
+
+## All that was shown (W601, W1300 to W1303)
+
+| Test | Change |
+|---|---|
+| `nor_should_it_in_any_world_that_debts_got_right` | It is no longer expected to fail |
+| The 18 stories that [T600](bugs/open/T600-gap-though-nothing-is-lost.md) lists under its first cause | The same bodies, now expected to fail. Each fails by a refusal |
+| `a_differing_hash_alone_leaves_no_gap_once_the_peer_has_made_its_claim` | It asserted W601. Its successor demands a gap just where the hash is not matched |
+| `too_many_to_list_leave_a_lasting_gap_unless…` | Its ground is gone. Its successor demands a gap until the fingerprint is matched, also after a second peer's confirmation |
+| `a_peer_without_the_feature_leaves_a_gap_wherever_it_differed…` | Its set-up also gives the fingerprint |
+| The case `names_of_one_range_hide_those_of_another` | As reported, it relied on W1301 for names without a gap. Its holder now comes back empty |

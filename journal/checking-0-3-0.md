@@ -41,7 +41,7 @@ The manual's page was compared word by word with that of 0.2.1, and so were the 
 
 | Promise | Change | By an amendment? |
 |---|---|---|
-| What a departed peer has shown stays unproven until the node holds all that the peer did | Its words had gained a condition, and are back. But it has gained a dagger: a differing hash alone leaves nothing. Seven of 2,000 simulated worlds that 0.2.1 got right now deny a lost payment ([W601](bugs/open/W601-holder-dies-before-it-has-told.md)) | **No** |
+| What a departed peer has shown stays unproven until the node holds all that the peer did | Its words had gained a condition, and are back. But it has gained a dagger: a differing hash alone leaves nothing. Seven of 2,000 simulated worlds that 0.2.1 got right now deny a lost payment ([W601](bugs/closed/W601-holder-dies-before-it-has-told.md)) | **No** |
 | Digests stop waiting for a named ID 30 s after its peer has caught up without it | The words are the same, with no dagger. It fails after a restart, as it did in 0.2.1 ([T1062](bugs/open/T1062-name-of-a-lost-payment-outlasts-a-restart.md)) | |
 | 256 MB, and 22 kB for each waiting client | The words are the same. It is now missed by up to 2% ([T1063](bugs/open/T1063-waiting-batches-take-more-memory.md)) | **No** |
 | A node with a thin uplink keeps delivery within 10 s | The same words and dagger, but T1020 is new | **No** |
@@ -57,7 +57,7 @@ On `483dbc6d`, where most of these checks met gaps for the first time. It had ei
 | Check | Result |
 |---|---|
 | The record's five trials of thin lines, seed 41 | All kept. The worst p99 was 8.0 s |
-| 600 worlds, from 4100000 | 558 passed, 27 starved, 11 had not settled. **Four refused digests to the end:** two by [T1061](bugs/open/T1061-two-nodes-keep-each-other-unfed.md), and two by T1062. 0.2.1 has both bugs |
+| 600 worlds, from 4100000 | 558 passed, 27 starved, 11 had not settled. **Four refused digests to the end:** two by [T1061](bugs/closed/T1061-two-nodes-keep-each-other-unfed.md), and two by T1062. 0.2.1 has both bugs |
 | The audit's 49 trials | **14 failed.** `tumult`, `pairs`, `bequest`, `squeezed` and `recopied` did by [T1060](bugs/closed/T1060-stop-with-a-clock-behind-leaves-a-gap.md), which came with gaps and has been fixed. `payees`, `retired`, `exodus`, `twilight` and `backoffice` had refusals like T113's, `followed` had T82 and `disks` T11. `storm`, `nicked` and `payees` ran out of the recorder's time |
 | The 577 cases that CI does not run | 537 passed, 28 failed as expected, and three were run later, for want of old releases. **Seven failed, and two could not be set up:** see below |
 | The 18 cases that were found in 0.2.1, as first written | All kept |

@@ -1,13 +1,13 @@
 # Keep only evidence that can be checked
 
-**Status:** current, with [sparser samples](sparse-samples.md) and no budget of IDs. This page tells of its first form, which was [held back](holding-back-gaps.md). It has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
+**Status:** current, but [a differing hash stays owed again](all-that-was-shown.md). It has [sparser samples](sparse-samples.md) and no budget of IDs. This page tells of its first form, which was [held back](holding-back-gaps.md). It has replaced [debts](every-difference.md), [snapshots](snapshots.md), guesses and busy slices. [The protocol](../../docs/protocol.md#what-a-peer-leaves) has the rules, and `protocol/src/absence` the code.
 
 **Problem.** One node's death could make all others refuse digests for two hours ([T33](../bugs/closed/T33-unproven-for-a-lifetime.md)). A node kept each hash in which a departed peer had differed. To prove one it had to guess which of its own payments that peer held, which seldom works.
 In a trial of ordinary life on 24 nodes, 0.2.1 refused 55 and 60% of digests in two runs of three.
 
 **Choice.** The holder says what it holds alone, and gives IDs from the end of its log. A departed peer leaves those, and counts, as *gaps*. Most end when the payments arrive, from anywhere. A differing hash alone leaves nothing.
 
-**Left:** [T600](../bugs/open/T600-gap-though-nothing-is-lost.md), [W601](../bugs/open/W601-holder-dies-before-it-has-told.md).
+**Left:** [T600](../bugs/open/T600-gap-though-nothing-is-lost.md), [W601](../bugs/closed/W601-holder-dies-before-it-has-told.md).
 
 ## Why it is sound
 

@@ -1,6 +1,6 @@
 # Keep a gap where a whole side may be lost
 
-**Status:** current. It narrows [W601](../bugs/open/W601-holder-dies-before-it-has-told.md), and does not close it.
+**Status:** replaced by [a gap for each differing hash](all-that-was-shown.md). It had narrowed [W601](../bugs/closed/W601-holder-dies-before-it-has-told.md).
 
 **Problem.** [Sparse samples](sparse-samples.md) assume that a node with many peers is not lost with all of them. A site that is cut off again is just that. If another node then brings the samples, the gap ends, and what only the site had is denied.
 That had shown only under a patch. The search of losses now has worlds from seed 3,000,000 in which four or nine further peers die with the holder. In 5 of the first 400, only gaps denied.

@@ -8,7 +8,7 @@
 What a node holds *alone* is still listed in full or marked, so one death hides nothing.
 
 **What it costs.** A node with four peers or more no longer names its last 1,024. A payment can be denied if its holder and all others that had it are lost together, none of the lost is a sample, and other payments make up each count. At 7,000 a second the last 1,024 were 0.15 s, so little changes there.
-With sparse samples forced, the search of losses denied in 141 of 2,000 worlds, against 119 with dense ones and 173 with debts. **Debts got three of the new ones right** ([W601](../bugs/open/W601-holder-dies-before-it-has-told.md)), which led to [a gap for a lost side](lost-sites.md).
+With sparse samples forced, the search of losses denied in 141 of 2,000 worlds, against 119 with dense ones and 173 with debts. **Debts got three of the new ones right** ([W601](../bugs/closed/W601-holder-dies-before-it-has-told.md)), which led to [a gap for a lost side](lost-sites.md).
 
 ## What each change gained
 

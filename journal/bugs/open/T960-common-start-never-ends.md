@@ -9,4 +9,4 @@
   I wrote down as its price that a holder that links late is waited for by fewer nodes, and never wrote that story. It is [a wrong answer](../closed/W1000-late-holder-in-a-long-catch-up.md), so the fix is out again. [One starved node](T1110-starved-node-holds-up-a-common-start.md) defeated it anyway.
 - **Not chosen.** Ignoring hearsay after 30 s would deny what a slow holder has, two links away.
 - **What would do.** A doubt that says whether its cause has shown a backlog, which is a change of the wire.
-- **Test.** `protocol: a_common_start_ends_though_some_node_is_always_restarting` is expected to fail.
+- **Test.** `protocol: a_common_start_ends_though_some_node_is_always_restarting` is expected to fail, and so is the case `common_start_amid_restarts_never_ends` on 48 real nodes.

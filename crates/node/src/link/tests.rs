@@ -3,8 +3,11 @@
 mod wide;
 
 use super::*;
-use tidewire_protocol::wire::{Cell, Description, Held, Inquiry, Page, Pull, Reason, Step, Word};
-use tidewire_protocol::{BodyBatch, Message, Salt};
+use std::time::Duration;
+use tidewire_protocol::wire::{
+    Announcement, Cell, Claim, Description, Held, Holding, Inquiry, Page, Pull, Reason, Step, Word,
+};
+use tidewire_protocol::{BodyBatch, Message, Salt, ShortId};
 use tidewire_store::{Directory, Store};
 use tidewire_transaction::{Slice, Transaction};
 use tokio::io::AsyncWriteExt;
@@ -186,6 +189,42 @@ async fn replies_overtake_queued_bodies_but_neither_a_doubt_nor_each_other() {
         };
         assert!(message == *expected, "message {at} is another");
     }
+}
+
+/// W1300. The far end reads nothing at first, so the socket is full.
+#[tokio::test]
+async fn evidence_overtakes_bodies_that_wait_and_all_but_a_claim_comes_again_in_its_place() {
+    let (mut bench, port) = (Bench::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    socket2::SockRef::from(&port).set_recv_buffer_size(4096).unwrap();
+    let near = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+    let (far, (ours, theirs)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
+    let (outbox, _) =
+        bench.network.open(LinkId(0), Channel { session: ours, ip: None, stream: near, redial: None }, true);
+    let transactions = vec![Transaction::new(0, &[], &[0; 60_000]).unwrap()];
+    let cell = Cell { label: 1, step: Step::Carry(Message::Bodies { reason: Reason::Pulled, transactions }) };
+    let carried = BodyBatch { entries: Vec::new(), reason: Reason::Pulled, cell: Some(Box::new(cell)) };
+    let short_ids = vec![ShortId { slice: Slice(7), tag: 1 }];
+    let announcement = Message::Announce(Announcement { short_ids: short_ids.clone(), checksum: 2, receipt: None });
+    let [claim, preview] =
+        [Holding::Claim(Claim::default()), Holding::Preview(2, short_ids)].map(|it| Message::Holding(Box::new(it)));
+    (0..16).for_each(|_| assert!(outbox.push(carried.clone().into(), 0).is_ok()));
+    for message in [Message::Doubt(6), announcement.clone(), claim.clone(), Message::KeepAlive] {
+        assert!(outbox.push(message.into(), 0).is_ok());
+    }
+    while !outbox.is_stuck() {
+        tokio::task::yield_now().await;
+    }
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let _far = bench.network.open(LinkId(1), Channel { session: theirs, ip: None, stream: far, redial: None }, false);
+    let mut all = Vec::new();
+    while all.last() != Some(&Some(Message::KeepAlive)) {
+        if let News::InTurn { input: Input::Received { message, .. }, .. } = bench.next().await {
+            all.push(Some(message).filter(|it| !matches!(it, Message::Circuit(_))));
+        }
+    }
+    all.dedup();
+    let rest = [Message::Doubt(6), announcement, Message::KeepAlive].map(Some);
+    assert_eq!(all, [&[None, Some(preview), Some(claim), None][..], &rest].concat());
 }
 
 /// H76.

@@ -5,12 +5,18 @@
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::str::FromStr;
-use tidewire_protocol::wire::{Claim, HalfId, Place, Pseudonym, Source};
-use tidewire_protocol::{GapCause, GapEnd, Identity, Lead, Run, SavedGap, SliceRange};
+use tidewire_protocol::wire::{
+    Announcement, Claim, Fingerprint, HalfId, Method, Naming, Parity, Place, Pseudonym, Query, Source,
+};
+use tidewire_protocol::{GapCause, GapEnd, Identity, Lead, Print, Run, Salt, SavedGap, ShortId, SliceRange};
 use tidewire_transaction::Slice;
 
 /// The first slice, and the one after the last.
 type Slices = [u64; 2];
+/// A fingerprint's range, whether it is a sum, its count, hash and parity, and the node's own count.
+type PrintItem = (Slices, bool, u64, u32, Vec<u8>, u64);
+/// An announcement's checksum, and the slice and tag of each member.
+type AnnouncementItem = (u64, Vec<(u64, u32)>);
 
 #[derive(Serialize, Deserialize)]
 struct GapLine {
@@ -46,6 +52,15 @@ enum End {
         ids: Vec<(u64, u64)>,
         counts: Vec<(Slices, u64)>,
     },
+    Match {
+        salt: [u64; 2],
+        prints: Vec<PrintItem>,
+    },
+    Announced {
+        salt: [u64; 2],
+        bits: u8,
+        announcements: Vec<AnnouncementItem>,
+    },
     Import(String),
     Time(u64),
     TimeToDial,
@@ -79,6 +94,12 @@ pub(super) fn write_gap(gap: &SavedGap) -> String {
             ids: ids.iter().map(write_id).collect(),
             counts: counts.iter().map(|&(range, count)| (write_range(range), count)).collect(),
         },
+        GapEnd::Match { salt, prints } => End::Match { salt: salt.0, prints: prints.iter().map(write_print).collect() },
+        GapEnd::Announced { naming, announcements } => End::Announced {
+            salt: naming.salt.0,
+            bits: naming.bits,
+            announcements: announcements.iter().map(write_announcement).collect(),
+        },
         GapEnd::Import(last) => End::Import(last.to_string()),
         GapEnd::Time(until) => End::Time(until.0),
         GapEnd::TimeToDial => End::TimeToDial,
@@ -102,6 +123,11 @@ pub(super) fn read_gap(text: &str) -> Option<SavedGap> {
         End::Arrival { ids, counts } => GapEnd::Arrival {
             ids: all(ids, read_id)?,
             counts: all(counts, |(range, count)| Some((read_range(range)?, count)))?,
+        },
+        End::Match { salt, prints } => GapEnd::Match { salt: Salt(salt), prints: all(prints, read_print)? },
+        End::Announced { salt, bits, announcements } => GapEnd::Announced {
+            naming: Naming::BITS.contains(&bits).then_some(Naming { salt: Salt(salt), bits })?,
+            announcements: all(announcements, read_announcement)?,
         },
         End::Import(last) => GapEnd::Import(parse(last)?),
         End::Time(until) => GapEnd::Time(read_slice(until)?),
@@ -143,6 +169,24 @@ fn read_peer(peer: Peer) -> Option<Identity> {
         run_name: peer.run_name.map(Source),
         way: peer.way,
     })
+}
+
+fn write_print(Print { query, theirs, parity, ours }: &Print) -> PrintItem {
+    (write_range(query.range), query.method == Method::Sum, theirs.count, theirs.hash, parity.0.clone(), *ours)
+}
+
+fn read_print((range, is_sum, count, hash, parity, ours): PrintItem) -> Option<Print> {
+    let query = Query { range: read_range(range)?, method: if is_sum { Method::Sum } else { Method::Tree } };
+    Some(Print { query, theirs: Fingerprint { count, hash }, parity: Parity(parity), ours })
+}
+
+fn write_announcement(it: &Announcement) -> AnnouncementItem {
+    (it.checksum, it.short_ids.iter().map(|it| (it.slice.0, it.tag)).collect())
+}
+
+fn read_announcement((checksum, members): AnnouncementItem) -> Option<Announcement> {
+    let short_ids = all(members, |(at, tag)| Some(ShortId { slice: read_slice(at)?, tag }))?;
+    Some(Announcement { short_ids, checksum, receipt: None })
 }
 
 fn write_id(id: &HalfId) -> (u64, u64) {

@@ -4,8 +4,8 @@ use tidewire_transaction::{Slice, TransactionId};
 
 use super::Identity;
 use crate::types::range::hull;
-use crate::wire::HalfId;
-use crate::{GapCause, NamedId, SliceRange};
+use crate::wire::{Announcement, HalfId, Naming};
+use crate::{GapCause, NamedId, Print, Salt, SliceRange};
 
 /// The stamps in which a departed peer may have held something that the node lacks, and what ends that.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,6 +39,20 @@ pub enum GapEnd {
         ids: Vec<HalfId>,
         /// It holds so many in each range.
         counts: Vec<(SliceRange, u64)>,
+    },
+    /// The pool has been shown to hold all that went into each of the peer's fingerprints. Each ends its own part.
+    Match {
+        /// That of the link.
+        salt: Salt,
+        /// Together they take in all the stamps.
+        prints: Vec<Print>,
+    },
+    /// The node has admitted every member of the peer's announcements.
+    Announced {
+        /// That of the run to which they were made.
+        naming: Naming,
+        /// Those that are left.
+        announcements: Vec<Announcement>,
     },
     /// The pool of the peer's very run has been imported whole, and had this ID.
     Import(TransactionId),
@@ -94,7 +108,7 @@ impl SavedGap {
     /// In a few bytes, and no weaker for denials. No arrival ends it, so no catch-up waits for it either.
     pub fn abridged(&self) -> Self {
         let (end, is_awaited) = match &self.end {
-            GapEnd::Arrival { .. } => (GapEnd::Return, false),
+            GapEnd::Arrival { .. } | GapEnd::Match { .. } | GapEnd::Announced { .. } => (GapEnd::Return, false),
             other => (other.clone(), self.is_awaited),
         };
         Self { peer: self.peer.clone(), stamps: Vec::from_iter(self.hull()), end, is_awaited, ..*self }
@@ -109,7 +123,13 @@ impl SavedGap {
         matches!(self.end, GapEnd::Time(_))
     }
 
+    /// How much room it takes, in IDs.
     pub(crate) fn id_count(&self) -> usize {
-        if let GapEnd::Arrival { ids, .. } = &self.end { ids.len() } else { 0 }
+        match &self.end {
+            GapEnd::Arrival { ids, .. } => ids.len(),
+            GapEnd::Match { prints, .. } => prints.iter().map(|it| 2 + it.parity.0.len() / 8).sum(),
+            GapEnd::Announced { announcements, .. } => announcements.iter().map(|it| 2 + it.short_ids.len()).sum(),
+            _ => 0,
+        }
     }
 }

@@ -1,4 +1,6 @@
 //! Telling one peer of a batch: by pushing it, as far as that peer has granted credit, and otherwise by announcing it.
+//!
+//! A push that may take long has a *preview* go ahead. Nothing else would tell the peer of the rest if the node died meanwhile.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +12,7 @@ use crate::context::{Context, Violation};
 use crate::measure::Rate;
 use crate::types::link_map::LinkMap;
 use crate::uploads::{Purpose, Uploads};
-use crate::wire::{Announcement, Naming, Receipt, SHORT_IDS_MAX, Selection};
+use crate::wire::{Announcement, Holding, Naming, Receipt, SHORT_IDS_MAX, Selection};
 use crate::{Instant, LinkId, Message, ShortId};
 
 /// How long an announcement can be asked for. Its receiver gives up on it sooner, but this node may read the request late.
@@ -21,6 +23,8 @@ const ANNOUNCEMENTS_MAX: usize = 4096;
 /// A link is loaded if it has been given so much in the time that it takes to find an uplink thin.
 const LOADED_BYTES: f64 = 32_000.0;
 const LOADED_FOR: Duration = Duration::from_secs(4);
+/// A push is prompt if it has at most so many bytes, beside what its link has lately been given in so many seconds.
+const PROMPT_PUSH: (f64, f64) = (8000.0, 0.25);
 
 /// Transactions that are passed on together, in the order of their admission. All links share one copy.
 pub(super) type Batch = Arc<[Item]>;
@@ -84,22 +88,29 @@ impl Outbox {
     pub fn send(&mut self, context: &mut Context, uploads: &mut Uploads, offering: Offering) -> Result<(), Violation> {
         let Offering { link, naming, more_bits, batch, mut indices, may_push, receipt } = offering;
         let outlet = self.links.entry(link).or_default();
+        let announced =
+            |at, indices| Announced { at, batch: batch.clone(), indices, more_bits, is_repeat: false, receipt };
         let credit = if may_push { outlet.credit.saturating_sub(outlet.pushed) as usize } else { 0 };
         // A receipt is for a whole batch, so that goes one way or the other.
         let is_whole = || credit >= indices.len() && indices.iter().all(|&at| batch[usize::from(at)].may_push);
         if credit > 0 && (receipt.is_none() || is_whole()) {
-            let pushed = indices.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit);
-            let entries: Vec<_> = pushed.map(|at| batch[usize::from(at)].entry).collect();
+            let pushed = Vec::from_iter(indices.extract_if(.., |&mut at| batch[usize::from(at)].may_push).take(credit));
+            let entries: Vec<_> = pushed.iter().map(|&at| batch[usize::from(at)].entry).collect();
             outlet.pushed += entries.len() as u64;
             if !entries.is_empty() {
-                outlet.give(context.now, &entries);
+                let prompt = PROMPT_PUSH.0 + PROMPT_PUSH.1 * outlet.given.per_second(context.now);
+                // The claim stands for submissions that have had to wait.
+                let is_queued = receipt.is_none() && uploads.is_backed_up(context.now, link);
+                if outlet.give(context.now, &entries) as f64 > prompt || is_queued {
+                    let preview = announced(context.now, pushed).name(naming, None);
+                    context
+                        .send(link, Message::Holding(Box::new(Holding::Preview(preview.checksum, preview.short_ids))));
+                }
                 uploads.add(context, link, Purpose::Push(receipt), entries)?;
             }
         }
         if !indices.is_empty() {
-            let announced =
-                Announced { at: context.now, batch: batch.clone(), indices, more_bits, is_repeat: false, receipt };
-            outlet.announce(context, link, naming, announced, receipt);
+            outlet.announce(context, link, naming, announced(context.now, indices), receipt);
         }
         Ok(())
     }
@@ -173,8 +184,11 @@ impl Default for Outlet {
 }
 
 impl Outlet {
-    fn give(&mut self, now: Instant, entries: &[Entry]) {
-        self.given.add(now, entries.iter().map(|entry| entry.size as usize).sum());
+    /// Returns their size.
+    fn give(&mut self, now: Instant, entries: &[Entry]) -> usize {
+        let size = entries.iter().map(|entry| entry.size as usize).sum();
+        self.given.add(now, size);
+        size
     }
 
     fn announce(

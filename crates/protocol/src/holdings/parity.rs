@@ -56,7 +56,7 @@ pub(super) fn place(salt: &Salt, key: Key, groups: usize) -> (u64, usize, u128) 
     (hash, (other >> 48) as usize & (groups - 1), u128::from(other) << 64 | u128::from(hash))
 }
 
-fn groups_in(size: usize) -> usize {
+pub(super) fn groups_in(size: usize) -> usize {
     size.div_ceil(GROUP_SIZE_MAX).next_power_of_two()
 }
 
@@ -92,14 +92,13 @@ impl<P: Pool> Holdings<P> {
         });
         for &Arrival { at, slice, key, .. } in self.arrivals.nearest_to(described_at, hull) {
             let (range, arrivals) = &mut arrivals[place(slice)];
-            arrivals.extend(range.contains(slice).then_some((at, key)));
+            arrivals.extend(range.contains(slice).then_some((at > described_at, key)));
         }
         let has_landed = |busy: &Busy| {
             let (_, arrivals) = &arrivals[place(busy.range.start)];
             self.work += price::RANGE + price::ARRIVAL * arrivals.len() as u64;
             let explains = |tally: &Tally| {
-                fingerprint(tally.count, tally.sum) == busy.theirs
-                    || explains(busy, salt, tally, described_at, arrivals)
+                fingerprint(tally.count, tally.sum) == busy.theirs || explains(busy, salt, tally, arrivals)
             };
             self.tally(busy.range, (salt, groups_in(busy.parity.0.len())), explains) == Ok(true)
         };
@@ -107,7 +106,8 @@ impl<P: Pool> Holdings<P> {
     }
 }
 
-fn explains(busy: &Busy, salt: &Salt, tally: &Tally, described_at: Instant, arrivals: &[(Instant, Key)]) -> bool {
+/// Each of the arrivals comes with whether it is later than the peer's word. The nearest to that are first.
+pub(super) fn explains(busy: &Busy, salt: &Salt, tally: &Tally, arrivals: &[(bool, Key)]) -> bool {
     let Parity(parity) = &busy.parity;
     let mut groups = vec![Group::default(); groups_in(parity.len())];
     let (size, mut total) = (parity.len() / groups.len(), (tally.count, tally.sum));
@@ -117,13 +117,13 @@ fn explains(busy: &Busy, salt: &Salt, tally: &Tally, described_at: Instant, arri
         groups[at].rest.0 = (ours ^ theirs) & bits;
     }
     // The first guess is what the node held when the peer spoke.
-    for &(_, key) in arrivals.iter().filter(|(at, _)| *at > described_at) {
+    for &(_, key) in arrivals.iter().filter(|(is_later, _)| *is_later) {
         let (hash, group, vector) = place(salt, key, groups.len());
         groups[group].rest.0 ^= vector & bits;
         total = with(total, (-1, hash.wrapping_neg()));
     }
     let mut guesses = Vec::new();
-    for &(at, key) in arrivals {
+    for &(is_later, key) in arrivals {
         let (hash, number, vector) = place(salt, key, groups.len());
         let Group { members, basis, rest } = &mut groups[number];
         // With two bytes to spare, a solution is no accident.
@@ -132,7 +132,7 @@ fn explains(busy: &Busy, salt: &Salt, tally: &Tally, described_at: Instant, arri
             continue;
         }
         let row = basis.iter().fold((vector & bits, 1 << members.len()), reduce);
-        members.push(if at > described_at { (1, hash) } else { (-1, hash.wrapping_neg()) });
+        members.push(if is_later { (1, hash) } else { (-1, hash.wrapping_neg()) });
         if row.0 != 0 {
             basis.push(row);
             *rest = reduce(*rest, &row);

@@ -72,7 +72,7 @@ fn place(ParityQuery { salt, groups, .. }: ParityQuery, key: Key) -> (usize, u12
     (((u128::from(group) * groups as u128) >> 64) as usize, u128::from(high) << 64 | u128::from(low))
 }
 
-fn reduce(vector: u128, basis: &[u128]) -> u128 {
+pub(super) fn reduce(vector: u128, basis: &[u128]) -> u128 {
     basis.iter().fold(vector, |vector, other| vector.min(vector ^ other))
 }
 

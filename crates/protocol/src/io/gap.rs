@@ -29,7 +29,7 @@ pub enum GapCause {
     HeldAlone,
     /// It was passing on a backlog, and left before the node had ever been found to hold all that it did there.
     NeverCovered,
-    /// It differed there, and does not say what it holds alone.
+    /// Its hashes differed there, and nothing that it said or that has come since accounts for that.
     NoClaim,
     /// It could not or would not say what it held.
     Undescribed,

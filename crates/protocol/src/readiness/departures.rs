@@ -46,9 +46,9 @@ impl Readiness {
         if least == Weight::Any || it.is_firm {
             let (awaited_to, flooded) = (is_awaited.then(|| self.latest_stamp()), self.flooded_slices());
             let is_compared = it.cover.was_asked || it.deliveries.is_sending(now);
-            let has_stand_in = self.has_stand_in(link, it);
-            let departure = Departure { peer: &it.identity, awaited_to, is_compared, has_stand_in, flooded, ids_max };
-            gaps.extend(self.tracker.would_leave(link, &departure));
+            let (peer, salt, latest) = (&it.identity, it.salt, self.latest_stamp());
+            let departure = Departure { peer, salt, awaited_to, is_compared, flooded, latest, ids_max };
+            gaps.extend(self.tracker.would_leave(now, link, &departure));
         }
         if !it.has_handed_over {
             // Only the wait for what it has not shown lapses.
@@ -61,21 +61,10 @@ impl Readiness {
             } else if self.is_unprobed_supplier(now, it) {
                 gaps.push(anything(!it.record.has_answered && !self.tracker.has_sampled(link)));
             }
-            // Without a claim, the submissions that it has announced are all that is known of those that it holds alone.
-            // It announces a burst only a little ahead, so the rest may reach the present.
-            let burst = it.record.submissions.filter(|_| least == Weight::Any && !self.tracker.has_claimed(link));
-            gaps.extend(burst.map(|it| undescribed(SliceRange { end: it.end.max(self.present), ..it })));
         }
         let is_borne_out = it.deliveries.is_delivering(now) || self.absence.as_ref().is_some_and(|it| it.has_fetched);
         gaps.iter_mut().filter(|gap| gap.is_awaited && !gap.is_wait()).for_each(|gap| gap.is_borne_out = is_borne_out);
         gaps
-    }
-
-    fn has_stand_in(&self, link: LinkId, peer: &Witness) -> bool {
-        let has_backlog = |link| self.tracker.has_backlog(link, self.flooded_slices().start);
-        let mut others =
-            self.witnesses.iter().filter(|(_, it)| it.identity.key != peer.identity.key && !it.record.is_silent);
-        has_backlog(link) && others.any(|(&other, _)| has_backlog(other))
     }
 
     fn credit_of(&self, now: Instant, link: LinkId, it: &Witness) -> Credit {

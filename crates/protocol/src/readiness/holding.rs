@@ -6,10 +6,10 @@ use tidewire_transaction::{Entry, Slice, TransactionId};
 use super::Readiness;
 use crate::absence::{Admitted, GapTracker, Occasion, Origin};
 use crate::context::Context;
-use crate::holdings::Holdings;
+use crate::holdings::{Clue, Holdings};
 use crate::links::Peer;
-use crate::types::range::{FLOODED_SLICES, join};
-use crate::wire::{Features, HalfId, Holding, Method, Parts, Query};
+use crate::types::range::{FLOODED_SLICES, intersection, join};
+use crate::wire::{Announcement, Features, HalfId, Holding, Method, Naming, Parts, Query};
 use crate::{Instant, LinkId, Message, Pool, Reached, SliceRange};
 
 /// So many of a peer's lists, and words of what is unlisted, are saved at once.
@@ -33,6 +33,10 @@ impl<P: Pool> Admitted for Holdings<P> {
 
     fn count_in(&mut self, range: SliceRange) -> Option<u64> {
         self.require_settled(range).ok().map(|()| self.count(range))
+    }
+
+    fn matches(&mut self, clue: Clue, has_peer_gone: bool) -> Option<bool> {
+        Holdings::matches(self, clue, has_peer_gone)
     }
 
     fn for_each_in(&mut self, range: SliceRange, mut visit: impl FnMut(Entry)) -> bool {
@@ -108,6 +112,10 @@ impl Readiness {
         let differing = &ranges(|_, it| !matches!(it, Parts::Same | Parts::Refused));
         self.confirmed(context.now, link, context.now, same);
         self.tracker.covered(link, context.now, same);
+        let has_answered = |key| self.witnesses.values().any(|it| it.identity.key == key && it.record.has_answered);
+        if !differing.is_empty() && self.witnesses.get(&link).is_some_and(|it| !has_answered(it.identity.key)) {
+            self.tracker.probe_differs(context.now, link, &intersection(differing, &[self.all_stamps()]));
+        }
         self.tell_ids(context, holdings, link, Occasion::Echoing { same, differing });
     }
 
@@ -154,6 +162,19 @@ impl Readiness {
             }
         });
         self.record_new_gap(now, link);
+    }
+
+    /// The flood has not settled an announcement in time, which came then. Only stamps in the `span` count.
+    pub fn keep_announcement(
+        &mut self,
+        now: Instant,
+        span: SliceRange,
+        (link, naming): (LinkId, Naming),
+        it: (Announcement, Instant),
+    ) {
+        if it.0.stamps().within(span).width() > 0 {
+            self.tracker.announced(now, link, naming, it);
+        }
     }
 
     /// A peer has given these as landmarks of its log.

@@ -130,6 +130,11 @@ impl Readiness {
         {
             self.last_pools_due_at = now + REST_FOR_EACH * held as u32;
         }
+        self.cover_last_pools(now);
+    }
+
+    /// That goes for all that those peers have shown since, up to the end of their links.
+    pub(super) fn cover_last_pools(&mut self, now: Instant) {
         for (&link, it) in self.witnesses.iter().filter(|(_, it)| it.is_leaving) {
             if let Stage::Covered { range, .. } = it.last_pool.stage {
                 self.tracker.covered(link, now, &[range]);

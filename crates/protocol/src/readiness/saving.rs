@@ -73,7 +73,7 @@ impl Readiness {
             let ids_max = ids_left.max(LINK_IDS_MIN);
             let gaps = match self.witnesses.get(&link) {
                 Some(it) => self.gaps_of(now, (link, it), ids_max),
-                None => self.gaps_of_circuit(link, ids_max),
+                None => self.gaps_of_circuit(now, link, ids_max),
             };
             ids_left = ids_left.saturating_sub(gaps.iter().map(SavedGap::id_count).sum());
             all.extend(gaps);

@@ -7,7 +7,7 @@ use super::pacing::BACKLOG_FROM;
 use super::{Pair, Scope};
 use crate::context::Violation;
 use crate::context::work::price;
-use crate::holdings::{self, Busy};
+use crate::holdings::{self, Busy, Print};
 use crate::types::range::live_at;
 use crate::wire::{Features, Fingerprint, Method, Parity, Parts, Query, SliceFingerprint};
 use crate::{Instant, Pool, SliceRange, Unreadable};
@@ -23,6 +23,8 @@ pub(crate) struct Findings {
     /// Of the probe that this answers, or of the look that it follows up.
     pub scope: Option<Scope>,
     pub is_echo: bool,
+    /// It is the first of its link that takes in the flood's slices.
+    pub is_first: bool,
     /// It is the answer to a terse probe, and differs somewhere. That is reported, and not followed up.
     pub is_outline: bool,
     /// The flood's slices, if they were asked for only to be reported.
@@ -83,8 +85,12 @@ impl Difference {
         self.ours.checked_sub(self.theirs.count).filter(|&it| it > BACKLOG_FROM && !self.may_be_in_flight)
     }
 
-    pub(super) fn take_busy(&mut self) -> Busy {
-        Busy { range: self.query.range, theirs: self.theirs, parity: std::mem::take(&mut self.parity) }
+    pub fn print(&self) -> Print {
+        Print { query: self.query, theirs: self.theirs, parity: self.parity.clone(), ours: self.ours }
+    }
+
+    pub(super) fn busy(&self) -> Busy {
+        Busy { range: self.query.range, theirs: self.theirs, parity: self.parity.clone() }
     }
 }
 

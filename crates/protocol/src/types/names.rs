@@ -62,7 +62,7 @@ const WIDE: u32 = 1 << 31;
 
 /// How one node wants transactions named to it. It asks the same of all its peers, so that it can see when two of them
 /// announce the same thing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Naming {
     /// Drawn when the node starts.
     pub salt: Salt,

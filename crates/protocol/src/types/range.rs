@@ -121,10 +121,11 @@ pub(crate) fn join(ranges: &mut Vec<SliceRange>) {
 
 /// Joins the nearest neighbours among ranges that are in order, until there are only so many.
 pub(crate) fn coarsen(ranges: &mut Vec<SliceRange>, most: usize) {
-    while ranges.len() > most
-        && let Some(at) = (1..ranges.len()).min_by_key(|&at| ranges[at].start.0 - ranges[at - 1].end.0)
-    {
-        ranges[at - 1].end = ranges.remove(at).end;
+    if let excess @ 1.. = ranges.len().saturating_sub(most.max(1)) {
+        let mut borders = Vec::from_iter(1..ranges.len());
+        borders.sort_by_key(|&at| ranges[at].start.0 - ranges[at - 1].end.0);
+        borders[..excess].iter().for_each(|&at| ranges[at - 1].end = ranges[at].start);
+        join(ranges);
     }
 }
 

@@ -53,7 +53,7 @@ impl Message {
     pub fn fits_circuit(&self) -> bool {
         match self {
             Self::Bodies { reason, .. } => reason.is_backlog(),
-            Self::Holding(holding) => !matches!(**holding, Holding::Claim(_) | Holding::Kept(_)),
+            Self::Holding(holding) => !matches!(**holding, Holding::Claim(_) | Holding::Kept(_) | Holding::Preview(..)),
             Self::Custody(_) => true,
             Self::Circuit(_) | Self::Check(_) | Self::Survey { .. } | Self::Surveyed(_) => false,
             _ => matches!(self.traffic(), Traffic::Probes | Traffic::Fingerprints | Traffic::Sketches),

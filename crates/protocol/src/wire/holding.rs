@@ -2,11 +2,11 @@
 
 use tidewire_transaction::TransactionId;
 
-use super::HalfId;
 use super::format::List::Rest;
 use super::format::{Usual, layout};
 use super::replay::STAMPS;
-use crate::SliceRange;
+use super::{HalfId, Message};
+use crate::{ShortId, SliceRange};
 
 /// One of those.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub enum Holding {
     Unlisted(Vec<SliceRange>),
     /// In these stamps my samples leave out some of what I held before this link. They are in order.
     Sparse(Vec<SliceRange>),
+    /// I hold these, and their push or their announcement follows. They are given as in an announcement, with the checksum.
+    Preview(u64, Vec<ShortId>),
 }
 
 /// What a node has accepted or imported, and has not seen two peers get.
@@ -50,6 +52,21 @@ impl Holding {
     pub const KEPT_MAX: usize = 2048;
 }
 
+impl Message {
+    /// Whether it shows what its sender holds, and so must not wait behind bodies.
+    pub fn is_evidence(&self) -> bool {
+        matches!(self, Self::Announce(_)) || matches!(self, Self::Holding(it) if !matches!(**it, Holding::Kept(_)))
+    }
+
+    /// What goes ahead for such a message, and whether that still has to follow in its place. Only a claim need not, since an
+    /// answer that it has overtaken cannot take it back.
+    pub fn into_overtaking(self) -> (Self, bool) {
+        let follows = !matches!(&self, Self::Holding(it) if matches!(**it, Holding::Claim(_)));
+        let Self::Announce(it) = self else { return (self, follows) };
+        (Self::Holding(Box::new(Holding::Preview(it.checksum, it.short_ids))), follows)
+    }
+}
+
 layout! { Holding, "type":
     [120] => [Self::Claim(Claim { stamps, last: None, names })] stamps, names: Rest(Holding::NAMES_MAX, Usual);
     [121] => [Self::Claim(Claim { stamps, last: Some(last), names })] stamps, last, names: Rest(Holding::NAMES_MAX, Usual);
@@ -58,8 +75,9 @@ layout! { Holding, "type":
     [124] => [Self::Inventory(ids)] ids: Rest(Holding::INVENTORY_MAX, Usual);
     [125] => [Self::Unlisted(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
     [126] => [Self::Sparse(ranges)] ranges: Rest(Holding::UNLISTED_MAX, STAMPS);
+    [127] => [Self::Preview(checksum, short_ids)] checksum, short_ids;
 }
 
 pub(super) fn is_holding(message: &[u8]) -> bool {
-    matches!(message, [120..=126, ..])
+    matches!(message, [120..=127, ..])
 }

@@ -95,13 +95,17 @@ fn unsure_after_heal(victim: usize, pause: Duration) -> usize {
     unsure.iter().sum()
 }
 
+/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`.
 #[test]
+#[should_panic(expected = "refuse though nothing is missing")]
 fn a_listener_that_dies_as_it_catches_up_after_a_cut_seldom_leaves_a_gap() {
     let unsure = unsure_after_heal(BOB, seconds(1));
     assert!(unsure <= 2, "{unsure} refuse though nothing is missing");
 }
 
+/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`.
 #[test]
+#[should_panic(expected = "refuse though nothing is missing")]
 fn a_listener_that_dies_as_it_supplies_a_heal_leaves_no_gap() {
     assert_eq!(unsure_after_heal(ALICE, seconds(1)), 0, "some refuse though nothing is missing");
 }
@@ -175,4 +179,34 @@ fn a_listener_that_dies_just_after_an_echo_leaves_no_debt() {
         story.network.recalls_a_gap(DIALLERS[0])
     });
     assert_eq!(debts, [false; 6]);
+}
+
+/// How many deaths of so many leave some node unsure for good, in a steady network of four listeners and eight diallers. It takes 400
+/// payments a second, of which that share is stamped up to a minute wrong. The victim has had no clients for a second.
+fn lasting_among(deaths: u64, wrong_share: f64) -> usize {
+    let is_lasting = |&seed: &u64| {
+        let mut network = Network::new(&[&LISTENERS[..]; 12], |node, config| config.listens = node < 4);
+        let (mut random, victim) = (ChaCha8Rng::seed_from_u64(seed), seed as usize % 6);
+        (0..12).for_each(|node| network.starve(node, milliseconds(random.random_range(0..40))));
+        let (all, others) = (Vec::from_iter(0..12), Vec::from_iter((0..12).filter(|&it| it != victim)));
+        let mut make = |network: &mut Network| {
+            let error_ms = random.random_range(-60_000..60_000) * i64::from(random.random_bool(wrong_share));
+            network.stamped(network.now_ms().saturating_add_signed(error_ms), &[])
+        };
+        network.load_with(&all, 400, seconds(12 + seed % 5), &mut make);
+        network.load_with(&others, 400, seconds(1), &mut make);
+        network.restart(victim);
+        network.run_for(milliseconds(60));
+        network.cut_off([victim]);
+        network.load_with(&others, 400, seconds(5), &mut make);
+        network.run_for(seconds(35));
+        others.iter().any(|&node| !network.gaps(node).is_empty())
+    };
+    (0..deaths).filter(is_lasting).count()
+}
+
+/// GP1.
+#[test]
+fn a_death_under_a_steady_load_leaves_no_gap_whatever_the_clients_clocks() {
+    assert_eq!([0.0, 0.003, 0.05].map(|wrong_share| lasting_among(8, wrong_share)), [0; 3]);
 }

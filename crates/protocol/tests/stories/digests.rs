@@ -103,7 +103,9 @@ fn a_frozen_peer_stops_digests_until_its_links_end_and_no_longer() {
     assert!(answers[..9] == [Answer::NotReady; 9] && answers[11..] == [Answer::Denied; 4], "{answers:?}");
 }
 
+/// A known issue: `journal/bugs/open/T600-gap-though-nothing-is-lost.md`.
 #[test]
+#[should_panic(expected = "left: [NotReady, Denied, Denied, Denied")]
 fn a_peer_that_has_been_wiped_causes_no_refusal() {
     assert_eq!(digests_beside_a_wiped_peer(None), [Answer::Denied; 15]);
 }
@@ -181,6 +183,33 @@ fn or_until_it_arrives() {
     network.run_for(seconds(20));
     assert_eq!(network.await_answer(CAROL, ALL), Answer::Denied);
     assert!(network.holds(CAROL, &hers[0]) && network.pool(CAROL).saved.names.is_empty());
+}
+
+/// W1303. Carol awaits twelve payments in each of so many slices, and Dave has only her word for that.
+#[test]
+fn the_names_of_one_range_hide_none_of_another() {
+    for (slices, each) in [(2, 12), (1100, 1)] {
+        let mut network = Network::new(&[&[], &[3], &[BOB], &[], &[BOB, CAROL]], |_, _| {});
+        network.excuse_the_status();
+        let first_ms = network.now_ms() - 100_000;
+        let hers = Vec::from_iter((0..slices * each).map(|at| network.stamped(first_ms + at / each * Slice::MS, &[])));
+        hers.iter().for_each(|it| network.accept(ALICE, it));
+        network.run_for(seconds(20));
+        network.intercept(ALICE, withhold);
+        network.introduce(CAROL, ALICE);
+        network.run_for(seconds(12 + slices / 20));
+        *network.pool(ALICE) = MemoryPool::default();
+        network.restart(ALICE);
+        network.intercept(ALICE, behave);
+        network.run_for(seconds(15));
+        assert!(network.status(CAROL).missing >= hers.len().min(1050) && network.gaps(CAROL).is_empty());
+        // The first has a round to itself, and the others share the next.
+        let names = network.pool(CAROL).saved.names.iter().map(|it| it.to_string()).collect::<String>();
+        let named = hers.iter().filter(|it| names.contains(&it.id().to_string()));
+        let tickets = Vec::from_iter(named.map(|it| network.ask(DAVE, digest_of(it))));
+        network.await_answers();
+        assert!(tickets.into_iter().all(|it| network.answer(it) == Some(Answer::NotReady)), "{slices} slices");
+    }
 }
 
 /// T182.

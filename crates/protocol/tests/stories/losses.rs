@@ -466,9 +466,8 @@ fn a_site_that_is_lost_as_a_whole_hides_nothing_in_its_backlog() {
     assert_undenied_in(&[3_000_018, 3_000_101, 3_000_201, 3_000_216, 3_000_663, 3_001_428, 3_001_772]);
 }
 
-/// A known issue: `journal/bugs/open/W601-holder-dies-before-it-has-told.md`.
+/// W601.
 #[test]
-#[should_panic(expected = "a lost payment is denied")]
 fn nor_should_it_in_any_world_that_debts_got_right() {
     assert_undenied_in(&[3_000_130, 3_000_148, 3_001_389, 3_001_444, 3_001_473, 3_001_612, 3_001_620]);
 }
