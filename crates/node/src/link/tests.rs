@@ -195,8 +195,9 @@ async fn replies_overtake_queued_bodies_but_neither_a_doubt_nor_each_other() {
 #[tokio::test]
 async fn evidence_overtakes_bodies_that_wait_and_all_but_a_claim_comes_again_in_its_place() {
     let (mut bench, port) = (Bench::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    socket2::SockRef::from(&port).set_recv_buffer_size(4096).unwrap();
+    socket2::SockRef::from(&port).set_recv_buffer_size(65_536).unwrap();
     let near = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+    crate::socket::limit_unsent(&near, 65_536);
     let (far, (ours, theirs)) = (port.accept().await.unwrap().0, handshake::tests::shake_hands().await);
     let (outbox, _) =
         bench.network.open(LinkId(0), Channel { session: ours, ip: None, stream: near, redial: None }, true);
