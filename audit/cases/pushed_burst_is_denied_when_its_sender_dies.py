@@ -42,4 +42,5 @@ def is_denied(is_relay: bool, size: int) -> bool:
     return "absent" in states
 
 
-sys.exit(int(any([is_denied(is_relay, size) for is_relay in (False, True) for size in (400, 8000)])))
+denials = [is_denied(is_relay, size) for is_relay in (False, True) for size in (400, 8000)]
+sys.exit(int(any(denials)))
