@@ -53,6 +53,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [ablations](decisions/ablations.md) | What each rule buys, and the two that bought nothing |
 | [siege](decisions/siege.md) | A node with one honest peer among 32 |
 | [orphans](decisions/orphans.md) | Limiting the memory for orphans, so that no one link can fill it |
+| [releasing-orphans](decisions/releasing-orphans.md) | Why each arrival pays for the release of orphans, so that payments with many parents heal |
 | [stuffed-slices](decisions/stuffed-slices.md) | A million transactions in one slice |
 | [unasked-answers](decisions/unasked-answers.md) | Unsolicited answers that took sixteen times their size in memory |
 | [readiness](decisions/readiness.md), [wiped-nodes](decisions/wiped-nodes.md) | When a node may say that it has caught up |

@@ -5,7 +5,7 @@
 
 use foldhash::{HashMap, HashSet};
 use std::time::Duration;
-use tidewire_protocol::Relay;
+use tidewire_protocol::{Pool, Relay};
 use tidewire_transaction::TransactionId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -100,7 +100,9 @@ impl Receipts {
         for (id, has_receipt) in relay.first_hops() {
             known.entry(*id).and_modify(|known| *known = Some(has_receipt).max(*known));
         }
-        self.waiting.iter_mut().for_each(|(request, _)| request.ids.retain(|id| known[id] != Some(true)));
+        // No peer takes what has become void, and its client is told that instead.
+        let is_awaited = |id: &TransactionId| known[id] != Some(true) && !relay.pool().is_void(id);
+        self.waiting.iter_mut().for_each(|(request, _)| request.ids.retain(is_awaited));
         let now = Instant::now();
         let is_out_of_time = answer_by.is_some_and(|time| time <= now);
         for (done, _) in

@@ -19,6 +19,8 @@ const RUNS_MAX: usize = 1 << 15;
 const READ_AT_ONCE_MAX: u64 = 64;
 /// One audit goes through so many entries, in some 5 ms.
 const AUDIT_ENTRIES: u64 = 1 << 15;
+/// About a batch. With more bytes than this unaudited, children that wait are kept waiting.
+const UNAUDITED_MAX: u64 = 512 << 10;
 
 pub(super) struct Lookout {
     watch: Watch,
@@ -28,6 +30,8 @@ pub(super) struct Lookout {
     /// The slices to be audited, each with the bytes that it has gained, in both orders.
     gains: BTreeMap<Slice, u64>,
     by_gain: BTreeSet<(u64, Slice)>,
+    /// The sum of those, and what the slices had gained that are being audited.
+    unaudited: (u64, u64),
     /// Those that an audit could not read. They wait for a [retry](Self::retry).
     unread: BTreeSet<Slice>,
 }
@@ -40,8 +44,8 @@ pub(super) struct Audited(Vec<Evidence>, Vec<Slice>);
 
 impl Lookout {
     pub fn new() -> Self {
-        let (overlaps, revocations, gains, by_gain, unread) = Default::default();
-        Self { watch: Watch::new(RUNS_MAX), overlaps, revocations, gains, by_gain, unread }
+        let (overlaps, revocations, gains, by_gain, unaudited, unread) = Default::default();
+        Self { watch: Watch::new(RUNS_MAX), overlaps, revocations, gains, by_gain, unaudited, unread }
     }
 
     pub fn admitted(&mut self, store: &mut BufferedStore, voids: &Voids, transaction: &Transaction, entry: &Entry) {
@@ -104,8 +108,9 @@ impl Lookout {
     pub fn next_audit(&mut self, pool: Kept) -> Option<Audit> {
         let (mut slices, mut entries) = (Vec::new(), 0);
         while entries < AUDIT_ENTRIES
-            && let Some((_, slice)) = self.by_gain.pop_last()
+            && let Some((gain, slice)) = self.by_gain.pop_last()
         {
+            self.unaudited = (self.unaudited.0 - gain, self.unaudited.1 + gain);
             self.gains.remove(&slice);
             slices.push(slice);
             entries += pool.count(slice).max(READ_AT_ONCE_MAX);
@@ -115,11 +120,17 @@ impl Lookout {
 
     pub fn conclude(&mut self, Audited(found, unread): Audited) -> Vec<Evidence> {
         self.unread.extend(unread);
+        self.unaudited.1 = 0;
         found
     }
 
     pub fn retry(&mut self) {
         std::mem::take(&mut self.unread).into_iter().for_each(|slice| self.put_off(slice, 0));
+    }
+
+    /// Whether it has found an overlap that has yet to be acted on, or could have overlooked much.
+    pub fn may_be_overspent(&self) -> bool {
+        !self.overlaps.is_empty() || self.unaudited.0 + self.unaudited.1 > UNAUDITED_MAX
     }
 
     /// Whether no slice waits for an audit.
@@ -135,6 +146,7 @@ impl Lookout {
         let gain = self.gains.entry(slice).or_default();
         self.by_gain.remove(&(*gain, slice));
         *gain += bytes;
+        self.unaudited.0 += bytes;
         self.by_gain.insert((*gain, slice));
     }
 }

@@ -177,6 +177,10 @@ impl Warden {
         news
     }
 
+    pub fn may_be_overspent(&self) -> bool {
+        self.lookout.may_be_overspent()
+    }
+
     pub fn damaged(&mut self, store: &Store, slices: &[Slice]) {
         for &slice in slices {
             self.view.damaged(store.kept(), slice);

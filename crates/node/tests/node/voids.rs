@@ -340,6 +340,50 @@ fn a_node_with_no_room_for_a_void_gives_no_digest_of_its_period() {
     assert_eq!(node.get_when_ready(&format!("/v1/digest?to_ms={}", u64::from(step + 100) * Period::STEP_MS)).0, 200);
 }
 
+/// Sends a batch, and leaves its answer to the caller.
+fn begin_batch(node: &TestNode, query: &str, members: &[Transaction]) -> std::net::TcpStream {
+    let batch = Vec::from_iter(members.iter().flat_map(framed));
+    let mut client = node.begin("POST", &format!("/v1/batches{query}"), batch.len());
+    client.write_all(&batch).unwrap();
+    client
+}
+
+/// H1363.
+#[test]
+fn children_that_have_waited_are_admitted_no_further_than_their_first_overlap() {
+    let (node, thief, parent) = (TestNode::start_alone(own), Sponsor::new(1, 100), Sponsor::new(2, 100).pay(&[]));
+    let children = [(); 200].map(|()| thief.pay_with(parent.id().created_ms, &[*parent.id()], 0));
+    let client = begin_batch(&node, "", &children);
+    eventually("they are checked", || node.metric("tidewire_validator_transactions_total") >= 200);
+    node.accept(&Sponsor::new(3, 100).pay(&[]));
+    node.accept(&parent);
+    assert!(!String::from_utf8(answer(client).unwrap().1).unwrap().contains("accepted"));
+    assert_eq!(node.json("GET", "/v1/status", b"")["transactions"], 4);
+}
+
+/// T1361. The node has no peer, and the parent's grant stays good.
+#[test]
+fn a_submission_that_waits_for_a_parent_or_a_receipt_ends_once_it_is_void() {
+    let (node, mut sponsor, parent) = (start(&[]), Sponsor::new(1, 100), Sponsor::new(2, 100).pay(&[]));
+    let (child, relayed, began) = (sponsor.pay(&[*parent.id()]), sponsor.pay(&[]), std::time::Instant::now());
+    let clients = [begin_batch(&node, "", &[child]), begin_batch(&node, "?until=relayed", &[relayed])];
+    eventually("one waits for a receipt", || node.metric("tidewire_api_waiters") == 1);
+    node.accept(&sponsor.revocation());
+    for client in clients {
+        assert_eq!(serde_json::from_slice::<Value>(&answer(client).unwrap().1).unwrap()["results"][0]["code"], "void");
+    }
+    assert!(began.elapsed().as_secs() < 7, "their waits have run out");
+}
+
+/// W1360.
+#[test]
+fn a_void_payment_whose_parent_is_too_old_is_invalid() {
+    let (node, mut sponsor) = (TestNode::start_alone(own), Sponsor::new(1, 100));
+    let ancient = *Transaction::new(1, &[], b"").unwrap().id();
+    node.accept(&sponsor.revocation());
+    eventually("it is invalid", || node.submit(&sponsor.pay(&[ancient])) == "invalid");
+}
+
 /// Sends a message behind each echo, if it has one, and counts the links that the driver refuses.
 struct Meddler(Option<Message>, Arc<AtomicUsize>, VecDeque<Output>);
 

@@ -43,9 +43,34 @@ fn an_orphan_whose_release_has_been_put_off_is_admitted_when_it_comes_again() {
     node.intake.orphan_lookups = LOOKUPS_MAX;
     node.receive(ALICE, &parent);
     assert!(node.holdings().orphans.contains(orphan.id()));
+    node.intake.orphan_lookups = 2 * LOOKUPS_MAX;
     node.receive(ALICE, &orphan);
     assert_eq!(node.holdings().pool.contains(orphan.id()), Ok(true));
     assert_eq!(node.holdings().orphans.size(), 0);
+}
+
+/// N1362. No time passes, so the orphans get no step but the first.
+#[test]
+fn orphans_with_many_parents_are_released_faster_than_their_descendants_come() {
+    let (mut node, mut chain) = (Node::new(), vec![child(&[], 0, 0, 8)]);
+    for number in 1..4500 {
+        chain.push(child(&Vec::from_iter(chain.iter().rev().take(64)), 0, number, 8));
+    }
+    chain[1..2000].iter().chain(&chain[..1]).for_each(|body| node.receive(ALICE, body));
+    assert!(node.holdings().orphans.size() > 0 && node.intake.deadline().is_some());
+    chain[2000..].iter().for_each(|body| node.receive(ALICE, body));
+    assert_eq!((node.holdings().orphans.size(), node.intake.admitted.len()), (0, chain.len()));
+}
+
+#[test]
+fn orphans_that_were_put_off_take_no_more_steps_if_their_parent_is_lost() {
+    let (mut node, parent) = (Node::new(), child(&[], 0, 0, 8));
+    node.intake.put_off.insert(*parent.id());
+    node.intake.orphan_lookups = 2 * LOOKUPS_MAX;
+    node.receive(ALICE, &child(&[&parent], 0, 0, 8));
+    node.intake.orphan_lookups = 0;
+    node.receive(ALICE, &child(&[], 0, 1, 8));
+    assert!(node.holdings().orphans.awaits(parent.id()) && node.intake.deadline().is_none());
 }
 
 /// Many strangers have overdrawn the room, so each orphan that is filed anew makes stubs of others.
