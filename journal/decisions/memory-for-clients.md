@@ -41,4 +41,5 @@ So a large body is shared, which serves the honest crowd, and the wait is for wh
 ## Wrong guesses
 
 - That small chunks could be entered in the ledger like others. 17,900 of them are more than the budget, so a large one would never have had its turn.
+- That a customer at its share could have anybody's overdue loans called in, and that a line shows by its lock. Those were [T1364](../bugs/closed/T1364-share-ends-anothers-upload.md) and [W1365](../bugs/closed/W1365-relayed-false-at-once.md).
 - That the search for a loan to call in was cheap. It went through all loans at each request while memory was short. It now rests for 10 ms after it has found nothing.

@@ -7,7 +7,7 @@
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderValue, Method, Request, Version, header, request::Parts};
+use axum::http::{HeaderValue, Method, Request, Version, header};
 use axum::response::Response;
 use bytes::BufMut;
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -139,18 +139,20 @@ pub(super) async fn converse(api: Arc<Api>, (stream, from, number): Newcomer, cl
 }
 
 /// Waits until the other machine has acknowledged all that was written, for as long as that gets anywhere. A reset would drop the rest.
-async fn delivery(client: &Client, stream: &TcpStream) {
+/// Returns whether it has.
+async fn delivery(client: &Client, stream: &TcpStream) -> bool {
     let mut progress = (0, Instant::now());
     while let Some(flight) = socket::flight(stream).filter(|it| it.acked < it.written) {
         if flight.acked > progress.0 {
             progress = (flight.acked, Instant::now());
         } else if progress.1.elapsed() > LINGER {
-            return;
+            return false;
         }
         // A stop ends once nothing happens any more.
         client.note_activity();
         sleep(LAST_CALL_GRACE).await;
     }
+    true
 }
 
 /// Reads and drops what comes. Anyone can be refused, and can then send without end, so it goes at a stranger's pace.
@@ -218,14 +220,28 @@ impl Connection<'_> {
             outcome = &mut serving => return outcome,
             _ = last_call.next() => serving.as_mut().graceful_shutdown(),
         }
-        serving.await
+        self.while_answers_leave(serving).await
     }
 
     async fn quiet_after_last_call(&self) {
         after_last_call(self.api).await;
-        while !self.exchange.lock().is_quiet() || self.has_unread_bytes() {
-            sleep(LAST_CALL_GRACE).await;
-        }
+        let quiet = async {
+            while !self.exchange.lock().is_quiet() || self.has_unread_bytes() {
+                sleep(LAST_CALL_GRACE).await;
+            }
+        };
+        self.while_answers_leave(Box::pin(quiet)).await;
+    }
+
+    /// Keeps a stop waiting meanwhile, if a submitter is still taking its answers. A full socket shows that too seldom.
+    async fn while_answers_leave<T>(&self, work: impl Future<Output = T> + Unpin) -> T {
+        let leaving = Box::pin(async {
+            while !self.submits.load(Relaxed) || delivery(&self.client, &self.stream()).await {
+                sleep(LAST_CALL_GRACE).await;
+            }
+            std::future::pending().await
+        });
+        futures_util::future::select(work, leaving).await.factor_first().0
     }
 
     /// It asks the kernel, since a runtime that is overloaded hears of them late.
@@ -281,11 +297,11 @@ impl Connection<'_> {
         }
         let mut response = match (customer, Options::if_plain(&request, has_token)) {
             (Some(customer), Some(options)) if customer.require(Scope::Submit).is_ok() => {
-                let (Parts { headers, uri, .. }, body) = request.map(Body::new).into_parts();
-                let from = Submitter::new(self.client.clone(), customer, &headers, options);
-                match uri.path() {
-                    BATCHES => self.api.answer_batch(&from, body).await,
-                    _ => self.api.submit_one(&from, body).await,
+                let from = Submitter::new(self.client.clone(), customer, request.headers(), options);
+                // The head would keep hyper's first buffer, and a body that comes later would take another.
+                match (request.uri().path() == BATCHES, Body::new(request.into_body())) {
+                    (true, body) => self.api.answer_batch(&from, body).await,
+                    (false, body) => self.api.submit_one(&from, body).await,
                 }
             }
             (customer, _) => Box::pin(self.route(request, customer)).await?,

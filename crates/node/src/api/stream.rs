@@ -339,7 +339,7 @@ impl Stream {
         Some((api.read(from, heard).await, is_due))
     }
 
-    async fn answer_child(self: Arc<Self>, index: u64, child: Early) {
+    async fn answer_child(self: Arc<Self>, index: u64, child: Box<Early>) {
         let answer = self.api.answer_early(&self.from, child).await;
         self.send_answers(index, &[answer], |_| true);
     }

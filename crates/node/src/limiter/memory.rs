@@ -10,7 +10,9 @@
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tidewire_protocol::CustomerId;
 use tokio::sync::oneshot;
 
 use super::{Client, Ledger, Limiter, Purpose, upload};
@@ -36,6 +38,8 @@ const CHUNK_SHARE: usize = 8;
 const FRUGAL_CHUNK: usize = 16 << 10;
 /// The rest after a search through all loans has freed too little. The first in line tries as often.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(10);
+/// So many of a customer's unread answers are looked at for each refusal.
+const UNREAD_SEARCHED_MAX: usize = 64;
 
 impl Purpose {
     /// Under a flood of so many transactions a second.
@@ -54,6 +58,8 @@ pub(super) struct Budget {
     pub loans: BTreeMap<u64, Debt>,
     /// The numbers of those that are for a body that is still coming.
     pub uploads: BTreeSet<u64>,
+    /// And of those that are for the answers to a customer's submissions.
+    unread: BTreeSet<(CustomerId, u64)>,
     /// By purpose.
     pub lent: [usize; Purpose::COUNT],
     /// When a search last freed too little: by purpose, for the short grace and for the long one.
@@ -69,7 +75,13 @@ pub(super) struct Debt {
     pub callable_at: Option<Instant>,
     /// If it is for a request's body that is still coming.
     pub arrival: Option<upload::Arrival>,
+    /// If it is for the answers to submissions.
+    customer: Option<CustomerId>,
 }
+
+/// Those who wait for memory. Each has a clone, and they hold the lock in turn.
+#[derive(Default)]
+pub(super) struct Line(Arc<tokio::sync::Mutex<()>>);
 
 /// Memory in use for a client, until this is dropped.
 pub(crate) struct Loan {
@@ -87,6 +99,7 @@ impl Budget {
         let debt = self.loans.remove(&number)?;
         self.lent[debt.purpose as usize] -= debt.bytes;
         debt.arrival.as_ref().inspect(|_| _ = self.uploads.remove(&number));
+        debt.customer.inspect(|&customer| _ = self.unread.remove(&(customer, number)));
         Some(debt)
     }
 }
@@ -112,16 +125,11 @@ impl Ledger {
         let (kind, mut from) = (usize::from(grace > GRACE), 0);
         let is_resting = self.budget.searched_at[purpose as usize][kind].is_some_and(|at| now < at + SEARCH_INTERVAL);
         while self.budget.lent[purpose as usize] > bytes {
-            let is_overdue = |debt: &Debt| {
-                let read_at = || self.seats.get(&debt.seat)?.read_at.filter(|_| debt.arrival.is_none());
-                debt.callable_at.is_some_and(|at| at + grace <= now + GRACE)
-                    && read_at().is_none_or(|at| at + grace <= now)
-            };
             if is_resting {
                 return false;
             }
             let mut loans = self.budget.loans.range(from..).filter(|(_, it)| it.purpose == purpose && it.bytes > 0);
-            let Some((&number, _)) = loans.find(|(_, debt)| is_overdue(debt)) else {
+            let Some((&number, _)) = loans.find(|(_, debt)| self.is_overdue(debt, grace, now)) else {
                 self.budget.searched_at[purpose as usize][kind] = Some(now);
                 return false;
             };
@@ -129,6 +137,11 @@ impl Ledger {
             from = number;
         }
         true
+    }
+
+    fn is_overdue(&self, debt: &Debt, grace: Duration, now: Instant) -> bool {
+        let read_at = || self.seats.get(&debt.seat)?.read_at.filter(|_| debt.arrival.is_none());
+        debt.callable_at.is_some_and(|at| at + grace <= now + GRACE) && read_at().is_none_or(|at| at + grace <= now)
     }
 
     /// An upload can still be told `busy`. An answer that has begun can only be broken off.
@@ -142,7 +155,9 @@ impl Ledger {
 
     fn lend(&mut self, client: &Client, purpose: Purpose, bytes: usize, callable_at: Option<Instant>) -> Loan {
         let number = self.next_number();
-        self.budget.loans.insert(number, Debt { seat: client.seat, purpose, bytes, callable_at, arrival: None });
+        self.budget
+            .loans
+            .insert(number, Debt { seat: client.seat, purpose, bytes, callable_at, arrival: None, customer: None });
         self.budget.lent[purpose as usize] += bytes;
         Loan { limiter: client.limiter.clone(), number, size: bytes }
     }
@@ -151,13 +166,13 @@ impl Ledger {
 impl Client {
     /// Memory that is held until the node has done its part, if there is room and nobody waits in line for it.
     pub fn try_borrow(&self, purpose: Purpose, bytes: usize) -> Option<Loan> {
-        let is_next = purpose == Purpose::Submitting || self.limiter.0.lines[purpose as usize].try_lock().is_ok();
+        let is_next = Arc::strong_count(&self.limiter.0.lines[purpose as usize].0) == 1;
         is_next.then(|| self.take_room(purpose, bytes))?
     }
 
     /// Waits in line for it.
     pub async fn borrow(&self, purpose: Purpose, bytes: usize) -> Loan {
-        let _turn = self.limiter.0.lines[purpose as usize].lock().await;
+        let _turn = self.limiter.0.lines[purpose as usize].0.clone().lock_owned().await;
         loop {
             match self.take_room(purpose, bytes) {
                 Some(loan) => return loan,
@@ -206,11 +221,24 @@ impl Client {
         self.limiter.lock().room_to_spare(Instant::now()).max(SMALL_ANSWER)
     }
 
-    /// Somebody has had its share of the memory for submissions. Answers that nobody reads must not keep it there for good.
-    pub fn call_in_the_unread(&self) {
+    /// A customer has had its share of the memory for submissions. Answers that it never reads must not keep it there for good.
+    pub fn call_in_the_unread(&self, customer: CustomerId) {
+        let (ledger, now) = (&mut *self.limiter.lock(), Instant::now());
+        let Budget { unread, loans, lent, flood_rate, .. } = &ledger.budget;
+        if lent[Purpose::Submitting as usize] > Purpose::Submitting.memory_max(*flood_rate) / 4 {
+            let oldest = unread.range((customer, 0)..(customer, u64::MAX)).take(UNREAD_SEARCHED_MAX).map(|it| it.1);
+            let overdue = Vec::from_iter(oldest.filter(|number| ledger.is_overdue(&loans[number], GRACE, now)));
+            overdue.into_iter().for_each(|number| ledger.call_in(number));
+        }
+    }
+
+    /// Accounts for the answers to that customer's submissions, for which it has had room, until its client has read them.
+    pub fn lend_for_answers(&self, customer: CustomerId, bytes: usize) -> Loan {
         let mut ledger = self.limiter.lock();
-        let most = Purpose::Submitting.memory_max(ledger.budget.flood_rate) / 4;
-        ledger.lend_no_more_than(most, Purpose::Submitting, GRACE, Instant::now());
+        let loan = ledger.lend(self, Purpose::Submitting, bytes, Some(Instant::now() + GRACE));
+        ledger.budget.loans.entry(loan.number).and_modify(|debt| debt.customer = Some(customer));
+        ledger.budget.unread.insert((customer, loan.number));
+        loan
     }
 
     /// Accounts for memory that is held until the client has sent, or read, something more. The caller has seen to the room.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
-use memory::Budget;
+use memory::{Budget, Line};
 pub(crate) use memory::{LastChunk, Loan, SEAT_BYTES, SMALL_ANSWER, until_sent};
 pub(crate) use upload::Upload;
 
@@ -66,8 +66,8 @@ pub(crate) struct Limiter(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     ledger: Mutex<Ledger>,
-    /// By purpose. Those who wait for memory hold it in turn.
-    lines: [tokio::sync::Mutex<()>; Purpose::COUNT],
+    /// By purpose.
+    lines: [Line; Purpose::COUNT],
 }
 
 #[derive(Default)]

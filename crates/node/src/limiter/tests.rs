@@ -212,3 +212,28 @@ fn requests_that_wait_for_parents_do_not_count_among_the_submissions_under_way()
     drop(early);
     assert!(reserve().is_none());
 }
+
+/// T1364.
+#[test]
+fn a_customer_at_its_share_loses_its_own_unread_answers_and_nobody_loses_anything_else() {
+    let (limiter, [greedy, modest]) = (Limiter::default(), [1, 2].map(tidewire_protocol::CustomerId));
+    let connections = Vec::from_iter((0..3).map(|_| connect(&limiter)));
+    let _loans = [(0, modest), (1, greedy)].map(|(at, whose)| connections[at].0.lend_for_answers(whose, 20 << 20));
+    let upload = connections[2].0.begin_upload(1000);
+    assert!(upload.grow(1));
+    limiter.lock().budget.loans.values_mut().for_each(|debt| debt.callable_at = Some(Instant::now()));
+    connections[2].0.call_in_the_unread(greedy);
+    assert!(upload.finish().is_some());
+    assert_eq!(hung_up_on(connections), [1]);
+}
+
+/// W1365.
+#[test]
+fn threads_that_borrow_at_once_are_not_taken_for_a_line() {
+    let client = connect(&Limiter::default()).0;
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| assert!((0..200_000).all(|_| client.try_borrow(Waiting, 1).is_some())));
+        }
+    });
+}

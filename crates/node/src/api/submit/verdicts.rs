@@ -19,7 +19,7 @@ impl Api {
         &self,
         Submitter { credentials, terms, .. }: &Submitter,
         (mut judgement, count): (Result<Judgement, Problem>, usize),
-        Outset { caught_up, deadline }: Outset,
+        outset: &Outset,
         grounds: &mut Grounds,
     ) -> Vec<Answer> {
         // The answers stay covered while they are confirmed.
@@ -31,12 +31,12 @@ impl Api {
                 if judgement.verdicts.iter().any(|(_, it)| matches!(it, Verdict::Clock(_) | Verdict::MissingParents(_)))
                 {
                     let deny = async {
-                        unknown = self.unknown_to_peers(&judgement.verdicts, caught_up).await;
-                        self.blame_aged_stamps(&mut judgement.verdicts, caught_up, &unknown).await;
+                        unknown = self.unknown_to_peers(&judgement.verdicts, outset.caught_up).await;
+                        self.blame_aged_stamps(&mut judgement.verdicts, outset.caught_up, &unknown).await;
                     };
-                    _ = Box::pin(timeout_at(deadline, deny)).await;
+                    _ = Box::pin(timeout_at(outset.deadline, deny)).await;
                 }
-                self.answers(judgement, caught_up, &unknown, grounds)
+                self.answers(judgement, outset.caught_up, &unknown, grounds)
             }
             // A driver that has not answered may have taken some, so the batch cannot be refused as a whole.
             Err(problem) => vec![problem.into(); count],
