@@ -10,11 +10,6 @@ use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// More clients than this are a crowd.
-const CROWD_FROM: usize = 4096;
-/// As hyper makes them.
-const CLIENT_BUFFER_SIZE: usize = 8192;
-
 pub struct ByThread;
 
 /// A thread can get one of mimalloc's blocks only after this was set, by something that orders the two.
@@ -25,13 +20,8 @@ pub fn use_mimalloc_on_all_threads() {
     ARE_ALL_HELPERS.store(true, Relaxed);
 }
 
-pub fn has_crowd() -> bool {
-    tidewire_node::client_count() > CROWD_FROM
-}
-
-fn wants_mimalloc(layout: Layout) -> bool {
-    let is_for_a_crowd = layout.size() == CLIENT_BUFFER_SIZE && has_crowd();
-    let is_helper = tidewire_node::is_helper_thread() || ARE_ALL_HELPERS.load(Relaxed) || is_for_a_crowd;
+fn wants_mimalloc() -> bool {
+    let is_helper = tidewire_node::is_helper_thread() || ARE_ALL_HELPERS.load(Relaxed);
     if is_helper && !HAS_HELPERS.load(Relaxed) {
         HAS_HELPERS.store(true, Relaxed);
     }
@@ -47,7 +37,7 @@ fn is_from_mimalloc(block: *mut u8) -> bool {
 unsafe impl GlobalAlloc for ByThread {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: As above.
-        let block = unsafe { if wants_mimalloc(layout) { MiMalloc.alloc(layout) } else { System.alloc(layout) } };
+        let block = unsafe { if wants_mimalloc() { MiMalloc.alloc(layout) } else { System.alloc(layout) } };
         #[cfg(target_os = "linux")]
         crate::huge_pages::follow(block, layout.size());
         block
@@ -56,7 +46,7 @@ unsafe impl GlobalAlloc for ByThread {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: As above.
         let block =
-            unsafe { if wants_mimalloc(layout) { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } };
+            unsafe { if wants_mimalloc() { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } };
         #[cfg(target_os = "linux")]
         crate::huge_pages::follow(block, layout.size());
         block

@@ -6,7 +6,7 @@
 
 use std::ffi::c_void;
 use std::ptr;
-use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 const HUGE_PAGE: usize = 2 << 20;
 /// The heap grows by this, of which only the pages that it touches take memory.
@@ -16,10 +16,6 @@ const HEAP_STEP: i32 = 28 << 20;
 const HUGE_HEAP_MAX: usize = 128 << 20;
 const HEAP_PER_RATE: usize = 4096;
 const HUGE_BLOCK_FROM: usize = 16 << 20;
-
-/// Whether huge pages are its own to turn off, and whether it has.
-static ARE_ALLOWED: AtomicBool = AtomicBool::new(false);
-static HAS_CROWD: AtomicBool = AtomicBool::new(false);
 
 /// The part of the heap that has been asked for. Both are null unless the process is a node.
 static HEAP_START: AtomicPtr<c_void> = AtomicPtr::new(ptr::null_mut());
@@ -33,7 +29,7 @@ unsafe extern "C" {
 
 /// Call it before any thread is started.
 pub fn ask() {
-    // SAFETY: `mallopt` only affects later allocations, and the other two calls change nothing.
+    // SAFETY: `mallopt` only affects later allocations, and `sbrk(0)` changes nothing.
     unsafe {
         // glibc gives each thread a heap, and each stays as large as it has ever been: 15 MB more if all readers are busy.
         libc::mallopt(libc::M_ARENA_MAX, 1);
@@ -42,7 +38,6 @@ pub fn ask() {
         libc::mallopt(libc::M_TOP_PAD, HEAP_STEP);
         libc::mallopt(libc::M_TRIM_THRESHOLD, HEAP_STEP + 2 * HUGE_PAGE as i32);
         HEAP_START.store(libc::sbrk(0), Relaxed);
-        ARE_ALLOWED.store(libc::prctl(libc::PR_GET_THP_DISABLE, 0_usize, 0_usize, 0_usize, 0_usize) == 0, Relaxed);
     }
     // These stay pages of the program's file, which all its processes share. `build.rs` has aligned them.
     advise((&raw const __executable_start).cast_mut(), (&raw const etext).cast_mut(), libc::MADV_COLLAPSE);
@@ -59,20 +54,9 @@ fn follow_heap() {
     }
 }
 
-/// While it has a crowd, whatever the process touches gets small pages, in the helpers' heap too.
-fn follow_clients() {
-    let has_crowd = crate::heap::has_crowd();
-    if HAS_CROWD.load(Relaxed) != has_crowd && ARE_ALLOWED.load(Relaxed) {
-        HAS_CROWD.store(has_crowd, Relaxed);
-        // SAFETY: It only affects how later faults are served.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, usize::from(has_crowd), 0_usize, 0_usize, 0_usize) };
-    }
-}
-
 /// Call it for each new block. One that lies outside the heap is asked for if a part of a page more does not count beside it.
 pub fn follow(block: *mut u8, size: usize) {
     follow_heap();
-    follow_clients();
     if size >= HUGE_BLOCK_FROM && !block.is_null() {
         advise(block.cast(), block.wrapping_add(size).cast(), libc::MADV_HUGEPAGE);
     }

@@ -22,7 +22,6 @@ mod upload;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
@@ -45,13 +44,6 @@ const OTHER_FILES_MAX: u64 = 4096;
 const NODES_FILES_MIN: u64 = 512;
 /// Files that clients get in any case.
 const CLIENTS_FILES_MIN: u64 = 32;
-
-static CLIENTS: AtomicUsize = AtomicUsize::new(0);
-
-/// How many clients are connected to the nodes in this process. An allocator may ask.
-pub fn client_count() -> usize {
-    CLIENTS.load(Relaxed)
-}
 
 /// What a seat is reserved or memory is lent for. Each has its own, so that readers never make a submitter hear `busy`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,7 +177,6 @@ impl Limiter {
         let seat = ledger.next_number();
         let standing = Standing::Newcomer;
         ledger.newcomers += 1;
-        CLIENTS.fetch_add(1, Relaxed);
         ledger.seats.insert(
             seat,
             Seat { last_active: seat, standing, reserved_for: None, read_at: None, hang_up: hang_up.clone() },
@@ -319,7 +310,6 @@ impl Ledger {
         self.reserve(seat, None);
         if let Some(seat) = self.seats.remove(&seat) {
             self.next_number();
-            CLIENTS.fetch_sub(1, Relaxed);
             self.known -= usize::from(seat.standing == Standing::Known);
             self.newcomers -= usize::from(seat.standing == Standing::Newcomer);
             seat.hang_up.notify_one();
