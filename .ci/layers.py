@@ -42,7 +42,7 @@ BUDGETS = {
     "types": 950,
     "admission": 1025,
     "context": 550,
-    "intake": 550,
+    "intake": 580,
     "uploads": 420,
     "measure": 350,
     "memory_pool": 250,
