@@ -59,7 +59,7 @@ interface Answer {
   behind: boolean;
   overdue?: boolean;
   voids?: NamedVoid[];
-  /** A listing with gaps has reached its end. */
+  /** A listing has reached its last line. */
   gaps?: Gap[];
   /** Before those that are too early were left out. */
   hadAdmissions?: boolean;
@@ -143,7 +143,9 @@ export class Follower {
       signal?.throwIfAborted();
       if (page instanceof NodeError) {
         failingSince ??= performance.now();
-        [isAtEnd, misses, refusals] = [false, misses + 1, page.isFinal ? refusals + 1 : 0];
+        // A balancer that takes turns may give each page to a sound node, and each listing to one that is cut off.
+        isAtEnd = isListing && page.status === 503 && Math.random() < 0.5;
+        [misses, refusals] = [misses + 1, page.isFinal ? refusals + 1 : 0];
         hasListed = false;
         if (refusals === this.#nodes.all.length) throw new Rejected(page.message);
         this.#warn(page.message);
@@ -159,7 +161,7 @@ export class Follower {
         const isLacking: boolean = gaps && !follow ? page.behind : page.partial;
         const isFruitless = page.partial && page.admissions.length === 0;
         [isAtEnd, misses, refusals] = [!page.more && !isLacking, isFruitless ? misses + 1 : 0, 0];
-        // `fetch` can take an answer that was broken off for a whole one, so pages have to show the listing's end.
+        // `fetch` can take an answer that was broken off for a whole one, so without a last line, pages have to show the end.
         hasListed = (hasListed || isListing) && !page.partial;
         if (isAtEnd && !follow) {
           // A node checks an empty page with its peers, but not always one that has admissions.
@@ -192,7 +194,10 @@ export class Follower {
     this.#hasBacklog = false;
     if (hasBacklog && performance.now() >= this.#mayListAt) {
       try {
-        return await despiteALimit(() => this.#list({ inPart: true }));
+        const listing = await despiteALimit(() => this.#list({ inPart: true }));
+        if (listing.behind && listing.admissions.length === 0)
+          this.#mayListAt = performance.now() + LISTING_REST_AT_A_LIMIT_MS;
+        return listing;
       } catch (error) {
         // A proxy may pass only pages, and so may a limit on streams.
         const restMs = NodeError.of(error).status === 429 ? LISTING_REST_AT_A_LIMIT_MS : LISTING_REST_MS;
@@ -253,7 +258,8 @@ export class Follower {
     const [admissions, overdue] = [lines.filter((it) => it.id), lines.some((it) => it.overdue)];
     const [partial, behind] = [inPart && lines.some((it) => it.partial), inPart && lines.some((it) => it.behind)];
     const next = lines.findLast((it) => it.cursor)?.cursor ?? this.#cursor;
-    const [voids, gaps] = [lines.findLast((it) => it.voids)?.voids, lines.at(-1)?.gaps];
+    const voids = lines.findLast((it) => it.voids)?.voids;
+    const gaps = lines.at(-1)?.gaps ?? (lines.at(-1)?.end && !inPart ? [] : undefined);
     if ((lines.length === 0 && !inPart) || (query.gaps && !gaps))
       throw new NodeError(`${this.#nodes.current.url}: the listing was broken off`);
     return { admissions, next, overdue, more: inPart, partial, behind, voids, gaps };

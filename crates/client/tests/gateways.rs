@@ -104,9 +104,8 @@ async fn a_batch_keeps_its_oks_though_an_earlier_one_is_refused() {
     assert!(fourth.iter().all(|id| ids.contains(id)));
 }
 
-/// N1407. The sponsor endorses one draft of each request, and has the others wait.
-#[tokio::test]
-async fn a_payroll_returns_before_its_first_payments_are_old() {
+/// Its sponsor takes so long for a request, endorses one draft of every second, and has the others wait.
+async fn wallet_whose_sponsor_takes(time: Duration) -> Wallet {
     let secret = keys::parse_secret(&format!("{}{}", keys::SECRET_LABEL, "07".repeat(32))).unwrap();
     let network = grants::Network::new("trial", keys::public(&secret)).unwrap();
     let (id, has_endorsed) = (data_encoding::HEXLOWER.encode(network.id()), AtomicBool::new(false));
@@ -118,9 +117,25 @@ async fn a_payroll_returns_before_its_first_payments_are_old() {
         }
         let status = format!(r#""key":"{id}","network_id":"{id}","max_clock_error_ms":2000"#);
         let answer = format!(r#"{{{status},"time_ms":{time_ms},"results":[{}]}}"#, results.join(","));
-        async move { reply(stream, 200, &answer).await }
+        async move {
+            tokio::time::sleep(time * u32::from(head.starts_with("POST"))).await;
+            reply(stream, 200, &answer).await
+        }
     });
-    let wallet = Wallet::new(network, secret, [Sponsor::new(&address.await).unwrap()]);
+    Wallet::new(network, secret, [Sponsor::new(&address.await).unwrap()])
+}
+
+/// N1423.
+#[tokio::test]
+async fn a_large_request_has_time_to_reach_its_sponsor() {
+    let wallet = wallet_whose_sponsor_takes(Duration::from_secs(6)).await.with_patience(Duration::ZERO);
+    wallet.endorse(Payment { parents: &[], terms: &[0; 60_000] }).await.unwrap();
+}
+
+/// N1407.
+#[tokio::test]
+async fn a_payroll_returns_before_its_first_payments_are_old() {
+    let wallet = wallet_whose_sponsor_takes(Duration::ZERO).await;
     let payroll = wallet.endorse_all(&[Payment { parents: &[], terms: b"wages" }; 900]);
     let results = tokio::time::timeout(Duration::from_secs(30), payroll).await.unwrap();
     assert!(results[0].is_ok() && matches!(results[899], Err(EndorseError::Unavailable(_))));

@@ -8,6 +8,7 @@ import itertools
 import json
 import logging
 import math
+import random
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -125,7 +126,9 @@ class Follower:
                     raise Rejected(str(error)) from None
                 self._warn(trouble := str(error))
                 self._nodes.append(self._nodes.pop(0))
-                is_at_end, has_listed, is_served, misses = False, False, False, misses + 1
+                # A balancer that takes turns may give each page to a sound node, and each listing to one that is cut off.
+                is_at_end = is_listing and error.status == 503 and random.random() < 0.5
+                has_listed, is_served, misses = False, False, misses + 1
             else:
                 given_at = time.monotonic()
                 yield taken
@@ -157,7 +160,10 @@ class Follower:
         has_backlog, self._has_backlog = self._has_backlog, False
         if has_backlog and time.monotonic() >= self._may_list_at:
             try:
-                return despite_a_limit(partial(self._list, True))
+                listing = despite_a_limit(partial(self._list, True))
+                if listing["behind"] and not listing["admissions"]:
+                    self._may_list_at = time.monotonic() + LISTING_REST_AT_A_LIMIT
+                return listing
             except NodeError as error:
                 # A proxy may pass only pages, and so may a limit on streams.
                 self._may_list_at = time.monotonic() + (LISTING_REST_AT_A_LIMIT if error.status == 429 else LISTING_REST)

@@ -177,7 +177,7 @@ pub(super) fn answer_time(options: SubmitOptions, parent_wait: Duration) -> Dura
     ANSWER_TIMEOUT + parent_wait + if options.until_relayed { RECEIPT_WAIT } else { Duration::ZERO }
 }
 
-pub(super) fn upload_time(size: usize) -> Duration {
+pub(crate) fn upload_time(size: usize) -> Duration {
     UPLOAD_TIME_PER_BYTE * u32::try_from(size).unwrap_or(u32::MAX)
 }
 

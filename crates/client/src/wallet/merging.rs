@@ -61,7 +61,7 @@ async fn send_all(sponsor: Sponsor, payer: SigningKey, mut place: Place) {
     while let Some(calls) = place.take_calls() {
         let drafts = Vec::from_iter(calls.iter().flat_map(|call| &call.drafts).map(Draft::bytes));
         let addressed = (calls[0].drafts[0].network(), &calls[0].key);
-        match patiently(sponsor.endorse_for(&payer, addressed, &drafts)).await {
+        match patiently(drafts.iter().map(|it| it.len()).sum(), sponsor.endorse_for(&payer, addressed, &drafts)).await {
             Ok(Endorsements { time_ms, results }) => {
                 let mut results = results.into_iter();
                 for call in calls {

@@ -14,6 +14,7 @@ use tidewire_grants::{Draft, LEAD_MS_MAX, request};
 use tidewire_transaction::{Lifetime, Transaction, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::network::upload_time;
 use crate::replies::root_cause;
 use crate::{Denial, Error, Moment, Network, Sponsor, SubmitError};
 use merging::Merging;
@@ -254,7 +255,7 @@ impl Wallet {
         if let Some(known) = *known.lock().expect("no holder panics") {
             return Ok(known);
         }
-        let (status, error_max_ms) = patiently(sponsor.status_with_clock_error()).await?;
+        let (status, error_max_ms) = patiently(0, sponsor.status_with_clock_error()).await?;
         if status.network_id != *self.shared.network.id() {
             return Err(Denial::Refused { detail: "it serves a network of another name or owner".into() });
         }
@@ -292,12 +293,14 @@ impl<'a> Open<'a> {
     }
 }
 
-async fn patiently<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, Denial> {
-    match timeout(ANSWER_TIMEOUT, request).await {
+/// For a request that sends so many bytes.
+async fn patiently<T>(size: usize, request: impl Future<Output = Result<T, Error>>) -> Result<T, Denial> {
+    let limit = ANSWER_TIMEOUT + upload_time(size);
+    match timeout(limit, request).await {
         Ok(Ok(answer)) => Ok(answer),
         Ok(Err(Error::Refused { status: 400 | 401 | 403 | 405 | 413, detail })) => Err(Denial::Refused { detail }),
         Ok(Err(Error::Refused { detail, .. })) => Err(Denial::Unavailable { detail }),
         Ok(Err(error)) => Err(Denial::Unavailable { detail: root_cause(&error).to_string() }),
-        Err(_) => Err(Denial::Unavailable { detail: format!("no answer in {} s", ANSWER_TIMEOUT.as_secs()) }),
+        Err(_) => Err(Denial::Unavailable { detail: format!("no answer in {} s", limit.as_secs()) }),
     }
 }
