@@ -18,7 +18,7 @@ pub fn envelope(payment: &Payment, parents: &[TransactionId], ttl_ms: u64) -> Re
     let created_ms = stamp(payment, parents.iter().copied());
     let mut named = Vec::with_capacity(parents.len());
     for parent in parents {
-        if created_ms - parent.created_ms <= ttl_ms / 2 && !named.contains(parent) {
+        if created_ms - parent.created_ms <= ttl_ms && !named.contains(parent) {
             named.push(*parent);
         }
     }
