@@ -33,9 +33,6 @@ class Stamps:
         """The draft's own stamp is the earliest that its parents allow."""
         contents, parents_ms = draft.raw[9:], draft.created_ms
         earliest_ms = max(now_ms, parents_ms)
-        # An inherited stamp is the same for every client. This one moves with the clock, at half its pace so that a lead fades.
-        if 2000 < parents_ms - now_ms < 107_000:
-            earliest_ms += (now_ms // 2 - parents_ms) % 1000
         with self._lock:
             if (interrupted := self._stamping) == contents:
                 raise RuntimeError("a signal's handler cannot submit the very payload whose `submit` it has interrupted")
