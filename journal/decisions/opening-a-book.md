@@ -7,20 +7,21 @@
 
 | The node | The sponsor |
 |---|---|
-| Has caught up | Opens its book, and watches only if the node has newer payments |
-| Has peers, and has not caught up | Waits, and after 30 s opens it and watches |
+| Has caught up, or has had a link for 30 s, or for 3 s with no backlog | Opens its book, and watches only if the node has newer payments |
+| Has peers, but none of that | Waits, and after 30 s opens it and watches |
 | Has no peer, and accepts payments | Opens it and watches |
 | Has no peer, and is `busy` | Waits. That node would take no payment either, and `/readyz` says why |
 
 ## The options
 
-Only the chosen one was built.
+Unless it says otherwise, an option was only thought through.
 
 | Option | Against it |
 |---|---|
 | Always watch for 5 s | Wallets are promised a wait of 1 s after a kill. A fast clock would still be saved |
 | Watch if the node is new | It cures the clone only if the node links within those 5 s, and not the clock |
 | Fail the start after `--patience` without such a node | This was the first plan. A unit that boots beside a slow node would then fail and restart in a loop, with no `/readyz` to say why |
+| Go by `caught_up` alone | This was built first (`b411addf`). One paused peer of a sound node then kept a restarted sponsor waiting for 9.6 s ([T1472](../bugs/closed/T1472-sponsor-waits-for-a-paused-peer.md)) |
 | Never save a bound that comes from a node | A lie then costs one run. But a book that was rolled back with both clocks behind would lose its one protection at the node's next restart |
 
 ## Blind, but endorsing

@@ -30,7 +30,7 @@ impl Run {
         let book = Book::open(file, clock.latest_ms().max(newest_ms.saturating_sub(LEAD_MS_MAX)))?;
         let doubt = match newest_ms > 0 && Slice::containing(newest_ms) >= bound {
             true => Some("a node has payments that are newer than this book knows"),
-            false => (!sighting.is_caught_up).then_some("its node has not caught up"),
+            false => (!sighting.is_informed).then_some("its node has not caught up"),
         };
         doubt.inspect(|why| warn!("{why}; watching first for another sponsor with its key"));
         let first_ms = book.floor().start_ms();

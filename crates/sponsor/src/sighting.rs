@@ -14,10 +14,13 @@ use crate::clock::Clock;
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A start waits so long for a node that has peers to catch up with them.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(30);
+/// One that lacks no backlog has had the newest payments too, once it has been linked for so long.
+const FLOOD_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Sighting {
     pub owner: Owner,
-    pub is_caught_up: bool,
+    /// Whether it would have a busy clone's payments by now. A node that only waits for one silent peer does.
+    pub is_informed: bool,
     status: Status,
     asked: Moment,
     is_time_disputed: bool,
@@ -44,8 +47,11 @@ impl Sighting {
         let status = Status::deserialize(&json)?;
         let owner = json.get("owner").context("it runs without --owner, so it takes no sponsor's payments")?;
         let is_time_disputed = ClockCheck::default().judge(&status, asked) == ClockVerdict::Disputed;
-        let is_caught_up = json["caught_up"] != false;
-        Ok(Self { owner: Owner::deserialize(owner)?, is_caught_up, status, asked, is_time_disputed })
+        let links = json["links"].as_array().into_iter().flatten();
+        let linked = Duration::from_millis(links.filter_map(|link| link["age_ms"].as_u64()).max().unwrap_or(0));
+        let wait = if json["backlog"] == 0 { FLOOD_WAIT } else { CATCH_UP_WAIT };
+        let is_informed = json["caught_up"] != false || linked >= wait;
+        Ok(Self { owner: Owner::deserialize(owner)?, is_informed, status, asked, is_time_disputed })
     }
 
     pub fn network(&self) -> Result<Network> {
@@ -81,7 +87,7 @@ impl Sighting {
 
     /// Whether news of the network would reach the node.
     pub fn is_in_touch(&self) -> bool {
-        self.is_caught_up || self.has_peers()
+        self.is_informed || self.has_peers()
     }
 
     /// Whether a book may be opened by this node's time and newest payment, after such a wait for a better one.
@@ -89,7 +95,7 @@ impl Sighting {
     /// A node that has just booted beside the sponsor shares its clock, and knows no payment. It is `busy` until a peer has told
     /// it the time. One that accepts payments without a peer has nothing to wait for.
     pub fn shows_the_network(&self, waited: Duration) -> bool {
-        self.is_caught_up || if self.has_peers() { waited >= CATCH_UP_WAIT } else { self.status.busy.is_none() }
+        self.is_informed || if self.has_peers() { waited >= CATCH_UP_WAIT } else { self.status.busy.is_none() }
     }
 
     fn has_peers(&self) -> bool {
