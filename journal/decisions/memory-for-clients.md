@@ -38,6 +38,10 @@ Only the chosen ones were built. The figures for the others are worked out.
 
 So a large body is shared, which serves the honest crowd, and the wait is for whatever is left.
 
+## Not measured
+
+Its processor time has not been set beside 0.3.0's in builds of one kind. A feed now waits for each chunk to be sent before it makes the next, which is one more poll of its connection, and a submission has one more allocation.
+
 ## Wrong guesses
 
 - That small chunks could be entered in the ledger like others. 17,900 of them are more than the budget, so a large one would never have had its turn.
