@@ -11,6 +11,14 @@
   - *Rejected:* a second request with `from=MS`, since behind a load balancer another clock would answer it. And only a tighter margin, which takes more requests and leaves three times the doubt.
   - *It made three bugs,* which testing of the fix found: N126, N127 and N130.
 - **What is left:** The client gets the same answer at the same moment whether the request or the answer was slow. In the first history the payment came after the follower was made, and to leave it out would be N91 again. The packages leave out only within their first page, and the browser's wallet, which cannot read a stream's headers, keeps its margin of a second.
+- **Tried:** to tell those two histories apart by the clocks, with a real node behind a line that delays. In ms from the follower's start, in two runs:
+
+  | The payment is accepted at | Request, answer | The node's clock | The answer comes at | Its `time_ms` | `admitted_at_ms` |
+  |---|---|---|---|---|---|
+  | -100, and must be left out | 200, 200 | Right | 414, 425 | 212, 223 | -92, -96 |
+  | +100, and is owed | 400, 0 | 200 behind | 425, 418 | 224, 217 | -89, -87 |
+
+  The client sees the same, within the noise. A rule that believes both clocks passes the case, and skips the second payment for a clock error of 0.2 s, where two minutes are allowed. So nothing was changed.
 - **Another witness:** A call that returns once the node has answered leaves no doubt: `position_now` in Rust, `watch --position`, `begin_now` and `beginNow`. "Now" cannot be made to mean that, since programs make a follower and pay at once. The case is `distant_follower_starts_where_its_node_says`.
 - **After a move:** The new node gives whole ranges of stamps in which it differs from the cursor. To leave out what it had admitted before the start was rejected by reading. The first node may have admitted such a payment only after the start, as after a partition,
   and then it is owed: workers that hand over at "now" would lose it. Only the first node knows which, it may be dead, and a cursor has no room for its IDs. A repeat is the lesser harm.
