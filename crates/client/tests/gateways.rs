@@ -101,7 +101,7 @@ async fn a_batch_keeps_its_oks_though_an_earlier_one_is_refused() {
     });
     let large = |number| Submission::Whole(Transaction::new(number, &[], &[0; 60_000]).unwrap());
     let (ids, fourth) = (submit_all(&address.await, (0..500).map(large).collect()).await, fourth.lock().unwrap());
-    assert!(fourth.iter().all(|id| ids.contains(id)));
+    assert!(fourth.len() == 8 && fourth.iter().all(|id| ids.contains(id)));
 }
 
 /// Its sponsor takes so long for a request, endorses one draft of every second, and has the others wait.
