@@ -61,9 +61,11 @@ def each_line_conforms(context, response, case):
         line = {**components["schemas"]["Admission"], "additionalProperties": False, "components": components}
         validator = jsonschema_rs.validator_for(line)
         lines = response.content.splitlines()
-        if str(case.query.get("gaps")).lower() == "true":
+        has_gaps = str(case.query.get("gaps")).lower() == "true"
+        if has_gaps or "tidewire-end" in response.headers and str(case.query.get("follow")).lower() == "false":
             last = {**components["schemas"]["Heartbeat"], "additionalProperties": False, "components": components}
-            assert jsonschema_rs.validator_for({**last, "required": ["cursor", "gaps"]}).is_valid(json.loads(lines.pop()))
+            required = ["cursor", "end", *["gaps"] * has_gaps]
+            assert jsonschema_rs.validator_for({**last, "required": required}).is_valid(json.loads(lines.pop()))
         for text in lines:
             members = json.loads(text)
             flags = {name for name in ("behind", "partial", "overdue") if members.get(name) is True}

@@ -59,15 +59,18 @@ def is_let_in(node: Node, address: str, caller: str | None, method: str, path: s
     headers = {"Authorization": f"Bearer {token(caller)}"} if caller else {}
     headers |= node.admin_headers() if caller == "own" else {}
     connection.request(method.upper(), path.replace("{id}", "x"), b"", headers)
-    status = connection.getresponse().status
+    response = connection.getresponse()
+    status, is_nodes = response.status, response.getheader("Cache-Control") == "no-store"
     connection.close()
     need(status not in (502, 504), "nginx lost the node")
-    return status not in (401, 403)
+    return status not in (401, 403) and (is_nodes or status != 404)
 
 
 def should_be(kinds: tuple[str, ...], way: str, caller: str | None, path: str) -> bool:
     if path in OPEN:
         return True
+    if path == "/v1/submissions" and way == "as documented":
+        return False
     is_operator = caller == ("admin" if "admin" in kinds else "own")
     if NEEDS[path] == "admin":
         return is_operator and way != "as documented"
@@ -79,8 +82,8 @@ def should_be(kinds: tuple[str, ...], way: str, caller: str | None, path: str) -
 wrong, tried = [], 0
 for kinds in itertools.chain(*(itertools.combinations(("api", "admin", "customers"), count) for count in range(4))):
     node = start(kinds)
-    ways = {"directly": node.api, "as documented": proxy(node), "with no deny": proxy(node, "deny")}
-    ways["with no guard"] = proxy(node, "deny", "proxy_set_header")
+    ways = {"directly": node.api, "as documented": proxy(node), "with no deny": proxy(node, "deny", "return")}
+    ways["with no guard"] = proxy(node, "deny", "return", "proxy_set_header")
     routes = [(method, path) for path, methods in node.json("/openapi.json")["paths"].items() for method in methods]
     for way, caller, (method, path) in itertools.product(ways, CALLERS, routes):
         tried += 1
