@@ -95,19 +95,23 @@ impl Announced {
     }
 
     /// The gap that they would leave, in the room of so many IDs. More may be queued behind a submission, or behind one that is
-    /// late. Those would reach the `flooded` slices, and lie as far apart.
+    /// late. Those would reach the `flooded` slices, and lie as far apart. One within the `claimed` range is left out, since
+    /// only the peer's own pool ends that gap.
     pub fn gap(
         &self,
         now: Instant,
         (flooded, latest): (SliceRange, Slice),
+        claimed: Option<SliceRange>,
         ids_max: usize,
     ) -> Option<(GapEnd, Vec<SliceRange>)> {
-        let all = || self.all.iter().map(|it| &it.announcement);
+        let is_claimed = |stamps: SliceRange| claimed.is_some_and(|it| stamps.within(it) == stamps);
+        let kept = || self.all.iter().filter(|it| !is_claimed(it.announcement.stamps()));
+        let all = || kept().map(|it| &it.announcement);
         let padded = |it: SliceRange| SliceRange {
             start: Slice(it.start.0.saturating_sub(it.width())),
             end: Slice(it.end.0 + it.width()).min(latest).max(it.end),
         };
-        let late = self.all.iter().filter(|it| now - it.came_at >= FLIGHT_TIME);
+        let late = kept().filter(|it| now - it.came_at >= FLIGHT_TIME);
         let mut stamps = Vec::from_iter(hull(late.flat_map(|it| [padded(it.announcement.stamps()), flooded])));
         stamps.extend(all().any(|it| it.receipt.is_some()).then_some(flooded));
         if self.size > ids_max {
