@@ -1363,7 +1363,7 @@ No reader wrote what they read, and all was by reading.
 | Test | Change |
 |---|---|
 | `nor_should_it_in_any_world_that_debts_got_right` | It is no longer expected to fail |
-| The 18 stories that [T600](bugs/open/T600-gap-though-nothing-is-lost.md) lists under its first cause | The same bodies, now expected to fail. Each fails by a refusal |
+| The 19 stories and one case that [T600](bugs/open/T600-gap-though-nothing-is-lost.md) lists under its first cause | The same bodies, now expected to fail. Each fails by a refusal |
 | `a_differing_hash_alone_leaves_no_gap_once_the_peer_has_made_its_claim` | It asserted W601. Its successor demands a gap just where the hash is not matched |
 | `too_many_to_list_leave_a_lasting_gap_unless…` | Its ground is gone. Its successor demands a gap until the fingerprint is matched, also after a second peer's confirmation |
 | `a_peer_without_the_feature_leaves_a_gap_wherever_it_differed…` | Its set-up also gives the fingerprint |

@@ -39,11 +39,15 @@ A hash cannot be taken apart, so the node guesses the peer's set from the order 
 
 | | 0.3.0 | The trial | Now |
 |---|---|---|---|
-| Stories that refuse without need | | 18 | 18, of which 17 are the same |
+| Stories that refuse without need | | 18 of 643 | 19 of 1,171, of which 17 are the same |
+| The oracle's 300 loss worlds from 41,000,000: wrong answers | 0 (trial) | 0 | 0 |
+| The same: needless lasting refusals | 19 (trial) | 36, and 27 with all its patches | 23 |
+| Stories of departures on real nodes, half with full lines: denials | | | 0 of 60 |
 | Deaths in a steady network that leave a gap, of 24 each with none, 0.3% and 5% of clocks wrong | Not run | Not run | 0, 0 and 0 |
 | Digests refused beside restarts, on five seeds | 5.9, 4.3, 3.2, 6.7 and 1.9% | 15 to 17% on an early build | 9.8, 5.7, 6.6, 12.7 and 10.2% |
 
-The last two rows are from before the grounds below were deleted.
+The last two rows are from before the grounds below were deleted. The search of usual worlds was stopped within its first 300, with no wrong answer.
+Worlds 620015 and 620079 refuse without need, and 620030 is late. They were neither traced nor run on 0.3.0.
 
 **Why the rest cannot be guessed.** The sets that stayed unmatched were printed against the node's log. A newcomer's has 10 to 40 later payments scattered through 4,800, and a busy slice 50 to 100 in flight. Each guess spends some of a hash's 32 bits, so no search reaches those.
 A sketch would have to hold as many differences, at 4 B each, for each of 32 parts on each link. And its maker would have to read its whole pool, where the tree costs nothing. It was not built.
