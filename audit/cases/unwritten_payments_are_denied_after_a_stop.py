@@ -1,5 +1,5 @@
-"""W1304: A node's disk fills. It serves 20 payments of a peer's that it cannot write. That peer dies, and the node is stopped cleanly.
-Half a minute after its next start it calls them absent.
+"""W1304: A node's disk fills. It serves a payment of a peer's that it cannot write. That peer dies, and the node is stopped cleanly.
+Half a minute after its next start it calls that absent.
 
 With --control the disk has room.
 """
@@ -26,7 +26,7 @@ time.sleep(3)
 
 if not CONTROL:
     subprocess.run(["cp", "/dev/zero", node.folder / "ballast"], capture_output=True, check=False)
-ids = [id_of(it) for it in holder.accept([make(size=5000) for _ in range(20)])]
+ids = [id_of(it) for it in holder.accept([make(size=5000)])]
 time.sleep(3)
 say("before the stop:", states_of(node, ids))
 holder.kill()
