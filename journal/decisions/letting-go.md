@@ -59,6 +59,41 @@ Room that is reserved for letters was not built: it saves the first few, and cos
 
 Those syncs leave the watermark out, which halves them. Nothing beyond the watermark has had an OK.
 
+## The search
+
+`pledge/tests/faults.rs` tells a seed's story on two simulated disks, fails one call, and then kills the node, cuts its power or stops it. It has the real store, pledge and letters, but no protocol: peers' signs are given to it.
+CI fails every call of one story, and a sample of twenty more. These old faults were put back one at a time, and tried on seeds 0 to 99 with one call in 60:
+
+| Fault | Trials that failed, of about 1,380 |
+|---|---|
+| A failed read is taken for gone (L1204) | 7 |
+| A letter leaves the pledge while it is in memory (L1205) | 4 |
+| What lies beyond the pledge is not pledged (L1207) | 66 |
+| A pool that is set aside is not searched (L1201) | 480 |
+| A repeat is not pledged (W1210) | 269 |
+
+| Fresh seeds | Trials | What failed |
+|---|---|---|
+| 10,000, one call in 150 | 56,000 | One. A disk that could not even overwrite the pledge lost the count of letters in memory. That count is now logged, and the oracle accepts the log |
+| 10,000 more, one call in 100 | 84,000 | One. The folder went back, and the same start could not open a segment. Fixed, and that seed is in CI. The 10,000 were not run again |
+
+By reading, two holes are left, and neither has been shown on real programs. What is salvaged from quarantine during a run gets a new position, and so leaves a *range* of the pledge; a row follows it. And a folder that goes back does not pledge a quarantined file if nothing else lies beyond the pledge.
+
+## What it costs
+
+These are `4e3551fe` against the commit before its two, with thin LTO: a gateway and one peer on a disk, with their client, on three cores of a very busy machine. Both builds ran side by side, and took turns.
+
+| | Before | After |
+|---|---|---|
+| One client: the median OK, in ms | 2.01, 1.81 | 1.96, 1.80 |
+| The same for a repeat | 0.59, 0.63 | 0.68, 0.74 |
+| Bursts of 200,000 in batches: thousands a second | 277, 352, 312; 250, 266, 279 | 251, 286, 282; 264, 267, 302 |
+| The gateway's CPU for each, in µs | 6.5, 5.1, 5.6; 6.8, 6.1, 5.6 | 6.5, 6.0, 6.0; 6.7, 6.1, 5.7 |
+| The peer's | 4.3, 3.6, 4.1; 4.5, 4.2, 3.9 | 5.1, 3.9, 4.0; 4.9, 4.2, 4.1 |
+
+So a new OK takes no longer, and a repeat 0.1 ms longer. The rate is 5% lower on average, which is within the spread, and the CPU 4 to 7% higher. The highest steady rate of a network was not measured.
+Under a heavier load on the machine, a later build for development answered `busy` to a third of two bursts in three, where an earlier one did not. That had other changes too, and was not traced.
+
 ## Wrong guesses
 
 - That signs could be applied at the next round. A retired peer's last ones then struck off what its import had just pledged, in two runs of three.

@@ -196,9 +196,12 @@ impl Start {
                 rows.len() < ROWS_MAX / 2
             });
             match reached {
-                Reached::End => return book.rows.append(&mut rows),
+                // Otherwise some of them may be in a file that cannot be read.
+                Reached::End if rows.is_empty() || !self.pool.has_quarantined(self.any_stamp.clone()) => {
+                    return book.rows.append(&mut rows);
+                }
                 Reached::Unread if began.elapsed() < LISTING_TIME => std::thread::sleep(Duration::from_millis(1)),
-                Reached::Unread | Reached::Stop => return book.add_span(self.all_from(position)),
+                _ => return book.add_span(self.all_from(position)),
             }
         }
     }

@@ -464,7 +464,8 @@ fn no_failed_call_with_any_ending_after_it_loses_an_accepted_payment() {
         Some(first.parse().ok()?..end.parse().ok()?)
     });
     let stride = std::env::var("KEEPING_STRIDE").ok().and_then(|text| text.parse().ok());
-    let runs = seeds.map_or(vec![(0..1, 1), (1..20, 40)], |seeds| vec![(seeds, stride.unwrap_or(1))]);
+    let runs = seeds
+        .map_or(vec![(0..1, 1), (1..20, 40), (2_001_944..2_001_945, 100)], |seeds| vec![(seeds, stride.unwrap_or(1))]);
     if std::env::var("KEEPING_LOG").is_ok() {
         tracing_subscriber::fmt().init();
     }
