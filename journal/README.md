@@ -73,6 +73,7 @@ Figures in an entry are from the time of that decision, often single runs on a b
 | [time-service](decisions/time-service.md) | The machine's time service and its boot clock are witnesses, and no quorum of peers has a node serve what it calls expired |
 | [lost-peers](decisions/lost-peers.md) | A lost peer that is back always stays, if need be as one guest beside the slots |
 | [clock-rules](decisions/clock-rules.md) | A life is measured only by a clock that somebody has witnessed, and a disputed time gets 503 |
+| [hearsay](decisions/hearsay.md) | A peer that nobody has told the time is a poor witness, and a later word does not take back all earlier ones |
 | [one-record](decisions/one-record.md) | One checksummed record in place of thirteen files |
 | [discovery](decisions/discovery.md), [referrals](decisions/referrals.md), [partitions](decisions/partitions.md) | Finding peers, finding the last free slots, and finding peers again |
 

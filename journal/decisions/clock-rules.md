@@ -1,6 +1,6 @@
 # A life is measured only by a clock that somebody has witnessed
 
-**Status:** current, but for what [time-service](time-service.md) changes in rules 2 to 4.
+**Status:** current, but for what [time-service](time-service.md) changes in rules 2 to 4, and [hearsay](hearsay.md) in rules 1 and 2.
 
 - **The problem.** [L10](../bugs/open/L10-one-wrong-clock.md), [W11](../bugs/closed/W11-stranger-revives.md), [W106](../bugs/closed/W106-expiry-waits-for-wrong-peers.md) and [W181](../bugs/closed/W181-second-boot-in-1970.md) each had a proof that no fix was possible.
   Each proof rested on our own contract: a node with no peer must accept, a payment must be gone on time, and the only answers are 200 and 404. A trial then found two more losses with default settings.

@@ -1,11 +1,21 @@
 # L10: a payment stamped by a lone machine's wrong clock vanishes when that is put right
 
 - **Kind:** Losses
-- **Summary:** A payment reaches nobody if its client and node share a clock that is hours behind, and nobody can tell them: in a network of one that later joins others, on a machine that was frozen and sees no sign of it, or if most peers share the error. Its own node answers 503, and keeps it as a dead letter, with an alert.
-- **State:** open, but narrower. The node that accepted such a payment now keeps it and answers 503, but it reaches no other node, and no payee gets it. Three forms are left, for which [the clock rules](../../decisions/clock-rules.md) show two histories each:
-  a network of one that later joins others, a machine that is frozen with its client and sees no sign of that, and most peers sharing the error. The case `lone_node_hours_behind_loses_an_ok`, `and_should_reach_the_first_peer_of_that_node` and two tests in `clock/tests/open.rs` are expected to fail.
-- **Least harm, since 0.3.0:** The payment becomes a [dead letter](../../decisions/dead-letters.md), in all three forms and however full the pool is. So it is logged, alerted on and kept for its payer, who alone may stamp it anew
-  (the cases `payment_of_a_wrong_clock_expires_without_a_word` and `payment_of_a_shared_wrong_clock_expires_without_a_word`; the frozen machine by reading).
+- **Summary:** A payment reaches nobody if its client and node share a clock that is hours behind, and nobody can tell them: in a new network, on a machine that was frozen and sees no sign of it, at a site that boots and stays cut off for over a minute, or if most peers share the error. Mostly its node answers 503 and keeps it as a dead letter, with an alert. If peers with the same error had confirmed both the clock and the payment, it may do neither.
+- **State:** open, in the forms below. [The clock rules](../../decisions/clock-rules.md) show two histories for the first three.
+  The case `lone_node_hours_behind_loses_an_ok`, `and_should_reach_the_first_peer_of_that_node` and two tests in `clock/tests/open.rs` are expected to fail.
+- **The argument was tried by a tester who did not write it,** on release 0.3.0. No input was found that separates the two histories. But in four forms the node had evidence, and those are fixed:
+  [L1550](../closed/L1550-untold-nodes-tell-each-other.md), [L1552](../closed/L1552-new-seed-accepts-while-cut-off.md), [L1553](../closed/L1553-start-after-a-freeze.md) and [L1556](../closed/L1556-time-before-the-release.md). The first also refuted this page's claim that there is always a dead letter.
+
+| Form | It reads the same as | A [dead letter](../../decisions/dead-letters.md) and 503? |
+|---|---|---|
+| A network of one later joins others. Or a new seed reaches no other for a minute, or only new nodes | A new network with a right clock | Yes, unless other new nodes have confirmed it (the third row) |
+| A frozen machine sees no reset, or is started and none of its dials is answered in 0.7 s | A node that is cut off | A letter, unless a peer that was frozen too has synced it. Both, if a peer tells the later time before the clock is put right |
+| Most peers share the error. That includes a site that has most of its former peers within itself, a peer of 0.3.0 that booted with the node, and a site that stays cut off for a lifetime | Right clocks | Only if a peer says that it was stepped, or still tells the old time beside a later one. Not if a reboot puts all right |
+| A site boots with a stale clock, and its uplink takes over a minute | A network that has rebooted and shrunk, which must come to accept | Yes (`two_untold_nodes_keep_no_letter_once_they_stop_waiting`) |
+
+## How it got here
+
 - **State at `c1710f9c`, which the rest describes:** open, since no fix is possible. The documents are now true.
 - **How it showed:** On a lone node's own machine, three hours behind, `submit` exits with 0. The payment expires once the
   node restarts with the right time, or peers confirm that. The documents said that the client refuses.

@@ -1,7 +1,7 @@
 //! How long the node has been down, by a clock that nobody can set: the time since the machine was booted.
 //!
 //! Without it, a long downtime looks just like a wall clock that has been put forward, and peers that say it is the latter
-//! bring back what has expired. It tells nothing after a reboot, or where `/proc` does not show it.
+//! bring back what has expired. After a reboot it tells only a part, and where `/proc` does not show it, nothing.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -12,11 +12,14 @@ use std::{fmt, fs};
 pub(crate) struct Uptime {
     boot_id: String,
     ms: u64,
+    /// A hash of what tells this machine from others, if it has that.
+    pub machine: Option<u32>,
 }
 
 impl Uptime {
     pub fn now() -> Option<Self> {
-        Self::shown_in(Path::new("/proc"))
+        let id = fs::read_to_string("/etc/machine-id").ok().filter(|id| id.trim().len() == 32);
+        Some(Self { machine: id.map(|id| crc32fast::hash(id.as_bytes())), ..Self::shown_in(Path::new("/proc"))? })
     }
 
     /// What tells this boot of the machine from any other.
@@ -36,7 +39,7 @@ impl Uptime {
         let device = |name| fs::metadata(proc.join(name)).ok().map(|about| about.dev());
         let offset = boot_offset(&read("self/timens_offsets").unwrap_or_default());
         let ms = ((seconds - offset) * 1000.0) as u64;
-        (device("uptime") == device(".")).then_some(Self { boot_id, ms })
+        (device("uptime") == device(".")).then_some(Self { boot_id, ms, machine: None })
     }
 
     /// The reading of so long before.
@@ -47,6 +50,13 @@ impl Uptime {
     /// How long ago the reading with this text was taken, if that was since the same boot.
     pub fn age_of(text: &str) -> Option<u64> {
         Self::now()?.since(text)
+    }
+
+    /// How long ago it was at least, if that was in an earlier boot of this machine. Some containers get a new boot ID and
+    /// keep their host's uptime, so one that has not gone back may have run on.
+    pub fn least_since_reboot(&self, text: &str, machine: u32) -> Option<u64> {
+        let (_, then_ms) = text.split_once(' ').filter(|it| it.0 != self.boot_id && self.machine == Some(machine))?;
+        Some(self.ms.checked_sub(then_ms.parse().ok()?).unwrap_or(self.ms))
     }
 
     fn since(&self, text: &str) -> Option<u64> {
@@ -92,7 +102,7 @@ mod tests {
         ];
         for (uptime, offsets) in views {
             let uptime = Uptime::shown_in(proc(uptime, offsets).path());
-            assert_eq!(uptime, Some(Uptime { boot_id: "a".into(), ms: 500_000 }), "{offsets:?}");
+            assert_eq!(uptime, Some(Uptime { boot_id: "a".into(), ms: 500_000, machine: None }), "{offsets:?}");
         }
     }
 
@@ -107,9 +117,19 @@ mod tests {
 
     #[test]
     fn a_downtime_is_known_only_within_one_boot() {
-        let uptime = |boot: &str, ms| Uptime { boot_id: boot.into(), ms };
+        let uptime = |boot: &str, ms| Uptime { boot_id: boot.into(), ms, machine: None };
         let then = uptime("a", 100).to_string();
         let ages = [uptime("a", 900), uptime("b", 900), uptime("a", 99)].map(|now| now.since(&then));
         assert_eq!(ages, [Some(800), None, None]);
+    }
+
+    /// W1555.
+    #[test]
+    fn after_a_reboot_the_uptime_of_the_same_machine_is_a_part_of_the_downtime() {
+        let readings =
+            [("b", 60, Some(1)), ("b", 900, Some(1)), ("b", 60, Some(2)), ("b", 60, None), ("a", 60, Some(1))];
+        let least = readings
+            .map(|(boot, ms, machine)| Uptime { boot_id: boot.into(), ms, machine }.least_since_reboot("a 100", 1));
+        assert_eq!(least, [Some(60), Some(800), None, None, None]);
     }
 }

@@ -210,6 +210,7 @@ fn evidence(data_dir: &Path) -> Option<Evidence> {
             acceptances: Vec::new(),
             told,
             age_ms,
+            ..Evidence::default()
         })
     })
 }

@@ -3,7 +3,7 @@
 //! An earlier time, or none, only makes the node slower to delete and to notice a clock that is behind.
 
 use std::time::Duration;
-use tidewire_protocol::{Evidence, Saved, Stance, Testimony, TimeSource};
+use tidewire_protocol::{Evidence, Saved, Stance, Testimony, TimeSource, Told};
 use tidewire_transaction::Lifetime;
 
 /// No working clock runs fast by a thousandth.
@@ -23,6 +23,20 @@ pub(super) fn add_downtime(saved: &mut Saved, lifetime: &Lifetime, wall_ms: u64)
     if wall_ms.saturating_add(1000) < recalled.wall_ms.saturating_add(recalled.age_ms.unwrap_or(0)) {
         let hidden_ms = lifetime.oldest_alive_ms(recalled.expiry_ms.saturating_add(lag_max_ms));
         recalled.passed_over_ms = recalled.passed_over_ms.max(hidden_ms);
+    }
+}
+
+/// A node that has never been told the time counts none of a reboot's downtime by the wall clock. It counts what the uptime
+/// proves, as far as that clock bears it out. The clocks by which it has accepted stay, so it still denies none of that.
+pub(super) fn add_least_downtime(saved: &mut Saved, least_ms: u64, wall_ms: u64) {
+    if saved.evidence.told == Told::Never {
+        let passed_ms = least_ms.min(wall_ms.saturating_sub(saved.evidence.wall_ms));
+        let own = saved
+            .evidence
+            .testimonies
+            .iter_mut()
+            .filter(|it| matches!(it.source, TimeSource::Own | TimeSource::Uptime));
+        own.map(|it| &mut it.time_ms).chain(&mut saved.time_ms).for_each(|it| *it = it.saturating_add(passed_ms));
     }
 }
 

@@ -4,16 +4,27 @@
 //! the whole network, though its OK promised a `ttl`. The node cannot spread that, but neither deletes nor denies it.
 //!
 //! A reboot or a sleep makes the time leap just so. So that holds only for a clock that neither peers nor a time service
-//! have confirmed, or that peers have since given reason to doubt.
+//! have confirmed, or that peers have since given reason to doubt:
+//!
+//! - If they tell a later time, the machine may have been frozen. That concerns what it has accepted since they last agreed.
+//! - If one shares the error, or has been stepped to the time to which the node then leaps, they may always have been wrong.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use super::{Clock, Offset, Told, earliest_possible, longest_life, offset};
+use super::{Clock, Offset, Own, Reading, STEP_SETTLES_AFTER, Told, Voter, earliest_possible, longest_life, offset};
 use crate::Instant;
 use crate::io::Acceptance;
+use crate::wire::Keeping;
 
 /// With more steps in a lifetime, the last stands for those after it too.
 const CLOCKS_MAX: usize = 16;
+/// What peers had said before a freeze has been read by then.
+const QUEUES_ARE_READ_AFTER: Duration = Duration::from_secs(3);
+/// A peer that is still there has spoken again by then.
+const STEP_COUNTS_FOR: Duration = Duration::from_secs(12);
+/// The least of no stamps, or of no steps.
+const NONE: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
 pub(super) struct AcceptedBy {
@@ -22,16 +33,44 @@ pub(super) struct AcceptedBy {
     before_ms: u64,
     /// When all of those will have had their time.
     lapses_at: Instant,
-    is_confirmed: bool,
+    /// See [`Acceptance`].
+    doubted_from_ms: u64,
+    peers_step_ms: u64,
+    peer_stepped_at: Instant,
+    /// The earliest stamps that it has taken until that moment and since, of those after which peers have yet to confirm it.
+    unheard_ms: [u64; 2],
+    unheard_until: Instant,
+    /// Since when peers have told a later time.
+    refuted_at: Option<Instant>,
+}
+
+impl AcceptedBy {
+    fn new(clock: Offset, now: Instant) -> Self {
+        Self {
+            clock,
+            before_ms: 0,
+            lapses_at: now,
+            doubted_from_ms: NONE,
+            peers_step_ms: NONE,
+            peer_stepped_at: now,
+            unheard_ms: [NONE; 2],
+            unheard_until: now,
+            refuted_at: None,
+        }
+    }
 }
 
 impl Clock {
     /// The stamps that the node may have accepted less than a lifetime of its running ago, and that hiding has leapt over.
     pub fn cut_short_ms(&self) -> Option<Range<u64>> {
-        // A shorter leap still leaves a whole `ttl` to what was stamped by that clock.
-        let is_left = |it: &&AcceptedBy| self.read(it.clock.saturating_add(self.step_min_ms())) < self.expiry_ms;
-        let stamps = |it: &AcceptedBy| self.lifetime.oldest_alive_ms(self.read(it.clock))..it.before_ms;
-        let ranges = self.unconfirmed().filter(is_left).map(stamps).filter(|it| !it.is_empty());
+        let stamps = |it: &AcceptedBy| {
+            // A shorter leap still leaves a whole `ttl` to what was stamped by that clock.
+            let (time_ms, error_ms) = (self.read(it.clock), self.step_min_ms() as u64);
+            let leap_ms = self.expiry_ms.checked_sub(time_ms).filter(|&leap_ms| leap_ms > error_ms)?;
+            let from_ms = if leap_ms.saturating_add(error_ms) >= it.peers_step_ms { 0 } else { it.doubted_from_ms };
+            Some(from_ms.max(self.lifetime.oldest_alive_ms(time_ms))..it.before_ms).filter(|it| !it.is_empty())
+        };
+        let ranges = self.accepted_by.iter().filter_map(stamps);
         ranges.chain(self.hidden_in_doubt_ms()).reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
     }
 
@@ -44,68 +83,76 @@ impl Clock {
     }
 
     /// Returns whether the wall clock is not among them yet.
-    pub(super) fn note_acceptance(&mut self) -> bool {
+    pub(super) fn note_acceptance(&mut self, created_ms: u64) -> bool {
         // The second error is for what it accepts before the next save.
         let before_ms = self.now.unix_ms.saturating_add(2 * self.step_min_ms() as u64);
-        let new = AcceptedBy {
-            clock: self.wall,
-            before_ms,
-            lapses_at: self.now.instant + longest_life(&self.lifetime),
-            is_confirmed: self.told == Told::SinceBoot || self.is_synchronised(),
-        };
-        let same = self.accepted_by.iter().position(|it| (it.clock - new.clock).abs() <= self.step_min_ms() / 2);
-        match self.accepted_by.get_mut(same.unwrap_or(CLOCKS_MAX - 1)) {
-            Some(it) => {
-                *it = AcceptedBy {
-                    clock: it.clock.min(new.clock),
-                    before_ms: it.before_ms.max(before_ms),
-                    is_confirmed: it.is_confirmed,
-                    ..new
-                }
-            }
-            None => self.accepted_by.push(new),
+        let (wall, lapses_at) = (self.wall, self.now.instant + longest_life(&self.lifetime));
+        let same = self.accepted_by.iter().position(|it| (it.clock - wall).abs() <= self.step_min_ms() / 2);
+        let at = same.unwrap_or(self.accepted_by.len().min(CLOCKS_MAX - 1));
+        if at == self.accepted_by.len() {
+            let doubted_from_ms = if self.has_witnesses() || self.is_synchronised() { NONE } else { 0 };
+            self.accepted_by.push(AcceptedBy { doubted_from_ms, ..AcceptedBy::new(wall, self.now.instant) });
         }
+        let it = &mut self.accepted_by[at];
+        (it.clock, it.before_ms, it.lapses_at) = (it.clock.min(wall), it.before_ms.max(before_ms), lapses_at);
+        it.unheard_ms[1] = it.unheard_ms[1].min(created_ms);
         same.is_none()
     }
 
-    fn unconfirmed(&self) -> impl Iterator<Item = &AcceptedBy> {
-        self.accepted_by.iter().filter(|it| !it.is_confirmed)
-    }
-
-    /// A peer has been stepped forward to this time, so it may have confirmed an earlier clock wrongly.
-    pub(super) fn doubt_acceptances_before(&mut self, said: Offset) {
-        self.accepted_by.iter_mut().for_each(|it| it.is_confirmed &= !self.tolerance.is_behind(it.clock, said));
+    /// A peer has told the time.
+    pub(super) fn hold_acceptances_against(&mut self, Reading { voter, clock, keeping, .. }: Reading, own: Own) {
+        let (now, tolerance, is_refuted) =
+            (self.now.instant, self.tolerance, self.poll.later_than(self.wall).is_some());
+        let has_stepped = keeping == Keeping::AfterStep && (voter != Voter::Inbound || !self.poll.has_outbound_votes());
+        for it in &mut self.accepted_by {
+            if has_stepped && tolerance.is_behind(it.clock, clock) {
+                (it.peers_step_ms, it.peer_stepped_at) = (it.peers_step_ms.min(clock.abs_diff(it.clock)), now);
+            }
+            // After a freeze its peers have all moved on. This one shares the error, and may have been among those that confirmed.
+            if it.refuted_at.is_some_and(|at| now - at > QUEUES_ARE_READ_AFTER) && tolerance.is_same(it.clock, clock) {
+                it.doubted_from_ms = 0;
+            }
+            let is_heard = || self.poll.has_confirmed_since(it.unheard_until + STEP_SETTLES_AFTER, own);
+            if it.unheard_ms[0] == NONE || !is_refuted && tolerance.is_same(it.clock, own.wall) && is_heard() {
+                (it.unheard_ms, it.unheard_until) = ([it.unheard_ms[1], NONE], now);
+            }
+        }
     }
 
     pub(super) fn review_acceptances(&mut self) {
-        self.accepted_by.retain(|it| self.now.instant < it.lapses_at);
-        let (wall, tolerance) = (self.wall, self.tolerance);
+        let (now, wall, tolerance) = (self.now.instant, self.wall, self.tolerance);
+        self.accepted_by.retain(|it| now < it.lapses_at);
         let is_confirmed = self.is_synchronised()
-            || self.poll.confirmed().is_some_and(|peers| !tolerance.is_behind(wall, peers.latest));
+            || self.has_witnesses() && self.poll.confirmed().is_some_and(|it| !tolerance.is_behind(wall, it.latest));
         for it in self.accepted_by.iter_mut().filter(|it| tolerance.is_same(it.clock, wall)) {
-            it.is_confirmed = (it.is_confirmed || is_confirmed) && self.poll.later_than(wall).is_none();
+            if self.poll.later_than(wall).is_some() {
+                it.doubted_from_ms = it.unheard_ms.into_iter().fold(it.doubted_from_ms, u64::min);
+                it.refuted_at.get_or_insert(now);
+            } else if is_confirmed {
+                (it.doubted_from_ms, it.refuted_at) = (NONE, None);
+                it.peers_step_ms = if now - it.peer_stepped_at > STEP_COUNTS_FOR { NONE } else { it.peers_step_ms };
+            }
         }
     }
 
     pub(super) fn acceptances(&self) -> Vec<Acceptance> {
-        let saved = |&AcceptedBy { clock, before_ms, lapses_at, .. }| Acceptance {
-            time_ms: self.read(clock),
-            before_ms,
-            lasts_ms: (lapses_at - self.now.instant).as_millis() as u64,
+        let saved = |it: &AcceptedBy| Acceptance {
+            time_ms: self.read(it.clock),
+            before_ms: it.before_ms,
+            lasts_ms: (it.lapses_at - self.now.instant).as_millis() as u64,
+            doubted_from_ms: it.doubted_from_ms,
+            peers_step_ms: it.peers_step_ms,
         };
-        self.unconfirmed().map(saved).collect()
+        self.accepted_by.iter().filter(|it| it.doubted_from_ms.min(it.peers_step_ms) != NONE).map(saved).collect()
     }
 
     /// `passed_ms` is as much of the downtime as the machine's uptime shows.
     pub(super) fn recall_acceptances(&mut self, acceptances: &[Acceptance], passed_ms: u64) {
-        let recalled = |&Acceptance { time_ms, before_ms, lasts_ms }| {
+        let recalled = |&Acceptance { time_ms, before_ms, lasts_ms, doubted_from_ms, peers_step_ms }| {
             let clock = offset(u64::saturating_add(time_ms, passed_ms), self.now.instant);
-            Some(AcceptedBy {
-                clock,
-                before_ms,
-                lapses_at: self.lapse_in(u64::checked_sub(lasts_ms, passed_ms)?),
-                is_confirmed: false,
-            })
+            let (lapses_at, blank) =
+                (self.lapse_in(u64::checked_sub(lasts_ms, passed_ms)?), AcceptedBy::new(clock, self.now.instant));
+            Some(AcceptedBy { before_ms, lapses_at, doubted_from_ms, peers_step_ms, ..blank })
         };
         self.accepted_by = acceptances.iter().filter_map(recalled).take(CLOCKS_MAX).collect();
     }

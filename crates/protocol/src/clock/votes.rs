@@ -80,6 +80,14 @@ impl Votes {
         voters.into_values().filter_map(Estimate::of).flat_map(Estimate::ends).collect()
     }
 
+    /// Twice the number of outbound votes that have said such a thing, or else of links.
+    pub fn halves_for(&self, are_outbound: bool, is_meant: impl Fn(&Reading) -> bool) -> usize {
+        match are_outbound {
+            true => self.halves_by(|reading| is_meant(reading).into()).into_iter().sum::<Offset>() as usize,
+            false => 2 * self.readings.values().filter(|reading| is_meant(reading)).count(),
+        }
+    }
+
     /// The time that most votes have reached with no step of their own. Peers that were stepped along with this node show
     /// only that no more time has passed for them than for it.
     pub fn reached_without_a_step(&self) -> Offset {

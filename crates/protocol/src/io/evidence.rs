@@ -21,6 +21,10 @@ pub struct Evidence {
     pub acceptances: Vec<Acceptance>,
     /// When a peer last told the node the time.
     pub told: Told,
+    /// The peers that have told it since the boot had not been told themselves.
+    pub is_hearsay: bool,
+    /// A time service kept the clock by which it last accepted. It has been rebooted since, and the service has yet to speak.
+    pub is_pool_vouched: bool,
     /// How long ago that moment was, if the machine's uptime shows it. Only a record that has been read back has this.
     pub age_ms: Option<u64>,
 }
@@ -46,6 +50,10 @@ pub struct Acceptance {
     pub before_ms: u64,
     /// For how much longer some of those are to be kept.
     pub lasts_ms: u64,
+    /// Any leap of the time cuts short those from this stamp on. It is `u64::MAX` if all are confirmed.
+    pub doubted_from_ms: u64,
+    /// A peer has been stepped forward so far, so a leap as far cuts all short. It is `u64::MAX` if none has.
+    pub peers_step_ms: u64,
 }
 
 /// When a peer last told a node the time.

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use tidewire_store::Reader;
 use tidewire_transaction::{Entry, Slice, Transaction, TransactionId};
 
-use super::book::{Book, Loss, NO_SLICE, ROWS_MAX, Row, Span};
+use super::book::{Book, Loss, NO_SLICE, NO_SLICES, ROWS_MAX, Row, Span};
+use super::cut_short::CutShort;
 use super::held::Held;
 use super::search::{Search, Sources, Wanted};
 use super::{Expiry, Room, Shared};
@@ -46,8 +47,10 @@ struct Due {
     rows: Vec<Row>,
     spans: Vec<Span>,
     held: Held,
-    /// All with these stamps, whatever peers hold.
-    cut_short: Range<Slice>,
+    /// Whatever peers hold.
+    cut_short: CutShort,
+    /// The pool keeps some stamps until they have had their turn, whether or not any make a letter.
+    is_awaited: bool,
 }
 
 /// What a turn has come to.
@@ -83,11 +86,14 @@ impl Filing {
     /// `has_earlier_pool` is whether the operator has yet to give up what has vanished.
     pub fn turn(&mut self, shared: &Shared, now: Instant, has_earlier_pool: bool) {
         let Expiry { before, cut_short, is_alone, room } = shared.news.lock().expiry.clone();
+        let deleted_before = self.pool.kept().first_slice_from(Slice(0)).unwrap_or(Slice(0)).min(before);
         let mut writer = shared.writer.lock();
         writer.filing_before = before;
+        writer.accepted.note_expiry(before, deleted_before);
         let book = if writer.outline.first_slice() < before { writer.book.before(before) } else { Book::default() };
-        let (held, cut_short) =
-            (writer.head.held.clone(), cut_short.start.max(writer.head.filed_before)..cut_short.end.min(before));
+        let stamps = cut_short.start.max(writer.head.filed_before)..cut_short.end.min(before);
+        let (held, is_awaited) = (writer.head.held.clone(), !stamps.is_empty());
+        let cut_short = writer.accepted.among(if is_alone { NO_SLICES } else { stamps });
         let wanted =
             (book.sought.is_some() || book.rows.iter().any(|row| row.loss.is_some())).then(|| wanted_of(&writer.book));
         drop(writer);
@@ -97,7 +103,8 @@ impl Filing {
         let read_patience = if room == Room::Ample { self.lifetime } else { READ_PATIENCE };
         let rows =
             book.rows.iter().filter(|row| row.loss.is_none() && !row.is_delivered && !is_alone).copied().collect();
-        let due = Due { rows, spans: if is_alone { Vec::new() } else { book.spans.clone() }, held, cut_short };
+        let due =
+            Due { rows, spans: if is_alone { Vec::new() } else { book.spans.clone() }, held, cut_short, is_awaited };
 
         let mut progress = Progress::default();
         self.sought_from = NO_SLICE;
@@ -138,7 +145,7 @@ impl Filing {
         let (began, pool) = (Instant::now(), self.pool.clone());
         let listed =
             BTreeMap::from_iter(due.rows.iter().map(|row| ((row.entry.id.slice(), row.entry.position), row.entry)));
-        let ranges = Vec::from_iter(due.spans.iter().map(|span| &span.slices).chain([&due.cut_short]));
+        let ranges = Vec::from_iter(due.spans.iter().map(|span| &span.slices).chain([&due.cut_short.slices]));
         let next_from = |from: Slice| {
             let first_in = |it: &&Range<Slice>| {
                 pool.kept().first_slice_from(it.start.max(from)).filter(|first| it.contains(first))
@@ -271,7 +278,7 @@ impl Filing {
         if is_changed {
             writer.note_change();
         }
-        if !due.rows.is_empty() || !due.spans.is_empty() || !due.cut_short.is_empty() {
+        if !due.rows.is_empty() || !due.spans.is_empty() || due.is_awaited {
             writer.head.filed_before = writer.head.filed_before.max(done_before);
         }
         writer.head.unfiled = self.folder.unwritten_count();
@@ -288,7 +295,7 @@ impl Filing {
 impl Due {
     fn is_in_range(&self, entry: &Entry) -> bool {
         let is_in_span = || self.spans.iter().any(|span| span.includes(entry)) && !self.held.has(entry);
-        self.cut_short.contains(&entry.id.slice()) || is_in_span()
+        self.cut_short.has(entry) || is_in_span()
     }
 }
 

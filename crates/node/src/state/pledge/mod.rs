@@ -14,6 +14,7 @@
 
 mod audit;
 mod book;
+mod cut_short;
 mod expiring;
 mod file;
 mod held;

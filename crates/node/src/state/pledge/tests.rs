@@ -225,6 +225,17 @@ fn what_a_leap_of_the_clock_has_cut_short_is_a_dead_letter_once_whatever_peers_h
     assert_eq!(run.restart(|_| {}).expire(cut_short, false), all[2..]);
 }
 
+/// W1551.
+#[test]
+fn a_leap_makes_no_dead_letter_of_what_peers_have_sent_nor_in_a_network_of_one() {
+    for is_alone in [false, true] {
+        let (mut run, all) = (Run::new(), payments(0..4));
+        let entries = [run.relay(&all[..2]), run.accept(&all[2..3]), run.relay(&all[3..])].concat();
+        run.note_receipts(&entries);
+        assert_eq!(run.expire(slices(&all[0], &all[3]), is_alone), all[2..if is_alone { 2 } else { 3 }]);
+    }
+}
+
 /// W1210.
 #[test]
 fn a_repeat_is_pledged_and_is_a_dead_letter_unless_a_peer_is_known_to_have_synced_it() {

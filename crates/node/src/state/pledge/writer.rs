@@ -6,6 +6,7 @@ use tidewire_transaction::{Entry, Slice};
 
 use super::audit;
 use super::book::{Book, ROWS_MAX, Row};
+use super::cut_short::Accepted;
 use super::file::{Head, PledgeFile};
 use super::signs::Signs;
 
@@ -16,6 +17,7 @@ pub(super) struct Writer {
     pub book: Book,
     /// Of the book, or of a little more.
     pub outline: Book,
+    pub accepted: Accepted,
     /// The rows that have been added since the book was last tidied.
     added: usize,
     /// What is stamped before this slice is being filed.
@@ -32,13 +34,28 @@ pub(super) struct Writer {
 impl Writer {
     pub fn new(data_dir: PathBuf, file: PledgeFile, (head, book): (Head, Book), is_apart: bool) -> Self {
         let (outline, (added, filing_before, receipted, is_armed, is_synced)) = (book.outline(), Default::default());
-        Self { data_dir, file, head, book, outline, added, filing_before, receipted, is_apart, is_armed, is_synced }
+        let accepted = Accepted::new(head.complete_before);
+        Self {
+            data_dir,
+            file,
+            head,
+            book,
+            outline,
+            accepted,
+            added,
+            filing_before,
+            receipted,
+            is_apart,
+            is_armed,
+            is_synced,
+        }
     }
 
     /// Adds these to the book. Returns whether that is due to be [tidied](Self::apply).
     pub fn enter(&mut self, rows: impl Iterator<Item = Row>) -> bool {
         for row in rows {
             self.book.rows.push(row);
+            self.accepted.add(&row.entry);
             self.outline.fold_in(&row);
             self.note_synced(row.entry);
             self.added += 1;

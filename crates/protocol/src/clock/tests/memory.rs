@@ -121,7 +121,7 @@ fn after_a_reboot_half_of_the_outbound_peers_and_all_inbound_ones_keep_the_pool_
 #[test]
 fn a_step_back_from_a_time_by_which_it_has_accepted_since_a_reboot_refutes_the_clock_until_peers_confirm_it() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
-    bench.clock.accepted();
+    bench.accept();
     bench.error_ms = -60_000;
     bench.run(1);
     for is_reboot in [false, true] {
@@ -139,7 +139,7 @@ fn so_does_one_that_comes_with_a_later_reboot() {
     for (errors_ms, refusal) in [([-60_000, -60_000], Some(Busy::ClockSetBack)), ([60_000, 0], None)] {
         for reboots in 0..3 {
             let mut bench = Bench::start(0, Some(-HOUR_MS));
-            bench.clock.accepted();
+            bench.accept();
             (0..reboots).for_each(|_| bench.restart(15_000, true));
             bench.error_ms = errors_ms[0];
             bench.restart(1000, true);
@@ -155,16 +155,16 @@ fn so_does_one_that_comes_with_a_later_reboot() {
 fn the_first_ok_after_each_reboot_has_to_wait_for_its_record_and_no_other() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
     for _ in 0..2 {
-        assert_eq!([bench.clock.accepted(), bench.clock.accepted()], [true, false]);
+        assert_eq!([bench.accept(), bench.accept()], [true, false]);
         bench.restart(30_000, true);
     }
-    bench.clock.accepted();
+    bench.accept();
     bench.set_peers(&[-15_000], &[]);
     bench.run(1);
-    assert!(bench.clock.accepted(), "a crash must not forget that it has been told the time");
+    assert!(bench.accept(), "a crash must not forget that it has been told the time");
     for _ in 0..20 {
         bench.run(1);
-        assert!(!bench.clock.accepted());
+        assert!(!bench.accept());
     }
 }
 
@@ -185,7 +185,7 @@ fn a_reboot_makes_up_no_word_for_the_time_that_it_comes_up_with() {
 #[test]
 fn also_after_a_boot_at_which_the_clock_was_over_a_lifetime_ahead() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
-    bench.clock.accepted();
+    bench.accept();
     bench.error_ms = -20;
     bench.run(1);
     for error_ms in [HOUR_MS, -60_000] {
@@ -230,7 +230,7 @@ fn no_boot_with_any_clock_makes_a_node_forget_how_early_it_cannot_be() {
             if has_peer {
                 bench.set_peers(&[0], &[])
             } else {
-                _ = bench.clock.accepted()
+                _ = bench.accept()
             }
             bench.error_ms = step_ms;
             bench.run(3);
@@ -247,14 +247,14 @@ fn no_boot_with_any_clock_makes_a_node_forget_how_early_it_cannot_be() {
 #[test]
 fn nor_does_an_ok_after_a_boot_that_was_behind_and_has_been_put_right() {
     let mut bench = Bench::start(0, Some(-HOUR_MS));
-    bench.clock.accepted();
+    bench.accept();
     for _ in 0..2 {
         bench.error_ms = -60_000;
         bench.restart(1000, true);
         assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
         bench.error_ms = 0;
         bench.run(1);
-        bench.clock.accepted();
+        bench.accept();
     }
 }
 
@@ -323,7 +323,7 @@ fn an_ok_by_a_clock_that_came_up_behind_and_was_put_right_is_a_promise_too() {
     let mut bench = Bench::start(-2 * HOUR_MS, Some(-HOUR_MS));
     bench.error_ms = 0;
     bench.run(1);
-    bench.clock.accepted();
+    bench.accept();
     bench.error_ms = -60_000;
     bench.restart(1000, true);
     assert_eq!(bench.clock.refusal(), Some(Busy::ClockSetBack));
@@ -426,7 +426,7 @@ fn nor_does_one_just_after_another_boot_nor_a_step_back_then() {
 #[test]
 fn a_node_that_has_never_had_a_peer_counts_no_downtime_until_one_confirms_it() {
     let mut bench = Bench::start(0, None);
-    bench.clock.accepted();
+    bench.accept();
     for (downtime_ms, error_ms) in [(HOUR_MS, 0), (0, LOST_MS), (0, HOUR_MS), (0, 0)] {
         bench.error_ms = error_ms;
         bench.restart(downtime_ms as u64, true);
@@ -490,7 +490,7 @@ fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_unless_peers_stand
         let mut bench = Bench::start(-HOUR_MS, None);
         bench.set_peers(before, &[]);
         bench.run(15);
-        bench.clock.accepted();
+        bench.accept();
         let stamp_ms = bench.time_ms(-HOUR_MS);
         bench.set_peers(after, &[]);
         bench.run(2);
@@ -510,7 +510,7 @@ fn what_it_has_accepted_is_kept_for_a_lifetime_of_its_running_unless_peers_stand
 fn after_a_reboot_or_a_sleep_among_right_clocks_nothing_is_cut_short() {
     for (is_reboot, stepped_peers) in [(true, 0), (false, 0), (false, 1)] {
         let mut bench = Bench::start(-HOUR_MS, None);
-        bench.clock.accepted();
+        bench.accept();
         bench.set_peers(&[-HOUR_MS; 3], &[]);
         bench.run(15);
         (bench.error_ms, bench.stepped_peers) = (0, stepped_peers);

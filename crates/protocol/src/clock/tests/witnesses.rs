@@ -47,11 +47,32 @@ fn a_time_service_does_not_stand_for_the_first_word_of_a_peer() {
 fn a_lone_node_whose_clock_was_synchronised_counts_a_reboots_downtime() {
     let mut bench = Bench::start(0, None).with_a_time_service();
     bench.run(1);
-    bench.clock.accepted();
+    bench.accept();
     bench.restart(HOUR_MS as u64, true);
     assert_eq!((bench.errors(), bench.clock.cut_short_ms().is_some()), ((0, -HOUR_MS), true));
     bench.run(1);
     assert_eq!((bench.errors(), bench.clock.cut_short_ms()), ((0, -HOUR_MS), None));
+}
+
+/// W1554. The machine comes up with the time at which it went down, once or twice, and the service then steps that.
+#[test]
+fn so_it_does_whatever_the_clock_shows_until_the_service_speaks_unless_it_accepts_by_that() {
+    for (boots, does_accept) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut bench = Bench::start(0, None).with_a_time_service();
+        bench.run(1);
+        bench.accept();
+        bench.error_bound = None;
+        for _ in 0..boots {
+            bench.error_ms -= HOUR_MS;
+            bench.restart(HOUR_MS as u64, true);
+            bench.run(2);
+        }
+        does_accept.then(|| bench.accept());
+        let expected = if does_accept { bench.error_ms } else { 0 };
+        (bench.error_ms, bench.error_bound) = (0, Some(Duration::ZERO));
+        bench.run(1);
+        assert_eq!(bench.serving_error(), expected, "{boots}, {does_accept}");
+    }
 }
 
 /// L10. After a freeze the kernel still says that the clock is synchronised, so the service confirms no step.
@@ -61,7 +82,7 @@ fn a_time_service_that_puts_a_clock_right_shortens_no_life() {
         let mut bench = Bench::start(-HOUR_MS, None);
         bench.error_bound = was_synchronised.then_some(Duration::ZERO);
         bench.run(1);
-        bench.clock.accepted();
+        bench.accept();
         (bench.error_ms, bench.error_bound) = (0, Some(Duration::ZERO));
         bench.run(15);
         bench.restart(0, is_rebooted);
@@ -79,11 +100,11 @@ fn a_time_service_that_puts_a_clock_right_shortens_no_life() {
 fn a_clock_that_was_synchronised_only_in_an_earlier_boot_is_not_taken_to_have_been_right() {
     let mut bench = Bench::start(0, None).with_a_time_service();
     bench.run(1);
-    bench.clock.accepted();
+    bench.accept();
     (bench.error_ms, bench.error_bound) = (-HOUR_MS, None);
     bench.restart(2 * HOUR_MS as u64, true);
     bench.run(1);
-    bench.clock.accepted();
+    bench.accept();
     bench.error_ms = 0;
     bench.restart(0, true);
     assert_eq!(bench.serving_error(), -HOUR_MS);
