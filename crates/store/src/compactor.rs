@@ -75,6 +75,7 @@ impl Compactor {
             }
             let outcome = self.work(&mut jobs, TICK);
             self.salvage();
+            self.prove_returns();
             if let Some(&(period, began_ms)) = self.scrub_period.get() {
                 let scrub = scrub.get_or_insert_with(|| Scrub::resumed(&self.shared, period, Instant::now(), began_ms));
                 scrub.step(&self.shared, period, Instant::now());

@@ -124,11 +124,11 @@ impl Export {
             return Default::default();
         };
         let file = folder::read_small(&*self.disk, LOST).unwrap_or_default();
-        let lost = Lost::decode(identity.checksum(0), &file, |_| 0);
+        let lost = Lost::decode(identity.checksum(0), &file, 0, |_| 0);
         let slices = lost.slices_from(Slice(0)).map(|(slice, _)| slice);
         (
             lost.entries_from(0).map(|it| it.id).collect(),
-            slices.chain(lost.unnamed.iter().map(|it| it.slices.end)).max(),
+            slices.chain(lost.unnamed.unproven_from(Slice(0)).map(|it| Slice(it.slices.end.0 - 1))).max(),
         )
     }
 

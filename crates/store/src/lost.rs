@@ -3,7 +3,8 @@
 //! Its room is kept for it. Otherwise a pool that is filling would give that to whatever came first, and never again hold
 //! what it has confirmed. The damaged segment's index gives the IDs. Where that is gone too, only the share of each slice is known.
 //!
-//! It may have been the only copy, so its slices are in doubt: nothing there is called absent, here or at a peer.
+//! It may have been the only copy, so its slices are in doubt: nothing there is called absent, here or at a peer. A share only keeps
+//! room and says what to pull. What ends the doubt about it is [proof](crate::unnamed).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +15,8 @@ use tidewire_transaction::{Entry, Slice, TransactionId};
 
 use crate::Disk;
 use crate::index::Share;
-use crate::record::{Checksum, Position};
+use crate::record::Checksum;
+use crate::unnamed::{Unnamed, UnnamedLoss};
 
 /// The file that keeps it for the next run.
 pub(crate) const LOST: &str = "lost";
@@ -36,36 +38,7 @@ pub(crate) struct Lost {
     pub returned: u64,
     /// The same, as of the file.
     returned_when_saved: u64,
-    /// Until the owner takes them.
-    pub unnamed: Vec<UnnamedLoss>,
-}
-
-/// Damage that has left no IDs. The pool itself cannot tell when those transactions are back, but only when as many have come.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct UnnamedLoss {
-    /// They lay among these.
-    pub positions: Range<u64>,
-    /// They had these stamps, which are all if nothing tells.
-    pub slices: Range<Slice>,
-    /// None has come back before this position. It is zero for a loss that the start has found.
-    pub found_at: u64,
-}
-
-impl UnnamedLoss {
-    /// Anywhere in a segment, and with any stamp.
-    pub(crate) fn in_segment(number: u64) -> Self {
-        Self::among(Position::new(number, 0).0..Position::new(number + 1, 0).0)
-    }
-
-    pub(crate) fn among(positions: Range<u64>) -> Self {
-        Self { positions, slices: Slice(0)..Slice(u64::MAX), found_at: 0 }
-    }
-
-    /// Narrows it to these slices, which are in order. `None` if there are none.
-    pub(crate) fn within(self, mut slices: impl Iterator<Item = Slice>) -> Option<Self> {
-        let first = slices.next()?;
-        Some(Self { slices: first..slices.last().unwrap_or(first).next(), ..self })
-    }
+    pub unnamed: Unnamed,
 }
 
 /// Has a pool that is not open forget what damage has taken, so that it no longer keeps room for that or doubts its stamps.
@@ -79,14 +52,15 @@ impl Lost {
         self.bytes
     }
 
-    pub fn add(&mut self, entry: Entry) {
-        if self.entries.len() >= IDS_MAX {
-            self.add_share(entry.id.slice(), share_of(&entry));
-        } else if !self.positions.contains_key(&entry.id) && !self.entries.contains_key(&entry.position) {
+    /// Returns false if the list is too long for it.
+    pub fn add(&mut self, entry: Entry) -> bool {
+        let has_room = self.entries.len() < IDS_MAX;
+        if has_room && !self.positions.contains_key(&entry.id) && !self.entries.contains_key(&entry.position) {
             self.positions.insert(entry.id, entry.position);
             self.entries.insert(entry.position, entry);
             self.account(Share::default(), share_of(&entry));
         }
+        has_room
     }
 
     pub fn add_share(&mut self, slice: Slice, more: Share) {
@@ -119,6 +93,22 @@ impl Lost {
         entry.inspect(|entry| self.account(share_of(entry), Share::default())).is_some()
     }
 
+    /// The slice has all that it had.
+    pub fn note_proven(&mut self, slice: Slice) {
+        self.unnamed.strike(slice);
+        self.shares.remove(&slice).into_iter().for_each(|share| self.account(share, Share::default()));
+        (self.returned, self.is_unsaved) = (self.returned + 1, true);
+    }
+
+    /// No more proof is needed of any loss so far, and their room is freed unless the owner `keeps_shares`.
+    pub fn settle(&mut self, keeps_shares: bool) {
+        self.unnamed.strike_before(Slice(u64::MAX));
+        if !keeps_shares {
+            std::mem::take(&mut self.shares).into_values().for_each(|share| self.account(share, Share::default()));
+        }
+        (self.returned, self.is_unsaved) = (self.returned + 1, true);
+    }
+
     /// From the first to the last of these slices that lacks any.
     pub fn hull_within(&self, slices: Range<Slice>) -> Option<Range<Slice>> {
         if self.bytes == 0 || slices.is_empty() {
@@ -147,11 +137,12 @@ impl Lost {
         while let Some(share) = self.shares.first_entry().filter(|it| *it.key() < slice).map(|it| it.remove()) {
             self.account(share, Share::default());
         }
+        self.is_unsaved |= self.unnamed.strike_before(slice);
     }
 
     /// Nothing is waited for any more. That counts as a return, since it lifts a doubt.
     pub fn give_up(&mut self) {
-        self.returned += u64::from(self.bytes > 0);
+        self.returned += u64::from(self.bytes > 0 || !self.unnamed.is_empty());
         self.expire_before(Slice(u64::MAX));
     }
 
@@ -179,8 +170,14 @@ impl Lost {
             size: share.body_bytes,
         };
         let rows = self.entries_from(0).chain(self.shares.iter().filter(|(_, share)| share.count > 0).map(as_row));
+        // Release 0.3.0 takes these for shares that lack nothing.
+        let rows = rows.chain(self.unnamed.numbers().map(|(created_ms, number)| Entry {
+            id: TransactionId { created_ms, hash: NO_HASH },
+            position: number >> u32::BITS << u32::BITS,
+            size: number as u32,
+        }));
         let mut file = Vec::new();
-        if self.bytes > 0 {
+        if self.bytes > 0 || !self.unnamed.is_empty() {
             checksum.append(0, &mut file, |bytes| {
                 for Entry { id, position, size } in rows {
                     bytes.put_u64(id.created_ms);
@@ -201,15 +198,15 @@ impl Lost {
         self.is_unsaved = true;
     }
 
-    /// A damaged file may have listed anything.
-    pub fn decode(checksum: Checksum, file: &[u8], held_in: impl Fn(Slice) -> u64) -> Self {
+    /// A damaged file may have listed anything. That is then `found_at` this position.
+    pub fn decode(checksum: Checksum, file: &[u8], found_at: u64, held_in: impl Fn(Slice) -> u64) -> Self {
         let mut lost = Self { is_unsaved: true, ..Self::default() };
-        let rows = checksum.verify(0, file);
-        lost.unnamed.extend(rows.is_none().then(|| UnnamedLoss::among(0..u64::MAX)));
+        let (rows, mut numbers) = (checksum.verify(0, file), BTreeMap::new());
         for mut row in rows.unwrap_or_default().as_chunks::<ROW_SIZE>().0.iter().map(|it| &it[..]) {
             let id = TransactionId { created_ms: row.get_u64(), hash: std::array::from_fn(|_| row.get_u8()) };
             let (position, size) = (row.get_u64(), row.get_u32());
             match id.hash {
+                NO_HASH if position as u32 == 0 => _ = numbers.insert(id.created_ms, position | u64::from(size)),
                 NO_HASH => {
                     let (count, come) = (position as u32, held_in(id.slice()).saturating_sub(position >> u32::BITS));
                     if let left @ 1.. = u64::from(count).saturating_sub(come) {
@@ -217,8 +214,12 @@ impl Lost {
                         lost.add_share(id.slice(), Share { count: left as u32, body_bytes });
                     }
                 }
-                _ => lost.add(Entry { id, position, size }),
+                _ => _ = lost.add(Entry { id, position, size }),
             }
+        }
+        lost.unnamed = Unnamed::from_numbers(numbers, lost.shares.keys().copied());
+        if rows.is_none() {
+            lost.unnamed.add(UnnamedLoss::among(0..u64::MAX, found_at));
         }
         lost
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use tidewire_protocol::{GapCause, PeerDoubt, PeerStatus, Status};
+use tidewire_transaction::Slice;
 
 use super::Api;
 use super::stamps::{ALL_STAMPS, StampSet};
@@ -10,8 +11,10 @@ use crate::status::{Gap, MayLack};
 
 impl Api {
     /// It has every stamp for which the node would refuse a digest before it asks its peers, and what it has heard from those.
-    pub(super) fn may_lack(&self, Snapshot { status, stands_alone, .. }: &Snapshot) -> Vec<MayLack> {
-        let mut all = if *stands_alone { Vec::new() } else { by_the_protocol(status) };
+    pub(super) fn may_lack(&self, Snapshot { status, stands_alone, lost_ms, .. }: &Snapshot) -> Vec<MayLack> {
+        let damaged = self.pool.doubted_slices().map(|it| it.start.start_ms()..it.end.0.saturating_mul(Slice::MS));
+        let lost = StampSet::from_iter(damaged.into_iter().chain([lost_ms.clone()]));
+        let mut all = if *stands_alone { Vec::new() } else { by_the_protocol(status, &lost) };
         let caught_up = self.caught_up();
         let own = StampSet::from_iter(caught_up.may_lack(&self.pool)).without(all.iter().map(|it| it.stamps.range()));
         let reason = "the node has lost or cannot read part of its pool, or has just been held up";
@@ -25,12 +28,13 @@ impl Api {
     }
 }
 
-fn by_the_protocol(status: &Status) -> Vec<MayLack> {
+/// The protocol counts what the node has `lost` as unproven, but that is no peer's doing.
+fn by_the_protocol(status: &Status, lost: &StampSet) -> Vec<MayLack> {
     if !status.caught_up {
         return vec![entry("the node has not caught up", ALL_STAMPS)];
     }
     let mut all = Vec::from_iter(status.gaps.iter().map(by_a_gap).chain(status.peers.iter().filter_map(by_a_peer)));
-    let unproven = StampSet::from_iter(status.unproven_parts_ms.iter().cloned());
+    let unproven = StampSet::from_iter(status.unproven_parts_ms.iter().cloned()).without(lost.ranges());
     let rest = unproven.without(all.iter().map(|it| it.stamps.range()));
     all.extend(
         rest.ranges().map(|stamps| entry("a peer that is slow, or a node beyond its peers, may hold more", stamps)),

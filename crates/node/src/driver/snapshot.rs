@@ -26,6 +26,8 @@ pub(crate) struct Snapshot {
     pub links: Vec<status::Link>,
     pub is_caught_up: bool,
     pub stands_alone: bool,
+    /// The stamps of what its own pool may have lost.
+    pub lost_ms: std::ops::Range<u64>,
     pub catch_up: Option<CatchUp>,
     pub busy: Option<String>,
     pub not_ready: Option<String>,
@@ -50,6 +52,7 @@ impl Driver {
             links: status.peers.iter().filter_map(|peer| self.describe(peer)).collect(),
             is_caught_up: status.completeness().is_ready() || self.vitals.stands_alone(),
             stands_alone: self.vitals.stands_alone(),
+            lost_ms: self.relay.pool().lost_stamps(),
             catch_up: self.vitals.catch_up(&status, totals),
             busy: self.vitals.why_busy(&status, shortage),
             not_ready: self.vitals.why_not_ready(&status, shortage).or_else(lacks_ancestors),

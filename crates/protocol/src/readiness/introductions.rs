@@ -3,13 +3,45 @@
 use tidewire_transaction::Slice;
 
 use super::Readiness;
-use crate::wire::{Folder, Place};
-use crate::{Identity, Instant, LinkId, Run};
+use super::standing::meets;
+use crate::links::Links;
+use crate::wire::{Folder, Place, Pseudonym};
+use crate::{Identity, Instant, LinkId, Run, SliceRange};
 
 /// The present is that of the last tick, and so up to so many slices old.
 const PRESENT_LAG_MAX: u64 = 3;
 
+/// What shows whether a peer can make up for a loss.
+#[derive(Debug, Clone, Copy)]
+pub struct LinkedPeer {
+    /// Its link.
+    pub link: LinkId,
+    /// The name of its folder, if it listens.
+    pub folder: Option<u64>,
+    /// What it calls itself, if it has dialled.
+    pub pseudonym: Option<Pseudonym>,
+    /// The node has dialled it.
+    pub is_dialled: bool,
+    /// It has said that it takes nothing more.
+    pub is_full: bool,
+    /// The node has all that it held after the last start or damage, and it doubts none of the stamps that were asked about.
+    pub is_covered: bool,
+}
+
 impl Readiness {
+    pub fn linked_peers(&self, links: &Links, stamps: SliceRange) -> Vec<LinkedPeer> {
+        let peers = self.witnesses.iter().map(|(&link, it)| LinkedPeer {
+            link,
+            folder: it.identity.run.map(|run| run.folder),
+            pseudonym: it.identity.pseudonym,
+            is_dialled: it.is_outbound,
+            is_full: links.get(link).is_some_and(|peer| peer.is_full()),
+            is_covered: it.cover.is_as_of(self.returned.0.max(it.word.readable_from))
+                && !(self.refuted_lag.is_some() || it.is_outvoted || meets(it.word.unread(), stamps)),
+        });
+        peers.collect()
+    }
+
     /// A listener has said for how long it has been running, and from which folder. Only the first counts that a link brings.
     pub(super) fn peer_run(&mut self, link: LinkId, uptime_s: u64, folder: Folder) {
         let began_by =

@@ -220,6 +220,6 @@ impl Readiness {
     }
 }
 
-fn meets(range: Option<SliceRange>, stamps: SliceRange) -> bool {
+pub(super) fn meets(range: Option<SliceRange>, stamps: SliceRange) -> bool {
     range.is_some_and(|it| it.within(stamps).width() > 0)
 }

@@ -1,12 +1,15 @@
 //! Keeping count of what each segment and each slice holds, as that changes.
 
+use std::collections::BTreeMap;
+
 use tidewire_transaction::Slice;
 
 use super::{Catalog, Contents};
 use crate::folder::{Folder, shares};
 use crate::index::{Listing, Share};
-use crate::lost::{Lost, UnnamedLoss};
+use crate::lost::Lost;
 use crate::record::Checksum;
+use crate::unnamed::{NO_DIGEST, UnnamedLoss};
 
 impl Catalog {
     pub(super) fn keep_from(&mut self, slice: Slice) {
@@ -37,22 +40,35 @@ impl Catalog {
     }
 
     /// Call it once every segment is listed.
-    pub fn recall_lost(&mut self, folder: &Folder) {
-        self.lost = folder.saved_lost(|slice| self.slices.get(&slice).map_or(0, Contents::count)).unwrap_or_default();
+    pub fn recall_lost(&mut self, folder: &Folder, found_at: u64) {
+        let held_in = |slice| self.slices.get(&slice).map_or(0, Contents::count);
+        self.lost = folder.saved_lost(found_at, held_in).unwrap_or_default();
     }
 
-    /// A start has found fewer in a segment than its entry says, if any. It had these shares.
-    pub fn note_shortfall(&mut self, number: u64, had: Vec<(Slice, Share)>) {
-        let mut short = Vec::new();
-        for (slice, had) in had.into_iter().filter(|(slice, _)| *slice >= self.floor) {
+    /// A start has found fewer in a segment than its entry says, if any. It had these shares, of slices with these digests.
+    pub fn note_shortfall(
+        &mut self,
+        (number, found_at): (u64, u64),
+        had: Vec<(Slice, Share)>,
+        digests: &BTreeMap<Slice, u64>,
+    ) {
+        for (slice, had) in had {
             let has = self.slices.get(&slice).and_then(|it| it.shares.iter().find(|(held, _)| *held == number));
             let rest = had.less(has.map_or(Share::default(), |(_, share)| *share));
-            if rest.count > 0 {
+            if rest.count > 0 && slice >= self.floor {
                 self.lost.add_share(slice, rest);
-                short.push(slice);
+            }
+            // The clock may be ahead.
+            if rest.count > 0 {
+                let digest = digests.get(&slice).copied().unwrap_or(NO_DIGEST);
+                self.lost.unnamed.add_slice(UnnamedLoss::in_segment(number, found_at), slice, digest);
             }
         }
-        self.lost.unnamed.extend(UnnamedLoss::in_segment(number).within(short.into_iter()));
+    }
+
+    /// The slices with [unnamed losses](crate::unnamed) that may have got their digests back, each with that.
+    pub fn take_due_proofs(&mut self) -> Vec<(Slice, u64)> {
+        self.lost.unnamed.take_due(|slice| self.slices.get(&slice).map_or(0, Contents::count))
     }
 
     /// The bytes that its size counts for shares that are not on the disk.

@@ -1,16 +1,18 @@
 //! Working out [what a rewrite has lost](crate::lost), and keeping that for the next run.
 
+use std::cell::LazyCell;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use tidewire_transaction::{Entry, Slice};
 
-use super::Compactor;
+use super::{Compactor, POISONED};
 use crate::DiskError;
 use crate::folder::Folder;
 use crate::index::{Listing, Share};
 use crate::lost::{IDS_MAX, Lost, share_of};
 use crate::segment::Segment;
+use crate::unnamed::{NO_DIGEST, UnnamedLoss, digest_of};
 
 /// A writer that is closing may never answer.
 const SYNC_PATIENCE: Duration = Duration::from_secs(1);
@@ -20,18 +22,22 @@ pub(super) struct Loss {
     pub slice: Slice,
     pub entries: Vec<Entry>,
     pub rest: Share,
+    /// Where that share lay, and the slice's digest. There is none if a file in quarantine is to tell when it is back.
+    pub unnamed: Option<(UnnamedLoss, u64)>,
 }
 
 impl Compactor {
     /// What the catalog has of a segment from a slice on, and neither its copy nor an older segment holds.
     pub(super) fn losses(
         &self,
-        original: &Segment,
+        folder: &Folder,
+        (original, is_kept): (&Segment, bool),
         (copy, listings): (&Segment, &[Listing]),
         from: Slice,
     ) -> Vec<Loss> {
         let (shares, all, mut room) = (self.shared.catalog().shares_of(original.number(), from), 0..=u8::MAX, IDS_MAX);
-        let mut losses = Vec::new();
+        let (mut losses, digests) = (Vec::new(), LazyCell::new(|| folder.saved_digests(original.number())));
+        let unnamed = UnnamedLoss::in_segment(original.number(), self.shared.last_indexed().next().0);
         for (slice, had) in shares {
             let listed = listings.binary_search_by_key(&slice, |listing| listing.slice);
             let (mut entries, mut rest) = (Vec::new(), listed.map_or(had, |at| had.less(listings[at].share)));
@@ -46,7 +52,8 @@ impl Compactor {
                 entries.extend((self.shared.is_held_before(original.number(), &id) != Ok(true)).then_some(entry));
             }
             room = room.saturating_sub(entries.len());
-            losses.push(Loss { slice, entries, rest });
+            let unnamed = (!is_kept).then(|| (unnamed.clone(), digests.get(&slice).copied().unwrap_or(NO_DIGEST)));
+            losses.push(Loss { slice, entries, rest, unnamed });
         }
         losses
     }
@@ -54,7 +61,8 @@ impl Compactor {
     /// Call it before a rewrite takes effect, since a crash just after that would leave no trace of them.
     pub(super) fn save_coming_losses(&self, folder: &Folder, losses: &[Loss]) -> Result<(), DiskError> {
         if losses.is_empty() {
-            return Ok(());
+            // The start may have had no room for what it has found in this segment.
+            return self.save_losses(folder);
         }
         let (bytes, has_returns) = {
             let mut catalog = self.shared.catalog();
@@ -63,6 +71,20 @@ impl Compactor {
             (catalog.lost_with(folder.checksum(0), add), catalog.lost.has_unsaved_returns())
         };
         self.write_losses(folder, &bytes.unwrap_or_default(), has_returns).map(drop)
+    }
+
+    /// Strikes off the slices that are just as they were before they lost something.
+    pub fn prove_returns(&self) {
+        // No rewrite may add a loss meanwhile.
+        let _folder = self.folder.lock().expect(POISONED);
+        let due = self.shared.catalog().take_due_proofs();
+        for (slice, digest) in due.into_iter().take_while(|_| !self.shared.is_closing()) {
+            match self.shared.summary_of_kept(slice).map(digest_of) {
+                Ok(now) if now == digest => self.shared.catalog().lost.note_proven(slice),
+                Ok(_) => {}
+                Err(_) => self.shared.catalog().lost.unnamed.try_again(slice),
+            }
+        }
     }
 
     /// On a full disk it is tried again at each check of the files.
@@ -94,9 +116,11 @@ impl Compactor {
 
 impl Loss {
     pub fn add_to(&self, lost: &mut Lost) {
-        self.entries.iter().for_each(|&entry| lost.add(entry));
-        if self.rest.count > 0 {
-            lost.add_share(self.slice, self.rest);
+        let mut unlisted = Vec::from_iter(self.entries.iter().filter(|&&entry| !lost.add(entry)).map(share_of));
+        unlisted.extend((self.rest.count > 0).then_some(self.rest));
+        unlisted.iter().for_each(|&share| lost.add_share(self.slice, share));
+        if let Some((loss, digest)) = self.unnamed.clone().filter(|_| !unlisted.is_empty()) {
+            lost.unnamed.add_slice(loss, self.slice, digest);
         }
     }
 }

@@ -9,7 +9,6 @@ use super::{Compactor, POISONED};
 use crate::expired::Cleared;
 use crate::folder::{Folder, SegmentName};
 use crate::index::Listing;
-use crate::lost::UnnamedLoss;
 use crate::manifest::Entry;
 use crate::quarantine::room_for;
 use crate::record::Scanner;
@@ -43,7 +42,7 @@ impl Compactor {
             discard();
             return Ok(());
         };
-        let losses = self.losses(segment, (&draft.segment, &draft.listings), dead_before);
+        let losses = self.losses(folder, (segment, draft.is_short), (&draft.segment, &draft.listings), dead_before);
         self.save_coming_losses(folder, &losses)?;
         let (entry, swapping) = (draft.segment.entry(), self.shared.swapping.lock().expect(POISONED));
         let kept = if draft.is_short { self.quarantine_original(folder, segment) } else { Ok(()) };
@@ -64,9 +63,6 @@ impl Compactor {
         let mut catalog = self.shared.catalog();
         let lost = catalog.replace(draft.segment, &draft.listings, dead_before);
         losses.iter().for_each(|loss| loss.add_to(&mut catalog.lost));
-        let unnamed = losses.iter().filter(|loss| loss.rest.count > 0 && !draft.is_short).map(|loss| loss.slice);
-        let found_at = self.shared.last_indexed().next().0;
-        catalog.lost.unnamed.extend(UnnamedLoss { found_at, ..UnnamedLoss::in_segment(number) }.within(unnamed));
         drop(catalog);
         self.shared.swaps.fetch_add(1, SeqCst);
         drop(swapping);

@@ -24,7 +24,7 @@ impl Folder {
     }
 
     /// Less what has come since it was saved, as far as the counts of the slices show that.
-    pub fn saved_lost(&self, held_in: impl Fn(Slice) -> u64) -> Option<Lost> {
-        read_small(self.disk(), LOST).map(|bytes| Lost::decode(self.checksum(0), &bytes, held_in))
+    pub fn saved_lost(&self, found_at: u64, held_in: impl Fn(Slice) -> u64) -> Option<Lost> {
+        read_small(self.disk(), LOST).map(|bytes| Lost::decode(self.checksum(0), &bytes, found_at, held_in))
     }
 }

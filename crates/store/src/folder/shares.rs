@@ -3,10 +3,11 @@
 //!
 //! If the file is gone or cut short at a start, nothing else tells a full pool [what to keep room for](crate::lost).
 //! Whoever removes a segment may take its entry along, since their names begin alike. So the shares are also in a file of their own,
-//! the *spare*.
+//! the *spare*. There they are followed by the start of each slice's digest, which can [prove](crate::unnamed) that a loss is back.
 //!
 //! Without it a loss counts as one [with any stamp](crate::UnnamedLoss), so it need neither be written nor be synced.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
@@ -19,6 +20,7 @@ use crate::landmarks::Landmarks;
 use crate::manifest::Entry;
 use crate::record::Checksum;
 use crate::times::Times;
+use crate::unnamed::{NO_DIGEST, digest_of};
 use crate::unreadable::SECTOR;
 
 /// For each slice.
@@ -39,7 +41,14 @@ impl Folder {
             }
             rows.put_u8(END);
         });
-        let _ = self.disk.create(&spare_name(entry.file.number)).and_then(|file| file.write(OFFSET.into(), &bytes));
+        let mut spare = bytes.clone();
+        checksum.append(OFFSET + bytes.len() as u32, &mut spare, |digests| {
+            for Listing { share, summary, .. } in listings {
+                // That of a hidden slice is empty.
+                digests.put_u64(summary.filter(|it| it.count >= share.count.into()).map_or(NO_DIGEST, digest_of));
+            }
+        });
+        let _ = self.disk.create(&spare_name(entry.file.number)).and_then(|file| file.write(OFFSET.into(), &spare));
         landmarks.encode(checksum, OFFSET + bytes.len() as u32, &mut bytes);
         let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
     }
@@ -71,6 +80,14 @@ impl Folder {
         };
         let decode = |mut row: &[u8]| (Slice(row.get_u64()), Share { count: row.get_u32(), body_bytes: row.get_u32() });
         shares[Checksum::SIZE..].as_chunks::<ROW_SIZE>().0.iter().map(|row| decode(row)).collect()
+    }
+
+    /// Each is of the whole slice, from when the segment was sealed. Release 0.3.0 has left none.
+    pub fn saved_digests(&self, segment: u64) -> BTreeMap<Slice, u64> {
+        let Some((shares, rest)) = self.read_shares_in(&spare_name(segment), segment) else { return BTreeMap::new() };
+        let digests = self.checksum(segment).verify(OFFSET + shares.len() as u32, &rest).unwrap_or_default();
+        let slices = shares[Checksum::SIZE..].as_chunks::<ROW_SIZE>().0.iter().map(|row| Slice((&row[..]).get_u64()));
+        slices.zip(digests.as_chunks().0.iter().copied().map(u64::from_be_bytes)).collect()
     }
 
     /// The bytes of the shares, if they are intact, and those that follow.

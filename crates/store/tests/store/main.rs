@@ -26,6 +26,7 @@ mod seek;
 mod simulated;
 mod stuffed;
 mod support;
+mod unnamed;
 mod unreadable;
 mod upkeep;
 mod vanishing;

@@ -13,8 +13,8 @@ const SUMMED_MAX: u64 = 1 << 20;
 
 pub(super) struct LossWatch {
     pool: Reader,
-    /// What the start has found lost comes back from this position on.
-    run_start: u64,
+    /// The pool's loss that the book has last taken in.
+    taken: Option<UnnamedLoss>,
     /// How many the pool held in each slice when it was last found to lack a row there.
     wanting_at: BTreeMap<Slice, u64>,
     /// How many it held in the proof's slices at the last look, and when that was last tried.
@@ -22,15 +22,21 @@ pub(super) struct LossWatch {
 }
 
 impl LossWatch {
-    pub fn new(pool: Reader, run_start: u64) -> Self {
-        Self { pool, run_start, wanting_at: BTreeMap::new(), counts: [None; 2] }
+    pub fn new(pool: Reader) -> Self {
+        Self { pool, taken: None, wanting_at: BTreeMap::new(), counts: [None; 2] }
+    }
+
+    /// The pledge is synced, so the pool need not tell a later start of the same loss.
+    pub fn note_synced(&self) {
+        self.taken.iter().for_each(|loss| self.pool.note_loss_taken(loss));
     }
 
     /// `has_earlier_pool` is whether the operator has yet to give up what has vanished.
     pub fn review(&mut self, shared: &Shared, has_earlier_pool: bool) {
-        let (unnamed, mut damaged) = (self.pool.take_unnamed_losses(), std::mem::take(&mut shared.news.lock().damaged));
+        let (unnamed, mut damaged) = (self.pool.untaken_loss(), std::mem::take(&mut shared.news.lock().damaged));
+        let unnamed = (std::mem::replace(&mut self.taken, unnamed.clone()) != unnamed).then_some(unnamed).flatten();
         let writer = shared.writer.lock();
-        if damaged.is_empty() && unnamed.is_empty() && !writer.outline.has_losses() {
+        if damaged.is_empty() && unnamed.is_none() && !writer.outline.has_losses() {
             return self.wanting_at.clear();
         }
         let is_hit = |row: &&Row| unnamed.iter().any(|it| it.positions.contains(&row.entry.position));
@@ -41,7 +47,7 @@ impl LossWatch {
         drop(writer);
 
         let (found, is_proven) = (self.look_for(&rows), proof.as_ref().is_some_and(|proof| self.is_proven(proof)));
-        if found.is_empty() && unnamed.is_empty() && !is_proven && !is_given_up {
+        if found.is_empty() && unnamed.is_none() && !is_proven && !is_given_up {
             return;
         }
         let mut writer = shared.writer.lock();
@@ -59,8 +65,12 @@ impl LossWatch {
         } else if is_given_up {
             book.vanished = NO_SLICES;
         }
-        for loss in unnamed {
-            book.doubt_spans(Loss::Damaged, &UnnamedLoss { found_at: loss.found_at.max(self.run_start), ..loss });
+        if let Some(loss) = unnamed {
+            // It is the same loss as before, or includes that.
+            if book.vanished.is_empty() && book.proof.as_ref().is_some_and(|it| it.returns_from == loss.found_at) {
+                book.clear_doubts();
+            }
+            book.doubt_spans(Loss::Damaged, &loss);
         }
         if *book != before {
             writer.note_change();

@@ -40,7 +40,7 @@ pub(super) struct Upkeep {
 
 impl Upkeep {
     pub fn new(shared: Arc<Shared>, pool: Reader, set_aside: SetAside, filing: Filing) -> Self {
-        let (losses, sync_at) = (LossWatch::new(pool.clone(), shared.log_end.load(SeqCst)), Instant::now());
+        let (losses, sync_at) = (LossWatch::new(pool.clone()), Instant::now());
         Self {
             shared,
             pool,
@@ -204,6 +204,9 @@ impl Upkeep {
         }
         if outcome.is_err() && filed.1 > std::mem::replace(&mut self.unrecorded, filed.1) {
             error!(count = filed.1, "dead letters are only in memory, and a restart could not even count them");
+        }
+        if outcome.is_ok() && is_due {
+            self.losses.note_synced();
         }
         if let (false, Err(error)) = (self.shared.is_failing.swap(outcome.is_err(), SeqCst), outcome) {
             warn!("cannot write `{}`, and accepts nothing until it can: {error}", super::NAME);

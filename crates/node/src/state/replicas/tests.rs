@@ -1,0 +1,129 @@
+use std::fs;
+use tempfile::TempDir;
+use tidewire_transaction::Transaction;
+
+use super::*;
+use crate::{Config, POOL_FOLDER};
+
+const NOW_MS: u64 = 1_800_000_000_000;
+const OLD: u64 = 1;
+const OTHER: u64 = 2;
+
+struct Run {
+    replicas: Replicas,
+    store: Store,
+    log_end: u64,
+    folder: TempDir,
+}
+
+impl Run {
+    fn open(folder: TempDir) -> Self {
+        let Config { max_pool_size: max_size, relay, .. } = Config::local(folder.path());
+        let limits = tidewire_store::Config { max_size, lifetime: relay.lifetime };
+        let store = Store::open(&folder.path().join(POOL_FOLDER), limits, NOW_MS).unwrap();
+        let replicas = Replicas::open(folder.path(), &store, &Record::default(), (&relay.lifetime, NOW_MS)).unwrap();
+        Self { replicas, log_end: store.reader().end().position() + 1, store, folder }
+    }
+
+    /// It has had a hundred transactions from a peer.
+    fn fed_by(name: u64) -> Self {
+        let mut run = Self::open(tempfile::tempdir().unwrap());
+        run.tick(&[name]);
+        run.admit(0..100);
+        run.tick(&[name]);
+        run
+    }
+
+    fn admit(&mut self, serials: Range<u32>) {
+        for serial in serials {
+            let transaction = Transaction::new(NOW_MS, &[], &serial.to_be_bytes()).unwrap();
+            self.log_end = self.store.insert(&transaction, NOW_MS).position + 1;
+        }
+    }
+
+    fn restart(self, meanwhile: impl FnOnce(&Path)) -> Self {
+        let Self { replicas, store, folder, .. } = self;
+        drop((replicas, store));
+        meanwhile(folder.path());
+        Self::open(folder)
+    }
+
+    /// These peers are linked, and hold just what the node does. Returns whether anything is in doubt afterwards.
+    fn tick(&mut self, names: &[u64]) -> bool {
+        let peers = Vec::from_iter(names.iter().map(|&name| peer(name)));
+        for _ in 0..2 {
+            peers.iter().for_each(|it| self.replicas.note_agreement(it.link, Slice(0)..Slice(u64::MAX)));
+            let loss = self.replicas.review_losses(&self.store, NOW_MS);
+            self.replicas.end_doubt(&peers, &self.store, loss, false);
+            self.replicas.review_peers(&peers, &self.store, (self.log_end, NOW_MS));
+        }
+        !self.replicas.doubt().is_empty()
+    }
+}
+
+fn peer(name: u64) -> LinkedPeer {
+    let (link, folder) = (LinkId(name), Some(name));
+    LinkedPeer { link, folder, pseudonym: None, is_dialled: true, is_full: false, is_covered: true }
+}
+
+fn cut_the_log(folder: &Path) {
+    let files = fs::read_dir(folder.join(POOL_FOLDER)).unwrap().map(|it| it.unwrap().path());
+    let segment = files.filter(|it| it.extension().is_some_and(|it| it == "segment")).min().unwrap();
+    fs::File::options().write(true).open(segment).unwrap().set_len(500).unwrap();
+}
+
+/// W1500
+#[test]
+fn only_a_peer_from_before_a_loss_ends_its_doubt_also_after_restarts() {
+    let mut run = Run::fed_by(OLD).restart(cut_the_log);
+    assert!(run.tick(&[OTHER]));
+    run.admit(200..210);
+    let mut run = run.restart(|_| {});
+    assert!(run.tick(&[OTHER]) && !run.tick(&[OTHER, OLD]));
+    assert!(!run.restart(|_| {}).tick(&[]));
+}
+
+#[test]
+fn a_peer_that_was_away_while_another_brought_more_does_not() {
+    let mut run = Run::fed_by(OLD);
+    run.tick(&[OTHER]);
+    run.admit(100..110);
+    run.tick(&[OTHER]);
+    let mut run = run.restart(cut_the_log);
+    assert!(run.tick(&[OLD]) && !run.tick(&[OTHER]));
+}
+
+#[test]
+fn nor_does_one_that_was_linked_and_had_yet_to_get_the_pool() {
+    let mut run = Run::fed_by(OLD);
+    run.replicas.review_peers(&[peer(OLD), peer(OTHER)], &run.store, (run.log_end, NOW_MS));
+    let mut run = run.restart(cut_the_log);
+    assert!(run.tick(&[OTHER]) && !run.tick(&[OLD]));
+}
+
+/// W1503
+#[test]
+fn a_pool_that_was_moved_aside_is_in_doubt_until_a_replica_is_covered_or_the_operator_gives_it_up() {
+    let move_aside = |folder: &Path| fs::rename(folder.join(POOL_FOLDER), folder.join("pool.1")).unwrap();
+    let mut run = Run::fed_by(OLD).restart(move_aside).restart(|_| {});
+    // That pool has been moved at the real time.
+    let is_doubted = |run: &mut Run, names: &[u64]| {
+        run.replicas.review_losses(&run.store, 0);
+        run.replicas.end_doubt(&Vec::from_iter(names.iter().copied().map(peer)), &run.store, None, false);
+        run.replicas.review_losses(&run.store, 0);
+        !run.replicas.doubt().is_empty()
+    };
+    assert!(is_doubted(&mut run, &[OTHER]) && !is_doubted(&mut run, &[OLD]));
+    assert!(!is_doubted(&mut run.restart(|_| {}), &[]));
+
+    let run = Run::fed_by(OLD).restart(move_aside);
+    assert!(!is_doubted(&mut run.restart(|folder| forget_losses(folder).unwrap()), &[]));
+}
+
+#[test]
+fn a_node_that_has_never_had_a_peer_leaves_its_losses_to_its_pledge() {
+    let mut run = Run::open(tempfile::tempdir().unwrap());
+    run.admit(0..100);
+    let mut run = run.restart(cut_the_log);
+    assert!(!run.tick(&[]) && run.store.reader().untaken_loss().is_some() && !run.folder.path().join(NAME).exists());
+}
