@@ -5,6 +5,7 @@ With --restart one bit is flipped while the peer is down, and the node is restar
 With --shared one bit is flipped, and the peer has other payments of that slice, which use up the 96 KiB.
 With --removed a segment is removed while the node is stopped. With --traceless its `.count` goes too, so nothing says what it held.
 With --sector the first sector of a segment can no longer be read, so its file goes into quarantine.
+With --much a third of the segments are removed, and the peer has as much with earlier stamps.
 In the control one bit is flipped, and no more.
 """
 
@@ -25,9 +26,10 @@ need(until(lambda: all(it.is_ready() for it in NODES)), "they are not ready")
 node.pay(first := make(created=(stamp := now())))
 own = [first, *node.accept([make() for _ in range(999)])]
 need(until(lambda: peer.status()["transactions"] == 1000), "the payments did not spread")
+backlog = []
 for _ in range(8):
     time.sleep(0.2)
-    peer.accept([make(size=50_000) for _ in range(50)])
+    backlog += peer.accept([make(size=50_000) for _ in range(50)])
 need(until(lambda: "largest size" in str(node.status()["busy"])), "the pool did not fill")
 time.sleep(2)
 if form == "--shared":
@@ -45,6 +47,17 @@ elif form in ("--removed", "--traceless"):
     (segment := node.segments()[0]).unlink()
     if form == "--traceless":
         next(node.pool.glob(f"{segment.stem}-*.count")).unlink()
+    node.start()
+elif form == "--much":
+    node.stop()
+    peer.accept([make(created=stamp - 10_000, size=50_000) for _ in range(60)])
+    peer.accept([make(created=stamp - 10_000, size=50_000) for _ in range(60)])
+    gone = (segments := node.segments())[: len(segments) // 3]
+    held = b"".join(it.read_bytes() for it in gone)
+    own = [it for it in backlog if it in held]
+    first = own[0]
+    for segment in gone:
+        segment.unlink()
     node.start()
 else:
     node.damage(first)

@@ -16,6 +16,7 @@ The same count was too easy to meet in one history, and could never be met in th
 
 A replica is a peer that comparisons have shown to hold all that the pool had when they linked, and that has not been away while another peer brought more.
 Which replicas can vouch is fixed when the loss is found, since any peer agrees with the pool afterwards.
+A clean stop also saves the shares and digests of the unsealed segment, and so does a pool that is nearly full, every 5 s. If the watermark shows that nothing came later, its loss is as narrow as a sealed one's, and a backup can end it.
 A node that has never had a peer needs no proof here: its pledge has all that it holds.
 
 ## The options
@@ -44,10 +45,12 @@ Only the last was built. The others were ruled out by reading, against those scr
 ## What it costs
 
 Nothing on the path of a payment. Each tick looks each linked peer up in a map. `replicas` takes about 36 B for each name, for at most 1,024, and is written at most once a second.
+A stop hashes the unsealed segment's slices, which was not timed. In a network of 11 with discovery and 200 payments a second, on two busy cores, all gave digests again 0.9 to 2.8 s after a kill with a cut segment, and 2.7 to 4.6 s after a fresh start.
 While its pool is in doubt, a node compares all of it with each peer once.
 
 ## What is left
 
-- A replica is taken to have what came while it was linked and not full. If it was far behind, and every other holder has gone, it vouches for what it never had. So does one whose whole folder has gone back (W473).
+- A replica is taken to have what came while it was linked and not full. If it was far behind, and every other holder has gone, it vouches for what it never had (W1506). So does one whose whole folder has gone back (W473).
 - A folder of an earlier release has no list, nor has one whose list is damaged. Any peer that the node dials counts then. A listener that dials nobody has no replica for a loss that its first start finds.
-- Two nodes that both have such a loss in the same stamps cannot vouch for each other. Without a third they refuse until expiry or `forget missing`.
+- Two nodes that both have such a loss in the same stamps cannot vouch for each other. Without a third they refuse until expiry or `forget missing` (T1507).
+- What peers have sent is synced without the watermark, until something needs that. So after a crash, damage to those last records passes for a torn end, and leaves no doubt. No peer has been told that they are synced.

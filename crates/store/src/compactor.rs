@@ -25,7 +25,7 @@ use crate::segment::Segment;
 use crate::shared::Shared;
 use crate::table::Table;
 use crate::unreadable::read_into;
-use crate::{DiskError, ReadError};
+use crate::{DiskError, ReadError, Room};
 
 /// How often it looks for expired segments, and retries what a full disk refused.
 const TICK: Duration = Duration::from_millis(500);
@@ -67,11 +67,16 @@ impl Compactor {
 
     pub fn run(&self) {
         let (mut jobs, mut files_checked_at, mut scrub) = (Jobs::retried_after(TICK), Instant::now(), None);
+        let mut unfinished = (0, 0);
         while !self.shared.is_closing() {
             let needs_its_format = self.folder.lock().expect(POISONED).needs_its_format();
             if needs_its_format || files_checked_at.elapsed() >= FILE_CHECK_INTERVAL {
                 self.check_files();
                 files_checked_at = Instant::now();
+                let size = self.shared.catalog().size();
+                if self.shared.config.room_on_disk(size, 0) != Room::Plenty {
+                    self.save_unfinished_shares(&self.folder.lock().expect(POISONED), &mut unfinished);
+                }
             }
             let outcome = self.work(&mut jobs, TICK);
             self.salvage();
@@ -98,6 +103,7 @@ impl Compactor {
         // This is the last chance, since only this run still knows the secret.
         let folder = self.folder.lock().expect(POISONED);
         let _ = self.restore_small_files(&folder).and_then(|()| self.save_losses(&folder));
+        self.save_unfinished_shares(&folder, &mut unfinished);
     }
 
     /// Writes `format` and the manifest again where they are not as this run has left them.

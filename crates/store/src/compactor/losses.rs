@@ -9,6 +9,7 @@ use tidewire_transaction::{Entry, Slice};
 use super::{Compactor, POISONED};
 use crate::DiskError;
 use crate::folder::Folder;
+use crate::folder::shares::UNFINISHED;
 use crate::index::{Listing, Share};
 use crate::lost::{IDS_MAX, Lost, share_of};
 use crate::segment::Segment;
@@ -36,7 +37,8 @@ impl Compactor {
         from: Slice,
     ) -> Vec<Loss> {
         let (shares, all, mut room) = (self.shared.catalog().shares_of(original.number(), from), 0..=u8::MAX, IDS_MAX);
-        let (mut losses, digests) = (Vec::new(), LazyCell::new(|| folder.saved_digests(original.number())));
+        let (mut losses, digests) =
+            (Vec::new(), LazyCell::new(|| folder.saved_digests(original.number(), original.number())));
         let unnamed = UnnamedLoss::in_segment(original.number(), self.shared.last_indexed().next().0);
         for (slice, had) in shares {
             let listed = listings.binary_search_by_key(&slice, |listing| listing.slice);
@@ -84,6 +86,23 @@ impl Compactor {
                 Ok(_) => {}
                 Err(_) => self.shared.catalog().lost.unnamed.try_again(slice),
             }
+        }
+    }
+
+    /// Tells the next start what the unfinished segment holds, unless that is as it `was`: its number, and how many.
+    pub(super) fn save_unfinished_shares(&self, folder: &Folder, was: &mut (u64, u32)) {
+        let catalog = self.shared.catalog();
+        let Some(segment) = catalog.unfinished().filter(|it| !it.is_sealed()) else { return };
+        drop(catalog);
+        let count = segment.rows().count();
+        if count == 0 || *was == (segment.number(), count) {
+            return;
+        }
+        let listings = segment.rows().listings();
+        // A start would wait for those that were never written.
+        if self.shared.tail().trouble().is_none() {
+            folder.save_spare(UNFINISHED, segment.number(), &self.summarised(listings));
+            *was = (segment.number(), count);
         }
     }
 

@@ -4,6 +4,7 @@
 //! If the file is gone or cut short at a start, nothing else tells a full pool [what to keep room for](crate::lost).
 //! Whoever removes a segment may take its entry along, since their names begin alike. So the shares are also in a file of their own,
 //! the *spare*. There they are followed by the start of each slice's digest, which can [prove](crate::unnamed) that a loss is back.
+//! The segment that is being written has one too, from a clean stop or from when the pool was full. That may be out of date.
 //!
 //! Without it a loss counts as one [with any stamp](crate::UnnamedLoss), so it need neither be written nor be synced.
 
@@ -29,10 +30,19 @@ pub(crate) const ROW_SIZE: usize = 16;
 const END: u8 = 0xff;
 const OFFSET: u32 = Times::SIZE as u32;
 const SPARE_PREFIX: &str = "shares-";
+/// The number in the name of the unfinished segment's spare. Its checksum tells which that is.
+pub(crate) const UNFINISHED: u64 = u64::MAX;
 
 impl Folder {
     pub fn save_shares(&self, entry: Entry, listings: &[Listing], landmarks: &Landmarks) {
-        let (checksum, mut bytes) = (self.checksum(entry.file.number), Vec::new());
+        let mut bytes = self.save_spare(entry.file.number, entry.file.number, listings);
+        landmarks.encode(self.checksum(entry.file.number), OFFSET + bytes.len() as u32, &mut bytes);
+        let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
+    }
+
+    /// `spare` is the number in its name. Returns the bytes of the shares.
+    pub fn save_spare(&self, spare: u64, segment: u64, listings: &[Listing]) -> Vec<u8> {
+        let (checksum, mut bytes) = (self.checksum(segment), Vec::new());
         checksum.append(OFFSET, &mut bytes, |rows| {
             for Listing { slice, share, .. } in listings {
                 rows.put_u64(slice.0);
@@ -41,16 +51,16 @@ impl Folder {
             }
             rows.put_u8(END);
         });
-        let mut spare = bytes.clone();
-        checksum.append(OFFSET + bytes.len() as u32, &mut spare, |digests| {
+        let size = bytes.len();
+        checksum.append(OFFSET + size as u32, &mut bytes, |digests| {
             for Listing { share, summary, .. } in listings {
                 // That of a hidden slice is empty.
                 digests.put_u64(summary.filter(|it| it.count >= share.count.into()).map_or(NO_DIGEST, digest_of));
             }
         });
-        let _ = self.disk.create(&spare_name(entry.file.number)).and_then(|file| file.write(OFFSET.into(), &spare));
-        landmarks.encode(checksum, OFFSET + bytes.len() as u32, &mut bytes);
-        let _ = self.disk.open(&entry.to_string()).and_then(|file| file.write(OFFSET.into(), &bytes));
+        let _ = self.disk.create(&spare_name(spare)).and_then(|file| file.write(OFFSET.into(), &bytes));
+        bytes.truncate(size);
+        bytes
     }
 
     /// Adds them to an entry that has its shares.
@@ -73,8 +83,8 @@ impl Folder {
     }
 
     /// There are none if an older release has sealed the segment.
-    pub fn saved_shares(&self, segment: u64, entry: Option<Entry>) -> Vec<(Slice, Share)> {
-        let spare = || self.read_shares_in(&spare_name(segment), segment);
+    pub fn saved_shares(&self, spare: u64, segment: u64, entry: Option<Entry>) -> Vec<(Slice, Share)> {
+        let spare = || self.read_shares_in(&spare_name(spare), segment);
         let Some((shares, _)) = entry.and_then(|entry| self.read_shares(entry)).or_else(spare) else {
             return Vec::new();
         };
@@ -83,8 +93,8 @@ impl Folder {
     }
 
     /// Each is of the whole slice, from when the segment was sealed. Release 0.3.0 has left none.
-    pub fn saved_digests(&self, segment: u64) -> BTreeMap<Slice, u64> {
-        let Some((shares, rest)) = self.read_shares_in(&spare_name(segment), segment) else { return BTreeMap::new() };
+    pub fn saved_digests(&self, spare: u64, segment: u64) -> BTreeMap<Slice, u64> {
+        let Some((shares, rest)) = self.read_shares_in(&spare_name(spare), segment) else { return BTreeMap::new() };
         let digests = self.checksum(segment).verify(OFFSET + shares.len() as u32, &rest).unwrap_or_default();
         let slices = shares[Checksum::SIZE..].as_chunks::<ROW_SIZE>().0.iter().map(|row| Slice((&row[..]).get_u64()));
         slices.zip(digests.as_chunks().0.iter().copied().map(u64::from_be_bytes)).collect()

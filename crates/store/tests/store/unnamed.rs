@@ -38,6 +38,8 @@ fn others_in_its_slices_do_not_end_a_loss_but_the_same_transactions_do() {
 fn a_loss_in_an_unsealed_segment_outlasts_its_repair_until_the_owner_has_taken_and_settled_it() {
     let disk = SimulatedDisk::default();
     fill(&mut open(&disk, START_MS), START_MS, 100, 200);
+    // A crash leaves none.
+    disk.remove("shares-ffffffffffffffff").unwrap();
     disk.tamper(&disk.segments()[0], |bytes| bytes[5000] ^= 1);
     let store = open(&disk, START_MS);
     let found = store.reader().untaken_loss().unwrap();
@@ -59,6 +61,26 @@ fn a_loss_in_an_unsealed_segment_outlasts_its_repair_until_the_owner_has_taken_a
     store.settle_loss(&loss, false);
     drop(store);
     assert!(disk.open("lost").is_err() && open(&disk, START_MS).unproven_loss().is_none());
+}
+
+/// N138
+#[test]
+fn after_a_clean_stop_a_loss_in_the_unsealed_segment_has_its_room_and_its_proof() {
+    for length in [None, Some(0), Some(5000)] {
+        let disk = SimulatedDisk::default();
+        let held = fill(&mut open(&disk, START_MS), START_MS, 100, 200);
+        let name = &disk.segments()[0];
+        length.map_or_else(|| disk.remove(name).unwrap(), |length| disk.tamper(name, |bytes| bytes.truncate(length)));
+        let mut store = open(&disk, START_MS);
+        assert_eq!(store.unproven_loss().unwrap().slices, held[0].id().slice()..held[99].id().slice().next());
+        store.tidy().unwrap();
+        for lost in Vec::from_iter(held.iter().filter(|it| !store.contains(it.id()).unwrap())) {
+            assert!(store.can_mend(lost.id()));
+            store.insert(lost, START_MS);
+        }
+        store.tidy().unwrap();
+        assert_eq!(store.unproven_loss(), None);
+    }
 }
 
 /// H1504, H1505
