@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Writes docs/known-issues.md and the README's known issues from the files in journal/bugs/open.
+"""Writes the README's known issues from the files in journal/bugs/open.
 
-Each of those has a line `- **Kind:** ...` and a line `- **Summary:** ...`. With --check, it fails if a page is out of date.
+Each of those has a line `- **Kind:** ...` and a line `- **Summary:** ...`. With --check, it fails if the README is out of date.
 """
 
 import re
@@ -20,16 +20,9 @@ KINDS = [
     "Late payments",
     "Stops, warnings and costs",
 ]
-PAGE_HEAD = """# Known issues
+HEAD = """## Known issues
 
-These are all the open bugs. Each link leads to the conditions and what was tried. Nearly all have a test that is expected to fail, though not for every form.
-To *deny* a payment is to answer as if it did not exist. A listener's *diallers* are its inbound peers, and a *follower* is a client that reads the feed.
-
-`.ci/known-issues.py` writes this page from the files in [`journal/bugs/open`](../journal/bugs/open).
-"""
-README_HEAD = """## Known issues
-
-These are the open bugs that can lose a payment or give a wrong answer. [Another page](docs/known-issues.md) also has the delays, refusals and costs.
+These are all the open bugs. Each link leads to the conditions, the test and what was tried. To *deny* a payment is to answer as if it did not exist.
 """
 
 
@@ -49,27 +42,24 @@ def read_bug(path: Path) -> Bug:
     return Bug(int(name[1:]), name, fields["Kind"], fields["Summary"], path.relative_to(ROOT))
 
 
-def sections(bugs: list[Bug], kinds: list[str], heading: str, to_root: str) -> str:
-    text = ""
-    for kind in kinds:
-        lines = [f"- [{it.name}]({to_root}{it.path}) {it.summary}\n" for it in bugs if it.kind == kind]
-        text += f"\n{heading} {kind}\n\n{''.join(lines)}" if lines else ""
-    return text
+def section(kind: str, bugs: list[Bug]) -> str:
+    lines = "".join(f"- [{it.name}]({it.path}) {it.summary}\n" for it in bugs)
+    if kind in GRAVE_KINDS:
+        return f"\n### {kind}\n\n{lines}"
+    title = re.sub(r"`(.+?)`", r"<code>\1</code>", kind)
+    return f"\n<details><summary>{title} ({len(bugs)})</summary>\n\n{lines}\n</details>\n"
 
 
 def main() -> str | None:
     bugs = sorted(map(read_bug, (ROOT / "journal/bugs/open").glob("*.md")), reverse=True)
+    by_kind = {kind: [it for it in bugs if it.kind == kind] for kind in KINDS}
+    issues = HEAD + "".join(section(kind, some) for kind, some in by_kind.items() if some) + "\n"
     readme = ROOT / "README.md"
-    grave = README_HEAD + sections(bugs, GRAVE_KINDS, "###", "") + "\n"
-    pages = {
-        ROOT / "docs/known-issues.md": PAGE_HEAD + sections(bugs, KINDS, "##", "../"),
-        readme: re.sub(r"(?ms)^## Known issues\n.*?(?=^## )", lambda _: grave, readme.read_text()),
-    }
-    for path, text in pages.items():
-        if "--check" not in sys.argv:
-            path.write_text(text)
-        elif path.read_text() != text:
-            return f"{path.relative_to(ROOT)} is out of date: run .ci/known-issues.py"
+    text = re.sub(r"(?ms)^## Known issues\n.*?(?=^## )", lambda _: issues, readme.read_text())
+    if "--check" not in sys.argv:
+        readme.write_text(text)
+    elif readme.read_text() != text:
+        return "README.md is out of date: run .ci/known-issues.py"
     return None
 
 

@@ -234,7 +234,7 @@ These pages describe designs that are gone in whole or in part, or that never we
 
 ## Bugs
 
-About a thousand bugs have a file. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../docs/known-issues.md), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
+About a thousand bugs have a file. Each file says how the bug showed, its cause, its fix and its test. [`bugs/open`](bugs/open) has the [known issues](../README.md#known-issues), and [`bugs/closed`](bugs/closed) the rest. [Another page](undefended.md) has the attacks that are not defended. [Testing](testing.md) has what each round of tests found, and which fixes have been attacked. [`audit/cases`](../audit/README.md#the-cases) has those that were shown with real processes.
 
 [The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
 Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.

@@ -1,11 +1,11 @@
 # Broken limits and undefended attacks, in detail
 
 [The threat model](../docs/threat-model.md#what-is-not-defended) sums these up. This page has their conditions and figures as they were known at `2919f435`, in [the journal's words](glossary.md).
-It is not kept up to date: [the known issues](../docs/known-issues.md) say which bugs are still open.
+It is not kept up to date: [the known issues](../README.md#known-issues) say which bugs are still open.
 
 ## What is broken
 
-[The known issues](../docs/known-issues.md) name every open bug. This section has figures for those of delivery, time and bytes. What names no bug here is part of T9.
+[The known issues](../README.md#known-issues) name every open bug. This section has figures for those of delivery, time and bytes. What names no bug here is part of T9.
 The journal says which tests show these: [T7](bugs/open/T7-heal-short-of-processor-time.md) for the first under "Time", and [T9](bugs/open/T9-other-broken-promises.md) for those that have no file of their own.
 
 ### Time

@@ -3,7 +3,7 @@
 **Status:** current.
 
 A review of `9969ad98` found 33 places where one page promised less than another, or than Kestrel's contract or brief. The stronger wording stands in each.
-Either the code was mended, or the promise is marked as broken and its bug is a [known issue](../../docs/known-issues.md). To list a bug is not to fix it. A later review found [thirteen more](more-contradictions.md).
+Either the code was mended, or the promise is marked as broken and its bug is a [known issue](../../README.md#known-issues). To list a bug is not to fix it. A later review found [thirteen more](more-contradictions.md).
 
 | The stronger promise | What another page said | Now |
 |---|---|---|
