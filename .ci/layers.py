@@ -31,7 +31,7 @@ BUDGETS = {
     "pull": 2550,
     "wire": 2515,
     "replay": 2450,
-    "relay": 2170,
+    "relay": 2180,
     "reconcile": 1950,
     "denial": 1600,
     "clock": 1705,

@@ -128,3 +128,20 @@ No function of those has over 0.8%. So even ticks that cost nothing would not br
 - **That a mark which all outbound peers bear out is as good as a firm one.** Those peers may be the attackers, and the besieged node an inbound one.
 - **That the siege's last failure was the mark's.** It was an old weakness of the pulls, which the crowd had hidden by not comparing with slow peers. Three fixes by reading changed nothing, and printing one claim's state showed it.
 - **That packets do not matter,** as the trial concluded. They do not cause the collapse. But once it is gone, reports were a third of what kept a full machine from draining its backlog.
+
+## Rarer batches, whatever the driver
+
+A node whose flood is late sends batches and ticks less often. That rule was applied only when a driver named its nap, which the simulator never does. So simulated crowds lacked a rule that real ones have, and had no slack.
+It showed when a longer greeting and doubled receipts drew `a_crowded_network_with_32_links_gets_over_a_pause_of_half_its_nodes` anew, and it failed. Its p99 in seconds, for a limit of 10, on seeds 1 to 4:
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| 0.3.0 | 5.1 | 5.7 | 7.7 | Not run |
+| With the new evidence and receipts | **10.7** | 5.0 | 8.7 | 5.4 |
+| And starved nodes probe a third as often | **10.4** | 5.7 | 8.2 | 7.1 |
+| And they wait 60 ms longer for a batch | 8.6 | 6.4 | 8.4 | 7.5 |
+| And they tick every 200 ms | 9.9 | 7.4 | 8.5 | 4.6 |
+| And the rule is applied at each tick, beside a replay too | 5.7 | 2.5 | 4.2 | 2.7 |
+
+Each of the last four rows is one change to the second. The first guess was that real nodes needed a new rule, and the second and third of those would have passed the test by luck.
+The protocol now applies the rule for a late flood itself. **Real nodes gain nothing by that,** since they had it. Beside a replay it still depends on the driver, so simulated heals do not have it.
