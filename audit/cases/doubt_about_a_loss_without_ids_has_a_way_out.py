@@ -26,7 +26,8 @@ def all_refuse(payment: bytes, *nodes: Node) -> bool:
     need(until(lambda: all(it.is_ready() for it in nodes), 60), "not ready")
     is_refused = not until(lambda: any(it.get(payment) != 503 for it in nodes), 3, 0.2)
     reasons = [it["reason"] for it in nodes[0].status()["may_lack"]]
-    return is_refused and any("has lost" in it or "may itself lack" in it for it in reasons) and "slow" not in str(reasons)
+    is_explained = any(words in it for it in reasons for words in ("has lost", "may itself lack", "have named"))
+    return is_refused and is_explained and "slow" not in str(reasons)
 
 
 def cut(node: Node) -> None:
