@@ -1355,7 +1355,7 @@ No reader wrote what they read, and all was by reading.
 
 | Test | Change | Read by another |
 |---|---|---|
-| `a_gateway_that_fails_every_other_request_says_nothing_against_its_node` | Its scripted listing was an empty 200, which no node gives, and which is no longer taken for an empty pool (W1420). It now has a heartbeat | Not yet |
+| `a_gateway_that_fails_every_other_request_says_nothing_against_its_node` | Its scripted listing was an empty 200, which no node gives, and which is no longer taken for an empty pool (W1420). It now has a heartbeat | As strict |
 | `bridge_reads_an_early_chain_again_link_by_link`, `one_stale_batch_stalls_submit_while_a_spare_is_down`, `chain_stays_at_a_somewhat_slower_node` | Unchanged, and no longer expected to fail | |
 
 ## All that was shown (W601, W1300 to W1303)
@@ -1368,3 +1368,18 @@ No reader wrote what they read, and all was by reading.
 | `too_many_to_list_leave_a_lasting_gap_unless…` | Its ground is gone. Its successor demands a gap until the fingerprint is matched, also after a second peer's confirmation |
 | `a_peer_without_the_feature_leaves_a_gap_wherever_it_differed…` | Its set-up also gives the fingerprint |
 | The case `names_of_one_range_hide_those_of_another` | As reported, it relied on W1301 for names without a gap. Its holder now comes back empty |
+
+A second reader found those as strict, with one loss. Each story under T600 stops at its first refusal, so its later seeds and checks no longer run.
+
+## Other changes after 0.3.0
+
+| Test | Change | Read by another |
+|---|---|---|
+| The interrupted import in `stories/losses.rs` | Such an import now sends nothing that could end a gap | Weaker. The cases of W1256 cover it on real nodes |
+| `a_repeat_waits_for_the_pledge_unless_some_run_has_written_it` | Gone with its rule. Every repeat is now pledged | The pledge's other tests are as strict |
+| The pledge's search of faults | Its oracle takes a logged count for a counted loss, where the disk refuses even an overwrite | Not yet |
+| The tests of the intake and the limiter | New internals, and one more line of set-up | As strict |
+| `common_start_amid_restarts_never_ends` | A denial now exits with 2, so that the expected failure cannot hide it | The reader asked for that |
+| `every_route_for_every_caller` | The proxy's own 404 is a refusal. Streams are still tried through the block without that line | |
+| The schema's check of a listing | It requires the last line's `end` | |
+| `restart_forgets_a_void_that_was_being_searched_for` | It removes the file's second copy too | |

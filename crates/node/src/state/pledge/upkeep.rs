@@ -110,10 +110,9 @@ impl Upkeep {
     /// Enters what no client has waited for, and notes how far the pool is synced.
     fn follow_the_log(&mut self) {
         let news = self.shared.news.lock();
-        let (ends, newest) = (
-            news.taken.first().zip(news.taken.last()).map(|(it, last)| (it.entry.position, last.entry.position)),
-            news.newest,
-        );
+        let rows = news.taken.first().into_iter().chain(news.taken.last()).chain(&news.repeats);
+        let positions = rows.map(|row| row.entry.position);
+        let (ends, newest) = (positions.clone().min().zip(positions.max()), news.newest);
         drop(news);
         let has_waited = std::mem::replace(&mut self.waiting, ends.map(|it| it.0)) == self.waiting;
         if let Some((_, last)) = ends.filter(|&(_, last)| has_waited && self.pool.hasten_sync_of(last)) {
