@@ -1383,3 +1383,4 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | `every_route_for_every_caller` | The proxy's own 404 is a refusal. Streams are still tried through the block without that line | |
 | The schema's check of a listing | It requires the last line's `end` | |
 | `restart_forgets_a_void_that_was_being_searched_for` | It removes the file's second copy too | |
+| `processors_that_carry_a_surge_should_get_over_a_shortage` | It passed, and now must. A shortage that is twice as deep is T160's expected failure | Not yet |
