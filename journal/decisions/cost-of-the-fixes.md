@@ -134,3 +134,69 @@ The same again, with seeds 195401 to 195403. All twelve runs passed, and the hos
 Amid faults the p99 is 15 to 29% higher in all three pairs, and memory 6 to 9%. The cause was not traced. Steady memory is 3% higher. The 3% of overhead that `fc46c1d6` showed did not repeat.
 
 In [ordinary life](../testing.md#the-last-runs), healthy nodes refuse 2.5 to 7.5% of 404s, and 4.9 to 63.6% of digests. The heal of 80 nodes was not timed again.
+
+## From 0.3.0 to `7f5de14d`
+
+**At the peak the fixes cost 6 to 9% more processor time, and no delay. At 200,000 tx/s through an outage the rate held in two runs of three, where 0.3.0 held it in all three.**
+
+`c97b223f` (0.3.0) and `7f5de14d` ran in turn, three times each, on a virtual AMD EPYC with 32 cores and 128 GiB, with seeds 731401 to 731403. Each had thin LTO, 16 codegen units and its own harness.
+The pools were on tmpfs, so syncs are counted, but **what they cost on a disk was not measured.** The processors waited for the host for 36 s in all in the second round of 0.3.0, for 9 s in the third of `7f5de14d`, and for under 1.4 s in the others.
+
+### The peak
+
+`tidewire-lab testnet scenarios/peak.toml --warm-up 5s --duration 15s --data-dir /dev/shm`: 120 nodes with 32 links, at 7,000 tx/s. All six runs passed, with no `busy`.
+
+| | 0.3.0 | `7f5de14d` |
+|---|---|---|
+| Delivery at p99, s | 1.05, 1.15, 1.10 | 1.06, 1.13, 0.99 |
+| An OK at p50 and p99, ms | 4 and 8 in each | 4 and 8 in each |
+| Overhead, B | 4.72, 4.60, 4.72 | 4.40, 4.59, 4.73 |
+| Processor, µs | 8.22, 8.97, 8.69 | **8.98, 9.52, 9.36** |
+| Syncs of all nodes | 66,288, 66,406, 65,897 | **69,185, 69,169, 68,680** |
+| The largest node, MB | 67.9, 68.7, 67.5 | **76.4, 69.2, 70.1** |
+
+### A surge with an outage
+
+`tidewire-lab testnet scenarios/surge-outage.toml --rate 200000 --nodes 12 --data-dir /dev/shm`. Each node's status was also read about twice a second. The harness called no run overloaded.
+
+| | 0.3.0 | `7f5de14d` |
+|---|---|---|
+| Broken, seed 731401 | None | `overhead` |
+| Seed 731402 | `overhead` | `overhead` |
+| Seed 731403 | `overhead`, `heal`, `behind` | `overhead`, **`busy`, `refusal`, `accepted`, `end-to-end`** |
+| `busy`, % of answers. The limit is 0.1 | 0, 0, 0 | 0, 0, **1.44** |
+| Never accepted, % | 0, 0, 0 | 0, 0, **1.12** |
+| Delivery at p99, s | 1.23, 1.84, 1.07 | 1.22, 1.81, 1.44 |
+| From making at p99, of those accepted, s | 2.13, 2.63, 1.83 | 2.11, 2.41, 2.88 |
+| An OK at p99, ms | 652, 595, 712 | 674, 472, 878 |
+| Overhead, B. The limit is 8 | 7.13, **10.36, 8.15** | **10.69, 8.99, 9.62** |
+| Heal, s. The limit is 30 | 18.3, 22.6, **37.0** | 28.7, 20.3, 29.2 |
+| Processor, µs | 5.72, 6.62, 5.82 | 6.23, 6.21, 6.68 |
+| Syncs of all nodes | 18,323, 17,838, 18,280 | 18,713, 18,612, 17,875 |
+| The largest node, MB | 891, 787, 920 | **1,018, 882, 1,061** |
+
+The largest node is 12 to 15% larger in all three pairs. The ranges of overhead, the heal and processor time overlap.
+
+The run that failed had 71,906 answers of `busy`: 12,000 with "the node is short of processor time", and 59,906 with "too many submissions are waiting for their parents". It also had 175,051 of `missing_parents`, where the others had at most 52.
+A third of a burst had been answered `busy` on a recent build. No whole run came near that, but shares were not counted for each second or node.
+
+**The cause was not traced, and what follows comes from reading the code.** The first message means that a batch waited 0.9 s for the relay's thread, a limit that 0.3.0 has too.
+The children of the refused payments would then wait in vain and fill the room for waiting submissions, which would explain the other answers.
+An OK takes 0.5 to 0.9 s at p99 in both builds, so either is near that limit, and a little more work or a slow host may cross it. One run cannot tell those apart, and the host did hold that round up.
+If it is the code, look first at `9e924141`, which lets that thread [release more orphans](releasing-orphans.md) between two batches.
+
+### The API
+
+A lone node on three cores was driven by a Python script, which is not in the repository, with payments of 400 B. The figures are the processor time of all its threads, from `schedstat`, in µs for each payment, and for followers for each payment and follower.
+
+| | 0.3.0 | `7f5de14d` | Medians |
+|---|---|---|---|
+| 30,000 single submissions on 100 connections | 30.3, 43.0, 35.1 | 42.5, 34.8, 38.0 | +8% |
+| 200 batches of 1,000 | 3.40, 3.35, 3.10 | 4.04, 3.12, 3.41 | +2% |
+| A stream of 200,000 | 3.22, 3.45, 3.38 | 4.38, 3.45, 3.79 | +12% |
+| A stream of 1,500, each after the last one's answer | 190, 206, 192 | **285, 231, 243** | **+27%** |
+| The feed with bodies, as lines | 0.94, 1.22, 0.93 | 1.39, 1.04, 1.31 | +39% |
+| The same, binary | 0.64, 0.74, 0.59 | 0.62, 0.69, 0.61 | -3% |
+| 500 followers of 150 payments | 20.5, 23.2, 21.1 | 25.8, 19.9, 21.9 | +4% |
+
+These are short and noisy. Only the stream that goes one by one is clearly beyond the spread. The likely cause, not profiled, is `5dc828bf`, which rewrote streams and feeds to [borrow memory before they take it](memory-for-clients.md).
