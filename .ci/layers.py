@@ -34,7 +34,7 @@ BUDGETS = {
     "relay": 2180,
     "reconcile": 1950,
     "denial": 1600,
-    "clock": 1705,
+    "clock": 1715,
     "absence": 2870,
     "repair": 1310,
     "check": 1150,

@@ -1380,7 +1380,7 @@ A second reader found those as strict, with one loss. Each story under T600 stop
 | The pledge's search of faults | Its oracle takes a logged count for a counted loss, where the disk refuses even an overwrite | Not yet |
 | The tests of the intake and the limiter | New internals, and one more line of set-up | As strict |
 | `common_start_amid_restarts_never_ends` | A denial now exits with 2, so that the expected failure cannot hide it | The reader asked for that |
-| `every_route_for_every_caller` | The proxy's own 404 is a refusal. Streams are still tried through the block without that line | |
-| The schema's check of a listing | It requires the last line's `end` | |
-| `restart_forgets_a_void_that_was_being_searched_for` | It removes the file's second copy too | |
+| `every_route_for_every_caller` | The proxy's own 404 is a refusal. Streams are still tried through the block without that line | As strict about rights. It now requires the block to refuse streams |
+| The schema's check of a listing | It requires the last line's `end` | Stricter |
+| `restart_forgets_a_void_that_was_being_searched_for` | It removes the file's second copy too | Not yet |
 | `processors_that_carry_a_surge_should_get_over_a_shortage` | It passed, and now must. A shortage that is twice as deep is T160's expected failure | Not yet |

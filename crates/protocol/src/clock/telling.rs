@@ -8,12 +8,13 @@
 //!
 //! Either way the node goes on saying that it has only hearsay, until it has more or a lifetime has passed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Clock, Told, longest_life};
 use crate::types::link_map::LinkMap;
 use crate::wire::Footing;
-use crate::{Address, Busy, Instant, LinkId};
+use crate::{Address, Busy, Instant, LinkId, NodeKey};
 
 /// How long an uplink may take to follow its machine's boot.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -21,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct Telling {
     started_at: Instant,
-    /// The peers that have only hearsay to give, and whether each listens.
-    untold: LinkMap<(Footing, bool)>,
+    /// The peers that have only hearsay to give, each with its key and whether it listens.
+    untold: LinkMap<(Footing, NodeKey, bool)>,
     /// When a peer first told the time in this run.
     first_word_at: Option<Instant>,
     pub is_hearsay: bool,
@@ -75,11 +76,16 @@ impl Clock {
     }
 
     /// What a peer's is worth from now on.
-    pub fn note_footing(&mut self, link: LinkId, footing: Footing, listens: bool) {
+    pub fn note_footing(&mut self, link: LinkId, footing: Footing, (key, listens): (NodeKey, bool)) {
         match footing {
             Footing::Told => self.telling.untold.remove(&link),
-            _ => self.telling.untold.insert(link, (footing, listens)),
+            _ => self.telling.untold.insert(link, (footing, key, listens)),
         };
+        self.weigh_hearsay();
+    }
+
+    pub(super) fn forget_footing(&mut self, link: LinkId) {
+        self.telling.untold.remove(&link);
         self.weigh_hearsay();
     }
 
@@ -112,15 +118,16 @@ impl Clock {
         self.weigh_hearsay();
     }
 
-    fn weigh_hearsay(&mut self) {
+    pub(super) fn weigh_hearsay(&mut self) {
         if self.told == Told::SinceBoot && !self.telling.is_hearsay {
             return;
         }
-        // A link between two listeners may come back the other way round.
+        // A link between two listeners may come back the other way round, or both ways.
         let ((were_outbound, former), now, telling) = (self.telling.former, self.running(), &mut self.telling);
-        let back = telling.untold.values().filter(|(_, listens)| *listens || !were_outbound);
-        telling.is_rejoined = 2 * back.clone().count() > former;
-        telling.is_surrounded = 2 * back.filter(|it| it.0 != Footing::CutOff).count() > former;
+        let back = telling.untold.values().filter(|(.., listens)| *listens || !were_outbound);
+        telling.is_rejoined = 2 * BTreeSet::from_iter(back.clone().map(|it| it.1)).len() > former;
+        telling.is_surrounded =
+            2 * BTreeSet::from_iter(back.filter(|it| it.0 != Footing::CutOff).map(|it| it.1)).len() > former;
         if telling.first_word_at.is_some_and(|since| telling.is_surrounded || now - since >= PATIENCE) {
             self.told = Told::SinceBoot;
         }

@@ -20,7 +20,9 @@ impl Bench {
     /// They listen, and share its error.
     fn meet(&mut self, footings: &[Footing]) {
         self.set_peers(&vec![self.error_ms; footings.len()], &[]);
-        (0..).zip(footings).for_each(|(link, &footing)| self.clock.note_footing(LinkId(link), footing, true));
+        (0..).zip(footings).for_each(|(link, &footing)| {
+            self.clock.note_footing(LinkId(link), footing, (crate::NodeKey([link as u8; 32]), true))
+        });
         self.run(1);
     }
 }
@@ -47,7 +49,9 @@ fn peers_that_have_not_been_told_the_time_tell_it_only_if_most_are_back_and_not_
 fn a_gateways_own_diallers_do_not_stand_for_its_outbound_peers() {
     let mut bench = rebooted();
     bench.set_peers(&[], &[-HOUR_MS; 10]);
-    (0..10).for_each(|link| bench.clock.note_footing(LinkId(link), Footing::Rejoined, false));
+    (0..10).for_each(|link| {
+        bench.clock.note_footing(LinkId(link), Footing::Rejoined, (crate::NodeKey([link as u8; 32]), false))
+    });
     bench.run(5);
     assert_eq!((bench.clock.refusal(), bench.clock.footing()), (UNTOLD, Footing::CutOff));
 }
