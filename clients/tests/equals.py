@@ -17,14 +17,14 @@ for (let number = 0; number < 210_002; number++) ids.add((await submitter.wrap(B
 console.log(ids.size);
 """,
 }
-# Each new payment has a saved one before it, and another as its child.
+# Each new payment has a saved one before it, which this submitter or another has made, and a saved one as its child.
 AMONG_SAVED = {
     "python": """
 import sys, tidewire
 with tidewire.Submitter([sys.argv[1]], until="accepted") as submitter:
-    all = []
+    all, makers = [], [submitter, tidewire.Submitter([sys.argv[1]])]
     for number in range(200):
-        all.append(submitter.submit_transaction(submitter.wrap(b"saved")))
+        all.append(submitter.submit_transaction(makers[number % 2].wrap(b"saved %d" % number)))
         all.append(submitter.submit(b"%d" % number, sys.argv[2:]))
         all.append(submitter.submit_transaction(submitter.wrap(b"child", [all[-1].id])))
     print(*(it.result() for it in all))
@@ -32,8 +32,9 @@ with tidewire.Submitter([sys.argv[1]], until="accepted") as submitter:
     "typescript": """
 import { Submitter } from "tidewire";
 const [submitter, all] = [new Submitter([process.argv[2]], { until: "accepted" }), []];
+const makers = [submitter, new Submitter([process.argv[2]])];
 for (let number = 0; number < 200; number++) {
-  all.push(await submitter.submitTransaction(await submitter.wrap(Buffer.from("saved"))));
+  all.push(await submitter.submitTransaction(await makers[number % 2].wrap(Buffer.from(`saved ${number}`))));
   all.push(await submitter.submit(Buffer.from(`${number}`), process.argv.slice(3)));
   all.push(await submitter.submitTransaction(await submitter.wrap(Buffer.from("child"), [all.at(-1).id])));
 }

@@ -53,6 +53,7 @@ def by_python(submitter: tidewire.Submitter) -> dict[str, Any]:
     with ThreadPoolExecutor(50) as pool:
         own = sum(pool.map(lambda it: wallet.endorse(it).terms == it, [b"call %d" % number for number in range(200)]))
     voided = Wallet(signer, [revoked.address]).endorse(b"void")
+    stamp = voided.created_ms
     *_, page = tidewire.Follower([node.api], follow=False)
     return {
         "vectors": vectors(),
@@ -61,6 +62,7 @@ def by_python(submitter: tidewire.Submitter) -> dict[str, Any]:
         "void": failure(submitter.submit_transaction(voided).result),
         "lookup": tidewire.Node(node.api).look_up([voided.id])[0].state,
         "covered": [any(it.covers(id) for it in page.voids) for id in (voided.id, accepted[0])],
+        "digest": any(it.covers(voided.id) for it in tidewire.Node(node.api).digest(stamp, stamp + 1, gaps=True).voids),
         "moved": in_hex(Wallet(signer, [revoked.address, sound.address]).pay(submitter, b"child", [voided.id]).payer),
         "stuck": failure(lambda: Wallet(signer, [revoked.address], patience=0.3).pay(submitter, b"stuck")),
         "stranger": failure(lambda: Wallet(stranger, [sound.address]).endorse(b"new")),
@@ -94,6 +96,7 @@ expected = {
     "void": "Voided",
     "lookup": "void",
     "covered": [True, False],
+    "digest": True,
     "moved": PAYER,
     "stuck": "Voided",
     "stranger": "Rejected",

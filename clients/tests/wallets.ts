@@ -40,6 +40,7 @@ const voided = await new Wallet(signer, [given.revoked]).endorse(terms("void"));
 const pages: Page[] = [];
 for await (const page of new Follower([given.node], { follow: false })) pages.push(page);
 const elsewhere = await Signer.create(given.secret, { ...given, network: "trial" });
+const digest = await new Node(given.node).digest(voided.createdMs, voided.createdMs + 1, { gaps: true });
 const outcome = {
   vectors: await vectors(),
   own: own.filter(Boolean).length,
@@ -47,6 +48,7 @@ const outcome = {
   void: await failure((await submitter.submitTransaction(voided)).result),
   lookup: (await new Node(given.node).lookUp([voided.id]))[0]?.state,
   covered: [voided.id, accepted[0] ?? ""].map((id) => pages.at(-1)?.voids.some((it) => it.covers(id))),
+  digest: digest.voids?.some((it) => it.from_ms <= voided.createdMs && voided.createdMs < it.to_ms),
   moved: hex(
     (await new Wallet(signer, [given.revoked, given.sound]).pay(submitter, terms("child"), [voided.id])).payer,
   ),

@@ -161,6 +161,7 @@ export class Follower {
         const isLacking: boolean = gaps && !follow ? page.behind : page.partial;
         const isFruitless = page.partial && page.admissions.length === 0;
         [isAtEnd, misses, refusals] = [!page.more && !isLacking, isFruitless ? misses + 1 : 0, 0];
+        const isListingLost: boolean = hasListed && page.partial;
         // `fetch` can take an answer that was broken off for a whole one, so without a last line, pages have to show the end.
         hasListed = (hasListed || isListing) && !page.partial;
         if (isAtEnd && !follow) {
@@ -177,6 +178,8 @@ export class Follower {
           failingSince ??= performance.now();
         }
         await this.#preferABetterNode(page);
+        // It lists again at once, or a balancer of three could give each page after a listing to the same node.
+        isAtEnd ||= isListingLost;
       }
       // A silent node takes a while, so the patience may be over before the next has been asked.
       if (failingSince && performance.now() - failingSince >= patienceMs && tried.has(this.#nodes.current)) {

@@ -1,6 +1,7 @@
 import { sleep } from "./clock.js";
 import { NodeError } from "./errors.js";
 import { type Bytes, concat, type Transaction } from "./transaction.js";
+import type { NamedVoid } from "./voids.js";
 
 export const BATCH_MAX = 1000;
 export const TIMEOUT_MS = 15_000;
@@ -47,6 +48,8 @@ export interface Digest {
   count: number;
   sha256: string;
   gaps: Gap[];
+  /** Those that touch the range. Their payments are left out, so compare only digests with the same accounts and periods. */
+  voids?: NamedVoid[];
 }
 
 /** A node's answer to one submission. */

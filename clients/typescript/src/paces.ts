@@ -14,29 +14,45 @@ const [FALL_MAX, RISE_MAX] = [0.9, 1.5];
 const [MARGIN_IF_TOLD, MARGIN] = [1.1, 2];
 
 interface Pace {
-  /** The time that a node takes to allow one payment. Unless it has told its limit, the longer of its waits tend to that. */
-  intervalMs: number;
-  isTold: boolean;
+  /** The time that a node takes to allow one payment, by its waits: the longer of them tend to that. */
+  waitedMs: number;
+  /** The limits that it has told. */
+  transactionsPerSecond?: number;
+  bytesPerSecond?: number;
   since: number;
 }
 
 export class Paces {
   readonly #paces = new Map<Node | undefined, Pace>();
+  /** Nodes are compared for payments of one size, or equal limits would seem to differ. */
+  #size = 0;
 
   /** For a batch whose members have this size on average. */
   note(node: Node, { name, value, retry_after_ms: waitMs }: Limit, size: number): void {
-    const { intervalMs: lastMs, since } = this.#known(node) ?? { intervalMs: waitMs, since: performance.now() };
-    const cost = { "transactions-per-second": 1, "bytes-per-second": size }[name];
-    const toldMs = cost && value && (1000 * cost) / value;
-    const intervalMs = toldMs || Math.min(Math.max(waitMs, FALL_MAX * lastMs), RISE_MAX * lastMs);
-    this.#paces.set(node, { intervalMs, isTold: Boolean(toldMs), since });
+    this.#size = size;
+    const pace = this.#known(node) ?? { waitedMs: waitMs, since: performance.now() };
+    if (value && name === "transactions-per-second") {
+      this.#paces.set(node, { ...pace, transactionsPerSecond: value });
+    } else if (value && name === "bytes-per-second") {
+      this.#paces.set(node, { ...pace, bytesPerSecond: value });
+    } else {
+      const lastMs = this.#toldMs(pace) || pace.waitedMs;
+      const waitedMs = Math.min(Math.max(waitMs, FALL_MAX * lastMs), RISE_MAX * lastMs);
+      this.#paces.set(node, { waitedMs, since: pace.since });
+    }
   }
 
   /** A node that has shown no limit may have none. */
   isWorthAMove(start: Node | undefined, end: Node): boolean {
     const [here, there] = [this.#known(start), this.#known(end)];
     if (!here || !there) return !there;
-    return there.intervalMs * (here.isTold && there.isTold ? MARGIN_IF_TOLD : MARGIN) < here.intervalMs;
+    const [hereMs, thereMs] = [this.#toldMs(here), this.#toldMs(there)];
+    return (thereMs || there.waitedMs) * (hereMs && thereMs ? MARGIN_IF_TOLD : MARGIN) < (hereMs || here.waitedMs);
+  }
+
+  /** The time for one payment under the limits that a node has told, or 0. */
+  #toldMs({ transactionsPerSecond = Infinity, bytesPerSecond = Infinity }: Pace): number {
+    return 1000 * Math.max(1 / transactionsPerSecond, this.#size / bytesPerSecond);
   }
 
   #known(node: Node | undefined): Pace | undefined {

@@ -20,6 +20,8 @@ import { Stamps } from "./stamps.js";
 import { type Bytes, envelope, Transaction } from "./transaction.js";
 
 const DEAD_ENDS_MAX = 100_000;
+/** Twice as many as can be on their way, since half may be forgotten. */
+const WRAPPED_MAX = 40_000;
 /** While one node takes payments, another has only so long to show that it is there. */
 const GLANCE_TIMEOUT_MS = 700;
 /** A node that has taken payments so lately, and was left only for a limit or a parent, is better than one that has not caught up. */
@@ -57,6 +59,7 @@ export class Submitter {
   readonly #uplink = new Uplink();
   /** What will never spread, and what its children end with. */
   readonly #deadEnds = new Recent<string, DeadEnd | false>(DEAD_ENDS_MAX);
+  readonly #wrapped = new Recent<string, boolean>(WRAPPED_MAX);
   readonly #pending = new Map<string, Pending>();
   readonly #room = new Room();
   #isSending = false;
@@ -102,7 +105,9 @@ export class Submitter {
 
   /** For a wallet that must survive its own crash: save the transaction's `raw`, and then submit it. */
   async wrap(payload: Uint8Array, parents: readonly string[] = []): Promise<Transaction> {
-    return this.#stamp(envelope(payload, parents, 0));
+    const transaction = await this.#stamp(envelope(payload, parents, 0));
+    this.#wrapped.set(transaction.id, true);
+    return transaction;
   }
 
   /** The draft is a copy, made before anything is awaited, since the caller may fill its buffer again. */
@@ -134,6 +139,7 @@ export class Submitter {
     if (this.#deadEnds.get(transaction.id)) this.#deadEnds.set(transaction.id, false);
     const pending = new Pending(transaction, this.#newDeadline(), isNew);
     pending.isFresh = isFresh;
+    pending.isOwn = isNew || Boolean(this.#wrapped.get(transaction.id));
     this.#pending.set(transaction.id, pending);
     if (!this.#isSending) void this.#run();
     return pending.submission;
@@ -190,7 +196,7 @@ export class Submitter {
 
   /** Also sends what may run ahead of its answers, up to the first refusal. Returns whether to stay with this node. */
   async #send(node: Node, first: Pending[]): Promise<boolean> {
-    const tagFor = (batch: Pending[]) => (batch.every((it) => it.isNew) ? (this.#tag ?? "") : "");
+    const tagFor = (batch: Pending[]) => (batch.some((it) => it.isNew) ? (this.#tag ?? "") : "");
     const [tag, untilRelayed] = [tagFor(first), this.#untilRelayed];
     const flights: (() => Promise<boolean>)[] = [];
     let [next, isSound] = [first, true];
@@ -212,13 +218,18 @@ export class Submitter {
     return isSound;
   }
 
-  /** Only new payments may go with the tag, so a batch has no others beside them. What descends from those waits too. */
+  /** New payments need the tag, and what another may have made must go without. The later kind waits, with what descends from it. */
   #nextBatch(): Pending[] {
     const [due, leftOut] = [this.#uplink.firstBatch(this.#worthSending()), new Set<string>()];
-    return due.filter(({ isNew, parents, transaction }) => {
-      const isLikeTheFirst = isNew === due[0]?.isNew && !parents.some((id) => leftOut.has(id));
-      if (!isLikeTheFirst) leftOut.add(transaction.id);
-      return isLikeTheFirst;
+    let [hasNew, hasForeign] = [false, false];
+    return due.filter(({ isNew, isOwn, parents, transaction }) => {
+      if ((isNew && hasForeign) || (!isOwn && hasNew) || parents.some((id) => leftOut.has(id))) {
+        leftOut.add(transaction.id);
+        return false;
+      }
+      hasNew ||= isNew;
+      hasForeign ||= !isOwn;
+      return true;
     });
   }
 
@@ -281,6 +292,8 @@ export class Submitter {
   /** A batch has long to be answered, so a node that has not answered the last one is first asked something short. */
   async #isThere(node: Node, batch: readonly Pending[]): Promise<boolean> {
     if (node === this.#answering || (this.#unasked.has(node) && !this.#serving)) return true;
+    // It has answered in vain. A balancer that takes turns may give each question to the very node that would serve.
+    if (batch[0]?.wasInVainAt(node) && !this.#silent.has(node) && !this.#serving) return true;
     const idleMs = performance.now() - this.#servedAt;
     try {
       const isServed = this.#serving === this.#taker && this.#taker !== node && idleMs < SERVING_LIFE_MS;

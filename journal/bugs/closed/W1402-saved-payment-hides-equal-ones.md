@@ -7,4 +7,4 @@
 - **Fix:** A batch is of one kind. The packages take those that are like its first, less what descends from the others. Rust sends the whole transactions first and the payloads after them, and tags a payload at every try.
   - *Rejected:* to cut the batch where the kind changes, since a program that alternates would get one payment through in each round trip. And to tag everything: a process that sends another's saved draft would make that one stamp its payment anew, and so pay twice.
 - **Test:** The case `saved_payment_in_the_batch_makes_equal_payments_one`; `also_among_saved_transactions` in `clients/tests/equals.py`; `only_payloads_go_with_the_tag_though_whole_ones_come_between`.
-- **Cost:** Mixed traffic takes two requests for one, and no stream. In the packages, one chain whose links change their kind takes a round trip for each change.
+- **Cost:** Mixed traffic takes two requests for one, and no stream. In the packages, one chain whose links change their kind took a round trip for each change: see [T1600](T1600-mixed-chain-goes-one-at-a-time.md).

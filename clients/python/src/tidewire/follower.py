@@ -19,7 +19,7 @@ from typing import Literal
 from .errors import NodeError, Rejected, Unavailable
 from .node import DIGEST_TIMEOUT, TIMEOUT, Gap, Json, Node, as_gaps, as_nodes
 from .transaction import Transaction
-from .voids import Void
+from .voids import Void, as_voids
 
 log = logging.getLogger("tidewire")
 
@@ -135,6 +135,7 @@ class Follower:
                 failing_since = failing_since and failing_since + time.monotonic() - given_at
                 refusals, trouble = 0, f"{self._nodes[0].url} has not caught up"
                 is_at_end = not page["more"] and not page["behind" if self._takes_gaps else "partial"]
+                is_listing_lost = has_listed and page["partial"]
                 has_listed = (has_listed or is_listing) and not page["partial"]
                 if is_at_end and not self._follow:
                     # A node checks an empty page with its peers, but not always one that has admissions.
@@ -148,6 +149,8 @@ class Follower:
                 is_served = self._follow or (page["more"] and not is_fruitless)
                 misses = misses + 1 if is_fruitless else 0
                 self._prefer_a_better_node(page)
+                # It lists again at once, or a balancer of three could give each page after a listing to the same node.
+                is_at_end = is_at_end or is_listing_lost
             failing_since, tried = (None, set()) if is_served else (failing_since or time.monotonic(), tried)
             # A silent node takes a while, so the patience may be over before the next has been asked.
             if failing_since and time.monotonic() - failing_since >= self._patience and self._nodes[0] in tried:
@@ -230,8 +233,7 @@ class Follower:
             self._given.popitem(last=False)
         self._cursor = page["next"]
         # A stream names them only when they change.
-        named = page.get("voids", ())
-        self._voids = tuple(Void(it["account"], it["from_ms"], it["to_ms"], it["cause"]) for it in named) or self._voids
+        self._voids = as_voids(page.get("voids", ())) or self._voids
         return Page(list(new.values()), page["next"], bool(page.get("overdue")), self._voids)
 
     def _checked(self, admission: Json) -> Transaction:

@@ -11,13 +11,14 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 from .dialler import Dialler
 from .errors import NodeError
 from .transaction import Transaction
+from .voids import Void, as_voids
 
 BATCH_MAX = 1000
 TIMEOUT = 15.0
@@ -64,6 +65,8 @@ class Digest:
     count: int
     sha256: str
     gaps: tuple[Gap, ...]
+    voids: tuple[Void, ...] = field(default=(), compare=False)
+    """Those that touch the range. Their payments are left out, so compare only digests with the same accounts and periods."""
 
 
 class Node:
@@ -108,7 +111,7 @@ class Node:
         ranges = ",".join(f"{it.from_ms}-{'' if it.to_ms is None else it.to_ms}" for it in without)
         query = {"from_ms": from_ms, "to_ms": to_ms, "gaps": gaps or None, "except": ranges or None}
         answer = self.request("/v1/digest", "sha256", query, timeout=DIGEST_TIMEOUT)
-        return Digest(answer["count"], answer["sha256"], as_gaps(answer.get("gaps", ())))
+        return Digest(answer["count"], answer["sha256"], as_gaps(answer.get("gaps", ())), as_voids(answer.get("voids", ())))
 
     def submit(
         self, batch: Sequence[Transaction], *, until_relayed: bool = False, tag: str | None = None, on_name: OnName = None

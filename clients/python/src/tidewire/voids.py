@@ -1,6 +1,8 @@
 """What a network that has an owner says of grants that have ended early."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Any
 
 
 @dataclass(frozen=True)
@@ -15,3 +17,7 @@ class Void:
 
     def covers(self, id: str) -> bool:
         return int(id[48:52], 16) == self.account and self.from_ms <= int(id[:16], 16) < self.to_ms
+
+
+def as_voids(named: Iterable[dict[str, Any]]) -> tuple[Void, ...]:
+    return tuple(Void(it["account"], it["from_ms"], it["to_ms"], it["cause"]) for it in named)
