@@ -239,6 +239,8 @@ About a thousand bugs have a file. Each file says how the bug showed, its cause,
 [The fixes after `16d6c9c3`](decisions/cost-of-the-fixes.md#from-16d6c9c3-to-e9b15519) cost 3 to 9% of memory, 15 to 29% of the p99 amid faults, and no overhead or processor time that three runs can show. Their real price is [refused digests and 404s](bugs/closed/T33-unproven-for-a-lifetime.md#what-deaths-still-leave).
 Those after 0.1.0 had cost up to a sixth more processor time, and nearly half more in a run with a heal.
 
+[The fixes after 0.3.0](checking-the-fixes-after-0-3-0.md) were tested by others, who found 29 more.
+
 Most bugs belong to a family, whose page says what it taught and which design ended it: [denials](families/denials.md), [all-clear](families/all-clear.md), [copied-files](families/copied-files.md), [clocks](families/clocks.md), [disks](families/disks.md), [heals](families/heals.md), [busy](families/busy.md), [full-nodes](families/full-nodes.md), [strangers](families/strangers.md), [clients](families/clients.md), [old-releases](families/old-releases.md), [bridges](families/bridges.md).
 
 | A name begins with | The bug |

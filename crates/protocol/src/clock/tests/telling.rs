@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Address;
+use crate::wire::Footing;
 
 const UNTOLD: Option<Busy> = Some(Busy::TimeUntold);
 
