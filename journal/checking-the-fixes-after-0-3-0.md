@@ -37,5 +37,4 @@ The fixes of these finds have had no tester of their own.
 - Beside nodes of 0.3.0, a balancer can still make one node count as two copies, and the Rust client trusts a listing that a proxy has ended early.
 - A balancer that repeats a request at a second node can turn "stored" into `not_stored`.
 - The first burst of a dialler that has never delivered anything is denied if it dies. The promises may except that, as a stranger's.
-- The store's test `nor_do_outages…` fails in about one run of 100 at seed 42 under heavy load, as it does in 0.3.0.
 - Worlds 620015 and 620079 of the oracle refuse, and 620030 is late.

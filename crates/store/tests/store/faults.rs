@@ -427,8 +427,12 @@ fn flaws(disk: &SimulatedDisk) -> Vec<Flaw> {
 
 /// Those that were away and have come back are no longer the store's, if it has missed them meanwhile.
 fn foreign_files(disk: &SimulatedDisk) -> Vec<String> {
+    files_with(Flaw::Foreign, disk)
+}
+
+fn files_with(wanted: Flaw, disk: &SimulatedDisk) -> Vec<String> {
     let flaws = verify(&SimulatedDisk::holding(disk.image()), |_, _| ()).unwrap().flaws;
-    flaws.into_iter().filter(|(_, flaw)| *flaw == Flaw::Foreign).map(|(name, _)| name).collect()
+    flaws.into_iter().filter(|(_, flaw)| *flaw == wanted).map(|(name, _)| name).collect()
 }
 
 fn own_segments(disk: &SimulatedDisk) -> Vec<String> {

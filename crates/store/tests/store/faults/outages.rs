@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewire_store::Disk;
+use tidewire_store::{Disk, Flaw};
 use tidewire_transaction::Transaction;
 
-use super::{Known, Step, World, foreign_files, own_segments};
+use super::{Known, Step, World, files_with, foreign_files, own_segments};
 use crate::simulated::SimulatedDisk;
 use crate::support::*;
 
@@ -160,6 +160,17 @@ impl World {
         }
     }
 
+    /// A file in which nothing was synced yet is not missed at a start. If it then returns, nothing lists it until the
+    /// next start. Nothing is taken from it here: the store must hold all that it has acknowledged without it.
+    fn remove_files_never_missed(&mut self) {
+        for name in files_with(Flaw::Unlisted, &self.disk) {
+            if self.injured.is_empty() && self.outages.away.contains(&number_of(&name)) {
+                self.disk.try_remove(&name).unwrap();
+                self.disk.sync().unwrap();
+            }
+        }
+    }
+
     /// The faults must have ended.
     pub(super) fn recover_from_outages(&mut self) {
         if !self.outages.has_taken_a_file {
@@ -172,6 +183,7 @@ impl World {
             !self.store.is_mending() && !self.disk.list().unwrap().iter().any(|name| name.ends_with(".quarantined"))
         });
         self.import_foreign_files();
+        self.remove_files_never_missed();
         let moved = self.known.iter().filter(|(_, known)| self.outages.has_met(known));
         for id in moved.map(|(id, _)| *id).collect::<Vec<_>>() {
             let entry = self.store.entry(&id).unwrap();
