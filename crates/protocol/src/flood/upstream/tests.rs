@@ -8,12 +8,13 @@ use crate::testing::*;
 struct Node {
     bench: Bench,
     upstream: Upstream,
+    is_apart: bool,
 }
 
 impl Node {
     fn new() -> Self {
         let mut bench = Bench::new(3);
-        Self { upstream: Upstream::new(&mut bench.context), bench }
+        Self { upstream: Upstream::new(&mut bench.context), bench, is_apart: false }
     }
 
     fn subscribed_to_alice() -> Self {
@@ -29,7 +30,7 @@ impl Node {
             downstream: &[],
             is_lagging: false,
             is_strained: false,
-            is_apart: false,
+            is_apart: self.is_apart,
             rate: 1000.0,
             unix_ms: START_MS,
         };
@@ -70,6 +71,32 @@ fn the_choice_is_the_nearest_peer_that_has_a_slot_and_has_just_answered() {
     node.report(ALICE, SLOTS);
     node.bench.pass_without(2 * ANSWERED_WITHIN, &[BOB]);
     assert_eq!(node.review(), [subscribe(CAROL)]);
+}
+
+#[test]
+fn a_new_link_takes_no_old_ones_place_until_it_has_had_time_to_show_a_backlog() {
+    let mut node = Node::new();
+    node.bench.pass(2 * OLDER_BY);
+    node.bench.peer(ALICE).link.began_at = node.bench.now();
+    node.report(BOB, Report::NO_SLOTS);
+    assert_eq!(node.review(), [subscribe(CAROL)]);
+    node.bench.pass(NEW_FOR.0 / 2);
+    assert_eq!(node.review(), []);
+    node.bench.pass(NEW_FOR.0);
+    assert_eq!(node.review(), [Change::Unsubscribe(CAROL), subscribe(ALICE)]);
+}
+
+#[test]
+fn beside_a_backlog_a_new_link_is_chosen_only_if_there_is_no_other() {
+    for (is_other_fit, chosen) in [(true, CAROL), (false, ALICE)] {
+        let mut node = Node { is_apart: true, ..Node::new() };
+        node.bench.pass(2 * OLDER_BY);
+        node.bench.peer(ALICE).link.began_at = node.bench.now();
+        node.bench.pass(NEW_FOR.1 / 2);
+        node.report(BOB, Report::NO_SLOTS);
+        node.report(CAROL, if is_other_fit { 0 } else { Report::NO_SLOTS });
+        assert_eq!(node.review(), [subscribe(chosen)]);
+    }
 }
 
 #[test]

@@ -98,3 +98,19 @@ fn in_a_congested_catch_up_new_orphans_are_paid_for_and_samples_do_not_grow_with
     assert_eq!(orphans.sample_of(LinkId(1)), 21 + 8);
     assert!(orphans.pull_limit_of(LinkId(1), Duration::ZERO).is_some());
 }
+
+/// T37. The backlog comes at half the rate of the flood, all of which descends from it.
+#[test]
+fn orphans_keep_their_limit_beside_a_catch_up_that_the_flood_outruns() {
+    let (mut orphans, parent) = (Orphans::default(), TransactionId { created_ms: 90_000, hash: [0; 32] });
+    let source = Source { link: LinkId(1), is_pulled: false, is_fetched: false, is_flooded: true, seen_index: None };
+    for at in 0..8 {
+        let child = Transaction::new(90_000 + at, &[parent], &[0; CHILD_SIZE]).unwrap();
+        orphans.add(&child, parent, source, Instant::default());
+    }
+    for now in (0..60).map(|tick| Instant::default() + Duration::from_millis(100) * tick) {
+        orphans.pull_admitted(now, Slice(1), 350);
+        orphans.tick(now, 7000.0);
+    }
+    assert!(!orphans.is_given_up(LinkId(1)));
+}
